@@ -56,9 +56,9 @@ MUTANTS = {
         CORE,
         [
             (
-                "reduce/src/quantile/select/compact.rs",
-                "fill(unsent, K::MAX);",
-                "fill(unsent, if ON { K::NO_LOWER_BOUND } else { K::MAX });",
+                "reduce/src/quantile/select/scan.rs",
+                "self.above.add_count(place, entry.above);",
+                "self.above.add_count(place, if ON { 0 } else { entry.above });",
             ),
         ],
     ),

@@ -279,6 +279,14 @@ define_events! {
         status: String,
     } => WARN, "function_crashed", "a function's process crashed";
 
+    /// An owner has cut one tile's blocks down to what its new feedback leaves of them.
+    TilePruned {
+        /// The tile's index.
+        tile: u64,
+        /// The size of the one block that is left.
+        bytes: usize,
+    } => DEBUG, "tile_pruned", "a tile's blocks were pruned";
+
     /// An owner has dropped a shard, whose input must be read again.
     ShardLost {
         /// The shard's index.

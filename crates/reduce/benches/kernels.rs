@@ -163,7 +163,7 @@ impl Job {
         let options = ExchangeOptions {
             aggregates_at_readers: self.way == Way::Partial,
             uses_feedback: self.way == Way::Filtered,
-            is_on_one_machine: false,
+            ..ExchangeOptions::default()
         };
         let computation = Computation::new(&encoding, &reductions);
         let exchange = Computation { instruction_set: self.isa, ..computation }.exchange(options);
@@ -177,6 +177,7 @@ impl Job {
             if self.way == Way::Partial { inputs.len().div_ceil(16) } else { per_round };
         let (mut blocks, mut feedback) = (Vec::<&[u8]>::new(), None::<Feedback>);
         let (mut reader_s, mut owner_s, count) = (0.0, 0.0, inputs.len().div_ceil(per_batch));
+        let mut sent_bytes = 0;
         for (number, mut batch) in (0..).zip(inputs.chunks(per_batch)) {
             let mut sender = timed(&mut reader_s, || exchange.clone().sender(&tile));
             if self.way == Way::Partial {
@@ -190,22 +191,26 @@ impl Job {
             let round =
                 BlockInputs { feedback: message, ..BlockInputs::whole_batch(number, &chunks) };
             let len = timed(&mut reader_s, || sender.write(&round, &mut scratch, spare)).len;
+            sent_bytes += len;
             blocks.push(spare.split_off_mut(..len).unwrap());
-            if schedule.first().is_some_and(|due| blocks.len() as f64 >= due * count as f64) {
+            if schedule.first().is_some_and(|due| f64::from(number + 1) >= due * count as f64) {
                 schedule.remove(0);
                 let sample = Received {
                     blocks: Blocks::Resident(&blocks),
                     feedback: feedback.as_ref(),
                     work_bytes,
                 };
-                feedback = Some(timed(&mut owner_s, || receiver.feedback(sample, draws)).unwrap());
+                let (newer, len) =
+                    timed(&mut owner_s, || receiver.feedback(sample, draws, spare)).unwrap();
+                feedback = Some(newer);
+                blocks = vec![spare.split_off_mut(..len.unwrap()).unwrap()];
             }
         }
         let all =
             Received { blocks: Blocks::Resident(&blocks), feedback: feedback.as_ref(), work_bytes };
         let expected = (0..count as u32).collect();
         timed(&mut owner_s, || receiver.finish(all, &expected, results)).unwrap();
-        [reader_s, owner_s, blocks.iter().map(|block| block.len() as f64).sum()]
+        [reader_s, owner_s, sent_bytes as f64]
     }
 
     fn ops(&self) -> Vec<Reduction> {
@@ -220,7 +225,7 @@ impl Job {
         let mut results: Vec<_> =
             fields.iter().map(|field| huge_pages(len * field.dtype.bytes())).collect();
         let mut results: Vec<&mut [u8]> = results.iter_mut().map(|pages| &mut pages[..]).collect();
-        let mut spare = huge_pages(bytes + (16 << 20));
+        let mut spare = huge_pages(2 * bytes + (16 << 20));
         let runs = (0..3).map(|_| self.run(&inputs, &mut spare, &mut results));
         let [reader_s, owner_s, sent] =
             runs.reduce(|a, b| std::array::from_fn(|i| a[i].min(b[i]))).unwrap();

@@ -16,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 const SIDE: u64 = 75;
 /// The shuffle adds a header of this length to each block.
 const BLOCK_HEADER_BYTES: usize = 48;
+const READERS: u32 = 8;
 const REPEATS: u64 = 5;
 
 /// The bytes that were sent and held, and the CPU seconds of each side.
@@ -43,7 +44,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         std::env::args().skip(1).collect::<Vec<_>>().try_into().map_err(|_| "give 4 arguments")?;
     let (dtype, values): (Dtype, _) = (dtype.parse()?, std::fs::read(path)?);
     let hours: Vec<_> = values.chunks((SIDE * SIDE) as usize * dtype.bytes()).collect();
-    let options = ExchangeOptions { uses_feedback: true, ..ExchangeOptions::default() };
+    let options =
+        ExchangeOptions { uses_feedback: true, readers: READERS, ..ExchangeOptions::default() };
     let reductions = [Reduction::quantile([level.parse()?])];
     let exchange = Computation::new(&Encoding::plain(dtype), &reductions).exchange(options);
     let (hours_per_block, mut workspace) = (hours_per_block.parse()?, vec![1; 3 * values.len()]);
@@ -138,7 +140,16 @@ impl Owner<'_> {
 
     fn update_feedback(&mut self, draws: u64) -> Result<(), Error> {
         let receiver = self.exchange.receiver(self.tile);
-        self.feedback = Some(self.with_received(|sample, _| receiver.feedback(sample, draws))?);
+        let exchange = self.exchange;
+        let (feedback, pruned) = self.with_received(|sample, rest| {
+            let (block, packed) = rest.split_at_mut(rest.len() / 2);
+            let (feedback, len) = receiver.feedback(sample, draws, block)?;
+            Ok((feedback, len.map(|len| compressed(exchange, &block[..len], packed).to_vec())))
+        })?;
+        self.feedback = Some(feedback);
+        if let Some(pruned) = pruned {
+            self.blocks = vec![pruned];
+        }
         Ok(())
     }
 

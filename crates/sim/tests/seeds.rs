@@ -24,6 +24,7 @@ fn other_mechanisms() -> Vec<EventPattern> {
         pattern!(Engine(LeaderStarted { epoch: 1, .. })),
         pattern!(Engine(CoordinatorElected { term: 2 })),
         pattern!(Engine(TileCompacted { .. })),
+        pattern!(Engine(TilePruned { .. })),
         pattern!(Engine(TileOpened { is_bit_packed: true, fits_in_memory: true })),
         pattern!(Engine(TileOpened { is_bit_packed: true, fits_in_memory: false })),
         pattern!(Engine(ShardLost { cause: ShardLossCause::FeedbackFailed, .. })),

@@ -103,7 +103,7 @@ fn summary(index: usize, stage: &Stage) -> StageSummary {
     let options = ExchangeOptions {
         aggregates_at_readers: true,
         uses_feedback: true,
-        is_on_one_machine: false,
+        ..ExchangeOptions::default()
     };
     let tiles =
         stage.axes.iter().map(|axis| axis.tiling.tiles.longest().min(length(&axis.selection)));

@@ -43,15 +43,17 @@ impl Coverage {
 /// looser than the ones before them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
-pub(crate) struct BoundsHistory([u32; 8]);
+pub(crate) struct BoundsHistory([u32; 16]);
 
 impl BoundsHistory {
     /// The one version of the bounds whose bytes are `keys`.
     pub fn of(keys: &[u8]) -> Self {
-        BoundsHistory([(xxh3_64(keys) as u32).max(1), 0, 0, 0, 0, 0, 0, 0])
+        let mut history = Self::default();
+        history.0[0] = (xxh3_64(keys) as u32).max(1);
+        history
     }
 
-    /// The versions of both histories, or `None` if they are more than eight.
+    /// The versions of both histories, or `None` if they are more than sixteen.
     pub fn union(mut self, other: BoundsHistory) -> Option<BoundsHistory> {
         for version in other.0.into_iter().filter(|&version| version != 0) {
             *self.0.iter_mut().find(|slot| [0, version].contains(slot))? = version;

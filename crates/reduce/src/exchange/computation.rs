@@ -26,6 +26,8 @@ pub struct ExchangeOptions {
     pub uses_feedback: bool,
     /// Whether all nodes share a machine, where CPU time costs more than bytes sent.
     pub is_on_one_machine: bool,
+    /// The number of readers, each of which is sent all feedback.
+    pub readers: u32,
 }
 
 /// What is computed from one variable: everything that decides the result.

@@ -36,7 +36,7 @@ fn compressed_blocks() {
         let len = exchange.codec().compress(&block[..len], &mut compressed).unwrap();
         (exchange, compressed[..len].to_vec())
     });
-    let intact: Vec<_> = intact.collect();
+    let intact: Vec<_> = intact.chain([compressed_filtered_block()]).collect();
     for_each_input!(|input: &[u8]| {
         let Some((choice, input)) = input.split_first() else { return };
         let (exchange, intact) = &intact[usize::from(*choice) % intact.len()];
@@ -46,6 +46,12 @@ fn compressed_blocks() {
             }
         });
     });
+}
+
+fn compressed_filtered_block() -> (Arc<dyn Exchange>, Vec<u8>) {
+    let (sound, mut compressed) = (SoundTile::new((&[Reduction::of("median")], false)), [0; 8192]);
+    let len = sound.exchange.codec().compress(&sound.write(2), &mut compressed).unwrap();
+    (sound.exchange, compressed[..len].to_vec())
 }
 
 /// A tile, with every kind of block that its exchange can have.
@@ -79,7 +85,7 @@ impl SoundTile {
         let options = ExchangeOptions {
             aggregates_at_readers,
             uses_feedback: true,
-            is_on_one_machine: false,
+            ..ExchangeOptions::default()
         };
         let exchange = Computation::new(&encoding, reductions).exchange(options);
         let mut intact = Self { exchange, tile, chunk_lens, feedback: None, records: Vec::new() };
@@ -120,7 +126,11 @@ impl SoundTile {
 
     fn feedback(&self, blocks: &[&[u8]]) -> Option<Feedback> {
         let sample = self.received(Blocks::Resident(blocks));
-        self.exchange.receiver(&self.tile).feedback(sample, HOURS).ok()
+        self.exchange
+            .receiver(&self.tile)
+            .feedback(sample, HOURS, &mut [0; 8192])
+            .ok()
+            .map(|made| made.0)
     }
 
     /// Does all that an owner does with blocks, and returns the number of valid elements.

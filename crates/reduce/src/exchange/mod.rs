@@ -208,7 +208,15 @@ pub trait BlockReceiver {
     /// Makes new feedback from the blocks so far, which are a random sample of the tile's inputs.
     /// `draws` is as in [`Exchange::feedback_schedule`]. The result is allocated on top of the
     /// `work_bytes`.
-    fn feedback(&self, _sample: Received, _draws: u64) -> Result<Feedback, Error> {
+    ///
+    /// It may also *prune* the blocks: write one into `out` that can replace them all from now on,
+    /// given the new feedback, and return its length. `out` may have any length.
+    fn feedback(
+        &self,
+        _sample: Received,
+        _draws: u64,
+        _out: &mut [u8],
+    ) -> Result<(Feedback, Option<usize>), Error> {
         Err(Error::Malformed("this exchange has no feedback"))
     }
 

@@ -84,8 +84,13 @@ impl BlockReceiver for Receiver<'_> {
         self.inner.compact(blocks, work_bytes, out)
     }
 
-    fn feedback(&self, sample: Received, draws: u64) -> Result<Feedback, Error> {
-        self.inner.feedback(sample, draws)
+    fn feedback(
+        &self,
+        sample: Received,
+        draws: u64,
+        out: &mut [u8],
+    ) -> Result<(Feedback, Option<usize>), Error> {
+        self.inner.feedback(sample, draws, out)
     }
 
     fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {

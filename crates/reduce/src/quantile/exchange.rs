@@ -10,6 +10,7 @@ use super::{
     filter::write_filtered,
     quantize, schedule,
     select::{self, Selection},
+    top_k::TopKWriter,
 };
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
@@ -19,7 +20,7 @@ use crate::{
         BlockBuilder, BlockKind,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
-        coverage::BoundsHistory,
+        coverage::{BoundsHistory, Coverage},
         max_compacted_bytes,
         writer::{OUTPUT_FITS, max_values_bytes, write_plain},
     },
@@ -156,33 +157,47 @@ impl OrderStatistics {
         let mut checked =
             CheckedBlocks::new(Blocks::Resident(blocks), cells, self.decoder.element_bytes(), None);
         let (numbers, coverage) = checked.totals()?;
-        let mut builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
-        self.selection(cells, None, work_bytes)?.compact(&mut checked, &mut builder)?;
-        Ok(builder.seal(BlockKind::Partial, coverage))
+        let builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
+        let mut writer = TopKWriter::new(builder, cells.count);
+        self.selection(cells, None, work_bytes)?.compact(&mut checked, &mut writer)?;
+        Ok(writer.finish().ok_or(Error::CannotCompact)?.seal(BlockKind::Partial, coverage))
     }
 
-    /// Makes bounds from `blocks` that are no looser than the `previous` ones.
+    /// Makes bounds from `blocks` that are no looser than the `previous` ones. Also prunes the blocks
+    /// into `out`, as [`BlockReceiver::feedback`] says.
     pub fn tighten(
         &self,
         cells: &Cells,
-        blocks: Blocks,
-        previous: Option<&[u8]>,
+        (blocks, previous): (Blocks, Option<&[u8]>),
         work_bytes: u64,
         draws: u64,
-    ) -> Result<Feedback, Error> {
+        out: &mut [u8],
+    ) -> Result<(Feedback, Option<usize>), Error> {
         let mut checked = CheckedBlocks::new(blocks, cells, self.decoder.element_bytes(), None);
+        let mut pruned = None;
+        if !checked.is_streamed() {
+            let builder = BlockBuilder::new(out, checked.totals()?.0.words());
+            pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
+        }
         let selection = self.selection(cells, previous, work_bytes)?;
         let (state, quantize): (_, fn(Bounds) -> _) = if self.decoder.has_wide_keys() {
-            (selection.tighten::<i64>(draws, &mut checked)?, quantize::quantize::<i64>)
+            (selection.tighten::<i64>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i64>)
         } else {
-            (selection.tighten::<i32>(draws, &mut checked)?, quantize::quantize::<i32>)
+            (selection.tighten::<i32>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i32>)
         };
         let bounds = self.parse_bounds(cells, &state)?;
         // If the history has no room for this version, the message gets none, and filters nothing.
         let version = BoundsHistory::of(&state[size_of::<BoundsHistory>()..]);
         let is_recorded = bounds.history.union(version) == Some(bounds.history);
         let history = if is_recorded { version } else { BoundsHistory::default() };
-        Ok(Feedback { message: quantize(Bounds { history, ..bounds }).into(), state })
+        let message = quantize(Bounds { history, ..bounds }).into();
+        // Pruning is filtering by the new bounds, so the block names their version too.
+        let coverage = checked.totals()?.1;
+        let pruned_len = pruned.and_then(|writer| {
+            let bounds_history = coverage.bounds_history.union(version)?;
+            Some(writer.finish()?.seal(BlockKind::Partial, Coverage { bounds_history, ..coverage }))
+        });
+        Ok((Feedback { state, message }, pruned_len))
     }
 
     /// Writes the quantiles and the counts, proved against the tile's last `bounds`. Returns the
@@ -260,9 +275,14 @@ impl BlockReceiver for ForTile<&OrderStatistics> {
         self.exchange.compact(&self.cells, blocks, work_bytes, out)
     }
 
-    fn feedback(&self, sample: Received, draws: u64) -> Result<Feedback, Error> {
+    fn feedback(
+        &self,
+        sample: Received,
+        draws: u64,
+        out: &mut [u8],
+    ) -> Result<(Feedback, Option<usize>), Error> {
         let previous = sample.feedback.map(|feedback| &feedback.state[..]);
-        self.exchange.tighten(&self.cells, sample.blocks, previous, sample.work_bytes, draws)
+        self.exchange.tighten(&self.cells, (sample.blocks, previous), sample.work_bytes, draws, out)
     }
 
     fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {

@@ -9,13 +9,15 @@ use crate::{ExchangeOptions, layout::cells::Cells};
 
 /// Bounds are not used if they would still send more than this share of the bytes (journal 004).
 const MAX_WORTHWHILE_SHARE: f64 = 0.7;
-/// The cost of sending lower or upper bounds to all readers once, as a share of the tile's bytes
-/// (journal 038).
-const MESSAGE_COST: f64 = 0.004;
-/// The cost of selecting bounds from a sample, as a share of the sample's bytes (journal 038).
-const SAMPLE_COST: f64 = 0.05;
+/// The cost of making and pruning to one pair of bounds, in bytes sent for each cell (journal 116).
+const SELECTION_COST_BYTES: f64 = 100.0;
+/// The same where nodes share a machine, so that bytes cost less.
+const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
+/// The cost of sending one bound to one reader: a byte that cannot be compressed, which takes as long
+/// as two bytes of values.
+const MESSAGE_COST_BYTES: f64 = 2.0;
 /// The sample shares to choose from. `BoundsHistory` has room for twice as many versions.
-const SAMPLE_SHARES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
+const SAMPLE_SHARES: [f64; 8] = [0.01, 0.025, 0.055, 0.11, 0.2, 0.33, 0.5, 0.7];
 
 /// The sample shares that send the fewest bytes for all `groups` of quantiles, or none if filtering does not
 /// pay. `draws` is the number of the tile's input chunks along the reduced axes.
@@ -31,7 +33,11 @@ pub(crate) fn sample_shares(
         groups.iter().map(|group| share_passing(group, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
-    let sample_cost = groups.len() as f64 * SAMPLE_COST;
+    let selection_bytes =
+        if options.is_on_one_machine { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
+    let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
+    let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
+    let bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
 
     // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
     let members = |set: usize| (0..SAMPLE_SHARES.len()).filter(move |index| set >> index & 1 == 1);
@@ -40,7 +46,7 @@ pub(crate) fn sample_shares(
         for index in members(set) {
             let sample_share = SAMPLE_SHARES[index];
             let saved = (passed - passing[index]) * (1.0 - sample_share);
-            cost += sides as f64 * MESSAGE_COST + sample_share * sample_cost - saved;
+            cost += bounds_cost - saved;
             passed = passing[index];
         }
         cost

@@ -107,6 +107,33 @@ fn a_median_is_bounded_on_both_sides() {
     }
 }
 
+#[test]
+fn an_owner_that_prunes_holds_a_fraction_of_what_it_was_sent() {
+    for q in [0.9, 0.5, 0.1] {
+        let case = year(&Encoding::plain(Dtype::F32), q, 1, trend);
+        let mut most_held = 0;
+        let run = filtered(&case, &shuffled(&case), |run| {
+            most_held = most_held.max(run.blocks.iter().map(Vec::len).sum());
+        });
+        assert!(2 * most_held < run.sent.len, "{most_held} of {} for {q}", run.sent.len);
+        assert_eq!(run.finish(), Run::plain(&case).finish());
+    }
+}
+
+/// Pruning drops values as a reader's filter does, so it too must name its bounds.
+#[test]
+fn nothing_is_proved_against_older_bounds_than_a_block_was_pruned_to() {
+    let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
+    let (mut run, order) = (Run::new(&case), shuffled(&case));
+    run.send(&order[..3000]);
+    run.update_feedback(HOURS).unwrap();
+    let bounds = run.feedback.take();
+    run.send(&order[3000..]);
+    assert_eq!(run.finish(), Err(Error::FeedbackFailed));
+    run.feedback = bounds;
+    assert_eq!(run.finish(), Run::plain(&case).finish());
+}
+
 /// In a tile of several slabs, such hours are only counted.
 #[test]
 fn hours_of_which_nothing_valid_is_sent_still_count() {

@@ -27,7 +27,7 @@ use self::sizer::{
 };
 pub(crate) use self::{
     batches::{Batches, Round},
-    limits::{MIN_PADDED_RUN_BYTES, PAGE_BYTES, spill_range_bytes},
+    limits::{MIN_PADDED_RUN_BYTES, PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes},
     stream_memory::StreamMemory,
 };
 pub use self::{

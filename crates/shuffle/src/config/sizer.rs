@@ -290,8 +290,9 @@ fn candidates(
             && !exchange.feedback_schedule(&first_tile, task.draws(&first_tile, 0)).is_empty()
     };
     let candidate = |(aggregates_at_readers, uses_feedback)| {
-        let is_on_one_machine = gang.is_on_one_machine;
-        let options = ExchangeOptions { aggregates_at_readers, uses_feedback, is_on_one_machine };
+        let (is_on_one_machine, readers) = (gang.is_on_one_machine, gang.width);
+        let options =
+            ExchangeOptions { aggregates_at_readers, uses_feedback, is_on_one_machine, readers };
         let exchange = task.exchange(options);
         let costs = exchange.costs(largest_tile);
         let is_usable = costs.partial.is_some() == aggregates_at_readers

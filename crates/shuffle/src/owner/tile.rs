@@ -12,10 +12,6 @@ use parking_lot::Mutex;
 use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
 use crate::{config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader};
 
-/// Feedback is not renewed once more than this share of a tile has arrived: that would take nearly
-/// as long as finishing it, and save little (journal 038).
-const MAX_SHARE_FOR_NEW_FEEDBACK: f64 = 0.5;
-
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum InsertOutcome {
@@ -182,12 +178,20 @@ impl OwnedTile {
         let compact = |blocks: &[&[u8]]| receiver.compact(blocks, work_bytes, &mut compacted);
         let len = self.buffer.load(codec, &mut loaded, compact)?;
         Event::TileCompacted { tile: self.index.into(), bytes: len }.emit();
-        let was_compressed = self.buffer.is_compressed();
+        Ok(self.replace_blocks(context, &compacted[..len], &mut loaded)?)
+    }
+
+    /// Replaces all blocks by `block`. It is compressed if they were, in the `spare` memory.
+    fn replace_blocks(
+        &mut self,
+        context: &OwnerContext,
+        block: &[u8],
+        spare: &mut [u8],
+    ) -> Result<(), SpillError> {
+        let codec = self.buffer.is_compressed().then(|| context.exchange.codec());
+        let compressed = codec.and_then(|codec| codec.compress(block, spare));
         self.buffer.clear();
-        let compacted = &compacted[..len];
-        // The new block is compressed if the old ones were, into the memory that they have left.
-        let compressed = was_compressed.then(|| codec.compress(compacted, &mut loaded)).flatten();
-        Ok(self.buffer.push(context, compressed.map_or(compacted, |len| &loaded[..len]))?)
+        self.buffer.push(context, compressed.map_or(block, |len| &spare[..len]))
     }
 
     /// Spills all of the tile's blocks that are in memory.
@@ -234,40 +238,47 @@ impl OwnedTile {
         context.budgets.buffer_pool.buffer(reservation, len as usize)
     }
 
-    /// Makes new feedback from all the blocks so far, unless it would come too late to pay.
+    /// Makes new feedback from all the blocks so far. If `reservation` has memory to spare, the blocks
+    /// are also pruned to what the new feedback leaves of them (journal 116).
     pub fn update_feedback(
         &mut self,
         context: &OwnerContext,
-        reservation: Reservation,
+        mut reservation: Reservation,
     ) -> Result<(), ShardError> {
-        let share = self.summary.elements as f64 / self.tile.region.elements() as f64;
-        let is_too_late = self.message().is_some() && share > MAX_SHARE_FOR_NEW_FEEDBACK;
-        if self.is_complete() || is_too_late {
+        if self.is_complete() {
             return Ok(());
         }
+        // Lengths are powers of two, so that the buffer pool can reuse one buffer for many tiles.
+        let spare_bytes = reservation.bytes().saturating_sub(self.workspace_bytes(context));
+        let max_len = self.buffer.max_replacement_bytes();
+        let len =
+            spare_bytes.checked_ilog2().map_or(0, |log| 1 << log).min(max_len.next_power_of_two());
+        let mut pruned =
+            context.budgets.buffer_pool.carve(&mut reservation, if len < 8 { 0 } else { len });
+        let len = pruned.len().min(max_len as usize);
         let mut workspace = self.workspace(context, reservation);
         let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.as_ref());
         let draws = context.attempt.task.draws(&self.tile, self.index);
-        let newer = self.buffer.open(context.exchange.codec(), &mut workspace, |blocks| {
-            context
-                .exchange
-                .receiver(&self.tile)
-                .feedback(Received { blocks, feedback, work_bytes }, draws)
-        })?;
+        let (newer, pruned_len) =
+            self.buffer.open(context.exchange.codec(), &mut workspace, |blocks| {
+                let sample = Received { blocks, feedback, work_bytes };
+                context.exchange.receiver(&self.tile).feedback(sample, draws, &mut pruned[..len])
+            })?;
         self.feedback = Some(newer);
         self.informed.clear();
+        if let Some(len) = pruned_len {
+            Event::TilePruned { tile: self.index.into(), bytes: len }.emit();
+            self.replace_blocks(context, &pruned[..len], &mut workspace)?;
+        }
         Ok(())
     }
 
     /// The current feedback message, if `reader` has not received it and it fits in `max_bytes`.
     pub fn feedback_for(&mut self, reader: NodeId, max_bytes: u64) -> Option<Bytes> {
-        let message = self.message()?.clone();
-        (message.len() as u64 <= max_bytes && self.informed.insert(reader)).then_some(message)
-    }
-
-    /// The last message that this owner has made. Inherited feedback has none.
-    fn message(&self) -> Option<&Bytes> {
-        self.feedback.as_ref().map(|feedback| &feedback.message).filter(|bytes| !bytes.is_empty())
+        // Inherited feedback has no message.
+        let message = &self.feedback.as_ref()?.message;
+        let is_due = (1..=max_bytes).contains(&(message.len() as u64));
+        (is_due && self.informed.insert(reader)).then(|| message.clone())
     }
 
     /// Writes the tile's chunk of each output array, frees its blocks, and counts what they held.

@@ -19,7 +19,7 @@ use super::{
     error::ShardError,
     spill::{Spill, SpillError, SpillExtent},
 };
-use crate::config::PAGE_BYTES;
+use crate::config::{PAGE_BYTES, RECORD_OVERHEAD_BYTES};
 
 pub(super) struct TileBuffer {
     spill: Arc<Spill>,
@@ -118,6 +118,12 @@ impl TileBuffer {
 
     pub fn limit_bytes(&self) -> u64 {
         self.limit_bytes
+    }
+
+    /// The length of the longest block that can replace all the blocks so far, and still leave room
+    /// for those to come.
+    pub fn max_replacement_bytes(&self) -> u64 {
+        self.held_bytes.saturating_sub(RECORD_OVERHEAD_BYTES)
     }
 
     /// Whether any block is compressed.

@@ -2,7 +2,8 @@
 
 use super::{CompositeExchange, SHARED_PART};
 use crate::{
-    BlockReceiver, BlockSet, Blocks, Error, Feedback, Received, TileCounts, exchange::ForTile,
+    BlockReceiver, BlockSet, Blocks, Error, Feedback, Received, TileCounts,
+    exchange::{ForTile, container::ContainerWriter},
     quantile::OrderStatistics,
 };
 
@@ -52,6 +53,23 @@ impl ForTile<&CompositeExchange> {
             (child, index, states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default()))
         })
     }
+
+    /// Merges the aggregation's parts of `blocks`, if they have any, into `container`.
+    fn compact_aggregation(
+        &self,
+        blocks: &[&[u8]],
+        work_bytes: u64,
+        container: &mut ContainerWriter,
+    ) -> Result<(), Error> {
+        let Self { exchange, cells } = self;
+        let Some(aggregation) = &exchange.aggregation else { return Ok(()) };
+        let parts = exchange.parts_of(blocks, exchange.aggregation_part())?;
+        if !parts.is_empty() {
+            let len = aggregation.compact(cells, &parts, work_bytes, container.rest())?;
+            container.close_part(exchange.aggregation_part(), len);
+        }
+        Ok(())
+    }
 }
 
 impl BlockReceiver for ForTile<&CompositeExchange> {
@@ -63,33 +81,43 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             let len = child.compact(cells, &parts, work_bytes, container.rest())?;
             container.close_part(index, len);
         }
-        if let Some(aggregation) = &exchange.aggregation {
-            let parts = exchange.parts_of(blocks, exchange.aggregation_part())?;
-            if !parts.is_empty() {
-                let len = aggregation.compact(cells, &parts, work_bytes, container.rest())?;
-                container.close_part(exchange.aggregation_part(), len);
-            }
-        }
+        self.compact_aggregation(blocks, work_bytes, &mut container)?;
         Ok(container.len)
     }
 
-    fn feedback(&self, mut sample: Received, draws: u64) -> Result<Feedback, Error> {
+    fn feedback(
+        &self,
+        mut sample: Received,
+        draws: u64,
+        out: &mut [u8],
+    ) -> Result<(Feedback, Option<usize>), Error> {
         let Self { exchange, cells } = self;
         let children = || exchange.order_statistics.iter();
         let mut state = Vec::with_capacity(children().map(|child| child.state_bytes(cells)).sum());
         let mut message =
             Vec::with_capacity(children().map(|child| child.message_bytes(cells)).sum());
+        let mut pruned = exchange.format.writer(out);
         for (child, index, previous) in self.quantile_children(sample.feedback) {
             // The child's own feedback exists beside the others' until it is copied.
             let own_bytes = (child.state_bytes(cells) + child.message_bytes(cells)) as u64;
             let work_bytes = sample.work_bytes.saturating_sub(own_bytes);
-            let own = exchange.with_parts(&mut sample.blocks, index, |parts| {
-                child.tighten(cells, parts, previous, work_bytes, draws)
+            let out = pruned.as_mut().map(ContainerWriter::rest).unwrap_or_default();
+            let (own, len) = exchange.with_parts(&mut sample.blocks, index, |parts| {
+                child.tighten(cells, (parts, previous), work_bytes, draws, out)
             })?;
             state.extend(own.state);
             message.extend_from_slice(&own.message);
+            pruned = pruned.zip(len).map(|(mut container, len)| {
+                container.close_part(index, len);
+                container
+            });
         }
-        Ok(Feedback { state, message: message.into() })
+        let pruned_len = pruned.and_then(|mut container| {
+            let Blocks::Resident(blocks) = sample.blocks else { return None };
+            self.compact_aggregation(blocks, sample.work_bytes, &mut container).ok()?;
+            Some(container.len)
+        });
+        Ok((Feedback { state, message: message.into() }, pruned_len))
     }
 
     fn inherit(&self, mut state: Option<&[u8]>, mut message: &[u8]) -> Result<Vec<u8>, Error> {

@@ -42,9 +42,9 @@ impl BitCounts {
         }
     }
 
-    /// Adds counts that were made elsewhere, starting at the first cell.
-    pub fn add_counts(&mut self, counts: &[u64]) {
-        self.totals.iter_mut().zip(counts).for_each(|(totals, count)| *totals += count);
+    /// Adds a `count` that was made elsewhere.
+    pub fn add_count(&mut self, cell: usize, count: u64) {
+        self.totals[cell] = super::add_untrusted(self.totals[cell], count);
     }
 
     pub fn finish(mut self) -> Vec<u64> {

@@ -70,7 +70,7 @@ pub(super) struct Column<'a, K> {
     isa: InstructionSet,
     keys: &'a mut [K],
     scratch: &'a mut [K],
-    pub len: usize,
+    len: usize,
     /// The number of the cell's valid values, including those that were filtered out.
     pub valid: u64,
     upper: K,
@@ -84,10 +84,30 @@ impl<K: SortKey> Column<'_, K> {
         &self.keys[..self.len]
     }
 
-    /// Drops the keys that are not above `lower`, and returns the rest.
-    pub fn keys_above(&mut self, lower: K) -> &[K] {
-        (self.len, _) = vectorised!(self.isa, |simd| keep_above(simd, lower, self.keys, self.len));
-        self.keys()
+    /// Drops the keys that are not above `lower`, and counts and drops those above `upper`.
+    pub fn keep_between(&mut self, lower: K, upper: K) {
+        let (keys, len, mut kept, mut above) = (&mut *self.keys, self.len, 0, 0);
+        keys[len..len + LANES].copy_from_slice(&[K::MISSING; LANES]);
+        vectorised!(self.isa, |simd| for start in (0..len).step_by(LANES) {
+            let lanes = lanes_at(keys, start);
+            let is_above = simd.above(&lanes, &[upper; LANES]);
+            let mask = simd.above(&lanes, &[lower; LANES]) & !is_above;
+            simd.compress(mask, &lanes, cast_slice_mut(&mut keys[kept..]));
+            kept += mask.count_ones() as usize;
+            above += u64::from(is_above.count_ones());
+        });
+        (self.len, self.above) = (kept, self.above + above);
+    }
+
+    /// Drops all keys but those among the cell's `k` greatest values.
+    pub fn keep_top(&mut self, k: u64) {
+        let len = self.len.min(k.saturating_sub(self.above) as usize);
+        if let Some([least, _]) = self.at_ranks_from_top([k - 1; 2]) {
+            // Fewer than k values lie above the least of the top k. The rest equal it.
+            self.keep_between(least, K::MAX);
+            self.keys[self.len..len].fill(least);
+        }
+        self.len = len;
     }
 
     /// Sorts the keys, after which any rank can be looked up.

@@ -2,13 +2,12 @@
 //!
 //! ```text
 //!                                ┌─► columns ─► quickselect ─┐     ┌─► results
-//!   blocks ─► scan, rows ─► keys ┤                           ├─────┼─► new bounds
+//!   blocks ─► scan, rows ─► keys ┤                           ├─────┼─► new bounds, and what lies between them
 //!                                └─► radix ──────────────────┘     └─► top k (columns only)
 //! ```
 
 mod bits;
 mod columns;
-mod compact;
 mod quickselect;
 mod radix;
 mod rows;
@@ -17,10 +16,16 @@ mod tighten;
 
 use std::ops::Range;
 
-use super::{Neighbours, Quantiles, Statistic, bounds::Bounds, method::QuantilePosition, top_k};
+use self::columns::Column;
+use super::{
+    Neighbours, Quantiles, Statistic,
+    bounds::Bounds,
+    method::QuantilePosition,
+    top_k::{self, TopKWriter},
+};
 use crate::{
     Error,
-    block::{BlockBuilder, check::CheckedBlocks},
+    block::check::CheckedBlocks,
     layout::cells::Cells,
     output::ResultWriter,
     simd::LANES,
@@ -76,7 +81,7 @@ pub(super) fn work_bytes(
 
 /// The rank queries that are put to every cell. Each asks for the keys at two equal or adjacent
 /// ranks, counted from the greatest key, which depend on the cell's number of valid values.
-pub(super) trait RankQueries<K> {
+trait RankQueries<K> {
     /// The number of queries for each cell.
     fn count(&self) -> usize;
     /// The ranks that `query` asks for, in a cell of `valid` values.
@@ -89,6 +94,8 @@ pub(super) trait RankQueries<K> {
         valid: u64,
         keys_at: impl FnMut(usize, [u64; 2]) -> Option<[K; 2]>,
     ) -> Result<(), Error>;
+    /// Is given a cell's column after its answer, unless the answer came from radix selection.
+    fn keep(&mut self, _cell: usize, _column: Column<K>) {}
 }
 
 /// All that selection in one tile needs, apart from the blocks.
@@ -117,19 +124,28 @@ impl Selection<'_> {
         }
     }
 
-    /// Writes the two top-k sections of a compacted block.
-    pub fn compact(
+    /// Writes the top k keys of each cell.
+    pub fn compact(&self, checked: &mut CheckedBlocks, out: &mut TopKWriter) -> Result<(), Error> {
+        top_k_cell_bytes(self.quantiles, self.decoder, self.cells).ok_or(Error::CannotCompact)?;
+        if self.decoder.has_wide_keys() {
+            self.write_top_k::<i64>(checked, out)
+        } else {
+            self.write_top_k::<i32>(checked, out)
+        }
+    }
+
+    fn write_top_k<K: SortKey>(
         &self,
         checked: &mut CheckedBlocks,
-        builder: &mut BlockBuilder,
+        out: &mut TopKWriter,
     ) -> Result<(), Error> {
-        top_k_cell_bytes(self.quantiles, self.decoder, self.cells).ok_or(Error::CannotCompact)?;
-        let k = top_k::k_for(self.quantiles.band.bottom, self.cells.max_rows()).max(1);
-        if self.decoder.has_wide_keys() {
-            self.write_top_k::<i64>(k, checked, builder)
-        } else {
-            self.write_top_k::<i32>(k, checked, builder)
-        }
+        let rows = self.cells.max_rows();
+        let k = top_k::k_for(self.quantiles.band.bottom, rows).max(1) as u64;
+        let slab_cells = columns::slab_cells(rows, size_of::<K>(), false, self.work_bytes);
+        self.for_each_column::<K>(checked, slab_cells, |_, mut column| {
+            column.keep_top(k);
+            out.push(column.keys(), column.valid, column.above).ok_or(Error::CannotCompact)
+        })
     }
 
     /// The cell's lower bound. Keys up to and including it are counted and not kept.
@@ -145,7 +161,7 @@ impl Selection<'_> {
 
     /// Answers `queries` by quickselect in columns or by radix selection, whichever fits in memory
     /// and takes less time.
-    pub fn answer<K: SortKey>(
+    fn answer<K: SortKey>(
         &self,
         checked: &mut CheckedBlocks,
         queries: &mut impl RankQueries<K>,
@@ -162,7 +178,9 @@ impl Selection<'_> {
             if queries.count() >= MIN_QUERIES_TO_SORT {
                 column.sort();
             }
-            queries.answer(cell, column.valid, |_, ranks| column.at_ranks_from_top(ranks))
+            queries.answer(cell, column.valid, |_, ranks| column.at_ranks_from_top(ranks))?;
+            queries.keep(cell, column);
+            Ok(())
         })
     }
 }

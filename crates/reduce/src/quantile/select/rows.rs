@@ -157,10 +157,10 @@ impl<'p> RowTable<'p> {
                 row.elements = &row.elements[row.sent * width..];
             }
         });
-        for (place, &valid) in self.idle_valid[slab.clone()].iter().enumerate() {
-            sink.count_unseen(place, valid);
+        for (place, cell) in slab.enumerate() {
+            sink.count_unseen(place, self.idle_valid[cell]);
+            scan.above.add_count(place, self.idle_above[cell]);
         }
-        scan.above.add_counts(&self.idle_above[slab]);
         scan.blocks(&self.others, sink)
     }
 }

@@ -74,7 +74,7 @@ impl<'a, K: SortKey> KeyScan<'a, K> {
                         (pieces, elements, Some(bitmaps))
                     }
                     BlockBody::Partial { top_k_index, top_k_keys, .. } => {
-                        replay_top_k(top_k_index, top_k_keys, &slab, &mut self.dense, sink)?;
+                        self.replay_top_k(top_k_index, top_k_keys, sink)?;
                         continue;
                     }
                 };
@@ -91,6 +91,26 @@ impl<'a, K: SortKey> KeyScan<'a, K> {
             })?;
         }
         outcome.and(self.drain(&mut queue, sink))
+    }
+
+    /// Feeds `sink` the keys and the counts of a compacted block.
+    fn replay_top_k(
+        &mut self,
+        index: &[u8],
+        keys: &[u8],
+        sink: &mut impl KeySink<K>,
+    ) -> Result<(), Error> {
+        for (place, cell) in self.slab.clone().enumerate() {
+            let (entry, keys) = top_k::of_cell::<K>(index, keys, cell)?;
+            sink.count_unseen(place, entry.unseen);
+            self.above.add_count(place, entry.above);
+            for run in keys.chunks(size_of_val(&self.dense)) {
+                let aligned = &mut self.dense[..run.len() / size_of::<K>()];
+                cast_slice_mut(aligned).copy_from_slice(run);
+                sink.take(place, Direction::Along, aligned);
+            }
+        }
+        Ok(())
     }
 
     fn drain(
@@ -153,26 +173,6 @@ pub(super) fn prefetch_bits(bitmaps: FilterBitmaps, bits: Range<usize>) {
             prefetch(bitmap, bits.start / 8, bits.len() / 8 + 8);
         }
     }
-}
-
-/// Feeds `sink` the top-k keys of a compacted block, for the cells of `slab`.
-fn replay_top_k<K: SortKey>(
-    index: &[u8],
-    keys: &[u8],
-    slab: &Range<usize>,
-    buffer: &mut [K],
-    sink: &mut impl KeySink<K>,
-) -> Result<(), Error> {
-    for (place, cell) in slab.clone().enumerate() {
-        let (unseen, keys) = top_k::of_cell::<K>(index, keys, cell)?;
-        sink.count_unseen(place, unseen);
-        for run in keys.chunks(size_of_val(buffer)) {
-            let aligned = &mut buffer[..run.len() / size_of::<K>()];
-            cast_slice_mut(aligned).copy_from_slice(run);
-            sink.take(place, Direction::Along, aligned);
-        }
-    }
-    Ok(())
 }
 
 /// Lists the offsets of the set bits among `len` bits from `start` on, and returns their number.

@@ -1,13 +1,17 @@
-//! Making tighter bounds, by selecting from the sample that has arrived so far.
+//! Making tighter bounds, by selecting from the sample that has arrived so far, and pruning
+//! the sample to the keys between them.
 
 use bytemuck::bytes_of;
 
-use super::{RankQueries, Selection};
+use super::{RankQueries, Selection, columns::Column};
 use crate::{
     Error,
     block::{check::CheckedBlocks, coverage::BoundsHistory},
-    quantile::bounds::{Bounds, safe_share},
-    values::key::SortKey,
+    quantile::{
+        bounds::{Bounds, safe_share},
+        top_k::TopKWriter,
+    },
+    values::key::{SortKey, key_of},
 };
 
 /// The number of the query for a cell's lower bound, which is also its place in the bounds' bytes.
@@ -17,7 +21,7 @@ const UPPER_SIDE: usize = 1;
 
 /// Queries each cell's sample for the keys at the ranks that [`safe_share`] gives, which become its
 /// lower and upper bound.
-struct BoundQueries<'a> {
+struct BoundQueries<'a, 'o> {
     selection: &'a Selection<'a>,
     draws_per_row: f64,
     /// The number of draws that the largest cell has once the tile is complete.
@@ -26,9 +30,11 @@ struct BoundQueries<'a> {
     /// mostly have equal counts.
     rank_cache: [(u64, [u64; 2]); 64],
     keys: &'a mut [u8],
+    /// Where the keys between the new bounds go. `None` once they do not fit.
+    pruned: &'a mut Option<TopKWriter<'o>>,
 }
 
-impl<K: SortKey> RankQueries<K> for BoundQueries<'_> {
+impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
     fn count(&self) -> usize {
         self.selection.quantiles.band.sides()
     }
@@ -70,15 +76,27 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_> {
         }
         Ok(())
     }
+
+    fn keep(&mut self, cell: usize, mut column: Column<K>) {
+        let Some(pruned) = self.pruned else { return };
+        let bound = |side: usize| key_of(self.keys, side * self.selection.cells.count + cell);
+        let lower = bound(LOWER_SIDE).expect("every cell has a lower bound");
+        column.keep_between(lower, bound(UPPER_SIDE).unwrap_or(K::MAX));
+        if pruned.push(column.keys(), column.valid, column.above).is_none() {
+            *self.pruned = None;
+        }
+    }
 }
 
 impl Selection<'_> {
     /// Returns the bytes of tighter bounds, from the blocks so far. `draws` is the number of the
-    /// tile's input chunks along the reduced axes.
+    /// tile's input chunks along the reduced axes. The keys between the bounds go to `pruned`, which
+    /// becomes `None` if they cannot replace the blocks.
     pub(in crate::quantile) fn tighten<K: SortKey>(
         &self,
         draws: u64,
         checked: &mut CheckedBlocks,
+        pruned: &mut Option<TopKWriter>,
     ) -> Result<Vec<u8>, Error> {
         let side_bytes = self.cells.count * size_of::<K>();
         let mut bytes = vec![0; Bounds::bytes(side_bytes, self.quantiles.band.sides())];
@@ -88,7 +106,14 @@ impl Selection<'_> {
         let rank_cache = [(0, [u64::MAX; 2]); 64];
         self.answer::<K>(
             checked,
-            &mut BoundQueries { selection: self, draws_per_row, all_draws, rank_cache, keys },
+            &mut BoundQueries {
+                selection: self,
+                draws_per_row,
+                all_draws,
+                rank_cache,
+                keys,
+                pruned,
+            },
         )?;
         let newest = BoundsHistory::of(keys);
         let history = match self.bounds {
@@ -96,6 +121,7 @@ impl Selection<'_> {
             Some(previous) => previous.history.union(newest).unwrap_or_else(|| {
                 // The history is full. Results cannot be proved against bounds that it does not
                 // record, so the old ones stay.
+                *pruned = None;
                 keys[..side_bytes].copy_from_slice(previous.lower);
                 keys[side_bytes..].copy_from_slice(previous.upper);
                 previous.history

@@ -30,6 +30,8 @@ pub struct Run<'a> {
     pub is_streamed: bool,
     /// The receiver's memory. If `None`, it gets the most that it can use.
     pub work_bytes: Option<u64>,
+    /// The space for a pruned block, as a multiple of the blocks that it would replace.
+    pub pruning_room: f64,
     /// Summed over all that the readers sent.
     pub sent: WrittenBlock,
 }
@@ -55,6 +57,7 @@ impl<'a> Run<'a> {
             feedback: None,
             is_streamed: false,
             work_bytes: None,
+            pruning_room: 1.0,
             sent: WrittenBlock { len: 0, elements: 0, valid: 0 },
         }
     }
@@ -70,6 +73,7 @@ impl<'a> Run<'a> {
     pub fn move_to_random_machine(&mut self, rng: &mut StdRng) {
         self.isa = InstructionSet::available().choose(rng).unwrap();
         self.is_streamed = rng.random();
+        self.pruning_room = *[0.0, 0.5, 1.0, 8.0].choose(rng).unwrap();
         // Less memory than the costs ask for still works, in many slabs. No memory at all means
         // radix passes for one cell at a time, which only few cells can afford.
         let cells: u64 = self.case.tile.chunk_shape.iter().product();
@@ -213,8 +217,16 @@ impl<'a> Run<'a> {
 
     pub fn update_feedback(&mut self, draws: u64) -> Result<(), Error> {
         let exchange = self.exchange();
-        let feedback = self
-            .with_received(|sample| exchange.receiver(&self.case.tile).feedback(sample, draws))?;
+        let held_bytes = self.blocks.iter().map(Vec::len).sum::<usize>() as f64;
+        let mut out = dirty((held_bytes * self.pruning_room) as u64);
+        let (feedback, pruned_len) = self.with_received(|sample| {
+            exchange.receiver(&self.case.tile).feedback(sample, draws, &mut out)
+        })?;
+        if let Some(len) = pruned_len {
+            out.truncate(len);
+            self.compressed_len(&out);
+            self.blocks = vec![out];
+        }
         let lens = (feedback.state.len() as u64, feedback.message.len() as u64);
         assert!(
             self.costs()
@@ -254,6 +266,7 @@ pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
         aggregates_at_readers: rng.random(),
         uses_feedback: rng.random_ratio(3, 4),
         is_on_one_machine: rng.random(),
+        ..ExchangeOptions::default()
     };
     let has_quantiles = run.exchange().name().contains("order statistics");
     let mut inputs: Vec<usize> = (0..case.inputs.len()).collect();
