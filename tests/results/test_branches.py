@@ -39,7 +39,4 @@ def test_branches_filter_and_give_the_same_bytes_as_apart(tmp_path, new_cluster,
         expected = np.stack([result["t2m"].values for _, result in alone])
         assert together[name].values.tobytes() == expected.tobytes()
         assert np.array_equal(together["t2m_count"], alone[0][1]["t2m_count"])
-    # A mean beside a quantile lies so near the limit that other work on the machine decides. The
-    # simulation and `bench/speed/branches.py` hold that case to the same limit.
-    if "t2m_mean" not in apart:
-        assert sent <= 1.1 * sent_apart
+    assert sent <= 1.1 * sent_apart

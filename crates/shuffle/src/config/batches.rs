@@ -19,6 +19,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
+/// While batches and rounds grow, those in flight have at most the inputs before them divided by this
+/// (journal 117).
+const RAMP_DIVISOR: u32 = 2;
+/// A long batch has one round that awaits its acknowledgements, and one that is being read.
+const ROUNDS_IN_FLIGHT: u32 = 2;
+
 /// How many inputs each batch and each round has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batching {
@@ -102,7 +108,7 @@ impl Batching {
     /// The positions of each batch among so many `inputs`.
     fn batches_of(self, inputs: u32) -> impl Iterator<Item = Range<usize>> {
         divide(inputs, move |start| {
-            let before = if self.ramps_up { start } else { u32::MAX };
+            let before = if self.ramps_up { start / RAMP_DIVISOR } else { u32::MAX };
             (before.min(inputs - start) / self.batches_in_flight)
                 .clamp(self.min_inputs, self.max_inputs)
         })
@@ -112,7 +118,7 @@ impl Batching {
     fn rounds_of(self, inputs: u32) -> impl Iterator<Item = Range<usize>> {
         divide(inputs, move |start| match self.rounds {
             Rounds::SendEach { min_inputs, max_inputs } => {
-                (start / 2).clamp(min_inputs, max_inputs)
+                (start / (ROUNDS_IN_FLIGHT * RAMP_DIVISOR)).clamp(min_inputs, max_inputs)
             }
             _ => self.max_round_inputs(),
         })
@@ -268,7 +274,7 @@ mod tests {
         let batching =
             Batching { min_inputs: 1, max_inputs: 4, batches_in_flight: 2, ramps_up, rounds };
         let ends: Vec<_> = batching.batches_of(30).map(|batch| batch.end).collect();
-        assert_eq!(ends, [1, 2, 3, 4, 6, 9, 13, 17, 21, 25, 27, 28, 29, 30]);
+        assert_eq!(ends, [1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 28, 29, 30]);
     }
 
     #[test]
@@ -304,7 +310,7 @@ mod tests {
             batches.block_of_input
         };
         let each = blocks(Rounds::SendEach { min_inputs: 1, max_inputs: 3 });
-        assert_eq!(each, [0, 1, 2, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 10, 11]);
+        assert_eq!(each, [0, 1, 2, 3, 4, 5, 6, 7, 8, 8, 9, 10, 11, 12, 13]);
         assert_eq!(blocks(Rounds::SendLast { inputs: 3 }), [&[0; 10][..], &[1; 5]].concat());
     }
 }

@@ -22,7 +22,7 @@ use super::{
     round::RoundBuffer,
 };
 use crate::{
-    config::Rounds,
+    config::{Rounds, Sizing},
     receipts::ReadSummary,
     wire::{
         ReadRequest, RoutingTable,
@@ -158,11 +158,11 @@ impl Batch {
         destination: usize,
         frame: &mut Frame,
     ) -> Vec<FeedbackMessage> {
-        let (owner, frames) = (&self.routes.ownerships[destination].owner, context.sizing().frames);
+        let Sizing { frames, exchange, .. } = context.sizing();
         // Within one machine compression saves no time, and an owner that must load a whole tile
         // needs more memory to decompress it (journal 028).
-        let compresses = frames.may_compress
-            && (context.is_single_pass || !owner.shares_host_with(&context.worker.me));
+        let compresses =
+            frames.may_compress && (context.is_single_pass || !exchange.is_on_one_machine);
         let (ownership, mut used) = (self.routes.ownerships[destination].number, Vec::new());
         while frame.block_bytes() < frames.target_bytes
             && self.next_destination(context) == Some(destination)

@@ -158,6 +158,11 @@ impl Reader {
         in_flight: &Arc<InFlightBatch>,
     ) -> Batch {
         let context = &self.context;
+        if self.feedback.is_some() {
+            // Acknowledgements bring feedback. If the rounds of a long batch ran ahead of them, a
+            // busy owner would be sent more than an idle one (journal 117).
+            drop(context.report_state.wait(Wait::Network, in_flight.sending.write()).await);
+        }
         // Let this node's owner make the feedback that is due first: until it has, all readers send
         // it more than it needs.
         self.owner.wait_for_feedback().await;
@@ -285,6 +290,8 @@ impl Reader {
     /// Waits for a place in the send window, and sends `outgoing` in a task of its own.
     async fn dispatch(self: &Arc<Self>, outgoing: OutgoingFrame) {
         let (reader, window) = (self.clone(), self.context.budgets.send_window.clone());
+        let share = |batch: &Arc<InFlightBatch>| batch.sending.clone().try_read_owned().ok();
+        let unacknowledged: Vec<_> = outgoing.batches.iter().filter_map(share).collect();
         let permit = self.context.report_state.wait(Wait::Network, window.acquire_owned()).await;
         self.context.scope.spawn(async move {
             let OutgoingFrame { frame, owner, ownership, batches, failures, .. } = outgoing;
@@ -292,7 +299,7 @@ impl Reader {
             if !reader.context.report_state.wait(Wait::Network, sending).await {
                 failures.inspect(|failures| _ = failures.try_send(()));
             }
-            drop((permit, batches));
+            drop((permit, unacknowledged, batches));
         });
     }
 

@@ -14,18 +14,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::Peer;
 use parking_lot::Mutex;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{RwLock, mpsc},
+    time::Instant,
+};
 
 use crate::{context::ReportState, wire::frame::Frame};
 
 /// A send buffer holds frames for at most this share of the time since its first batch began, so
-/// that the first samples and their feedback are not delayed (journal 063).
-const LINGER_SHARE: f64 = 0.25;
+/// that the first samples and their feedback are not delayed (journals 063 and 117).
+const LINGER_SHARE: f64 = 0.125;
 
 /// A batch is reported to the leader as being read for as long as this guard lives. Every frame
 /// that has blocks of the batch holds a reference to it.
 pub(super) struct InFlightBatch {
     pub batch: u32,
+    /// Shared by the batch's frames from when they are sent until they are acknowledged.
+    pub sending: Arc<RwLock<()>>,
     report_state: Arc<ReportState>,
 }
 
@@ -33,7 +38,9 @@ impl InFlightBatch {
     /// `None` if `batch` is being read already.
     pub fn begin(report_state: &Arc<ReportState>, batch: u32) -> Option<Arc<Self>> {
         let is_new = report_state.pending().reading.insert(batch);
-        is_new.then(|| Arc::new(Self { batch, report_state: report_state.clone() }))
+        is_new.then(|| {
+            Arc::new(Self { batch, sending: Arc::default(), report_state: report_state.clone() })
+        })
     }
 }
 
@@ -176,13 +183,13 @@ mod tests {
     const AMPLE_BYTES: u64 = 1 << 20;
     const MAX_LINGER: Duration = Duration::from_secs(2);
 
-    /// A buffer that has sent four rounds of a batch that began `age` ago, and never ends.
+    /// A buffer that has sent eight rounds of a batch that began `age` ago, and never ends.
     async fn busy_buffer(age: Duration) -> (SendBuffer, Arc<ReportState>) {
         let buffer = SendBuffer::new(MAX_LINGER);
         buffer.begin_batch();
         tokio::time::advance(age).await;
         let state = Arc::default();
-        for batch in 100..104 {
+        for batch in 100..108 {
             write(&buffer, &state, batch, (1, false));
             assert!(matches!(buffer.decide(AMPLE_BYTES), Flush(_)), "the first rounds do not wait");
         }
@@ -230,7 +237,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_timer_grows_to_its_limit_and_frees_frames_from_a_stuck_batch() {
-        for (age_ms, linger_ms) in [(20, 5), (1000, 250), (60_000, 2000)] {
+        for (age_ms, linger_ms) in [(40, 5), (1000, 125), (60_000, 2000)] {
             let (buffer, state) = busy_buffer(Duration::from_millis(age_ms)).await;
             write(&buffer, &state, 0, (1, false));
             let StartTimer { linger, generation } = buffer.decide(AMPLE_BYTES) else { panic!() };

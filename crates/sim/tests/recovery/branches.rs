@@ -60,12 +60,7 @@ fn branches_send_at_most_1_1_times_what_they_send_apart() {
         (0..24).into_par_iter().for_each(|seed| {
             let sent_apart: f64 = apart.iter().map(|&alone| sent_bytes(seed, &[alone])).sum();
             let ratio = sent_bytes(seed, together) / sent_apart;
-            // An expected failure, with a ceiling at its value today (journal 082).
-            // Once it passes, this fails, and the exemption must go.
-            let is_known_miss = seed == 0 && together == p90_and_mean[0];
-            let is_expected =
-                if is_known_miss { 1.1 < ratio && ratio <= 1.23 } else { ratio <= 1.1 };
-            assert!(is_expected, "seed {seed}: {together:?} sent {ratio} times as much as apart");
+            assert!(ratio <= 1.1, "seed {seed}: {together:?} sent {ratio} times as much as apart");
         });
     }
 }

@@ -227,9 +227,9 @@ mod tests {
         #[test]
         fn any_runs_come_back(
             runs in prop::collection::vec((0..3usize, 0..4096usize), 1..400),
-            shortening in 0..12,
+            shortening in 0..12usize,
         ) {
-            let runs: Vec<_> = runs.iter().map(|&(class, len)| (class, 1 + (len >> shortening))).collect();
+            let runs: Vec<_> = runs.iter().map(|&(class, len)| (class, (len >> shortening) + 1)).collect();
             let [kept, above] = bitmaps(&runs);
             coded_len(&kept, &above);
             coded_len(&kept, &[]);
