@@ -65,7 +65,7 @@ proptest! {
             let _ = run.finish();
             let _ = run.update_feedback(100);
             if run.can_compact() {
-                let _ = run.compact(intact.len());
+                let _ = run.compact(run.blocks.len());
             }
         }
     }
