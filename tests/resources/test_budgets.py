@@ -47,7 +47,7 @@ def test_several_branches_on_one_scan(tmp_path, budgeted, assert_as_without_pres
 
 
 def test_one_slow_disk(tmp_path, budgeted, assert_as_without_pressure):
-    source, dest = synthetic("2019..2019", "160x240"), tmp_path / "out"  # 1.3 GB
+    source, dest = synthetic("2019..2019", "160x480"), tmp_path / "out"  # 2.7 GB
     nodes = budgeted(2, memory_mib=64, scratch_mib=512)
     disk = BadDisk(tmp_path, nodes.disk(2), "slow")
     nodes.add(env=disk.env)

@@ -16,8 +16,11 @@ const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
 /// The cost of sending one bound to one reader: a byte that cannot be compressed, which takes as long
 /// as two bytes of values.
 const MESSAGE_COST_BYTES: f64 = 2.0;
-/// The sample shares to choose from. `BoundsHistory` has room for twice as many versions.
-const SAMPLE_SHARES: [f64; 8] = [0.01, 0.025, 0.055, 0.11, 0.2, 0.33, 0.5, 0.7];
+/// Bounds cost at least this share of the tile's bytes for each group. A schedule then has at most eight, and
+/// `BoundsHistory` has room for those of two owners.
+const MIN_BOUNDS_COST: f64 = 0.0025;
+/// The number of sample shares to choose from. Their odds grow geometrically, from 0.004 to 7.4.
+const CHOICES: usize = 31;
 
 /// The sample shares that send the fewest bytes for all `groups` of quantiles, or none if filtering does not
 /// pay. `draws` is the number of the tile's input chunks along the reduced axes.
@@ -29,7 +32,9 @@ pub(crate) fn sample_shares(
 ) -> Vec<f64> {
     let rows = cells.all_rows() as f64;
     let cell_draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
-    let passing = SAMPLE_SHARES.map(|sample_share| {
+    let shares: [f64; CHOICES] =
+        std::array::from_fn(|at| 1.0 / (1.0 + (5.5 - at as f64 / 4.0).exp()));
+    let passing = shares.map(|sample_share| {
         groups.iter().map(|group| share_passing(group, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
@@ -37,25 +42,27 @@ pub(crate) fn sample_shares(
         if options.is_on_one_machine { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
     let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
     let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
-    let bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
+    let bounds_cost = ((groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes)
+        .max(groups.len() as f64 * MIN_BOUNDS_COST);
 
-    // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
-    let members = |set: usize| (0..SAMPLE_SHARES.len()).filter(move |index| set >> index & 1 == 1);
-    let cost = |&set: &usize| {
-        let (mut cost, mut passed) = (1.0, 1.0);
-        for index in members(set) {
-            let sample_share = SAMPLE_SHARES[index];
-            let saved = (passed - passing[index]) * (1.0 - sample_share);
-            cost += bounds_cost - saved;
-            passed = passing[index];
-        }
-        cost
+    // Dynamic programming, from the last share to the first. `best[at]` is the least cost of the rest
+    // of the tile once bounds are made at `shares[at]`, and the next choice on that way.
+    let mut best = [(0.0, None); CHOICES];
+    let cheapest = |best: &[(f64, Option<usize>)], share: f64, passed: f64, first: usize| {
+        let via = |next: usize| {
+            ((shares[next] - share) * passed + bounds_cost + best[next].0, Some(next))
+        };
+        let stop = ((1.0 - share) * passed, None);
+        (first..CHOICES).map(via).fold(stop, |a, b| if b.0 < a.0 { b } else { a })
     };
+    for at in (0..CHOICES).rev() {
+        best[at] = cheapest(&best, shares[at], passing[at], at + 1);
+    }
+    let (cost, first) = cheapest(&best, 0.0, 1.0, 0);
     // Several groups must beat what they would send as separate requests, so any saving counts.
     let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
-    let best = (0..1 << SAMPLE_SHARES.len()).min_by(|a, b| f64::total_cmp(&cost(a), &cost(b)));
-    let best = best.filter(|set| options.uses_feedback && cost(set) <= max_cost);
-    members(best.unwrap_or(0)).map(|index| SAMPLE_SHARES[index]).collect()
+    let first = first.filter(|_| options.uses_feedback && cost <= max_cost);
+    std::iter::successors(first, |&at| best[at].1).map(|at| shares[at]).collect()
 }
 
 /// The share of the input's bytes that `group` sends with bounds that were made from a `sample_share`, for
