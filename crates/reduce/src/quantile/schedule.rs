@@ -16,11 +16,17 @@ const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
 /// The cost of sending one bound to one reader: a byte that cannot be compressed, which takes as long
 /// as two bytes of values.
 const MESSAGE_COST_BYTES: f64 = 2.0;
-/// Bounds cost at least this share of the tile's bytes for each group. A schedule then has at most eight, and
-/// `BoundsHistory` has room for those of two owners.
-const MIN_BOUNDS_COST: f64 = 0.0025;
+/// The longest schedule. `BoundsHistory` has room for the bounds of two owners.
+const MAX_BOUNDS: usize = 8;
 /// The number of sample shares to choose from. Their odds grow geometrically, from 0.004 to 7.4.
 const CHOICES: usize = 31;
+
+/// A sample share, and the share of the input's bytes that passes the bounds which are made from it.
+#[derive(Clone, Copy)]
+struct Choice {
+    share: f64,
+    passing: f64,
+}
 
 /// The sample shares that send the fewest bytes for all `groups` of quantiles, or none if filtering does not
 /// pay. `draws` is the number of the tile's input chunks along the reduced axes.
@@ -32,37 +38,46 @@ pub(crate) fn sample_shares(
 ) -> Vec<f64> {
     let rows = cells.all_rows() as f64;
     let cell_draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
-    let shares: [f64; CHOICES] =
-        std::array::from_fn(|at| 1.0 / (1.0 + (5.5 - at as f64 / 4.0).exp()));
-    let passing = shares.map(|sample_share| {
-        groups.iter().map(|group| share_passing(group, sample_share, cell_draws)).sum::<f64>()
+    let choices = std::array::from_fn(|at| {
+        let share = 1.0 / (1.0 + (5.5 - at as f64 / 4.0).exp());
+        let passing = groups.iter().map(|group| share_passing(group, share, cell_draws)).sum();
+        Choice { share, passing }
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
     let selection_bytes =
         if options.is_on_one_machine { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
     let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
     let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
-    let bounds_cost = ((groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes)
-        .max(groups.len() as f64 * MIN_BOUNDS_COST);
+    let mut bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
+    let (cost, shares) = loop {
+        let (cost, shares) = cheapest_schedule(&choices, bounds_cost);
+        if shares.len() <= MAX_BOUNDS {
+            break (cost, shares);
+        }
+        bounds_cost *= 1.25;
+    };
+    // Several groups must beat what they would send as separate requests, so any saving counts.
+    let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
+    if options.uses_feedback && cost <= max_cost { shares } else { Vec::new() }
+}
 
-    // Dynamic programming, from the last share to the first. `best[at]` is the least cost of the rest
-    // of the tile once bounds are made at `shares[at]`, and the next choice on that way.
+/// The least cost of any schedule, and its sample shares, by dynamic programming. Costs are in shares
+/// of the tile's bytes.
+fn cheapest_schedule(choices: &[Choice; CHOICES], bounds_cost: f64) -> (f64, Vec<f64>) {
+    // For each choice: the least cost of the rest of the tile after it, and the next choice on that way.
     let mut best = [(0.0, None); CHOICES];
-    let cheapest = |best: &[(f64, Option<usize>)], share: f64, passed: f64, first: usize| {
+    let cheapest = |best: &[(f64, Option<usize>)], Choice { share, passing }, first: usize| {
         let via = |next: usize| {
-            ((shares[next] - share) * passed + bounds_cost + best[next].0, Some(next))
+            ((choices[next].share - share) * passing + bounds_cost + best[next].0, Some(next))
         };
-        let stop = ((1.0 - share) * passed, None);
+        let stop = ((1.0 - share) * passing, None);
         (first..CHOICES).map(via).fold(stop, |a, b| if b.0 < a.0 { b } else { a })
     };
     for at in (0..CHOICES).rev() {
-        best[at] = cheapest(&best, shares[at], passing[at], at + 1);
+        best[at] = cheapest(&best, choices[at], at + 1);
     }
-    let (cost, first) = cheapest(&best, 0.0, 1.0, 0);
-    // Several groups must beat what they would send as separate requests, so any saving counts.
-    let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
-    let first = first.filter(|_| options.uses_feedback && cost <= max_cost);
-    std::iter::successors(first, |&at| best[at].1).map(|at| shares[at]).collect()
+    let (cost, first) = cheapest(&best, Choice { share: 0.0, passing: 1.0 }, 0);
+    (cost, std::iter::successors(first, |&at| best[at].1).map(|at| choices[at].share).collect())
 }
 
 /// The share of the input's bytes that `group` sends with bounds that were made from a `sample_share`, for
