@@ -110,7 +110,8 @@ def run_cdo(folder: Path, threads: int):
 
     def side_by_side(commands):
         cdo = ["cdo", "-s", "-L", "-P", str(threads // 2)]
-        started = [subprocess.Popen([*cdo, *command], cwd=folder) for command in commands]
+        quiet = {"stderr": subprocess.DEVNULL}  # HDF5 reports each attribute that a file lacks.
+        started = [subprocess.Popen([*cdo, *command], cwd=folder, **quiet) for command in commands]
         assert not any([process.wait() for process in started])
 
     side_by_side([f"year{end}", *years[year], f"{end}{year}"] for year in years for end in EXTREMES)

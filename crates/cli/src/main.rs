@@ -23,7 +23,7 @@ use gridshift_tuning::{TUNING_VARIABLE, Tuning, TuningError};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    commands::{access, inspect, job, node, precompute, reductions, schema, status, synth},
+    commands::{access, doctor, inspect, job, node, precompute, reductions, schema, status, synth},
     output::{ExitState, Output},
 };
 
@@ -70,6 +70,8 @@ enum Command {
     Verify(inspect::VerifyCommand),
     /// Write a synthetic hourly t2m as Zarr
     Synth(synth::SynthCommand),
+    /// Check a site before its first job: stores, ports, scratch speed and read bandwidth
+    Doctor(Box<doctor::DoctorCommand>),
     /// Start nodes, and return when they are ready
     Up(launch::UpCommand),
     /// Stop all nodes; unfinished jobs resume after the next `up`
@@ -143,6 +145,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Reductions => Ok(reductions::list(output)),
             Command::Verify(verify) => verify.execute(output).await,
             Command::Synth(synth) => synth.execute(output).await,
+            Command::Doctor(doctor) => doctor.execute(output).await,
             Command::Up(up) => up.execute(output).await,
             Command::Down(down) => down.execute(output).await,
             Command::Node(node) => node.execute().await,

@@ -32,3 +32,9 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
     }
     Ok(stop)
 }
+
+/// A future that is ready after SIGUSR1, which asks a node to finish its work and then leave.
+pub fn drain_requested() -> io::Result<impl Future<Output = ()>> {
+    let mut requests = signal(SignalKind::user_defined1())?;
+    Ok(async move { _ = requests.recv().await })
+}

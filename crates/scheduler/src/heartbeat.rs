@@ -30,6 +30,8 @@ pub struct Heartbeat {
     pub inherited: Vec<(Arc<Attempt>, Assignment)>,
     /// Whether the node is exiting cleanly.
     pub is_leaving: bool,
+    /// Whether the node wants no new work, and will leave once it has none.
+    pub is_draining: bool,
 }
 
 /// What the coordinator tells a node to do, in response to a [`Heartbeat`].

@@ -242,7 +242,7 @@ impl Scheduler {
 
     /// Takes in a node's report, and returns what the node is to do.
     pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> CoordinatorCommand {
-        let Heartbeat { node, mut status, inherited, is_leaving } = heartbeat;
+        let Heartbeat { node, mut status, inherited, is_leaving, is_draining } = heartbeat;
         let (id, capacity) = (node.peer.id, status.capacity);
         if is_leaving {
             self.on_node_lost(now, id, Departure::Left);
@@ -255,6 +255,9 @@ impl Scheduler {
         self.to_probe.extend(status.refusing.iter().filter_map(|&id| members.peer(id)).cloned());
         let reports = std::mem::take(&mut status.attempts);
         let is_new = members.on_heartbeat(now, node, status);
+        if is_draining {
+            members.drain(id);
+        }
         if self.is_shutting_down {
             return CoordinatorCommand::ShutDown;
         }

@@ -179,11 +179,15 @@ pub struct NodeStatus {
     pub local_cache_bytes: u64,
     /// The space that cached chunks take now.
     pub local_cache_used_bytes: u64,
+    /// Whether the node takes no new work, and will leave once it has none.
+    pub is_draining: bool,
 }
 
 /// The cluster, as its coordinator sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// CLUSTER, as the coordinator was given it.
+    pub cluster: String,
     /// The node that is the coordinator.
     pub coordinator: NodeId,
     /// The live nodes.

@@ -138,6 +138,12 @@ impl Error {
         Self::Store { action, object: object.to_string(), cause: Box::new(cause) }
     }
 
+    /// The refusal of a DEST or CLUSTER that lies inside `outer`.
+    pub fn inside(location: &Location, outer: impl std::fmt::Display) -> Self {
+        let problem = format!("it lies inside {outer}\n  Choose a place outside that.");
+        Self::BadLocation { location: location.to_string(), problem }
+    }
+
     /// Whether the request itself is at fault, and nothing was written.
     pub fn is_refusal(&self) -> bool {
         matches!(

@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
-use crate::{Destination, Location, ObjectReader, RecentSince, Result, StoreId};
+use crate::{
+    Destination, Location, ObjectReader, RecentSince, Result, StoreId,
+    commit::probe::check_outside_results,
+};
 
 /// Opens stores by location. A real node uses [`OsStores`], and the simulation has a bucket in
 /// memory that injects faults.
@@ -54,7 +57,8 @@ pub trait StoreProvider: Send + Sync {
         StoreId::of(location)
     }
 
-    /// Refuses a `location` that cannot be DEST or CLUSTER, because it has no put-if-absent.
+    /// Refuses a `location` that cannot be DEST or CLUSTER, because it has no put-if-absent, or
+    /// lies inside a result. Its links must be resolved.
     async fn check_writable(&self, _location: &Location) -> Result<()> {
         Ok(())
     }
@@ -100,6 +104,7 @@ impl StoreProvider for OsStores {
     /// file system that lacks hard links says so at the first write.
     async fn check_writable(&self, location: &Location) -> Result<()> {
         static PASSED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+        check_outside_results(location).await?;
         let Some((bucket, _)) = location.in_bucket() else { return Ok(()) };
         if !PASSED.lock().contains(&bucket.to_string()) {
             Destination::new(location.open()?, location.clone()).probe_put_if_absent().await?;

@@ -1,6 +1,7 @@
 //! The subcommands, except `up` and `down`, which are in [`crate::launch`].
 
 pub mod access;
+pub mod doctor;
 pub mod inspect;
 pub mod job;
 pub mod node;

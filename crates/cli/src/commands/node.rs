@@ -12,7 +12,7 @@ use crate::{
     launch::{Allocation, Launch, logs},
     options::NodeArgs,
     output::ExitState,
-    signals::stop_requested,
+    signals::{drain_requested, stop_requested},
 };
 
 /// How long a stopping node tries to deregister. It must exit even if the network or the store is
@@ -54,6 +54,7 @@ impl NodeCommand {
 
     pub async fn execute(self) -> Result<ExitState> {
         let leave = stop_requested(self.exit_with_stdin)?;
+        let drain = drain_requested()?;
         if let Some(log) = &self.own_log {
             tokio::spawn(logs::rotate(log.clone()));
         } else if let Some(launch) = &self.launch {
@@ -67,7 +68,7 @@ impl NodeCommand {
             if let Some(launch) = &self.launch {
                 launch.require(&self.cluster).await?;
             }
-            run_node(self.cluster.clone(), self.resolve(), leave.clone()).await?;
+            run_node(self.cluster.clone(), self.resolve(), leave.clone(), drain).await?;
             Ok(ExitState::Done)
         };
         tokio::select! {

@@ -70,7 +70,7 @@ fn node_table(nodes: &[NodeStatus]) -> String {
         ["NODE", "HOST", "PID", "THREADS", "MEMORY", "SCRATCH", "LOCAL CACHE"].map(String::from);
     let rows = nodes.iter().take(MAX_NODES_SHOWN).map(|node| {
         [
-            node.id.to_string(),
+            format!("{}{}", node.id, if node.is_draining { " (draining)" } else { "" }),
             node.host.clone(),
             node.pid.to_string(),
             node.threads.to_string(),

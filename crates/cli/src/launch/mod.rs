@@ -13,17 +13,14 @@ use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
-use futures::future::join_all;
-use gridshift_cluster::Error;
+use futures::{StreamExt, future::join_all};
+use gridshift_cluster::{Client, Error, NodeStatus};
 use gridshift_storage::{Location, OsStores, StoreProvider};
 use serde_json::json;
 use tokio::time::timeout;
 
-pub use self::{local::PrivateCluster, record::Launch, slurm::Allocation};
-use self::{
-    slurm::SlurmArgs,
-    watch::{status_if_up, wait_until_stopped},
-};
+pub use self::{local::PrivateCluster, record::Launch, slurm::Allocation, watch::status_if_up};
+use self::{slurm::SlurmArgs, watch::wait_until_stopped};
 use crate::{
     options::{ClientArgs, NodeArgs},
     output::{ExitState, Output, UsageError, units::count},
@@ -31,6 +28,8 @@ use crate::{
 
 /// How long `down` waits for the nodes to end, unless `--patience` is given.
 const DEFAULT_DOWN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `down` waits for a coordinator to say which folder it runs on. A call gives up sooner.
+const COPY_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct UpCommand {
@@ -111,6 +110,7 @@ pub struct DownCommand {
 
 impl DownCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
+        self.refuse_a_copy().await?;
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
         let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
         for launch in &launches {
@@ -126,9 +126,35 @@ impl DownCommand {
         Ok(ExitState::Done)
     }
 
+    /// A copy of CLUSTER has the original's keys and addresses. Unlike another path to the original,
+    /// it has a lease that nobody renews.
+    async fn refuse_a_copy(&self) -> Result<()> {
+        let cluster = &self.cluster;
+        let Ok(Some(status)) = timeout(COPY_CHECK_TIMEOUT, status_if_up(cluster)).await else {
+            return Ok(());
+        };
+        let theirs = OsStores.resolve_links(&status.cluster.parse()?).await?;
+        if theirs != OsStores.resolve_links(cluster).await?
+            && Client::connect(cluster, None).await?.is_deserted().await?
+        {
+            bail!(UsageError(format!(
+                "{cluster} is a copy of {theirs}, on which its nodes run\n  \
+                 Nothing was stopped. Give that folder to stop them."
+            )));
+        }
+        Ok(())
+    }
+
     async fn stop_nodes(&self) -> Result<usize> {
         let client = match self.client.connect_for_query(&self.cluster).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::NoCluster(_))) => {
+                if self.client.in_folder(&self.cluster, self.has_lease()).await? {
+                    bail!(
+                        "{} has a lease but no identity, so it was removed while nodes ran\n  \
+                         They cannot be told to stop. End their processes, and remove the folder.",
+                        self.cluster
+                    );
+                }
                 return Ok(0);
             }
             connected => connected?,
@@ -139,9 +165,29 @@ impl DownCommand {
         let nodes = client.status().await?.nodes;
         client.shut_down().await?;
         let patience = self.client.patience_or(DEFAULT_DOWN_TIMEOUT);
-        if timeout(patience, join_all(nodes.iter().map(wait_until_stopped))).await.is_err() {
-            bail!("some nodes still run {patience:?} after they were told to stop");
+        let if_running = async |node: &NodeStatus| {
+            let NodeStatus { id, pid, host, .. } = node;
+            let stopped = timeout(patience, wait_until_stopped(node)).await;
+            stopped.is_err().then(|| format!("\n  node {id}: process {pid} on {host}"))
+        };
+        let running: Vec<_> =
+            join_all(nodes.iter().map(if_running)).await.into_iter().flatten().collect();
+        if !running.is_empty() {
+            let (some, names) = (count(running.len() as u64, "node"), running.concat());
+            bail!(
+                "{some} did not stop within {patience:?}; a paused one will when it wakes{names}"
+            );
         }
         Ok(nodes.len())
+    }
+
+    async fn has_lease(&self) -> Result<bool> {
+        Ok(self
+            .cluster
+            .open()?
+            .list(Some(&"lease".into()))
+            .next()
+            .await
+            .is_some_and(|it| it.is_ok()))
     }
 }

@@ -46,7 +46,7 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Runs until the cluster is shut down. Fails if it runs another version of the protocol.
+    /// Runs until the cluster is shut down, or the node has drained. Fails if it runs another version of the protocol.
     pub async fn run(mut self) -> Result<(), Error> {
         let (node, timeouts) = (self.node, self.node.timeouts);
         let mut unusable_watcher = UnusableLeaseWatcher::default();
@@ -129,7 +129,7 @@ impl<'a> Follower<'a> {
         Ok(lease)
     }
 
-    /// Follows the holder of `lease` until it shuts the cluster down, or fails to answer.
+    /// Follows the holder of `lease` until the node is to leave, or the holder fails to answer.
     async fn follow(&mut self, lease: &Lease) -> Result<(), ContactFailure> {
         let (node, address) = (self.node, &*lease.holder.address);
         let poll = PollCoordinator(node.info.peer.id);
@@ -154,6 +154,12 @@ impl<'a> Follower<'a> {
             })?;
             let (command, extra_interval) = response.ok_or(ContactFailure::NoResponse)?;
             match command {
+                // The coordinator knew that the node drains, so no assignment can be on its way.
+                CoordinatorCommand::Run(assignments, _)
+                    if heartbeat.is_draining && assignments.is_empty() =>
+                {
+                    return Ok(());
+                }
                 CoordinatorCommand::Run(assignments, attempts) => {
                     node.worker.apply_assignments(&assignments, &attempts);
                     *node.assignments.lock() = Some((lease.clone(), assignments));

@@ -12,7 +12,11 @@ mod options;
 mod os_host;
 
 use std::{
-    sync::{Arc, OnceLock},
+    convert::Infallible,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -45,11 +49,13 @@ use crate::{
     protocol::{CheckStoreAccess, ClientRequest, FetchTrace, PollCoordinator},
 };
 
-/// Runs a node on this machine until `leave` is cancelled or the cluster is shut down.
+/// Runs a node on this machine until `leave` is cancelled or the cluster is shut down. Once `drain`
+/// is ready, the node takes no new work, and leaves when it has none.
 pub async fn run_node(
     cluster: Location,
     options: NodeOptions,
     leave: CancellationToken,
+    drain: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     NodeOptions::check_memory(options.memory_bytes)?;
     let (host, listener) = OsHost::for_node(&cluster, &options).await?;
@@ -76,7 +82,13 @@ pub async fn run_node(
         volume.add_cache(CacheRank::SentBlocks, node.worker.scratch_cache());
         node.scope.spawn(volume.keep_headroom());
     }
+    let drain = async {
+        drain.await;
+        node.drain();
+        std::future::pending::<Infallible>().await
+    };
     let outcome = tokio::select! {
+        never = drain => match never {},
         never = dashboard.sample_periodically() => match never {},
         never = gridshift_runtime::monitor_rss(options.memory_bytes, record_rss) => match never {},
         outcome = node.run(&leave) => outcome,
@@ -119,6 +131,7 @@ pub struct Node {
     /// The lease of the coordinator that the node last sent a heartbeat to, and so must tell if it
     /// leaves.
     reported_to: Mutex<Option<Lease>>,
+    is_draining: AtomicBool,
 }
 
 impl Node {
@@ -159,6 +172,7 @@ impl Node {
             on_job_end: OnceLock::new(),
             assignments: Mutex::default(),
             reported_to: Mutex::default(),
+            is_draining: AtomicBool::default(),
         }))
     }
 
@@ -176,6 +190,13 @@ impl Node {
         timeout(deadline, self.leave_cluster()).await.ok();
         self.stopped.cancel();
         outcome.unwrap_or(Ok(()))
+    }
+
+    /// Asks for no new work, so that [`Self::run`] returns once the node's attempts have ended.
+    pub fn drain(&self) {
+        tracing::info!("the node takes no new work, and leaves once it has none");
+        self.is_draining.store(true, Relaxed);
+        self.worker.status_changed().notify_one();
     }
 
     /// Tells the coordinator that this node is leaving, and releases the lease if it holds it.
@@ -250,6 +271,7 @@ impl Node {
             inherited: inherited.collect(),
             status: self.worker.status(),
             is_leaving: false,
+            is_draining: self.is_draining.load(Relaxed),
         }
     }
 }

@@ -39,6 +39,7 @@ struct LiveNode {
     machine: usize,
     /// Another node of this node's machine was lost, and this node has not reported since.
     is_suspected: bool,
+    is_draining: bool,
 }
 
 /// The job fits no node, and the scratch disks of some nodes have failed.
@@ -106,9 +107,9 @@ impl Membership {
         self.nodes.values().map(|node| &node.info.peer)
     }
 
-    /// The live nodes whose memory pools have at least `min_bytes`, in the order of their ids.
+    /// The nodes that take new work and whose memory pools have at least `min_bytes`, in the order of their ids.
     pub(crate) fn with_memory(&self, min_bytes: u64) -> impl Iterator<Item = NodeId> {
-        let nodes = self.nodes.iter();
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.is_draining);
         nodes
             .filter(move |(_, node)| node.status.capacity.usable_bytes() >= min_bytes)
             .map(|entry| *entry.0)
@@ -152,6 +153,7 @@ impl Membership {
                 status,
                 silence,
                 is_suspected: false,
+                is_draining: false,
             };
             self.nodes.insert(node.info.peer.id, node).is_none()
         };
@@ -159,6 +161,11 @@ impl Membership {
             self.since_last_join = silence;
         }
         is_new
+    }
+
+    /// Gives the node `id` no more work.
+    pub(crate) fn drain(&mut self, id: NodeId) {
+        self.nodes.entry(id).and_modify(|node| node.is_draining = true);
     }
 
     /// Lets the node `id` delay its next heartbeat in a cluster of so many `nodes`, and returns by
@@ -286,7 +293,7 @@ impl Membership {
                 !is_dedicated(other) && is_as_large(other.status.capacity, node.status.capacity)
             };
             let is_left_out = is_dedicated(node) && self.nodes.values().any(can_replace);
-            !node.is_suspected && !is_left_out
+            !node.is_suspected && !node.is_draining && !is_left_out
         });
         eligible.map(|LiveNode { info, status, machine, .. }| EligibleNode {
             id: info.peer.id,
@@ -305,7 +312,7 @@ impl Membership {
 
     /// The live nodes, for `status`.
     pub fn statuses(&self) -> Vec<NodeStatus> {
-        let describe = |LiveNode { info, status, .. }: &LiveNode| NodeStatus {
+        let describe = |LiveNode { info, status, is_draining, .. }: &LiveNode| NodeStatus {
             id: info.peer.id,
             host: info.host.clone(),
             pid: info.pid,
@@ -317,6 +324,7 @@ impl Membership {
             scratch_used_bytes: status.scratch_used_bytes,
             local_cache_bytes: status.local_cache.budget_bytes,
             local_cache_used_bytes: status.local_cache.used_bytes,
+            is_draining: *is_draining,
         };
         self.nodes.values().map(describe).collect()
     }

@@ -86,7 +86,13 @@ impl TestCluster {
         };
         let host = (id.0 / self.per_machine).to_string();
         let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
-        let heartbeat = Heartbeat { node, status, inherited: Vec::new(), is_leaving: false };
+        let heartbeat = Heartbeat {
+            node,
+            status,
+            inherited: Vec::new(),
+            is_leaving: false,
+            is_draining: false,
+        };
         let command = self.scheduler.on_heartbeat(Instant::now(), heartbeat);
         self.settle();
         command

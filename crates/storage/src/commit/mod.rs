@@ -28,7 +28,7 @@ mod claim;
 mod client;
 mod close;
 mod metadata_format;
-mod probe;
+pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;
 mod slot;

@@ -15,6 +15,7 @@ use std::{sync::Arc, time::Duration};
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
 use gridshift_scheduler::{EndReason, FaultLog};
+use gridshift_storage::Location;
 use tokio::time::timeout;
 
 use self::submit::SubmissionPipeline;
@@ -43,8 +44,9 @@ pub(crate) struct ClusterSnapshot {
 
 impl ClusterSnapshot {
     /// As much of the snapshot as `caller` may see.
-    fn redacted_for(self, caller: &Caller) -> ClusterStatus {
+    fn redacted_for(self, caller: &Caller, cluster: &Location) -> ClusterStatus {
         ClusterStatus {
+            cluster: cluster.to_string(),
             coordinator: self.coordinator,
             nodes: self.nodes,
             jobs: self.jobs.into_iter().map(|job| job.redacted_for(caller)).collect(),
@@ -90,9 +92,9 @@ impl ClientApi {
                 ClientRequest::Withdraw { job, submission } => {
                     self.withdraw(&caller, job, submission).await
                 }
-                ClientRequest::Status => {
-                    Ok(ClientResponse::Cluster(self.snapshot().redacted_for(&caller)))
-                }
+                ClientRequest::Status => Ok(ClientResponse::Cluster(
+                    self.snapshot().redacted_for(&caller, &self.context.store.location),
+                )),
                 ClientRequest::Precompute(request) => {
                     precompute::handle(&self.context, &caller, request).await
                 }

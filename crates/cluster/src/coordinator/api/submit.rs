@@ -15,7 +15,9 @@ use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
 use gridshift_scheduler::{Job, JobRecord, RetryBudget, Subscribers};
-use gridshift_storage::{Destination, Location, ReadAccess, panics};
+use gridshift_storage::{
+    Destination, Error as StoreError, Location, ReadAccess, StoreProvider, panics,
+};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -220,6 +222,9 @@ impl SubmissionPipeline {
             Caller::User(user) => user.clone(),
             Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
         };
+        if !submission.sink {
+            check_outside_sources(&submission, &real_dest, context.scope.host().stores()).await?;
+        }
         let dest = context.destination(&submission.dest)?;
         if !submission.sink
             && let Some(job) = self.join(&dest, &real_dest, &request_hash, id, &user).await?
@@ -233,7 +238,7 @@ impl SubmissionPipeline {
         let claim = if submission.sink {
             None
         } else {
-            context.scope.host().stores().check_writable(&submission.dest).await?;
+            context.scope.host().stores().check_writable(&real_dest).await?;
             Some(dest.claim(hash, &metadata, id.0, gridshift_formats::metadata_format()).await?)
         };
         let term = context.lease.term();
@@ -341,4 +346,22 @@ impl SubmissionPipeline {
         });
         is_idle == Some(true)
     }
+}
+
+/// Refuses a DEST inside a source, where it could take the place of a chunk. A DEST that is a source
+/// already holds other data, and is refused for that.
+async fn check_outside_sources(
+    submission: &Submission,
+    real_dest: &Location,
+    stores: &dyn StoreProvider,
+) -> Result<(), StoreError> {
+    let others = submission.request.other_sources().into_iter().map(str::parse);
+    let others: Vec<_> = others.collect::<Result<_, _>>()?;
+    for source in others.iter().chain([&submission.source]) {
+        let real_source = stores.resolve_links(source).await?;
+        if *real_dest != real_source && real_dest.is_within(&real_source) {
+            return Err(StoreError::inside(&submission.dest, format!("SOURCE, {source}")));
+        }
+    }
+    Ok(())
 }

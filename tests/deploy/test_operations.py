@@ -1,0 +1,150 @@
+"""`doctor`, draining, `down`, and a DEST that lies where it must not."""
+
+import os
+import shutil
+import signal
+import socket
+
+import pytest
+
+from support import gridshift, tree_hashes, wait_until
+from support.data.archives import chunk_path, weather, write
+from support.data.oracle import Request
+from support.faults import Held
+from support.multi_user import MEAN
+from support.servers.clouds import WebServer
+
+
+def findings(outcome, passed=True) -> dict:
+    return {it["name"]: it["finding"] for it in outcome["checks"] if it["passed"] == passed}
+
+
+def test_doctor_passes_a_sound_site_and_leaves_nothing(tmp_path, s3, new_cluster):
+    source, bucket, nodes = (
+        write(weather(), tmp_path / "in", {"time": 7}),
+        s3.bucket(),
+        new_cluster(2),
+    )
+    (dest := tmp_path / "results").mkdir()
+    places = (
+        f"--source={source}",
+        f"--dest={bucket}/out",
+        f"--dest={dest}",
+        f"--cluster={nodes.location}",
+    )
+    scratch = (f"--scratch={tmp_path}/scratch", "--scratch-budget=16MiB")
+
+    found = findings(gridshift("doctor", *places, *scratch, env=s3.env))
+
+    assert list(found) == ["scratch", "port", "cluster", "nodes", "dest", "source"]
+    assert found["nodes"].startswith("2 nodes")
+    assert " of t2m " in found["source"]
+    assert not [*dest.iterdir(), *(tmp_path / "scratch").iterdir()]
+    assert not s3.client().list_objects_v2(Bucket=bucket.removeprefix("s3://"))["KeyCount"]
+
+
+def test_doctor_names_each_fault(tmp_path, s3):
+    source = write(weather(), tmp_path / "in", {"time": 7})
+    chunk_path(source, 0).write_bytes(b"torn")
+
+    def acknowledge_and_forget(request):
+        request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        if request.command == "PUT":
+            is_new = request.path not in keys
+            keys.add(request.path)
+            return (200, {"ETag": '"1"'}, b"") if is_new else (412, {}, b"")
+        deleted = b"<DeleteResult><Deleted><Key>k</Key></Deleted></DeleteResult>"
+        return 200, {}, deleted if request.command == "POST" else b"<ListBucketResult/>"
+
+    keys = set()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as taken,
+        WebServer(acknowledge_and_forget) as store,
+    ):
+        options = [
+            f"--listen=127.0.0.1:{taken.getsockname()[1]}",
+            f"--scratch={source}/zarr.json/x",
+        ]
+        options += [f"--source={source}", "--dest=s3://bucket", f"--cluster={store.origin}"]
+        outcome = gridshift(
+            "doctor", *options, env=s3.env | {"AWS_ENDPOINT_URL": store.origin}, status=1
+        )
+
+    problems = {
+        "scratch": "cannot write",
+        "port": "cannot listen",
+        "cluster": "no put-if-absent",
+        "dest": "does not list",
+        "source": "t2m/c/0/0/0",
+    }
+    for name, problem in problems.items():
+        assert problem in findings(outcome, passed=False)[name]
+
+
+@pytest.mark.parametrize("on_s3", [False, True])
+def test_a_dest_inside_its_source_or_another_dest_is_refused(tmp_path, s3, new_cluster, on_s3):
+    nodes, home = new_cluster(1, env=s3.env), s3.bucket() if on_s3 else tmp_path / "data"
+    write(weather(), tmp_path / "data/in", {"time": 100})
+    (tmp_path / "link").symlink_to(tmp_path / "data")
+    if on_s3:
+        s3.upload(tmp_path / "data/in", f"{home}/in")
+    nodes.run(f"{home}/in", f"{home}/out", *MEAN)
+    before = tree_hashes(folder := s3.path(home) if on_s3 else home)
+
+    for start in [home] if on_s3 else [home, tmp_path / "link"]:
+        for dest, outer in [("in/t2m/c/9", "SOURCE"), ("out/more/t2m", "the result")]:
+            error = nodes.run(f"{home}/in", f"{start}/{dest}", *MEAN, status=2)["error"]
+            assert f"inside {outer}" in error
+
+    assert tree_hashes(folder) == before
+    nodes.run(f"{home}/in", f"{home}/in2", *MEAN)
+
+
+@pytest.mark.parametrize("others", [0, 1])
+def test_a_draining_node_finishes_its_work_and_takes_no_more(tmp_path, new_cluster, others):
+    """It is the coordinator too. A job that finds no other node waits for one."""
+    source, nodes = write(weather(365), tmp_path / "in", {"time": 5}), new_cluster(1)
+    request, (draining,) = Request(reduce=("median",), by="year"), nodes.nodes
+    other_source = write(weather(365), tmp_path / "other", {"time": 5})
+    with Held(chunk_path(source, 40)) as held:
+        first = nodes.submit(source, tmp_path / "first", *request)
+        held.wait_for_reader()
+        draining.send_signal(signal.SIGUSR1)
+        wait_until(lambda: nodes.status()["nodes"][0]["is_draining"], "the node to drain")
+        second = nodes.submit(other_source, tmp_path / "second", *request)
+        if others:
+            nodes.add(others)
+            nodes.wait(second)
+        assert draining.poll() is None
+    assert draining.wait(120) == 0
+    gridshift("verify", tmp_path / "first")
+    if not others:
+        gridshift("verify", tmp_path / "second", status=1)
+        nodes.add(1)
+    assert [nodes.wait(job)["input_chunks"] for job in (first, second)] == [73, 73]
+    request.check(source, tmp_path / "first")
+    request.check(other_source, tmp_path / "second")
+
+
+def test_down_on_a_copy_stops_nothing(tmp_path, new_cluster):
+    nodes = new_cluster(2)
+    shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
+    assert "a copy" in gridshift("down", tmp_path / "copy", status=2)["error"]
+    (tmp_path / "link").symlink_to(nodes.location)
+    assert gridshift("down", tmp_path / "link")["nodes_stopped"] == 2
+
+
+def test_down_names_a_node_that_does_not_stop(new_cluster):
+    nodes = new_cluster(1, "--silence=60s")
+    (paused,) = nodes.add(1, "--silence=60s")
+    os.kill(paused.pid, signal.SIGSTOP)
+    error = gridshift("down", nodes.location, "--patience=3s", status=1)["error"]
+    assert f"process {paused.pid} " in error
+    os.kill(paused.pid, signal.SIGCONT)
+    wait_until(lambda: paused.poll() is not None, "the woken node to leave")
+
+
+def test_down_says_that_the_folder_was_removed(new_cluster):
+    nodes = new_cluster(1)
+    (nodes.location / "identity.pem").unlink()
+    assert "End their processes" in gridshift("down", nodes.location, status=1)["error"]
