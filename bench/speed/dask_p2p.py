@@ -16,6 +16,7 @@ import dask
 import dask.array as da
 import netCDF4
 import numpy as np
+import xarray as xr
 import zarr
 from distributed import Client
 from zarr.codecs import ZstdCodec
@@ -67,6 +68,16 @@ def read_hours(path: Path, hours: slice) -> np.ndarray:
 def open_maps(source: str) -> tuple[da.Array, dict]:
     """The stored numbers of `t2m`, and its attributes. NetCDF files are read without xarray and its
     locks, which a worker with one thread does not need."""
+    if paths := sorted(Path(source).glob("*.grib")):
+        # The first call, which is not timed, leaves cfgrib's index beside each file.
+        options = {"engine": "cfgrib", "chunks": {"time": HOURS_TO_A_TASK}, "parallel": True}
+        joining = {
+            "combine": "nested",
+            "concat_dim": "time",
+            "coords": "minimal",
+            "compat": "override",
+        }
+        return xr.open_mfdataset(paths, **options, **joining)["t2m"].data, {}
     if not (paths := sorted(Path(source).glob("*.nc"))):
         array = zarr.open_array(f"{source}/t2m", mode="r")
         return da.from_zarr(array, chunks=(HOURS_TO_A_TASK, -1, -1)), dict(array.attrs)

@@ -25,7 +25,7 @@ import xarray as xr
 from bench.common import answers, fields
 from bench.common.measures import require_same_bytes
 from bench.speed.one_machine import measure, ready_dask
-from support import MAIN_JOB, gridshift
+from support import MAIN_JOB, Cluster, gridshift
 
 SEED = 7
 EXTREMES = ("min", "max")
@@ -92,24 +92,23 @@ def report(name: str, runs):
         print(f"{name:10} {unit:4} median {statistics.median(times):6.2f} s of {each}", flush=True)
 
 
-def time_dask(folder: Path) -> tuple[float, float]:
+def time_dask(folder: Path, source="hourly") -> tuple[float, float]:
     (scratch := folder / "dask/scratch").mkdir(parents=True)
-    with ready_dask("p90", folder / "hourly", scratch.parent, "zstd:1") as (pids, run):
+    with ready_dask("p90", folder / source, scratch.parent, "zstd:1") as (pids, run):
         figures = measure(pids, run, scratch)
-    ours, theirs = (answers.found(folder / out, "p90") for out in ("out/hourly", "dask/out"))
+    ours, theirs = (answers.found(folder / out, "p90") for out in (f"out/{source}", "dask/out"))
     np.testing.assert_array_equal(theirs, ours)
     shutil.rmtree(scratch.parent)
     return figures["wall_s"], figures["cpu_s"]
 
 
-def run_cdo(folder: Path, threads: int):
+def run_cdo(folder: Path, paths: list[Path], threads: int):
     """CDO counts values in 101 bins between each cell's extremes, and so reads the files thrice.
     It decompresses on one thread, so whatever can run side by side does."""
-    paths = sorted((folder / "hourly").iterdir())
     years = {year: ["-mergetime", "[", *paths[12 * year :][:12], "]"] for year in (0, 1)}
 
     def side_by_side(commands):
-        cdo = ["cdo", "-s", "-L", "-P", str(threads // 2)]
+        cdo = ["cdo", "-s", "-L", "-f", "nc", "-b", "F32", "-P", str(threads // 2)]
         quiet = {"stderr": subprocess.DEVNULL}  # HDF5 reports each attribute that a file lacks.
         started = [subprocess.Popen([*cdo, *command], cwd=folder, **quiet) for command in commands]
         assert not any([process.wait() for process in started])
@@ -120,10 +119,10 @@ def run_cdo(folder: Path, threads: int):
     )
 
 
-def time_cdo(folder: Path, threads: int):
-    report("CDO", [timed(folder, threads, run=run_cdo)])
-    found = np.concatenate([xr.load_dataset(folder / f"cdo{year}")["t2m"] for year in (0, 1)])
-    error = np.abs(found - answers.found(folder / "out/hourly", "p90"))
+def time_cdo(folder: Path, threads: int, source="hourly", pattern="*.nc", variable="t2m"):
+    report("CDO", [timed(folder, sorted((folder / source).glob(pattern)), threads, run=run_cdo)])
+    years = [xr.load_dataset(folder / f"cdo{year}")[variable].squeeze() for year in (0, 1)]
+    error = np.abs(np.stack(years) - answers.found(folder / "out" / source, "p90"))
     print(f"CDO is off by {error.mean():.3f} K on average, and by {error.max():.3f} K at most")
 
 
@@ -151,8 +150,23 @@ def plan_daily_files(folder: Path, options):
     for day in range(options.daily_files):
         with create(folder / f"daily/{day:05}.nc", 24 * day + np.arange(24), (2, 2)) as file:
             file.createVariable("t2m", "f4", list(file.dimensions), "zlib")[:] = 0
-    command = ("plan", folder / "daily", *MAIN_JOB, "--sel=time=2019..2020")
-    report("planning", [timed(*command) for _ in range(options.repeats)])
+    time.sleep(3)  # A file that has just changed is not cached.
+    request = (*MAIN_JOB, "--sel=time=2019..2020")
+    cache = {"XDG_CACHE_HOME": tempfile.mkdtemp(dir=folder)}
+    plans = [
+        timed("plan", folder / "daily", *request, env=cache) for _ in range(options.repeats + 1)
+    ]
+    report("indexing", plans[:1])
+    report("planning", plans[1:])
+    with Cluster(folder / "cluster", env=cache) as cluster:
+        cluster.add(1, "--memory=8GiB")
+        accepted = []
+        for number in range(options.repeats):
+            start = time.perf_counter()
+            job = cluster.submit(folder / "daily", folder / f"daily{number}", *request)
+            accepted.append(time.perf_counter() - start)
+            cluster.wait(job)
+    print("a cluster plans and accepts the job in", *(f"{it:.2f}" for it in accepted), "s")
 
 
 def main():

@@ -2,6 +2,7 @@
 
 import itertools
 import tempfile
+import time
 from pathlib import Path
 
 import eccodes
@@ -18,6 +19,7 @@ from support import gridshift
 from support.data.archives import weather
 from support.data.grib import T2M, dated, message, open_grib, write_grib
 from support.data.oracle import open_zarr
+from support.multi_user import MultiUserCluster
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.recent]
 
@@ -285,6 +287,17 @@ def test_a_real_file_on_a_projection_is_refused():
     path = Path(iris_sample_data.path, "polar_stereo.grib2")
     with pytest.raises(python_api.GridshiftError, match=r"no variables|polar_stereo"):
         python_api.source(path)
+
+
+def test_a_users_set_may_take_longer_to_index_than_one_subprocess_may_run(tmp_path, new_cluster):
+    site, times = MultiUserCluster(new_cluster(1), tmp_path), xr.date_range("2019", periods=200)
+    for number, at in enumerate(times.values):
+        with open(site.ada / f"{number}.grib", "wb") as file:
+            file.write(message(WHOLE + number, **dated(at)))
+            file.truncate(3_000_000)  # Each byte of padding is looked at.
+    time.sleep(3)  # A file that has just changed is not cached.
+    site.run("ada", site.ada / "*.grib", site.ada / "out", "--reduce=count")
+    assert (open_zarr(site.ada / "out")["t"] == 200).all()
 
 
 def test_repeated_fields_and_files_on_s3(tmp_path, s3, new_cluster):

@@ -158,6 +158,13 @@ pub enum SourceError {
     )]
     Redefined(Location),
 
+    /// A set of files that takes longer to index than one subprocess may run.
+    #[error(
+        "only some of the files in {0} have been indexed so far\n  \
+         Run the same command again, which goes on from there."
+    )]
+    PartlyIndexed(Location),
+
     /// The target of a reference, which is no longer in the version that the job was planned with.
     #[error(
         "{0} has changed since the job was accepted\n  \
@@ -245,6 +252,9 @@ impl From<&SourceError> for Failure {
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
                 plain(CorruptInput).about(file)
+            }
+            SourceError::PartlyIndexed(folder) => {
+                plain(FailureKind::InsufficientResources).about(folder)
             }
             SourceError::Corrupt { chunk, .. } => plain(CorruptInput).about(chunk),
             SourceError::Redefined(array) | SourceError::Rewritten(array) => {

@@ -6,16 +6,24 @@
 //!           one listing  each one file of the cache                           └─ no ─► read ──┘
 //! ```
 
-use std::{num::NonZero, time::Duration};
+use std::{
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{ObjectReader, RecentSince, Version, panics};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::index_cache::CachedShard;
-use crate::{Result, SourceError};
+use crate::{CatalogQuery, Result, SourceError};
 
 /// A shard is saved as soon as it is done, so a subprocess that is killed loses little work.
 const SHARDS: usize = 64;
@@ -23,6 +31,13 @@ const SHARDS: usize = 64;
 const MAX_THREADS: usize = 16;
 /// A file that changed less long ago is not cached: it could change again within its timestamp.
 const SETTLE_TIME: Duration = Duration::from_secs(2);
+
+/// How many files in an object store are read at once.
+const CONCURRENT_OBJECTS: usize = 32;
+/// A round of indexing ends after this long: a third of the time that a subprocess may take.
+const ROUND_TIME: Duration = Duration::from_secs(20);
+/// A round also ends once the process has had half of the CPU time of a user's subprocess.
+const ROUND_CPU_TIME: Duration = Duration::from_millis(2500);
 
 /// Reads the headers of one format.
 pub(crate) trait Indexer: Clone + Send + Sync + 'static {
@@ -71,7 +86,10 @@ pub(crate) async fn index_files<I: Indexer>(
     objects: &ObjectReader,
     keys: &[String],
     indexer: I,
+    query: &CatalogQuery,
 ) -> Result<Vec<I::File>> {
+    let round =
+        Arc::new(Round { start: query.indexes_in_rounds.then(Instant::now), ..Round::default() });
     let settled = objects.clone().with_recent_files(RecentSince::ago(SETTLE_TIME));
     let mut shards = vec![Vec::new(); SHARDS];
     for (at, (key, version)) in keys.iter().zip(settled.versions(keys.to_vec()).await?).enumerate()
@@ -79,7 +97,8 @@ pub(crate) async fn index_files<I: Indexer>(
         shards[xxh3_64(key.as_bytes()) as usize % SHARDS].push((at, key.clone(), version));
     }
     let index = |(number, files): (usize, Vec<Listed>)| {
-        let shard = index_shard(objects.clone(), number, files, indexer.clone());
+        let shard =
+            index_shard(objects.clone(), number, files, indexer.clone(), Arc::clone(&round));
         async move {
             if objects.are_remote() {
                 return shard.await;
@@ -89,30 +108,57 @@ pub(crate) async fn index_files<I: Indexer>(
         }
     };
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-    let at_once = if objects.are_remote() { SHARDS } else { threads };
+    let at_once = if objects.are_remote() { CONCURRENT_OBJECTS } else { threads };
     let shards = shards.into_iter().enumerate().filter(|(_, files)| !files.is_empty());
     let mut files = stream::iter(shards).map(index).buffered(at_once).try_concat().await?;
+    if round.has_ended.load(Relaxed) {
+        return Err(SourceError::PartlyIndexed(objects.address("")).into());
+    }
     files.sort_unstable_by_key(|(at, _)| *at);
     Ok(files.into_iter().map(|(_, file)| file).collect())
 }
 
+/// One pass over a set of files.
+#[derive(Default)]
+struct Round {
+    /// When the pass began, if it may end early.
+    start: Option<Instant>,
+    /// Set only once something has been saved, so that the next round gets further.
+    has_ended: AtomicBool,
+}
+
+impl Round {
+    fn is_overdue(&self) -> bool {
+        let cpu_time =
+            || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        self.start.is_some_and(|start| start.elapsed() > ROUND_TIME || cpu_time() > ROUND_CPU_TIME)
+    }
+}
+
+/// The `listed` files, or only some of them if the `round` ends.
 async fn index_shard<I: Indexer>(
     objects: ObjectReader,
     number: usize,
     listed: Vec<Listed>,
     indexer: I,
+    round: Arc<Round>,
 ) -> Result<Vec<(usize, I::File)>> {
     let mut shard = CachedShard::load(I::FORMAT, &objects.address(""), number);
     let mut files = Vec::with_capacity(listed.len());
-    for (at, key, version) in listed {
+    let mut can_save = true;
+    for (at, key, version) in listed.into_iter().take_while(|_| !round.has_ended.load(Relaxed)) {
         let cached = shard.get(&key).filter(|index| index.version == version);
         let mut file = cached.and_then(|index| indexer.load(&objects, &key, index));
         if file.is_none() {
-            let index = I::index(&objects, &key).await.inspect_err(|_| shard.save())?;
+            let index = I::index(&objects, &key).await.inspect_err(|_| _ = shard.save())?;
             file = indexer.load(&objects, &key, &index);
             // The version of a file that has not settled differs by its mark.
             if index.version == version {
                 shard.insert(key, index);
+                if can_save && round.is_overdue() {
+                    can_save = shard.save();
+                    round.has_ended.fetch_or(can_save, Relaxed);
+                }
             }
         }
         files.push((at, file.expect("an indexer loads its own index")));

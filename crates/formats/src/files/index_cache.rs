@@ -57,9 +57,11 @@ impl CachedShard {
         self.files.insert(key, index);
     }
 
-    /// Writes the shard, if files were inserted.
-    pub fn save(&self) {
-        let Some(path) = self.path.as_ref().filter(|_| !self.new_parts.is_empty()) else { return };
+    /// Writes the shard, if files were inserted. Returns whether the cache has gained any.
+    pub fn save(&self) -> bool {
+        let Some(path) = self.path.as_ref().filter(|_| !self.new_parts.is_empty()) else {
+            return false;
+        };
         let ((mut parts, mut files), mut numbers) = (Stored::default(), BTreeMap::new());
         for (key, index) in &self.files {
             let mut own = Vec::new();
@@ -73,11 +75,7 @@ impl CachedShard {
         }
         let mut bytes = postcard::to_stdvec(&(parts, files)).expect("an index is plain data");
         bytes.extend(xxh3_128(&bytes).to_le_bytes());
-        if bytes.len() <= MAX_SHARD_BYTES
-            && let Err(error) = write(path, &bytes)
-        {
-            tracing::debug!(%error, "the index of a file set is not cached");
-        }
+        bytes.len() <= MAX_SHARD_BYTES && write(path, &bytes).is_ok()
     }
 }
 

@@ -44,7 +44,8 @@ pub(crate) async fn open(
     query: &CatalogQuery,
 ) -> Result<VirtualStore> {
     let (objects, mut references) = (list.source.reader(stores)?, GribReferences::default());
-    let (indexed, mut files) = (index_files(&objects, &list.keys, GribIndexer).await?, Vec::new());
+    let (indexed, mut files) =
+        (index_files(&objects, &list.keys, GribIndexer, query).await?, Vec::new());
     for (key, (version, contents)) in list.keys.into_iter().zip(indexed) {
         files.push((objects.address(&key), contents));
         references.files.push(Arc::new(Target::Own { key, version: Some(version) }));

@@ -44,7 +44,7 @@ impl NetCdfCatalog {
     ) -> Result<Self> {
         let objects = list.source.reader(stores)?;
         let mut files =
-            index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0])).await?;
+            index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0]), query).await?;
         let attributes = std::mem::take(&mut files[0].attributes);
         let schema = SourceSchema { attributes, ..SourceSchema::default() };
         let mut catalog = Self { schema, variables: BTreeMap::new(), coordinates: BTreeMap::new() };

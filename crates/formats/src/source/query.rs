@@ -22,6 +22,9 @@ pub struct CatalogQuery {
     pub literals: Vec<Literal>,
     /// What the source may refer to, beside its own objects.
     pub access: ReadAccess,
+    /// Whether a long pass over a set of files ends early, with
+    /// [`SourceError::PartlyIndexed`](crate::SourceError::PartlyIndexed). Another call goes on from there.
+    pub indexes_in_rounds: bool,
 }
 
 impl CatalogQuery {
@@ -69,6 +72,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             needs_all_dates: date_dims.is_none(),
             date_dims: date_dims.map(owned).unwrap_or_default(),
             access: ReadAccess::Anywhere,
+            indexes_in_rounds: false,
         }
     }
 }

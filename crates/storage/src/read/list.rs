@@ -52,12 +52,16 @@ async fn list_objects(
 impl FileReader {
     fn list(&self, folder: &str, kind: EntryKind) -> io::Result<Vec<String>> {
         let entries = if self.confined {
-            PathHandle::find(&self.root, folder)?.entries()?
+            let entries = PathHandle::find(&self.root, folder)?.entries()?.into_iter();
+            entries.map(|(name, metadata)| (name, metadata.file_type())).collect::<Vec<_>>()
         } else {
             let describe = |entry: io::Result<std::fs::DirEntry>| {
                 let entry = entry?;
-                let metadata = entry.path().metadata().or_else(|_| entry.metadata())?;
-                Ok((entry.file_name().to_string_lossy().into_owned(), metadata))
+                // Only a link costs a `stat`, which on a shared file system is a round trip.
+                let own = entry.file_type()?;
+                let followed = own.is_symlink().then(|| entry.path().metadata().ok()).flatten();
+                let name = entry.file_name().to_string_lossy().into_owned();
+                Ok((name, followed.map_or(own, |target| target.file_type())))
             };
             let vanished = |error: &io::Error| error.kind() == ErrorKind::NotFound;
             let entries = self.root.join(folder).read_dir()?.map(describe);
@@ -65,7 +69,7 @@ impl FileReader {
                 .filter(|entry| !entry.as_ref().is_err_and(vanished))
                 .collect::<io::Result<_>>()?
         };
-        let is_wanted = |entry: &std::fs::Metadata| {
+        let is_wanted = |entry: &std::fs::FileType| {
             entry.is_symlink()
                 || if kind == EntryKind::File { entry.is_file() } else { entry.is_dir() }
         };

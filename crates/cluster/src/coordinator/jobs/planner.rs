@@ -12,7 +12,9 @@
 use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::{CatalogQuery, open_catalog, request_hash, result_metadata};
+use gridshift_formats::{
+    CatalogQuery, Error as FormatError, SourceError, open_catalog, request_hash, result_metadata,
+};
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_scheduler::JobPlan;
@@ -27,6 +29,9 @@ use crate::{
 /// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
 /// and must cost a user only time.
 const PLANNER_MEMORY_WAITS: u32 = 6;
+
+/// How many subprocesses may index one set of files in turn (journal 123).
+const MAX_INDEX_ROUNDS: u32 = 32;
 
 /// The call to a subprocess that plans one job.
 #[derive(Serialize, Deserialize)]
@@ -56,12 +61,20 @@ pub(crate) struct PlannedJob {
 pub(crate) enum PlanError {
     Refused(Failure),
     Failed(Failure),
+    /// The source is a set of files, and another call will index more of them.
+    Unfinished(Failure),
 }
 
 impl From<Error> for PlanError {
     fn from(error: Error) -> Self {
         let failure = Failure::from(&error);
-        if error.is_refusal() { Self::Refused(failure) } else { Self::Failed(failure) }
+        match error {
+            Error::Store(FormatError::Source(SourceError::PartlyIndexed(_))) => {
+                Self::Unfinished(failure)
+            }
+            _ if error.is_refusal() => Self::Refused(failure),
+            _ => Self::Failed(failure),
+        }
     }
 }
 
@@ -115,17 +128,23 @@ impl Planner {
         let (host, tables) = (context.scope.host(), reference_tables::folder(context, job));
         let call =
             PlanRequest { source: source.clone(), request: request.clone(), quota, access, tables };
-        let mut outcome = self.sandbox.run(host, &call).await;
-        for _ in 1..PLANNER_MEMORY_WAITS {
-            if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
-                Event::PlanningAwaitsMemory {}.emit();
-                outcome = self.sandbox.run(host, &call).await;
+        let (mut waits, mut rounds) = (1, 1);
+        let outcome = loop {
+            match self.sandbox.run(host, &call).await {
+                Err(SandboxError::NoFreeMemory) if waits < PLANNER_MEMORY_WAITS => {
+                    Event::PlanningAwaitsMemory {}.emit();
+                    waits += 1;
+                }
+                Ok(Err(PlanError::Unfinished(_))) if rounds < MAX_INDEX_ROUNDS => rounds += 1,
+                outcome => break outcome,
             }
-        }
+        };
         match outcome {
             Ok(Ok(planned)) => Ok(planned),
             Ok(Err(PlanError::Refused(refusal))) => Err(Error::Refused(refusal)),
-            Ok(Err(PlanError::Failed(failure))) => Err(Error::Failed(failure)),
+            Ok(Err(PlanError::Failed(failure) | PlanError::Unfinished(failure))) => {
+                Err(Error::Failed(failure))
+            }
             Err(SandboxError::NoFreeMemory) => Err(Error::Overloaded),
             Err(SandboxError::Process(error)) => {
                 Err(Error::failed(FailureKind::Internal, format!("cannot plan {source}: {error}")))
@@ -152,7 +171,8 @@ impl PlanRequest {
     /// Runs in the subprocess.
     async fn plan(&self, stores: &dyn StoreProvider) -> Result<PlannedJob, Error> {
         let Self { source, request, quota, access, tables } = self;
-        let query = CatalogQuery { access: access.clone(), ..request.into() };
+        let query =
+            CatalogQuery { access: access.clone(), indexes_in_rounds: true, ..request.into() };
         let catalog = open_catalog(stores, source, &query).await?;
         let plan = JobPlan::new(&*catalog, request, stores)?;
         quota.check(plan.memory_bytes)?;
