@@ -21,6 +21,8 @@ pub(super) struct TopKEntry {
     pub unseen: u64,
     /// How many of the `unseen` values lie above an upper bound.
     pub above: u64,
+    /// How many of the `unseen` values equal the cell's last key, as the dry hours of rain do.
+    pub ties: u64,
     /// The position at which the cell's keys end, and the next cell's begin.
     pub end: u64,
 }
@@ -40,13 +42,19 @@ impl<'a> TopKWriter<'a> {
 
     /// Adds the next cell, which has so many `valid` values. `None` if its `keys` do not fit, or if
     /// they are more than that.
-    pub fn push<K: SortKey>(&mut self, keys: &[K], valid: u64, above: u64) -> Option<()> {
+    pub fn push<K: SortKey>(
+        &mut self,
+        keys: &[K],
+        valid: u64,
+        above: u64,
+        ties: u64,
+    ) -> Option<()> {
         let (index, all_keys) =
             self.builder.rest().split_at_mut_checked(self.cells * size_of::<TopKEntry>())?;
         self.key_bytes += append(&mut &mut all_keys[self.key_bytes..], cast_slice(keys))?;
         let (unseen, end) =
             (valid.checked_sub(keys.len() as u64)?, self.key_bytes / size_of::<K>());
-        let entry = TopKEntry { unseen, above, end: end as u64 };
+        let entry = TopKEntry { unseen, above, ties, end: end as u64 };
         append(&mut &mut index[self.cells_done * size_of::<TopKEntry>()..], bytes_of(&entry))?;
         self.cells_done += 1;
         Some(())

@@ -120,6 +120,36 @@ fn an_owner_that_prunes_holds_a_fraction_of_what_it_was_sent() {
     }
 }
 
+/// The cells range from always wet to nearly always dry, so some answers lie at the edge of the ties.
+#[test]
+fn pruning_counts_the_ties_at_a_lower_bound() {
+    const HOURS: u64 = 3000;
+    for (q, dtype) in [(0.9, Dtype::F32), (0.5, Dtype::F64), (0.5, Dtype::I16)] {
+        let rng = &mut StdRng::seed_from_u64(3);
+        let last_dry = (q * (HOURS - 1) as f64) as u64;
+        let dry_hours = [0, last_dry - 1, last_dry, last_dry + 1, last_dry + 2, HOURS - 9];
+        let bits = |hour, cell: u64| {
+            let is_dry = hour < dry_hours[(cell as usize).min(5)];
+            bits_of(if is_dry { 0.0 } else { rng.random_range(1.0..999.0) }, dtype)
+        };
+        let ops = [Reduction::quantile([q])];
+        let case = Case::table(Encoding::plain(dtype), &ops, [HOURS, CELLS, 1], bits);
+        let mut run = filtered(&case, &shuffled(&case), |run| run.pruning_room = 8.0);
+        let input_bytes = (HOURS * CELLS) as usize * dtype.bytes();
+        assert!(run.blocks[0].len() < input_bytes / 10, "{} of {dtype}", run.blocks[0].len());
+        let expected = Run::plain(&case).finish();
+        // Radix selection and compaction are given the ties as keys.
+        for work_bytes in [Some(0), None] {
+            run.work_bytes = work_bytes;
+            assert_eq!(run.finish(), expected);
+        }
+        if run.can_compact() {
+            run.compact(run.blocks.len()).unwrap();
+            assert_eq!(run.finish(), expected);
+        }
+    }
+}
+
 /// A block names the versions of two owners' bounds in sixteen places.
 #[test]
 fn no_schedule_has_more_than_eight_bounds() {

@@ -48,6 +48,8 @@ struct TransposeBuffer<K> {
 struct ColumnHead<K> {
     lower: K,
     valid: u64,
+    /// The number of values just above `lower` that are not in the column.
+    ties: u64,
     /// The number of filtered rows that reach this cell, minus that of the cell before it. In this
     /// difference array a row costs two additions, however many cells it has.
     filtered_rows: i64,
@@ -76,6 +78,9 @@ pub(super) struct Column<'a, K> {
     upper: K,
     /// The number of values that were not sent because they lie above an upper bound.
     pub above: u64,
+    /// The key just above the lower bound, and how many values beside those in `keys` have it.
+    tied_key: K,
+    ties: u64,
     is_sorted: bool,
 }
 
@@ -84,19 +89,26 @@ impl<K: SortKey> Column<'_, K> {
         &self.keys[..self.len]
     }
 
-    /// Drops the keys that are not above `lower`, and counts and drops those above `upper`.
-    pub fn keep_between(&mut self, lower: K, upper: K) {
-        let (keys, len, mut kept, mut above) = (&mut *self.keys, self.len, 0, 0);
+    /// Drops the keys that are not above `lower`, and counts and drops those above `upper`. Of the keys
+    /// just above `lower` it keeps one, as the last, and returns how many others there are.
+    pub fn prune(&mut self, lower: K, upper: K) -> u64 {
+        let (keys, len, least) = (&mut *self.keys, self.len, lower.raised(1, 0));
+        let (mut kept, mut above) = (0, 0);
+        let mut ties = if least == self.tied_key { self.ties } else { 0 };
         keys[len..len + LANES].copy_from_slice(&[K::MISSING; LANES]);
         vectorised!(self.isa, |simd| for start in (0..len).step_by(LANES) {
             let lanes = lanes_at(keys, start);
             let is_above = simd.above(&lanes, &[upper; LANES]);
-            let mask = simd.above(&lanes, &[lower; LANES]) & !is_above;
+            let is_between = simd.above(&lanes, &[lower; LANES]) & !is_above;
+            let mask = is_between & simd.above(&lanes, &[least; LANES]);
             simd.compress(mask, &lanes, cast_slice_mut(&mut keys[kept..]));
             kept += mask.count_ones() as usize;
             above += u64::from(is_above.count_ones());
+            ties += u64::from((is_between & !mask).count_ones());
         });
-        (self.len, self.above) = (kept, self.above + above);
+        keys[kept] = least;
+        (self.len, self.above) = (kept + usize::from(ties > 0), self.above + above);
+        ties.saturating_sub(1)
     }
 
     /// Drops all keys but those among the cell's `k` greatest values.
@@ -104,8 +116,9 @@ impl<K: SortKey> Column<'_, K> {
         let len = self.len.min(k.saturating_sub(self.above) as usize);
         if let Some([least, _]) = self.at_ranks_from_top([k - 1; 2]) {
             // Fewer than k values lie above the least of the top k. The rest equal it.
-            self.keep_between(least, K::MAX);
-            self.keys[self.len..len].fill(least);
+            let (greater, _) =
+                vectorised!(self.isa, |simd| keep_above(simd, least, self.keys, self.len));
+            self.keys[greater..len].fill(least);
         }
         self.len = len;
     }
@@ -119,22 +132,23 @@ impl<K: SortKey> Column<'_, K> {
     /// Returns the keys at two equal or adjacent ranks, counted from the greatest key. `None` if
     /// they lie outside the cell's bounds.
     pub fn at_ranks_from_top(&mut self, [first, second]: [u64; 2]) -> Option<[K; 2]> {
-        let ranks_from_top =
-            [first.checked_sub(self.above)? as usize, (second - self.above) as usize];
-        (ranks_from_top[1] < self.len)
-            .then(|| {
-                if self.is_sorted {
-                    return ranks_from_top.map(|rank| self.keys[self.len - 1 - rank]);
-                }
-                quickselect::at_ranks_from_top(
-                    self.isa,
-                    self.keys,
-                    self.len,
-                    ranks_from_top,
-                    self.scratch,
-                )
-            })
-            .filter(|[greater, _]| *greater <= self.upper)
+        let ranks = [first.checked_sub(self.above)?, second - self.above];
+        let len = self.len as u64;
+        if ranks[1] >= len + self.ties {
+            return None;
+        }
+        // The ties come after all keys.
+        let mut found = [self.tied_key; 2];
+        if ranks[0] < len {
+            let listed = ranks.map(|rank| rank.min(len - 1) as usize);
+            let [greater, lesser] = if self.is_sorted {
+                listed.map(|rank| self.keys[self.len - 1 - rank])
+            } else {
+                quickselect::at_ranks_from_top(self.isa, self.keys, self.len, listed, self.scratch)
+            };
+            found = [greater, if ranks[1] < len { lesser } else { self.tied_key }];
+        }
+        (found[0] <= self.upper).then_some(found)
     }
 }
 
@@ -144,10 +158,10 @@ fn stride(rows: usize) -> usize {
     ((rows.div_ceil(LANES) + 1) | 1) * LANES
 }
 
-/// The memory for one cell: its column, its share of a [`TransposeBuffer`], and at most 52 bytes
+/// The memory for one cell: its column, its share of a [`TransposeBuffer`], and at most 60 bytes
 /// for its head, end and counts.
 fn cell_bytes(rows: usize, key_bytes: usize) -> usize {
-    (stride(rows) + LANES) * key_bytes + 52
+    (stride(rows) + LANES) * key_bytes + 60
 }
 
 /// The memory for a slab of `cells`, and for one more column as scratch space.
@@ -196,11 +210,12 @@ impl Selection<'_> {
             for (place, (cell, keys)) in
                 slab.zip(columns.keys.chunks_mut(columns.stride)).enumerate()
             {
-                let ColumnHead { lower, mut valid, filtered_rows: more } = columns.heads[place];
+                let ColumnHead { lower, mut valid, ties, filtered_rows: more } =
+                    columns.heads[place];
                 let mut len = columns.ends[place] - place * columns.stride;
                 filtered_rows += more;
                 valid += filtered_rows as u64;
-                if valid > rows as u64 || len as u64 > valid {
+                if valid > rows as u64 || len as u64 + ties > valid {
                     return Err(Error::Malformed("a cell has more values than rows"));
                 }
                 if filtered_rows > 0 {
@@ -219,6 +234,8 @@ impl Selection<'_> {
                         valid,
                         upper,
                         above,
+                        tied_key: lower.raised(1, 0),
+                        ties,
                         is_sorted: false,
                     },
                 )?;
@@ -282,6 +299,7 @@ impl<K: SortKey> Columns<K> {
         self.heads.extend(lower_bounds.map(|lower| ColumnHead {
             lower,
             valid: 0,
+            ties: 0,
             filtered_rows: 0,
         }));
         self.ends.iter_mut().enumerate().for_each(|(cell, end)| *end = cell * self.stride);
@@ -392,6 +410,14 @@ impl<K: SortKey> KeySink<K> for Columns<K> {
                 *to = key;
             }
         }
+    }
+
+    fn count_ties(&mut self, cell: usize, key: K, count: u64) -> bool {
+        let head = &mut self.heads[cell];
+        if key.predecessor() == head.lower {
+            head.ties = super::add_untrusted(head.ties, count);
+        }
+        key.predecessor() <= head.lower
     }
 
     fn count_unseen(&mut self, cell: usize, count: u64) {

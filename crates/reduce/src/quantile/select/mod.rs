@@ -144,7 +144,7 @@ impl Selection<'_> {
         let slab_cells = columns::slab_cells(rows, size_of::<K>(), false, self.work_bytes);
         self.for_each_column::<K>(checked, slab_cells, |_, mut column| {
             column.keep_top(k);
-            out.push(column.keys(), column.valid, column.above).ok_or(Error::CannotCompact)
+            out.push(column.keys(), column.valid, column.above, 0).ok_or(Error::CannotCompact)
         })
     }
 

@@ -12,7 +12,7 @@ use crate::{
     quantile::top_k,
     simd::{LANES, Simd, prefetch, vectorised},
     values::decode::ValueDecoder,
-    values::key::SortKey,
+    values::key::{SortKey, key_of},
 };
 
 /// Spans wait in a queue of this length, so that their bytes can be prefetched.
@@ -29,6 +29,11 @@ pub(super) trait KeySink<K> {
     fn take(&mut self, cell: usize, direction: Direction, keys: &[K]);
     /// Takes a filtered row, of which only the keys at `places` were sent. All others are valid.
     fn take_filtered(&mut self, cells: Range<usize>, places: &[u32], keys: &[K]);
+    /// Notes that `count` of the unseen values have `key`. Returns false if the sink must be given
+    /// them as keys instead.
+    fn count_ties(&mut self, _cell: usize, _key: K, _count: u64) -> bool {
+        false
+    }
     /// Counts valid values that compaction or a filter has left out.
     fn count_unseen(&mut self, cell: usize, count: u64);
 }
@@ -100,9 +105,28 @@ impl<'a, K: SortKey> KeyScan<'a, K> {
         keys: &[u8],
         sink: &mut impl KeySink<K>,
     ) -> Result<(), Error> {
+        let max_rows = self.cells.max_rows() as u64;
         for (place, cell) in self.slab.clone().enumerate() {
             let (entry, keys) = top_k::of_cell::<K>(index, keys, cell)?;
-            sink.count_unseen(place, entry.unseen);
+            let mut unseen = entry.unseen;
+            if entry.ties > 0 {
+                let is_possible = entry.ties <= unseen.min(max_rows);
+                let last = key_of(keys, (keys.len() / size_of::<K>()).saturating_sub(1));
+                let key =
+                    last.filter(|_| is_possible).ok_or(Error::Malformed("its ties have no key"))?;
+                if !sink.count_ties(place, key, entry.ties) {
+                    unseen -= entry.ties;
+                    self.dense.fill(key);
+                    for done in (0..entry.ties as usize).step_by(RUN) {
+                        sink.take(
+                            place,
+                            Direction::Along,
+                            &self.dense[..RUN.min(entry.ties as usize - done)],
+                        );
+                    }
+                }
+            }
+            sink.count_unseen(place, unseen);
             self.above.add_count(place, entry.above);
             for run in keys.chunks(size_of_val(&self.dense)) {
                 let aligned = &mut self.dense[..run.len() / size_of::<K>()];

@@ -81,8 +81,8 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
         let Some(pruned) = self.pruned else { return };
         let bound = |side: usize| key_of(self.keys, side * self.selection.cells.count + cell);
         let lower = bound(LOWER_SIDE).expect("every cell has a lower bound");
-        column.keep_between(lower, bound(UPPER_SIDE).unwrap_or(K::MAX));
-        if pruned.push(column.keys(), column.valid, column.above).is_none() {
+        let ties = column.prune(lower, bound(UPPER_SIDE).unwrap_or(K::MAX));
+        if pruned.push(column.keys(), column.valid, column.above, ties).is_none() {
             *self.pruned = None;
         }
     }
