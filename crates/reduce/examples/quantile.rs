@@ -86,22 +86,6 @@ fn run(
         Owner { exchange: &**exchange, tile: &tile, blocks: Vec::new(), feedback: None, workspace };
     let [mut block, mut packed, mut scratch] =
         [0; 3].map(|_| vec![0; (2 * hours_per_block + 8) * hours[0].len()]);
-    // The first bounds come from a sample of another year, whose file `EARLIER_YEAR` names.
-    if let Ok(path) = std::env::var("EARLIER_YEAR") {
-        let earlier = std::fs::read(path).expect("the file can be read");
-        let share: f64 = std::env::var("EARLIER_SHARE")
-            .map_or(0.05, |share| share.parse().expect("it is a number"));
-        for (number, region) in (0..).zip(order.iter().rev().take((share * len as f64) as usize)) {
-            let bytes = &earlier[region.0[0].start as usize * hours[0].len()..][..hours[0].len()];
-            let chunks = [Chunk { region, bytes }];
-            let round = BlockInputs::whole_batch(number, &chunks);
-            let len = exchange.clone().sender(&tile).write(&round, &mut scratch, &mut block).len;
-            owner.blocks.push(block[..len].to_vec());
-        }
-        owner.update_feedback(len)?;
-        owner.blocks.clear();
-        schedule.retain(|&due| due > share);
-    }
     for (number, regions) in (0..).zip(order.chunks(hours_per_block)) {
         let chunk = |region| Chunk { region, bytes: hours[region.0[0].start as usize] };
         let chunks: Vec<_> = regions.iter().map(chunk).collect();
