@@ -108,6 +108,8 @@ Entries up to 051 use words that have since been replaced: see the
 - [122](122-grib.md) GRIB: our own unpacking, and where cfgrib is not followed
 - [123](123-the-index-cache.md) Caching the index of a file set
 - [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
+- [130](130-groups-by-keys.md) Groups by keys: sections, windows at the owner, and any frequency
+- [131](131-anomalies.md) Anomalies: readers hold the climatology
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [107](107-test-time.md) The time of the whole test suite
 - [109](109-the-table-again.md) The table again, with Dask's fastest sort

@@ -43,7 +43,9 @@ def help_of(*command) -> str:
     return subprocess.check_output([BINARY, *command, "--help"], text=True)
 
 
-@pytest.mark.parametrize("page", ["tutorial", "coming-from-dask", "functions", "reference"])
+@pytest.mark.parametrize(
+    "page", ["tutorial", "climatologies", "coming-from-dask", "functions", "reference"]
+)
 def test_a_page_can_be_followed(tmp_path, page):
     blocks = BLOCK.findall((ROOT / f"docs/{page}.md").read_text())
     assert blocks

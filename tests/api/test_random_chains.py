@@ -100,7 +100,7 @@ def group_by_given_labels(draw, x):
     return Step(f"x.groupby({group}){reduced.code}", reduced.is_exact)
 
 
-@step(lambda x: False, needs_exact=True)
+@step(lambda x: "time" in x.dims and x.dtype != bool and "quantile" not in x.coords, True)
 def grouped_arithmetic(draw, x):
     grouped = f"x.groupby('time.{one_of(draw, free_components(x))}')"
     reduced = reduction(draw, x, "time")

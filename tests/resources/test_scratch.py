@@ -88,3 +88,27 @@ def test_kills_and_restarts_leave_nothing_in_scratch(tmp_path, new_cluster, larg
     gridshift("run", source, dest, *MEDIAN, *options, "--nodes=2")
 
     assert not list(scratch.iterdir())
+
+
+@pytest.fixture(scope="module")
+def thirty_years(tmp_path_factory):
+    days = weather(steps=10958, grid=(120, 120), start="1991-01-01")  # 631 MB
+    return write(days, tmp_path_factory.mktemp("thirty") / "in", {"time": 1}, compressors=None)
+
+
+@pytest.mark.parametrize("by", ["dayofyear:window=5", "time.month"])
+def test_a_climatology_needs_scratch_for_a_tenth_of_its_input(tmp_path, budgeted, thirty_years, by):
+    input_bytes = 10958 * 120 * 120 * 4
+    nodes = budgeted(1, memory_mib=48, scratch_mib=input_bytes // 10 >> 20)
+    request = (f"--by={by}", "--reduce=median", "--chunks=lat=30,lon=30")
+    with nodes.enforced():
+        outcome = nodes.cluster.run(thirty_years, tmp_path / "out", *request)
+    assert outcome["bytes_spilled"] > 0
+    assert input_bytes <= outcome["bytes_read"] <= 1.3 * input_bytes
+    corner = open_zarr(thirty_years)["t2m"][:, :2, :2].astype("f8")
+    if "window" in by:
+        groups = corner.rolling(time=5, center=True).construct("window").groupby("time.dayofyear")
+        expected = groups.median(["time", "window"])
+    else:
+        expected = corner.groupby(by).median()
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"][:, :2, :2], expected)

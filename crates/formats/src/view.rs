@@ -26,7 +26,7 @@ pub struct ViewSource {
 impl ViewSource {
     /// The source of the chunks of `input`, whose stored array is read by `stored`.
     pub fn wrap(stored: Arc<dyn Source>, input: &PipelineInput) -> Arc<dyn Source> {
-        let Some(view) = input.view.clone() else { return stored };
+        let Some(view) = input.view.clone().filter(|_| !input.is_held) else { return stored };
         let width = input.encoding.dtype.bytes();
         let chunk_bytes = (view.largest_chunk_elements() * width as u64).next_multiple_of(64);
         Arc::new(Self { stored, view, width, chunk_bytes })
@@ -45,41 +45,38 @@ impl ViewSource {
             ..memory
         }
     }
+}
 
-    /// Copies the elements of `wanted`, from the view's axis `strides.len()` on, out of the stored
-    /// `chunk`. `from` and `to` start where the earlier axes put them.
-    fn gather(
-        &self,
-        (chunk, from): (&Region, &[u8]),
-        (wanted, to): (&Region, &mut [u8]),
-        strides: &mut Vec<Stride>,
-    ) {
-        let axis = strides.len();
-        let Some(positions) = wanted.0.get(axis) else {
-            return copy_strided(from, to, self.width, strides);
-        };
-        let stride_of =
-            |region: &Region, at: usize| region.0[at + 1..].iter().map(length).product();
-        let (mut position, to_stride): (_, u64) = (positions.start, stride_of(wanted, axis));
-        while position < positions.end {
-            // The longest stretch in which every stored index rises evenly.
-            let (mut start, mut step, mut end) = (0, 0, positions.end);
-            for (at, stored) in self.view.0.iter().enumerate().filter(|(_, own)| own.along == axis)
-            {
-                let all = IndexRun { position: 0, first: 0, step: 1, len: end };
-                let run = stored.indices.as_ref().map_or(&all, |indices| indices.run_at(position));
-                let stride: u64 = stride_of(chunk, at);
-                start += (run.get(position) - chunk.0[at].start) * stride;
-                (step, end) = (step + run.step * stride, end.min(run.end()));
-            }
-            let (len, skipped) = (end - position, (position - positions.start) * to_stride);
-            strides.push(Stride { len: len as usize, from: step as usize, to: to_stride as usize });
-            let (from, to) =
-                (&from[start as usize * self.width..], &mut to[skipped as usize * self.width..]);
-            self.gather((chunk, from), (wanted, to), strides);
-            strides.pop();
-            position = end;
+/// Copies the elements of `wanted`, from the view's axis `strides.len()` on, out of the stored
+/// `chunk`. `from` and `to` start where the earlier axes put them.
+pub(crate) fn gather(
+    (view, width): (&View, usize),
+    (chunk, from): (&Region, &[u8]),
+    (wanted, to): (&Region, &mut [u8]),
+    strides: &mut Vec<Stride>,
+) {
+    let axis = strides.len();
+    let Some(positions) = wanted.0.get(axis) else {
+        return copy_strided(from, to, width, strides);
+    };
+    let stride_of = |region: &Region, at: usize| region.0[at + 1..].iter().map(length).product();
+    let (mut position, to_stride): (_, u64) = (positions.start, stride_of(wanted, axis));
+    while position < positions.end {
+        // The longest stretch in which every stored index rises evenly.
+        let (mut start, mut step, mut end) = (0, 0, positions.end);
+        for (at, stored) in view.0.iter().enumerate().filter(|(_, own)| own.along == axis) {
+            let all = IndexRun { position: 0, first: 0, step: 1, len: end };
+            let run = stored.indices.as_ref().map_or(&all, |indices| indices.run_at(position));
+            let stride: u64 = stride_of(chunk, at);
+            start += (run.get(position) - chunk.0[at].start) * stride;
+            (step, end) = (step + run.step * stride, end.min(run.end()));
         }
+        let (len, skipped) = (end - position, (position - positions.start) * to_stride);
+        strides.push(Stride { len: len as usize, from: step as usize, to: to_stride as usize });
+        let (from, to) = (&from[start as usize * width..], &mut to[skipped as usize * width..]);
+        gather((view, width), (chunk, from), (wanted, to), strides);
+        strides.pop();
+        position = end;
     }
 }
 
@@ -140,7 +137,12 @@ impl Source for ViewSource {
             };
             versions.extend(self.stored.read(std::slice::from_ref(&chunk), buffers)?);
             let to = &mut into[at * stride..];
-            self.gather((&chunk.region, elements), (&input.region, to), &mut Vec::new());
+            gather(
+                (&self.view, self.width),
+                (&chunk.region, elements),
+                (&input.region, to),
+                &mut Vec::new(),
+            );
         }
         Ok(versions)
     }

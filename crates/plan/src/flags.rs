@@ -47,6 +47,8 @@ pub struct RequestFlags {
     pub layout: Layout,
     /// How result chunks are compressed.
     pub codec: Codec,
+    /// Whether the result has no counts, and the extremes of `float32` values in that type.
+    pub compact: bool,
 }
 
 impl RequestFlags {
@@ -83,6 +85,7 @@ impl RequestFlags {
             outputs: vec![WriteOutput { input: operators.len() - 1, name: None, group: None }],
             layout: self.layout,
             codec: self.codec,
+            compact: self.compact,
             history_note: is_method_unused.then(|| format!("--method {}", self.method)),
         }));
         LogicalPlan::new(operators)
@@ -110,7 +113,7 @@ impl RequestFlags {
         flags.isel.sort_by(|a, b| a.dim.cmp(&b.dim));
         flags.method = flags.take_common("method").unwrap_or_default();
         flags.ddof = flags.take_common("ddof").unwrap_or_default();
-        Some(Self { layout: write.layout, codec: write.codec, ..flags })
+        Some(Self { layout: write.layout, codec: write.codec, compact: write.compact, ..flags })
     }
 
     /// The flags for the operators from a scan to `last`, if these are a chain that flags can write.
@@ -274,6 +277,7 @@ impl fmt::Display for RequestFlags {
             each("absent-chunks", changed(self.absent_chunks)),
             each("layout", changed(self.layout)),
             each("codec", changed(self.codec)),
+            Vec::from_iter(self.compact.then(|| "--compact".into())),
         ];
         f.write_str(&options.concat().join(" "))
     }

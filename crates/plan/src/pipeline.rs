@@ -68,6 +68,8 @@ pub struct PipelineInput {
     pub axes: Vec<InputAxis>,
     /// After a selection with gaps, how the input lies in the stored array. `axes` are then the view's.
     pub view: Option<View>,
+    /// Whether readers hold all that the view shows of the stored array, and ignore its chunks.
+    pub is_held: bool,
 }
 
 /// Where an input of a stage is.
@@ -223,6 +225,12 @@ impl PipelineInput {
     pub fn stored_region(&self, region: &Region) -> Region {
         let own = self.region(region);
         self.view.as_ref().map_or_else(|| own.clone(), |view| view.hull(&own))
+    }
+
+    /// If the input is held, its stored chunks that the stage's `region` is made from.
+    pub fn held_chunks(&self, region: &Region) -> Option<Vec<Input>> {
+        let view = self.view.as_ref().filter(|_| self.is_held)?;
+        Some(view.stored_chunks(&self.stored_region(region)))
     }
 
     /// The stored elements along the input's `axis` that are decoded for these `chunks` of it.

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use gridshift_grid::{
     AxisChunks, IndexMap, Input, Region,
-    index::{length, product},
+    index::{length, product, unravel},
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,33 @@ impl View {
         };
         let (index, ranges) = self.0.iter().map(along).unzip();
         Input { index, region: Region(ranges) }
+    }
+
+    /// The stored chunks that hold any of the `stored` region, in C order.
+    pub(crate) fn stored_chunks(&self, stored: &Region) -> Vec<Input> {
+        let numbers: Vec<_> = self
+            .0
+            .iter()
+            .zip(&stored.0)
+            .map(|(axis, own)| axis.chunks.chunks_in(own.clone()))
+            .collect();
+        let chunk = |number| {
+            let place = unravel(number, numbers.iter().map(length));
+            let index: Vec<_> = numbers.iter().zip(place).map(|(own, at)| own.start + at).collect();
+            let ranges = self.0.iter().zip(&index).map(|(axis, &at)| axis.chunks.range(at));
+            Input { region: Region(ranges.collect()), index }
+        };
+        (0..product(numbers.iter().map(length))).map(chunk).collect()
+    }
+
+    /// The size of all that [`Self::stored_chunks`] gives: how many they are, and their elements.
+    pub(crate) fn stored_size(&self, stored: &Region) -> (u64, u64) {
+        let along = |(axis, own): (&ViewedAxis, &Range<u64>)| {
+            let chunks = axis.chunks.chunks_in(own.clone());
+            (length(&chunks), length(&axis.chunks.stored_range(&chunks)))
+        };
+        let (counts, lengths): (Vec<_>, Vec<_>) = self.0.iter().zip(&stored.0).map(along).unzip();
+        (product(counts), product(lengths))
     }
 
     /// The smallest region of the stored array that holds all of the view's `region`.

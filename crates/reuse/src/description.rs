@@ -90,6 +90,7 @@ impl ResultDescription {
         let (input, reduce, min_count) = pipeline.single_aggregate()?;
         let (source, absent_chunks, encoding) = (&arrays[0], input.absent_chunks, &input.encoding);
         if !encoder.can_decode()
+            || encoding.extreme_type.bytes() < 8
             || sub_shuffle.keyed_axis().is_some()
             || sub_shuffle.max_groups() > MAX_GROUPS_PER_AXIS
             || product(sub_shuffle.largest_tile().chunk_shape) > u32::MAX.into()

@@ -34,7 +34,7 @@ mod world;
 pub use checks::auditor::{Promise, Violation};
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
-pub use scenario::formula::{Formula, Values};
+pub use scenario::formula::{Climatology, Formula, Values};
 pub use scenario::workload::{
     ChunkFault, MetadataChange, SharedStore, SourceFormat, ValuePattern, Workload,
 };

@@ -29,6 +29,8 @@ enum Draw {
     Precomputing,
     /// Requests with maps, chains and dependent stages.
     Formulas,
+    /// Requests that group by keys, with windows and anomalies.
+    Climatologies,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
 }
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
         Some(Draw::SharedStores) => Scenario::draw_on_shared_stores,
         Some(Draw::Precomputing) => Scenario::draw_with_precomputing,
         Some(Draw::Formulas) => Scenario::draw_with_formulas,
+        Some(Draw::Climatologies) => Scenario::draw_with_climatologies,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {

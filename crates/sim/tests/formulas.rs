@@ -31,6 +31,19 @@ fn random_formulas_keep_every_promise() {
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
 
+#[test]
+fn random_climatologies_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { label, .. }) if label.contains("day=3..4")),
+        pattern!(Engine(LeaderStarted { label, epoch: 1.., .. }) if label.contains("month=")),
+        pattern!(ReplyLost { key } if key.contains("intermediate")),
+        pattern!(FaultInjected { kind: FaultKind::Kill, phase: FaultPhase::Publishing, .. }),
+    ];
+    let sweep = sweep(0..150, Scenario::draw_with_climatologies, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
 /// The oracle knows the result of the input before the change and after it, and of no mixture.
 #[test]
 fn a_chunk_that_changes_between_two_stages_fails_the_job() {
@@ -65,8 +78,11 @@ fn plans_with_different_answers_never_share_a_hash() {
     };
 
     let mut by_hash = BTreeMap::<_, Vec<_>>::new();
-    for depth in (1..=3).cycle().take(3000) {
-        let formula = Formula::draw(rng, HOURS, depth);
+    for depth in (1..=3).cycle().take(3000).chain([0; 500]) {
+        let formula = match depth {
+            0 => Formula::draw_grouped(rng, HOURS),
+            _ => Formula::draw(rng, HOURS, depth),
+        };
         let logical = Formula::plan(std::slice::from_ref(&formula), &flags);
         let plan = PhysicalPlan::new(catalog.dataset(), &logical).unwrap();
         let recipe = |index| {

@@ -41,6 +41,8 @@ class Options(TypedDict, total=False):
     """How a rechunk stores periods of unequal length. `gridshift.open` reads both."""
     storage_options: StorageOptions
     """The credentials and endpoint of the result's bucket, as for `gridshift.source`."""
+    compact: bool
+    """Whether to write no `NAME_count`, and to keep `min` and `max` of float32 in float32."""
     nodes: int
     """With `cluster=None`: how many nodes to start. The budgets that follow are per node."""
     memory: int | str
@@ -283,9 +285,9 @@ class Computation(Schema):
 
     def _split(self, options: Options) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags."""
-        layout, codec = options.get("layout"), options.get("codec")
-        for_nodes = {name: it for name, it in options.items() if name not in ("layout", "codec")}
-        plan = logical_plan.to_json(self._outputs(), layout=layout, codec=codec)
+        of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
+        for_nodes = {name: it for name, it in options.items() if name not in of_write}
+        plan = logical_plan.to_json(self._outputs(), **of_write)
         return plan, engine.flags(for_nodes)
 
 

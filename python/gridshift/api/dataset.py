@@ -375,7 +375,7 @@ class Lazy(Selections, Groupable):
     ) -> Any:
         operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
-            return grouped[0]._apply(function, operands, order, named)
+            operands = grouped[0]._ungrouped(operands)
 
         def of_variable(name: str) -> Variable:
             each = [

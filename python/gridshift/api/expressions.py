@@ -111,7 +111,7 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         dropped=frozenset().union(*(form.dropped for form in forms)),
         selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
         periods={dim: period for form in forms for dim, period in form.periods.items()},
-        components=frozenset().union(*(form.components for form in forms)),
+        looked_up=frozenset().union(*(form.looked_up for form in forms)),
         bare=all(form.bare for form in forms),
     )
     if len(set(map(combined.shown, dims))) < len(dims):

@@ -105,13 +105,15 @@ class Groupable(Computation, Elementwise, Reductions):
         if key not in self.dims:
             raise RequestRefused(f"the other operand of a groupby needs the dimension {key!r}")
         like = next(own for own in grouped._variables.values() if own.has(grouping.dim))
+        quantile = self.coords.get("quantile") if self._source else None
+        level = quantile.item() if quantile is not None and quantile.ndim == 0 else None
         looked_up = copy.copy(self)
         looked_up._joint = None
-        like, *tables = in_one_source([like, *self._variables.values()])
+        like, *variables = in_one_source([like, *self._variables.values()])
         looked_up._source = like.source
         looked_up._variables = {
-            name: own.look_up(self._stored(key), like, grouping)
-            for name, own in zip(self._variables, tables, strict=True)
+            name: own.look_up(self._stored(key), like, grouping, level)
+            for name, own in zip(self._variables, variables, strict=True)
         }
         return looked_up
 
@@ -164,6 +166,10 @@ class GroupBy(Resample, Elementwise):
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        return self._array._apply(function, operands, order, named)
+
+    def _ungrouped(self, operands: Sequence[Any]) -> list[Any]:
+        """`operands` with the array in place of this, and the other arrays looked up by its key."""
         if self._grouping.keys[1:] or sum(isinstance(own, GroupBy) for own in operands) > 1:
             raise RequestRefused("arithmetic takes one grouped operand, which has one key")
 
@@ -172,11 +178,11 @@ class GroupBy(Resample, Elementwise):
                 return operand._looked_up(self._array, self._grouping)
             return self._array if operand is self else operand
 
-        return self._array._apply(function, [*map(aligned, operands)], order, named)
+        return [*map(aligned, operands)]
 
     def fillna(self, value: Any) -> Any:
         """The elements, with the `value` of their group in place of NaN."""
-        return self._array.fillna(self._apply("positive", [value]))
+        return self._array.fillna(self._apply("where", [True, value, self]))
 
 
 @dataclass(frozen=True, eq=False)

@@ -48,7 +48,7 @@ class Take:
             periods={
                 dim: it for dim, it in form.periods.items() if keeps_labels or dim not in runs
             },
-            components=frozenset(it for it in form.components if keeps_labels or it[0] not in runs),
+            looked_up=frozenset(it for it in form.looked_up if keeps_labels or it[0] not in runs),
             selections=(*form.selections, (self.dim, repr(runs))),
         )
         return replace(variable, node=node, form=form)

@@ -106,17 +106,25 @@ class Variable:
             node = node.then("map", expr=[{"input": 0}])
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
-    def look_up(self, dim: str, like: Variable, grouping: Grouping) -> Variable:
-        """For each element of `like`, the element along `dim` that has the label of its group."""
+    def look_up(
+        self, dim: str, like: Variable, grouping: Grouping, level: float | None
+    ) -> Variable:
+        """For each element of `like`, the element along `dim` that has the label of its group.
+
+        `level` is the scalar coordinate `quantile`, which xarray then repeats for each element.
+        """
         if dim not in self.form.dims:
             return self
         (key,), along, form = grouping.fields["keys"], grouping.dim, self.form.without([dim])
         periods = {own: shown for own, shown in like.form.periods.items() if own == along}
+        added = [(along, key, None)] if isinstance(key, str) else []
         form = replace(
             form,
             dims=tuple(along if own == dim else own for own in self.form.dims),
             periods={**form.periods, **periods},
-            components=form.components | ({(along, key)} if isinstance(key, str) else set()),
+            looked_up=form.looked_up.union(
+                added, [] if level is None else [(along, "quantile", level)]
+            ),
         )
         fields = {"on": dim, "dim": along, "key": key}
         node = Node("lookup", fields, (as_operand(self.node), like.node))

@@ -35,8 +35,11 @@ class Form:
     """All selections, which tell whether two operands have the same scalar coordinate."""
     periods: Mapping[str, str] = field(default_factory=dict)
     """xarray's name for each resampled dimension."""
-    components: frozenset[tuple[str, str]] = frozenset()
-    """The parts of a dimension's dates, such as `month`, that arithmetic has made coordinates."""
+    looked_up: frozenset[tuple[str, str, float | None]] = frozenset()
+    """The coordinates that grouped arithmetic adds: a dimension, a name, and a value.
+
+    Without a value, it is that part of the dimension's dates, such as `month`.
+    """
     bare: bool = False
     """Whether `keep_attrs` was False."""
 
@@ -63,7 +66,7 @@ class Form:
             dropped=self.dropped.difference(gone),
             selections=tuple((dim, at) for dim, at in self.selections if dim not in gone),
             periods={dim: period for dim, period in self.periods.items() if dim not in gone},
-            components=frozenset(own for own in self.components if own[0] not in gone),
+            looked_up=frozenset(own for own in self.looked_up if own[0] not in gone),
         )
 
     def apply(self, stored: xr.Dataset, names: Sequence[str], source: str) -> xr.Dataset:
@@ -80,8 +83,9 @@ class Form:
             name: result[name].variable.transpose(*order, missing_dims="ignore") for name in names
         }
         result = result.assign(ordered)
-        for dim, component in sorted(self.components):
-            result = result.assign_coords({component: result[f"{dim}.{component}"].variable})
+        for dim, name, value in sorted(self.looked_up, key=str):
+            values = result[f"{dim}.{name}"].data if value is None else [value] * result.sizes[dim]
+            result = result.assign_coords({name: (dim, values)})
         for dim in (dim for dim in self.periods if self.shown(dim) != dim):
             result = result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
         # The order decides whether a coordinate over two of these dimensions is dropped.

@@ -89,6 +89,9 @@ struct FlagArgs {
     /// zstd:3
     #[arg(long, default_value_t)]
     codec: Codec,
+    /// Write no counts of valid values, and keep min and max of float32 values in float32
+    #[arg(long)]
+    compact: bool,
 }
 
 /// The help of `--reduce`, which lists the registry.
@@ -117,6 +120,7 @@ impl From<FlagArgs> for RequestFlags {
             absent_chunks: args.absent_chunks,
             layout: args.layout,
             codec: args.codec,
+            compact: args.compact,
         }
     }
 }

@@ -4,13 +4,13 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use futures::executor::block_on;
 use gridshift_grid::{Input, Region, index::length};
-use gridshift_plan::{Boxes, PipelineInput};
+use gridshift_plan::{Boxes, PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
 use gridshift_storage::Version;
 use tokio::{runtime::Handle, sync::OnceCell};
 
 use super::stored::{StoredChunks, combined};
-use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source};
+use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source, view::gather};
 
 /// The largest input that a reader keeps in memory, where several boxes need the same chunks of it.
 /// A global threshold at a quarter of a degree takes 8 MB. A larger input is read for each box.
@@ -68,14 +68,18 @@ impl Operand {
         boxes: &Boxes,
     ) -> Self {
         let (width, whole) = (input.encoding.dtype.bytes(), &boxes.source_region);
-        let chunk_bytes = input.largest_chunk_elements() * width as u64;
-        let region = input.region(whole);
+        let view = input.view.as_ref().filter(|_| input.is_held);
+        let largest =
+            view.map_or_else(|| input.largest_chunk_elements(), View::largest_chunk_elements);
+        let chunk_bytes = largest * width as u64;
         let all_bytes = |chunks: u64| chunks.saturating_mul(chunk_bytes + CHUNK_ENTRY_BYTES);
-        let is_held =
-            boxes.shared_chunks_of(input).is_some_and(|chunks| all_bytes(chunks) <= MAX_HELD_BYTES);
+        let is_held = input.is_held
+            || boxes
+                .shared_chunks_of(input)
+                .is_some_and(|chunks| all_bytes(chunks) <= MAX_HELD_BYTES);
         let held = is_held.then(|| Held {
-            region,
-            chunks: input.chunks(whole),
+            region: if input.is_held { input.stored_region(whole) } else { input.region(whole) },
+            chunks: input.held_chunks(whole).unwrap_or_else(|| input.chunks(whole)),
             fetched: OnceCell::new(),
             decoding: Mutex::default(),
             decoded: OnceLock::new(),
@@ -86,9 +90,10 @@ impl Operand {
             input: input.clone(),
             width,
             chunk_bytes,
-            max_chunks: held
-                .as_ref()
-                .map_or(boxes.max_chunks_of(input, number) as usize, |held| held.chunks.len()),
+            max_chunks: held.as_ref().map_or_else(
+                || boxes.max_chunks_of(input, number) as usize,
+                |held| held.chunks.len(),
+            ),
             step_bytes: boxes.max_step_elements * width as u64,
             memory: source.read_memory(1, chunk_bytes),
             held,
@@ -111,7 +116,10 @@ impl Operand {
     fn buffer_bytes(&self) -> [u64; 4] {
         let fetch = self.source.fetch_memory(1, self.chunk_bytes);
         let stored_bytes = fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0);
-        [self.step_bytes, self.chunk_bytes, stored_bytes, self.memory.scratch_bytes]
+        // A step of a held view is gathered into the room for a chunk.
+        let chunk_bytes =
+            self.chunk_bytes.max(if self.input.is_held { self.step_bytes } else { 0 });
+        [self.step_bytes, chunk_bytes, stored_bytes, self.memory.scratch_bytes]
             .map(|bytes| bytes.next_multiple_of(64))
     }
 
@@ -168,7 +176,7 @@ impl Operand {
     /// The operand's stored element for each index of `step`, in C order. The chunks that it reads are
     /// taken from `stored` if they were fetched, and their versions are added to `versions`.
     pub fn read<'a>(
-        &self,
+        &'a self,
         step: &Region,
         mut stored: Option<&mut StoredChunks>,
         workspace: &'a mut Workspace,
@@ -184,17 +192,36 @@ impl Operand {
                 &strides,
             );
         };
+        // Where the step starts in the elements of `region`, if it lies there as it should.
+        let in_place = |region: &Region| {
+            let (start, _, strides) = overlap(region, &wanted, &axes, &step.shape());
+            strides
+                .iter()
+                .all(|axis| axis.len == 1 || axis.from == axis.to)
+                .then_some(start * self.width)
+        };
         if let Some(held) = &self.held {
-            align(self.decode_held(held, workspace)?, &held.region, workspace.step);
+            let (mut region, mut elements) = (&held.region, self.decode_held(held, workspace)?);
+            if let Some(view) = self.input.view.as_ref().filter(|_| self.input.is_held) {
+                gather(
+                    (view, self.width),
+                    (region, elements),
+                    (&wanted, workspace.chunk),
+                    &mut Vec::new(),
+                );
+                (region, elements) = (&wanted, &*workspace.chunk);
+            }
+            if let Some(start) = in_place(region) {
+                return Ok(&elements[start..]);
+            }
+            align(elements, region, workspace.step);
             return Ok(workspace.step);
         }
         let chunks = self.input.chunks(step);
         for chunk in &chunks {
             versions.push(self.decode(chunk, &wanted, stored.as_deref_mut(), workspace)?);
-            let (start, _, strides) = overlap(&chunk.region, &wanted, &axes, &step.shape());
-            if chunks.len() == 1 && strides.iter().all(|axis| axis.len == 1 || axis.from == axis.to)
-            {
-                return Ok(&workspace.chunk[start * self.width..]);
+            if let Some(start) = in_place(&chunk.region).filter(|_| chunks.len() == 1) {
+                return Ok(&workspace.chunk[start..]);
             }
             align(workspace.chunk, &chunk.region, workspace.step);
         }

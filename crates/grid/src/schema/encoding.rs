@@ -76,7 +76,7 @@ pub struct Encoding {
     /// CF `_Unsigned`.
     pub unsigned: Option<bool>,
     /// The type in which `min` and `max` are written: `float64`, or for values that it cannot
-    /// hold, a 64-bit integer type (journal 042).
+    /// hold, a 64-bit integer type (journal 042). A plan may narrow it to `float32`.
     pub extreme_type: Dtype,
     /// Whether the values, which are 0 and 1, are booleans in xarray.
     #[serde(default)]

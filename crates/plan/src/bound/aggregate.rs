@@ -44,7 +44,7 @@ pub(super) fn bind(
     let mut arrays = Vec::new();
     for array in &input {
         let array = &with_room_for_keys(graph, id, aggregate, array)?;
-        let counting = count_of(graph, aggregate, array)?;
+        let counting = count_of(graph, aggregate, array, true)?;
         let count = add_reduction(graph, array, counting.clone())?;
         for reduction in &reductions {
             let reduction = bind_labels(graph, reduction.clone(), &counting)?;
@@ -134,10 +134,12 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
 }
 
 /// The node that counts the valid values in each of the groups that `aggregate` makes of `array`.
+/// If it `may_sort`, its input may be another node, which has the elements sorted by key.
 pub(super) fn count_of(
     graph: &mut Graph,
     aggregate: &Aggregate,
     array: &Array,
+    may_sort: bool,
 ) -> Result<AggregateNode, InvalidRequest> {
     let Aggregate { inputs: _, grouping, over, functions: _, min_count } = aggregate;
     let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
@@ -157,6 +159,7 @@ pub(super) fn count_of(
         InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
     };
     let (mut roles, mut grouped, mut keyed) = (vec![AxisRole::Kept; axes.len()], None, None);
+    let mut input = array.node;
     for dim in named {
         roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] =
             AxisRole::Collapsed;
@@ -176,11 +179,12 @@ pub(super) fn count_of(
             ));
         }
         roles[time] = AxisRole::Grouped;
-        match (grouping.resampling()?, &axes[time]) {
-            (Some(how), axis) => {
-                grouped = Some(graph.grouped(axis, how, |graph| split(graph, axis, how))?);
-            }
-            (None, axis) => keyed = Some(keys::bind(graph, axis, grouping)?),
+        let axis = &axes[time];
+        if let Some(how) = grouping.resampling()? {
+            grouped = Some(graph.grouped(axis, how, |graph| split(graph, axis, how))?);
+        } else {
+            let id = keys::bind(graph, may_sort.then_some(input), axis, grouping)?;
+            (input, keyed) = (keys::sort_into_sections(graph, array, &axis.dim, id)?, Some(id));
         }
     }
     // Plain integers have no value for an empty cell, so their extremes are then `float64`. Masked
@@ -189,15 +193,21 @@ pub(super) fn count_of(
         || matches!(min_count, MinCount::AtLeast(2..));
     let is_scan = matches!(graph.nodes[array.node].kind, NodeKind::Scan { .. });
     let needs_nan = may_be_empty && is_scan && encoding.missing.is_empty();
+    let is_narrow = graph.has_narrow_extremes && is_scan && encoding.date_range.is_none();
+    let extreme_type = match encoding.decoded {
+        Dtype::F32 if is_narrow => Dtype::F32,
+        _ if needs_nan => Dtype::F64,
+        _ => encoding.extreme_type,
+    };
     Ok(AggregateNode {
-        input: array.node,
+        input,
         roles,
         time,
         grouped,
         keyed,
         reduction: Reduction::of("count"),
         min_count: *min_count,
-        extreme_type: if needs_nan { Dtype::F64 } else { encoding.extreme_type },
+        extreme_type,
     })
 }
 

@@ -194,7 +194,7 @@ fn call(
         functions: Vec::new(),
         min_count: MinCount::default(),
     };
-    let groups = count_of(graph, &aggregate, input)?;
+    let groups = count_of(graph, &aggregate, input, false)?;
     let needs_nan = has_empty_group(graph, groups.grouped.as_ref(), groups.keyed);
     let outputs = function.outputs.iter().map(|output| output_type(id, output, needs_nan));
     let numpy_type = |input: &&[Array]| {

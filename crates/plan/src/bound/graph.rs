@@ -261,6 +261,8 @@ impl Array {
 /// operators spell out is computed once.
 pub(crate) struct Graph<'a> {
     pub dataset: &'a Dataset,
+    /// Whether the extremes of a `float32` variable have that type.
+    pub has_narrow_extremes: bool,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
     pub keyed: Vec<KeyedGroups>,
@@ -284,6 +286,7 @@ impl<'a> Graph<'a> {
     pub fn new(dataset: &'a Dataset) -> Self {
         Self {
             dataset,
+            has_narrow_extremes: false,
             nodes: Vec::new(),
             periods: Vec::new(),
             keyed: Vec::new(),

@@ -1,22 +1,37 @@
 //! Binding a grouping by keys, such as the month of each time (journal 130).
 //!
-//! A *section* is some consecutive groups with all their elements, and is one tile long.
+//! A *section* is some consecutive groups with all their elements, and is one tile long. The input is
+//! sorted by section, so that the planner can cut between sections as it does between years.
+//!
+//! ```text
+//!   stored   J F M A J F M A J F M A        the month of each chunk
+//!   sorted   J F J F J F | M A M A M A      two sections, each in the order of time
+//! ```
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 use gridshift_failure::Flag;
-use gridshift_grid::{DateComponent, GroupKeys, Integers, InvalidRequest, Labels, index::product};
+use gridshift_grid::{
+    AxisChunks, DateComponent, GroupKeys, IndexMap, Integers, InvalidRequest, Labels,
+    index::{length, product},
+};
 use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
 use super::{
     aggregate::MAX_TILES_PER_AXIS,
-    graph::{Axis, AxisLabels, Graph, key},
+    graph::{Array, Axis, AxisLabels, Graph, NodeId, NodeKind, key},
+    take::Picks,
 };
 use crate::options::{GroupKey, Grouping, KeyLabels};
 
 /// The most groups, over all keys. A task lists the length of each.
 const MAX_GROUPS: u64 = 1 << 16;
+/// The most sections: one for each hour of the day. More would free little further scratch.
+const MAX_SECTIONS: u64 = 24;
+/// The factor by which reading may grow, for halos and for chunks that several sections need. With the
+/// planner's own 5% that stays below 1.3.
+const MAX_READ_AMPLIFICATION: f64 = 1.23;
 
 /// The groups of an aggregate that has keys. They are numbered in C order of their labels.
 pub(crate) struct KeyedGroups {
@@ -28,6 +43,8 @@ pub(crate) struct KeyedGroups {
     /// The labels of the first key in a section. The last section may have fewer.
     pub per_section: u64,
     pub sections: Vec<Section>,
+    /// The position on the grouped axis of each element of each section.
+    positions: IndexMap,
 }
 
 /// The groups of one tile along the grouped axis.
@@ -58,14 +75,18 @@ impl KeyLabels {
     }
 }
 
-/// The index in [`Graph::keyed`] of the groups that `grouping` makes of the `grouped` axis.
+/// The index in [`Graph::keyed`] of the groups that `grouping` makes of the `grouped` axis of `input`.
+/// Without an input they are one section.
 pub(super) fn bind(
     graph: &mut Graph,
+    input: Option<NodeId>,
     grouped: &Axis,
     grouping: &Grouping,
 ) -> Result<usize, InvalidRequest> {
     let window = grouping.neighbours();
-    let known = key(&(grouped, &grouping.keys, window));
+    let chunks =
+        input.and_then(|input| stored_chunks(graph, input, &grouped.dim)).unwrap_or_default();
+    let known = key(&(grouped, &grouping.keys, window, &chunks));
     if let Some(&id) = graph.group_ids.get(&known) {
         return Ok(id);
     }
@@ -81,15 +102,87 @@ pub(super) fn bind(
             return Err(refusal(key, format!("there would be more than {MAX_GROUPS} groups")));
         }
     }
-    let per_section = axes[0].len();
+    let (labels, inner) = (axes[0].len(), product(axes[1..].iter().map(Axis::len)));
+    let is_cheap = |per_section: &u64| {
+        let sections = || groups.iter().map(|group| (group / inner / per_section) as usize);
+        let amplification = |own| read_amplification(own, sections(), window.unwrap_or_default());
+        !chunks.is_empty() && chunks.iter().all(|own| amplification(own) <= MAX_READ_AMPLIFICATION)
+    };
+    let mut lengths: Vec<_> =
+        (1..=MAX_SECTIONS).rev().map(|count| labels.div_ceil(count)).collect();
+    lengths.dedup();
+    let per_section = lengths.into_iter().find(is_cheap).unwrap_or(labels);
+
     let occurring = groups.iter().collect::<BTreeSet<_>>().len() as u64;
-    let has_empty_group = occurring < product(axes.iter().map(Axis::len));
-    let mut keyed =
-        KeyedGroups { axes, window, has_empty_group, per_section, sections: Vec::new() };
-    keyed.sections.push(section(graph, &keyed, &groups, &(0..per_section)).0);
+    let (sections, positions) = Default::default();
+    let has_empty_group = occurring < labels * inner;
+    let mut keyed = KeyedGroups { axes, window, has_empty_group, per_section, sections, positions };
+    let of_labels =
+        |first| section(graph, &keyed, &groups, &(first..labels.min(first + per_section)));
+    let (sections, positions): (_, Vec<_>) =
+        (0..labels).step_by(per_section as usize).map(of_labels).unzip();
+    (keyed.sections, keyed.positions) = (sections, positions.into_iter().flatten().collect());
     graph.keyed.push(keyed);
     graph.group_ids.insert(known, graph.keyed.len() - 1);
     Ok(graph.keyed.len() - 1)
+}
+
+/// The node that has the elements of `array` along `dim` in the order of the sections of the groups `id`.
+pub(super) fn sort_into_sections(
+    graph: &mut Graph,
+    array: &Array,
+    dim: &str,
+    id: usize,
+) -> Result<NodeId, InvalidRequest> {
+    let KeyedGroups { sections, positions, .. } = &graph.keyed[id];
+    if sections.len() == 1 {
+        return Ok(array.node);
+    }
+    Ok(Picks::along(dim, positions.clone()).of_arrays(graph, slice::from_ref(array))?[0].node)
+}
+
+/// The chunks along `dim` of each variable that `node` reads, each with the node's first index in them.
+/// `None` if it reads an earlier result along `dim`, whose chunks are not chosen yet, and are long.
+fn stored_chunks(graph: &Graph, node: NodeId, dim: &str) -> Option<Vec<(AxisChunks, u64)>> {
+    let own = &graph.nodes[node];
+    let Some(at) = own.axes.iter().position(|axis| axis.dim == dim) else {
+        return Some(Vec::new());
+    };
+    let stored = graph.picked_from(&own.axes[at], None, &|_| false);
+    match &own.kind {
+        NodeKind::Map { operands, .. } => {
+            let each = operands.iter().map(|operand| stored_chunks(graph, operand.node, dim));
+            Some(each.collect::<Option<Vec<_>>>()?.concat())
+        }
+        // A climatology that is looked up is small.
+        _ if stored.iter().all(|(axis, _)| axis.dim != dim) => Some(Vec::new()),
+        NodeKind::Scan { variable, .. } => {
+            let grid = &graph.dataset.variables[variable].chunks;
+            let view = graph.view(node, node, grid);
+            let chunks = view.map_or_else(|| grid[at].clone(), |view| view.chunks(at));
+            Some(vec![(chunks, own.axes[at].range.start)])
+        }
+        _ => None,
+    }
+}
+
+/// How often each of `chunks` is read on average, if each element is in the given one of `sections`.
+fn read_amplification(
+    (chunks, start): &(AxisChunks, u64),
+    sections: impl ExactSizeIterator<Item = usize>,
+    window: Window,
+) -> f64 {
+    let len = sections.len() as u64;
+    let holding =
+        |elements: Range<u64>| chunks.chunks_in(start + elements.start..start + elements.end);
+    // For each section, the chunk after the last that it has read.
+    let (mut next, mut reads) = ([0; MAX_SECTIONS as usize], 0);
+    for (at, section) in (0..).zip(sections) {
+        let needed = holding(window.around(at, len));
+        reads += needed.end - needed.start.max(next[section]);
+        next[section] = needed.end;
+    }
+    reads as f64 / length(&holding(0..len)) as f64
 }
 
 /// The section with these `labels` of the first key, and the positions of its elements. `groups` has

@@ -10,6 +10,7 @@ pub(crate) mod aggregate;
 pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
+mod lookup;
 mod map;
 pub(crate) mod result_view;
 pub(crate) mod scan;
@@ -41,6 +42,7 @@ pub(crate) fn bind<'a>(
     plan: &LogicalPlan,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
     let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
+    graph.has_narrow_extremes = plan.has_narrow_extremes();
     for (id, operator) in plan.operators().iter().enumerate() {
         let inputs: Vec<_> =
             operator.inputs().into_iter().map(|input| &yielded[input][..]).collect();
@@ -52,6 +54,7 @@ pub(crate) fn bind<'a>(
                 let (absent_chunks, source) = (AbsentChunks::Error, Some(literal.source()));
                 scan::bind(&mut graph, plan, id, &Scan { variables, absent_chunks, source })?
             }
+            Operator::Lookup(lookup) => lookup::bind(&mut graph, id, lookup, &inputs)?,
             Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
             Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],

@@ -106,7 +106,8 @@ pub(super) fn bind(
         placed.extend(input.iter().map(|array| {
             let variable = wanted.name.as_ref().unwrap_or(&array.variable).clone();
             let group = wanted.group.clone().unwrap_or_default();
-            Placed { group, output, array: Array { variable, ..array.clone() } }
+            let count = array.count.filter(|_| !write.compact);
+            Placed { group, output, array: Array { variable, count, ..array.clone() } }
         }));
     }
     let outputs = distinct_by_variable(&placed, |placed| Some(placed.output));

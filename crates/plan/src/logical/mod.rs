@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use gridshift_grid::InvalidRequest;
 
 use self::operator::{
-    Aggregate, Function, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write,
+    Aggregate, Function, Lookup, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write,
 };
 use crate::options::ChunkSize;
 
@@ -108,6 +108,27 @@ impl LogicalPlan {
         plan
     }
 
+    /// Whether the plan takes extremes, and may keep them in their input's type: its result is
+    /// compact, or stores none of them as it is.
+    pub(crate) fn has_narrow_extremes(&self) -> bool {
+        let is_extreme = |operator: &Operator| {
+            matches!(operator, Operator::Aggregate(Aggregate { functions, .. })
+                if functions.iter().any(|function| ["min", "max"].contains(&&*function.name)))
+        };
+        let is_stored = |mut id: OperatorId| loop {
+            match &self.operators[id] {
+                operator @ Operator::Aggregate(_) => return is_extreme(operator),
+                selection @ (Operator::Select(_) | Operator::Take(_) | Operator::Rechunk(_)) => {
+                    id = selection.inputs()[0];
+                }
+                _ => return false,
+            }
+        };
+        let Write { compact, outputs, .. } = self.write();
+        self.operators.iter().any(is_extreme)
+            && (*compact || !outputs.iter().any(|output| is_stored(output.input)))
+    }
+
     /// The variables that the plan scans in the job's own source. `None` if it leaves the choice to
     /// the source.
     pub fn variables(&self) -> Option<Vec<&str>> {
@@ -163,6 +184,7 @@ impl LogicalPlan {
                 | Operator::Pick(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
+                Operator::Lookup(Lookup { on, dim, .. }) => dims.extend([on.as_str(), dim]),
                 Operator::Rechunk(Rechunk { chunks, .. }) => {
                     let periods =
                         chunks.iter().filter(|(_, size)| matches!(size, ChunkSize::Period(_)));

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     KeyLabels,
-    options::{AbsentChunks, ChunkSize, Codec, Grouping, Layout},
+    options::{AbsentChunks, ChunkSize, Codec, GroupKey, Grouping, Layout},
 };
 
 /// An operator's index in its plan.
@@ -31,6 +31,8 @@ pub enum Operator {
     Select(Select),
     /// Keeps the elements at some positions.
     Take(Take),
+    /// Repeats each element of a climatology for all the times in its group.
+    Lookup(Lookup),
     /// Sets the shape of the tiles.
     Rechunk(Rechunk),
     /// Computes an array from others, element by element.
@@ -59,6 +61,7 @@ impl Operator {
                 vec![*input]
             }
             Self::Take(Take { inputs, .. })
+            | Self::Lookup(Lookup { inputs, .. })
             | Self::Map(Map { inputs, .. })
             | Self::Function(Function { inputs, .. })
             | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
@@ -93,6 +96,21 @@ pub struct Take {
     pub dim: String,
     /// For each dimension, its positions as runs. A run is a start, a step and a count.
     pub positions: BTreeMap<String, Vec<[i64; 3]>>,
+}
+
+/// Takes the element of an array that has the label of each element's group, as xarray does for
+/// `x.groupby("time.month") - climatology`. A label that the array lacks is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lookup {
+    /// The array to take from, and then the one that is grouped. Only the labels of that are used.
+    pub inputs: Vec<OperatorId>,
+    /// The dimension of the groups in the first input.
+    pub on: String,
+    /// The dimension of the second input that is grouped. In the result it replaces `on`.
+    pub dim: String,
+    /// The key of the groups.
+    pub key: GroupKey,
 }
 
 /// Keeps a range of one dimension, or a list of ranges, as xarray's `sel` or `isel` does.
@@ -319,6 +337,9 @@ pub struct Write {
     /// How result chunks are compressed.
     #[serde(default, with = "scalar")]
     pub codec: Codec,
+    /// Whether to leave out the counts, and to store the extremes of `float32` values in that type.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub compact: bool,
     /// Words to add to the result's `history` attribute, after the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_note: Option<String>,

@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use gridshift_grid::{
-    AxisChunks, InvalidRequest,
+    AxisChunks, InvalidRequest, Region,
     index::{length, product, total},
 };
 
@@ -35,12 +35,53 @@ pub(super) const JOINED_ELEMENT_BYTES: u64 = 256;
 /// A map is refused if its inputs would be read more often than this.
 const MAX_READ_AMPLIFICATION: f64 = 16.0;
 
+/// Readers may hold a climatology of this size. Twelve `float64` maps at a quarter of a degree fit.
+const MAX_HELD_BYTES: u64 = 128 << 20;
+/// The most chunks of a held climatology. Every fetch has room for all of them.
+const MAX_HELD_CHUNKS: u64 = 1 << 13;
+/// A climatology is held if each element is used this often, which is more than once by a sub-shuffle.
+const MIN_REPEATS_TO_HOLD: u64 = 64;
+
 /// The start of each box on one axis, and then the end of the last.
 type Edges = Vec<u64>;
 
+/// Like [`choose`], but first marks the `inputs` that readers should hold: small arrays whose elements
+/// are repeated, such as the monthly means behind hourly anomalies (journal 131).
+pub(super) fn choose_holding(
+    stage: &LoweredStage,
+    inputs: &mut [PipelineInput],
+) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
+    let selection = Region(stage.axes.iter().map(|axis| axis.range.clone()).collect());
+    let repeats = |input: &PipelineInput| {
+        let stored = input.stored_region(&selection);
+        let (chunks, elements) = input.view.as_ref()?.stored_size(&stored);
+        let fits = chunks <= MAX_HELD_CHUNKS
+            && elements <= MAX_HELD_BYTES / input.encoding.dtype.bytes() as u64;
+        Some(input.region(&selection).elements() / stored.elements())
+            .filter(|&times| fits && times > 1)
+    };
+    let (repeats, unheld): (Vec<_>, _) =
+        (inputs.iter().map(repeats).collect(), choose(stage, inputs));
+    let is_poor = repeats.iter().flatten().any(|&times| times >= MIN_REPEATS_TO_HOLD)
+        || !matches!(unheld, Ok((_, false)));
+    if is_poor && repeats.contains(&None) {
+        let hold = |(input, times): (&PipelineInput, &Option<_>)| PipelineInput {
+            is_held: times.is_some(),
+            ..input.clone()
+        };
+        let holding: Vec<_> = inputs.iter().zip(&repeats).map(hold).collect();
+        // A join holds nothing.
+        if let held @ Ok((_, false)) = choose(stage, &holding) {
+            inputs.clone_from_slice(&holding);
+            return held;
+        }
+    }
+    unheld
+}
+
 /// The boxes along each axis of `stage`, counted from index 0: what lies before the selection is one
 /// box. Also whether they are so large that the inputs must be joined at the owners instead.
-pub(super) fn choose(
+fn choose(
     stage: &LoweredStage,
     inputs: &[PipelineInput],
 ) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
@@ -48,8 +89,9 @@ pub(super) fn choose(
     // A broadcast input is small beside the others, and readers keep it, so its chunks do not count.
     let rank =
         |input: &PipelineInput| input.axes.iter().filter(|axis| axis.along.is_some()).count();
-    let max_rank = inputs.iter().map(rank).max().unwrap_or(0);
-    let large: Vec<_> = inputs.iter().filter(|input| rank(input) == max_rank).collect();
+    let unheld = || inputs.iter().filter(|input| !input.is_held);
+    let max_rank = unheld().map(rank).max().unwrap_or(0);
+    let large: Vec<_> = unheld().filter(|input| rank(input) == max_rank).collect();
     let grids: Vec<_> = axes
         .iter()
         .enumerate()

@@ -126,7 +126,7 @@ impl<'a> StageBuilder<'a> {
         let may_fold = !stage.program.tile_ops.is_empty()
             && !Expr::common_result(&map, &encodings)?.decoded.is_wide_integer();
         if stage.map.is_some() || may_fold {
-            let (mut grid, joins) = boxes::choose(stage, &inputs)?;
+            let (mut grid, joins) = boxes::choose_holding(stage, &mut inputs)?;
             if joins {
                 return Ok((stage.clone(), grid, Reader::Joined { inputs, map }));
             }
@@ -175,7 +175,17 @@ impl<'a> StageBuilder<'a> {
         if own.is_empty() {
             own.push(InputAxis::new(None, 0, &AxisChunks::regular(1, 1), 0..1));
         }
-        (PipelineInput { origin, encoding: encoding.clone(), absent_chunks, axes: own, view }, grid)
+        (
+            PipelineInput {
+                origin,
+                encoding: encoding.clone(),
+                absent_chunks,
+                axes: own,
+                view,
+                is_held: false,
+            },
+            grid,
+        )
     }
 
     /// What is asked of each axis of `lowered`.
@@ -279,6 +289,7 @@ impl<'a> StageBuilder<'a> {
         let function = lowered.program.function.as_ref();
         let rules = TileRules {
             computes: reduces || has_tile_ops || function.is_some(),
+            maps_results: pipeline.is_dependent() && lowered.map.is_some(),
             keeps_values: holds_copies
                 || has_window
                 || function.is_some()

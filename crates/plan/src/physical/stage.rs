@@ -154,6 +154,13 @@ impl Stage {
         if self.pipeline.stored_input().is_some() {
             return (self.volume(AxisPlan::inputs_read), self.volume(AxisPlan::length_read));
         }
+        if let Some(view) = input.view.as_ref().filter(|_| input.is_held) {
+            // This is exact if each sub-shuffle needs all of it.
+            let stored = input.stored_region(&self.pipeline.source_region(&self.selection));
+            let ((chunks, elements), repeats) =
+                (view.stored_size(&stored), self.axes[self.outer_axis()].slices());
+            return (product([chunks, repeats]), product([elements, repeats]));
+        }
         let along = |(number, own): (usize, &InputAxis)| {
             let Some(at) = own.along else { return (1, own.longest_chunk()) };
             let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));

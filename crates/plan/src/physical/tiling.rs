@@ -28,6 +28,12 @@ pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
 /// The number of cells in a tile whose size the planner chooses: that of the main job.
 const DEFAULT_TILE_CELLS: u64 = 75 * 75;
 
+/// A reduced series with no more tiles than this is left as it is.
+const MAX_SERIES_TILES: u64 = 1000;
+/// Tiles of anomalies grow to this many cells, 1 MiB of `float64`. The stage has few sub-shuffles, so
+/// each would otherwise commit a great many small files (journal 131).
+const MIN_MAPPED_TILE_CELLS: u64 = 1 << 17;
+
 /// The most cells in a tile's grouping whose chunks the plan does not ask for, such as the daily
 /// maxima on the way to a yearly quantile. Each takes an accumulator at the tile's owner.
 const MAX_INNER_CELLS: u64 = 1 << 19;
@@ -37,6 +43,8 @@ const MAX_INNER_CELLS: u64 = 1 << 19;
 pub(super) struct TileRules {
     /// Whether the stage has a branch or a tile operation.
     pub computes: bool,
+    /// Whether the stage maps the result of an earlier one, as anomalies do.
+    pub maps_results: bool,
     /// Whether a branch needs all of a cell's values in one place.
     pub keeps_values: bool,
     /// Whether unequal periods may be stored on a rectilinear grid.
@@ -101,7 +109,15 @@ pub(super) fn tile(
         let inner_cells =
             inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
         shrink_for_reduction(requests, &mut tilings, rules, inner_cells.max(1));
-        lengthen_series(requests, &mut tilings, rules.element_bytes);
+        lengthen_series(
+            requests,
+            &mut tilings,
+            rules.element_bytes,
+            DEFAULT_TILE_CELLS,
+            MAX_SERIES_TILES,
+        );
+    } else if rules.maps_results {
+        lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
     }
     for (request, tiling) in requests.iter().zip(&tilings) {
         check_count(request.dim, "tiles", tiling.tiles.count())?;
@@ -158,13 +174,16 @@ fn shrink_for_reduction(
     }
 }
 
-/// Lengthens tiles in time for a reduction over space, if the request gives no length for time.
-/// Otherwise the global mean of each hour would be a tile, a sub-shuffle and a file of its own
-/// (journal 029).
-fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_bytes: u64) {
-    /// A series with no more tiles than this is left as it is.
-    const MAX_SERIES_TILES: u64 = 1000;
-
+/// Lengthens tiles in time towards `cells` each, if there are more than `max_tiles` and the request
+/// gives no length for time. Otherwise the global mean of each hour would be a tile, a sub-shuffle and a
+/// file of its own (journal 029).
+fn lengthen_series(
+    requests: &[AxisRequest],
+    tilings: &mut [Tiling],
+    element_bytes: u64,
+    cells: u64,
+    max_tiles: u64,
+) {
     let is_free = |axis_request: &AxisRequest| {
         axis_request.times.is_some()
             && axis_request.role == AxisRole::Kept
@@ -172,10 +191,10 @@ fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_byt
     };
     let Some(time) = requests.iter().position(is_free) else { return };
     let elements = product(tilings.iter().map(|tiling| tiling.tiles.longest()));
-    let cells = product(tilings.iter().map(|tiling| tiling.result_chunks().longest()));
-    let factor = (MAX_AUTO_TILE_BYTES / element_bytes / elements).min(DEFAULT_TILE_CELLS / cells);
+    let now = product(tilings.iter().map(|tiling| tiling.result_chunks().longest()));
+    let factor = (MAX_AUTO_TILE_BYTES / element_bytes / elements).min(cells / now);
     let tiles = &mut tilings[time].tiles;
-    if tiles.count() > MAX_SERIES_TILES && factor > 1 {
+    if tiles.count() > max_tiles && factor > 1 {
         *tiles =
             AxisChunks::regular(tiles.extent(), (factor * tiles.longest()).min(tiles.extent()));
     }

@@ -47,6 +47,7 @@ impl OutputArray {
             // The least integer is also NumPy's NaT.
             Dtype::I64 => (dtype, i64::MIN as u64),
             Dtype::U64 => (dtype, u64::MAX),
+            Dtype::F32 if reduction.labels().is_none() => (dtype, f32::NAN.to_bits().into()),
             // cftime would decode NaN as the reference date. It refuses this number (journal 061).
             _ if reduction.labels().is_some_and(NumericLabels::needs_cftime) => {
                 (Dtype::F64, (i64::MIN as f64).to_bits())

@@ -28,6 +28,12 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
     /// float but a sum of booleans.
     pub fn set(&mut self, array: usize, layer: usize, cell: usize, value: f64) {
         let bits = match self.arrays[array] {
+            OutputArray { dtype: Dtype::F32, .. } => {
+                let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
+                let narrow = if value.is_nan() { f32::NAN } else { value as f32 };
+                self.chunks[array].as_chunks_mut().0[index] = narrow.to_ne_bytes();
+                return;
+            }
             OutputArray { fill, .. } if value.is_nan() => fill,
             OutputArray { dtype: Dtype::F64, .. } => value.to_bits(),
             _ => value as u64,

@@ -3,9 +3,9 @@
 //! Inputs are multiples of 1/64 and quantiles are quartiles, so every step is exact, and the engine's
 //! result must be equal to the last bit.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use gridshift_grid::Period;
+use gridshift_grid::{DateComponent, Period};
 use gridshift_plan::{LogicalPlan, RequestFlags};
 use rand::{Rng, RngExt};
 use serde_json::{Value, json};
@@ -28,6 +28,46 @@ pub enum Formula {
     Filled(Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
+    /// A climatology of the operand. It has a row for each group.
+    Grouped(Climatology, Box<Self>),
+    /// The operand, less its climatology.
+    Anomaly(Climatology, Box<Self>),
+}
+
+/// A reduction over time, in groups of a key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Climatology {
+    /// The reduction, as in [`Formula::OverTime`].
+    name: &'static str,
+    /// The hour, the day of the month, or the month.
+    key: DateComponent,
+    /// The time steps in the centred window that each one stands for. It is odd.
+    window: usize,
+}
+
+impl Climatology {
+    fn key_at(self, hour: u64) -> u64 {
+        let month_start = period_start(Some(Period::Month), hour);
+        match self.key {
+            DateComponent::Hour => hour % 24,
+            DateComponent::Day => (hour - month_start) / 24,
+            _ => month_start,
+        }
+    }
+
+    /// The cells of each group of `operand`, by its key.
+    fn evaluate(self, Values { hours, rows }: &Values) -> BTreeMap<u64, Vec<f64>> {
+        let (mut groups, reach) = (BTreeMap::<_, Vec<_>>::new(), self.window / 2);
+        for (step, &hour) in hours.iter().flatten().enumerate() {
+            let window = &rows[step.saturating_sub(reach)..rows.len().min(step + reach + 1)];
+            groups.entry(self.key_at(hour)).or_default().extend(window);
+        }
+        let cells = |group: Vec<&Vec<f64>>| {
+            let cell = |cell| reduce(self.name, group.iter().map(|row| row[cell]));
+            (0..rows[0].len()).map(cell).collect()
+        };
+        groups.into_iter().map(|(key, group)| (key, cells(group))).collect()
+    }
 }
 
 /// The values of a [`Formula`].
@@ -69,6 +109,28 @@ impl Formula {
                 )
             }
             _ => Self::with_steps(rng, hours, steps, depth),
+        }
+    }
+
+    /// A climatology of hours or of days, or what follows from its anomalies.
+    pub fn draw_grouped(rng: &mut impl Rng, hours: u64) -> Self {
+        use DateComponent::{Day, Hour, Month};
+        let (steps, key) = pick(rng, [(Steps::Hourly, Hour), (Steps::By(Period::Day), Day)]);
+        let climatology = Climatology {
+            name: pick(rng, ["max", "sum", "median", "quantile"]),
+            key: pick(rng, [key, Day, Month]),
+            window: pick(rng, [1, 1, 3, 5]),
+        };
+        let depth = pick(rng, [1, 1, 2]);
+        let operand = Self::with_steps(rng, hours, steps, depth).into();
+        match rng.random_range(0..4) {
+            0 => Self::Anomaly(climatology, operand),
+            1 => Self::OverTime(
+                "max",
+                Some(Period::Month),
+                Self::Anomaly(climatology, operand).into(),
+            ),
+            _ => Self::Grouped(climatology, operand),
         }
     }
 
@@ -148,6 +210,18 @@ impl Formula {
             Self::OverSpace(name, operand) => {
                 json!({"op": "aggregate", "inputs": [add(operand)], "over": ["lat", "lon"], "functions": call(name)})
             }
+            Self::Grouped(Climatology { name, key, window }, operand) => {
+                let grouping = json!({"keys": [key], "window": window});
+                json!({"op": "aggregate", "inputs": [add(operand)], "grouping": grouping, "functions": call(name)})
+            }
+            Self::Anomaly(climatology, operand) => {
+                let (groups, each) =
+                    (add(&Self::Grouped(*climatology, operand.clone())), add(operand));
+                let key = climatology.key;
+                operators.push(json!({"op": "lookup", "inputs": [groups, each], "on": key, "dim": "time", "key": key}));
+                let expr = json!([{"input": 0}, {"input": 1}, {"call": ["subtract", [0, 1]]}]);
+                json!({"op": "map", "inputs": [each, operators.len() - 1], "expr": expr})
+            }
             Self::Filled(operand) => {
                 json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
             }
@@ -196,6 +270,19 @@ impl Formula {
                     hours,
                     rows: rows.into_iter().map(|row| vec![reduce(name, row.into_iter())]).collect(),
                 }
+            }
+            Self::Grouped(climatology, operand) => {
+                let groups = climatology.evaluate(&operand.evaluate(input));
+                Values { hours: None, rows: groups.into_values().collect() }
+            }
+            Self::Anomaly(climatology, operand) => {
+                let mut values = operand.evaluate(input);
+                let groups = climatology.evaluate(&values);
+                for (row, &hour) in values.rows.iter_mut().zip(values.hours.iter().flatten()) {
+                    let usual = &groups[&climatology.key_at(hour)];
+                    row.iter_mut().zip(usual).for_each(|(value, usual)| *value -= usual);
+                }
+                values
             }
             Self::Filled(operand) => {
                 let Values { hours, mut rows } = operand.evaluate(input);

@@ -244,9 +244,22 @@ impl Scenario {
     /// Generates the random scenario of `seed`, but its requests are [`Formula`]s: maps, chains of
     /// aggregates, and stages that depend on others.
     pub fn draw_with_formulas(seed: u64) -> Self {
+        Self::draw_with_requests(seed, Workload::draw_formulas)
+    }
+
+    /// Like [`Self::draw_with_formulas`], but each request is a climatology, or its anomalies.
+    pub fn draw_with_climatologies(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            workload.formulas = vec![formula::Formula::draw_grouped(rng, workload.hours)];
+        })
+    }
+
+    /// The random scenario of `seed`, with requests from `draw`, and nodes that fit those.
+    fn draw_with_requests(seed: u64, draw: fn(&mut Workload, &mut Xoshiro256PlusPlus)) -> Self {
         let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
         for workload in &mut scenario.workloads {
-            workload.draw_formulas(rng);
+            draw(workload, rng);
         }
         scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
         scenario = scenario.with_spare_memory(draw_spare_bytes(rng));

@@ -1,0 +1,66 @@
+//! Binding a `Lookup`: a take whose positions follow from labels, as in `clim.sel(month=t.dt.month)`.
+
+use std::collections::BTreeMap;
+
+use gridshift_grid::{InvalidRequest, Labels};
+
+use super::{
+    graph::{Array, Axis, Graph},
+    keys::factorize,
+    take::Picks,
+};
+use crate::logical::{
+    invalid_operator,
+    operator::{Lookup, OperatorId},
+};
+
+/// The element of the first of `inputs` for each element of the second.
+pub(super) fn bind(
+    graph: &mut Graph,
+    id: OperatorId,
+    lookup: &Lookup,
+    inputs: &[&[Array]],
+) -> Result<Vec<Array>, InvalidRequest> {
+    let Lookup { inputs: _, on, dim, key } = lookup;
+    let [table @ [array], grouped @ [like]] = inputs else {
+        return Err(invalid_operator(id, "it needs two inputs that have one array each"));
+    };
+    graph.check_dim(table, on)?;
+    graph.check_dim(grouped, dim)?;
+    let axis = |array: &Array, dim: &str| graph.nodes[array.node].axis(dim).cloned();
+    let refuse = |problem, advice| InvalidRequest::variable(&array.name(), problem, advice);
+    if on != dim && axis(array, dim).is_some() {
+        return Err(refuse(format!("has both `{on}` and `{dim}`"), "reduce or select one of them"));
+    }
+    let (groups, each) = axis(array, on).zip(axis(like, dim)).expect("both have been checked");
+
+    // The years of an earlier grouping are labelled by dates.
+    let known: Vec<_> = match graph.labels(&groups) {
+        Some(Labels::Times(_)) => {
+            let (labels, codes) = factorize(graph, &groups, key)?;
+            let labels = labels.to_labels();
+            codes.into_iter().map(|code| labels.show(code)).collect()
+        }
+        labels => labels.map(|labels| shown(labels, &groups)).unwrap_or_default(),
+    };
+    let places: BTreeMap<_, u64> = known.iter().zip(0..).collect();
+    if places.len() as u64 != groups.len() {
+        return Err(refuse(format!("has no distinct labels along `{on}`"), "give it such labels"));
+    }
+    let (labels, codes) = factorize(graph, &each, key)?;
+    let labels = labels.to_labels();
+    let place = |code| {
+        let label = labels.show(code);
+        let advice = "select only the times whose groups it has, or make it from more";
+        places.get(&label).copied().ok_or_else(|| refuse(format!("has no {on} {label}"), advice))
+    };
+    let places: Vec<_> = (0..labels.count()).map(place).collect::<Result<_, _>>()?;
+    let positions = codes.into_iter().map(|code| places[code as usize]).collect();
+    Picks { dim: dim.clone(), positions: [(on.clone(), positions)].into(), named_by: Some(each) }
+        // As in xarray, the level of a quantile is then no scalar coordinate.
+        .of_arrays(graph, &[Array { quantile: None, ..array.clone() }])
+}
+
+fn shown(labels: &Labels, axis: &Axis) -> Vec<String> {
+    axis.range.clone().map(|index| labels.show(index)).collect()
+}
