@@ -41,3 +41,4 @@ It is gone, and that test has twice the input.
 
 With other work on the machine, the real-node case of a p90 with a mean failed about four runs in ten, at up to 1.32, and did the same at 238e92f. Its limit of 1.1 is
 now held by `bench/speed/branches.py`, which fails above it, and by the simulation. The test keeps that case's check of the results, and the limit for three quantiles.
+[117](117-bytes-under-load.md) has since fixed the cause, restored that limit, and removed the expected failure.

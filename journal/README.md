@@ -112,6 +112,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [131](131-anomalies.md) Anomalies: readers hold the climatology
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [107](107-test-time.md) The time of the whole test suite
+- [115](115-coding-the-bitmaps.md) Coding the bitmaps, and where the bytes really were
+- [116](116-pruning.md) The start: owners prune what they hold
+- [117](117-bytes-under-load.md) Bytes that depended on the machine's load
 - [109](109-the-table-again.md) The table again, with Dask's fastest sort
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
 - [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
