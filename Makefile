@@ -28,6 +28,8 @@ endif
 # The newest xarray and zarr need Python 3.12 or newer, so the tests that compare with them get an
 # environment of their own. uv takes such a Python from the PATH or from pyenv, or downloads one.
 RECENT := .tools/recent
+# SciPy, numba and xclim, for users' functions. Numba holds NumPy back, and xclim brings packages that change xarray's results.
+SCIENCE := .tools/science
 DIFFERENTIAL_TESTS := tests/api tests/formats tests/results
 # These run in both environments, since the Python package supports the older xarray and zarr too.
 COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py tests/formats/test_masks.py
@@ -64,7 +66,7 @@ test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo strac
 	.venv/bin/pytest -m alone
 
 # The Python tests that may share the machine. They wait more than they compute (journal 107).
-pytest-oldest: build-both
+pytest-oldest: build-both $(SCIENCE)/.synced
 	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
 
 pytest-recent: build-both
@@ -187,6 +189,12 @@ $(UV):
 
 $(RECENT)/.synced: pyproject.toml uv.lock | $(UV)
 	PATH="$$PATH$(PYENV_PATH)" $(call sync,$(RECENT)) --group test --python '>=3.12'
+	touch $@
+
+# To renew the list: uv pip compile pyproject.toml - --universal --no-header --no-annotate, with those three on stdin.
+$(SCIENCE)/.synced: tests/functions/science.txt .venv/.synced
+	$(UV) venv --quiet --clear --python .venv/bin/python $(SCIENCE)
+	$(UV) pip install --quiet --python $(SCIENCE)/bin/python --requirement $<
 	touch $@
 
 .tools/bin/versitygw:

@@ -205,12 +205,14 @@ class _Call:
             for number, dtype in zip(numbers, dtypes, strict=True)
         ]
         made = {dim: sizes[dim] for dims in new.values() for dim in dims}
+        lazy = zip(self._variables, (own._template() for own in self._lazy), strict=True)
+        adapter = user_functions.located(self._adapter(over, new, made), lazy)
         variables = user_functions.call(
             self._variables,
             outputs,
             over=over,
             whole=sorted(map(self._name, kept)),
-            code=udf.code(self._adapter(over, new, made), tried),
+            code=udf.code(adapter, tried),
         )
         is_bare = not signature.keeps_attrs
         return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import functools
 import json
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, TypeVar
 
@@ -22,6 +22,8 @@ from gridshift.udf import adapters
 from gridshift.udf.function import function, stored_type
 
 _MAX_SAMPLE_GROUP = 100
+_MAX_SENT_LABELS = 25_000
+"""Longer coordinates are not sent just for messages, unless they are dates, which compress well."""
 
 ComputationT = TypeVar("ComputationT", bound=Computation)
 
@@ -76,7 +78,8 @@ def _reduced(
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     if mean.form.bare:
         output["attributes"] = {}
-    call = {"over": over, "grouping": fields["grouping"], "code": udf.code(adapter, tried)}
+    code = udf.code(located(adapter, [(variable, template)]), tried)
+    call = {"over": over, "grouping": fields["grouping"], "code": code}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
     return replace(mean, node=node, is_boolean=output["dtype"] == "bool")
 
@@ -85,6 +88,18 @@ def _stored_sizes(variable: Variable, template: xr.DataArray) -> dict[str, int]:
     """The lengths of the dimensions that xarray shows, in its order, by the engine's names."""
     stored = {variable.form.shown(dim): dim for dim in variable.form.dims}
     return {stored[str(shown)]: size for shown, size in template.sizes.items()}
+
+
+def located(adapter: Any, arguments: Iterable[tuple[Variable, xr.DataArray]]) -> Any:
+    """`adapter`, whose exceptions name the labels of the block. Each argument has its template."""
+    labels = {}
+    for variable, template in arguments:
+        for dim in variable.form.dims:
+            index = template.indexes.get(variable.form.shown(dim))
+            if index is not None and (index.dtype.kind == "M" or len(index) <= _MAX_SENT_LABELS):
+                values = np.asarray(index)
+                labels[dim] = values.astype(str) if values.dtype.hasobject else values
+    return functools.partial(adapters.located, adapter=adapter, labels=labels)
 
 
 def call(

@@ -16,6 +16,24 @@ Region = Mapping[str, slice]
 Dims = Sequence[str]
 
 
+def located(
+    arguments: Sequence[np.ndarray],
+    region: Region,
+    *,
+    adapter: Callable[..., list[np.ndarray]],
+    labels: Mapping[str, np.ndarray],
+) -> list[np.ndarray]:
+    """Calls `adapter`, and adds the block's first and last `labels` to an exception."""
+    try:
+        return adapter(arguments, region)
+    except Exception as error:
+        ends = {dim: own[region[dim]][[0, -1]] for dim, own in labels.items()}
+        ranges = [f"{dim}={'..'.join(dict.fromkeys(map(_text, own)))}" for dim, own in ends.items()]
+        if ranges:
+            error.add_note(f"The block has {', '.join(ranges)}.")
+        raise
+
+
 def reduce(
     arguments: Sequence[np.ndarray],
     region: Region,
@@ -149,6 +167,11 @@ def _with_dims(values: np.ndarray, dims: Dims, wanted: Dims) -> np.ndarray:
     dims = [dim for dim in dims if dim in wanted]
     values = values.transpose([dims.index(dim) for dim in wanted if dim in dims])
     return values[(*(slice(None) if dim in dims else None for dim in wanted), ...)]
+
+
+def _text(label: Any) -> str:
+    is_date = isinstance(label, np.datetime64)
+    return str(np.datetime_as_string(label, "auto") if is_date else label)
 
 
 def _length(indices: slice) -> int:
