@@ -146,7 +146,7 @@ def main():
     Cluster.settle_time = "0s"  # A real archive is at rest.
     with tempfile.TemporaryDirectory(dir=options.folder) as folder, contextlib.ExitStack() as stack:
         home = Path(folder)
-        client = options.tiles and stack.enter_context(dask_client(True, home / "dask"))
+        client = options.tiles and stack.enter_context(dask_client(True, home / "dask", uses_flox=False))
         for series in options.series:
             for name in options.functions:
                 job = (options.folder / options.format, FUNCTIONS[name], series == "year")

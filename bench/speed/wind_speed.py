@@ -85,7 +85,7 @@ def on_dask(source: Path, dest: Path, days_to_a_task: int):
     p90.to_dataset(name="u").drop_encoding().to_zarr(dest, consolidated=False)
 
 
-def dask_client(uses_zarrs: bool, scratch: Path) -> Client:
+def dask_client(uses_zarrs: bool, scratch: Path, uses_flox=True) -> Client:
     """One single-threaded worker a core. They read these variables when they import zarr."""
     pipeline = (
         "zarrs.ZarrsCodecPipeline"
@@ -97,9 +97,10 @@ def dask_client(uses_zarrs: bool, scratch: Path) -> Client:
     zarr.config.refresh()
     quiet = {"dashboard_address": None, "silence_logs": logging.CRITICAL}
     client = Client(
-        n_workers=CORES, threads_per_worker=1, memory_limit=0, local_directory=scratch, **quiet
+        n_workers=len(os.sched_getaffinity(0)), threads_per_worker=1, memory_limit=0, local_directory=scratch, **quiet
     )
-    client.run(lambda: [__import__(name).__name__ for name in ("zarr", "xarray", "flox.xarray")])
+    modules = ["zarr", "xarray", "dask.array", *["flox.xarray"] * uses_flox]
+    client.run(lambda: [__import__(name).__name__ for name in modules])
     return client
 
 
