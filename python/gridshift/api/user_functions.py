@@ -5,6 +5,7 @@ from __future__ import annotations
 import copy
 import functools
 import json
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, TypeVar
@@ -146,4 +147,7 @@ def plain_attributes(attributes: Mapping[Any, Any]) -> dict[str, Any]:
         return value.tolist() if isinstance(value, np.generic | np.ndarray) else str(value)
 
     result: dict[str, Any] = json.loads(json.dumps(attributes, default=plain), parse_constant=str)
+    # xclim writes the time of day into a template's history, and so no job could be resumed.
+    if isinstance(history := result.get("history"), str):
+        result["history"] = re.sub(r"\[\d{4}-\d\d-\d\d[ T][\d:.]+\] ?", "", history)
     return result
