@@ -37,7 +37,7 @@ OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $
 SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-climatology probes tools slurm chromium cdo strace clang clean
+.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -132,6 +132,9 @@ bench-climatology: build cdo
 	$(UV) pip install --quiet --python .tools/xclim -r pyproject.toml xclim flox numbagg distributed zarr zarrs netCDF4 psutil pytest
 	ln -sf ../../../.venv/bin/gridshift .tools/xclim/bin/gridshift
 	PYTHONPATH=python:tests .tools/xclim/bin/python -m bench.speed.climatology $(BENCH)
+
+bench-function: build .venv/.tested
+	.venv/bin/python -m bench.speed.user_function $(BENCH)
 
 probes:
 	cargo build --locked --release -p gridshift-probes

@@ -91,15 +91,15 @@ def measure(run, pids: list[int], home: Path, scratch: Path) -> tuple[dict, np.n
     return figures, xr.open_zarr(dest, chunks=None, consolidated=False)["t2m"].values.squeeze()
 
 
-def ours(job: tuple, home: Path, options) -> tuple[dict, np.ndarray]:
+def ours(job: tuple, home: Path, cores: int, memory: str) -> tuple[dict, np.ndarray]:
     """One run on a new node. The handover is the time of its calls outside the function."""
     logs_calls = {"GRIDSHIFT_LOG": log_filter("function_called")}
     with Cluster(Path(tempfile.mkdtemp(dir=home)), env=logs_calls) as cluster:
-        [node] = cluster.add(1, f"--threads={options.cores}", f"--memory={options.memory}")
+        [node] = cluster.add(1, f"--threads={cores}", f"--memory={memory}")
         run = partial(on_gridshift, cluster, *job)
         figures, result = measure(run, [node.pid], home, cluster.scratch)
         calls = cluster.events("function_called")
-    core_s = figures["wall_s"] * options.cores
+    core_s = figures["wall_s"] * cores
     function_s = sum(call["function_s"] for call in calls)
     figures["function_share"] = function_s / core_s
     figures["handover_share"] = (sum(call["call_s"] for call in calls) - function_s) / core_s
@@ -112,15 +112,18 @@ def theirs(job: tuple, home: Path, client, tile: int) -> tuple[dict, np.ndarray]
 
 
 def compare(job: tuple, home: Path, client, options) -> dict:
-    runs = {"gridshift": [], "dask": []}
+    runs = {engine: [] for engine in [*options.memory, "dask"]}
     trials = {tile: theirs(job, home, client, tile)[0]["wall_s"] for tile in options.tiles}
     for _ in range(options.repeats):
-        figures, found = ours(job, home, options)
-        runs["gridshift"].append(figures)
+        found = []
+        for memory in options.memory:
+            figures, result = ours(job, home, options.cores, memory)
+            runs[memory].append(figures)
+            found.append(result)
         if trials:
             figures, expected = theirs(job, home, client, min(trials, key=trials.get))
             runs["dask"].append(figures)
-            np.testing.assert_array_equal(found, expected)
+            np.testing.assert_array_equal(found, [expected] * len(found))
     report = {"dask_s_by_tile": {tile: round(wall_s, 2) for tile, wall_s in trials.items()}}
     for engine, own in runs.items():
         medians = {name: statistics.median(run[name] for run in own) for name in (own or [{}])[0]}
@@ -138,7 +141,7 @@ def main():
     parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
     parser.add_argument("--tiles", type=int, nargs="*", default=(38, 75), help="none: no Dask")
     parser.add_argument("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))))
-    parser.add_argument("--memory", default="7GiB", help="the node's budget")
+    parser.add_argument("--memory", nargs="+", default=["4GiB", "6GiB"], help="node budgets")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     fields.write(options.folder, [options.format], 7, tuple(options.grid))
@@ -146,7 +149,9 @@ def main():
     Cluster.settle_time = "0s"  # A real archive is at rest.
     with tempfile.TemporaryDirectory(dir=options.folder) as folder, contextlib.ExitStack() as stack:
         home = Path(folder)
-        client = options.tiles and stack.enter_context(dask_client(True, home / "dask", uses_flox=False))
+        client = options.tiles and stack.enter_context(
+            dask_client(True, home / "dask", uses_flox=False)
+        )
         for series in options.series:
             for name in options.functions:
                 job = (options.folder / options.format, FUNCTIONS[name], series == "year")

@@ -97,7 +97,11 @@ def dask_client(uses_zarrs: bool, scratch: Path, uses_flox=True) -> Client:
     zarr.config.refresh()
     quiet = {"dashboard_address": None, "silence_logs": logging.CRITICAL}
     client = Client(
-        n_workers=len(os.sched_getaffinity(0)), threads_per_worker=1, memory_limit=0, local_directory=scratch, **quiet
+        n_workers=len(os.sched_getaffinity(0)),
+        threads_per_worker=1,
+        memory_limit=0,
+        local_directory=scratch,
+        **quiet,
     )
     modules = ["zarr", "xarray", "dask.array", *["flox.xarray"] * uses_flox]
     client.run(lambda: [__import__(name).__name__ for name in modules])

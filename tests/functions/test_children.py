@@ -56,6 +56,15 @@ def pids_in(folder: Path) -> set[int]:
     return {int(path.name) for path in folder.iterdir() if path.name.isdigit()}
 
 
+def wait_for_processes(folder: Path, count: int):
+    """Returns once so many processes have called this, and fails after two minutes."""
+    (folder / str(os.getpid())).touch()
+    deadline = time.monotonic() + 120
+    while len(pids_in(folder)) < count:
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
 def raises(values):
     raise ZeroDivisionError("no fit for this year")
 
@@ -186,6 +195,30 @@ def test_a_node_and_its_children_stay_within_the_budget(source, new_cluster, tmp
     assert len(pids_in(tmp_path)) < 16, "children serve several of the 32 tiles"
     with pytest.raises(gs.ClusterTooSmall):
         yearly(source, heavy, memory="1GiB").to_zarr(tmp_path / "no", cluster=cluster.location)
+
+
+def test_a_small_input_keeps_every_thread_of_every_node_busy(new_cluster, tmp_path):
+    def peak(values, axis):
+        wait_for_processes(tmp_path, 6)
+        return values.max(axis)
+
+    cluster = new_cluster(3, "--memory=1GiB")
+    t2m = gs.source("synth://?years=2019..2019&grid=60x60")["t2m"].isel(time=slice(30))
+
+    request = t2m.reduce(gs.function(peak, memory="200MiB", dtype="f4"), "time")
+    request.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+
+
+def test_held_blocks_are_spilled_to_make_room_for_children(new_cluster, tmp_path):
+    def peak(values, axis):
+        wait_for_processes(tmp_path, 2)
+        return values.max(axis)
+
+    cluster = new_cluster(1, "--memory=1GiB", "--threads=1")
+    t2m = gs.source("synth://?years=2019..2019&grid=160x200")["t2m"]
+
+    request = t2m.reduce(gs.function(peak, memory="150MiB", dtype="f4"), "time")
+    request.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
 
 
 def holding(folder: Path):

@@ -119,6 +119,11 @@ impl Budgets {
         });
     }
 
+    /// What subprocesses have reserved from the pool.
+    pub(crate) fn subprocess_pool_bytes(&self) -> u64 {
+        self.unbuffered.lock().subprocess_pool_bytes
+    }
+
     /// Applies `change`, and withholds from both pools whatever has then outgrown the headroom.
     pub(crate) fn update_unbuffered(&self, change: impl FnOnce(&mut UnbufferedMemory)) {
         let mut memory = self.unbuffered.lock();

@@ -132,9 +132,7 @@ class MapBlocks:
             [self._output(name, array, kept) for name, array in arrays.items()],
             over=over,
             needs_exact_blocks=True,
-            code=self._udf.code(
-                user_functions.located(adapter, self._lazy), tried, gets_chunks=True
-            ),
+            code=self._udf.code(user_functions.located(adapter, self._lazy), tried),
         )
 
     def _is_time(self, dim: Hashable) -> bool:

@@ -27,8 +27,8 @@ _CODE_FIELDS = (
     "co_posonlyargcount co_kwonlyargcount co_exceptiontable"
 )
 _UNHASHED_NAMES = (
-    "__builtins__ __cached__ __dict__ __file__ __firstlineno__ __loader__ __path__ __slotnames__ "
-    "__spec__ __static_attributes__ __warningregistry__ __weakref__ _abc_impl"
+    "__builtins__ __cached__ __dict__ __doc__ __file__ __firstlineno__ __loader__ __path__"
+    " __slotnames__ __spec__ __static_attributes__ __warningregistry__ __weakref__ _abc_impl"
 )
 
 
@@ -59,7 +59,8 @@ class Fingerprint:
         if type(value) in (tuple, list):
             return value
         if type(value) is dict:
-            return value.items()
+            # xclim's docstrings list the members of sets, in an order that changes.
+            return [item for item in value.items() if not _is_docstring(item[0])]
         if type(value) in (set, frozenset):
             return sorted(map(self._digest, value))
         if type(value) is np.ndarray and not value.dtype.hasobject:
@@ -120,6 +121,10 @@ class Fingerprint:
             for _, _, number in code.co_lines():
                 if number and (line := linecache.getline(code.co_filename, number)):
                     self.source_lines.setdefault(code.co_filename, {})[number] = line
+
+
+def _is_docstring(key: Any) -> bool:
+    return isinstance(key, str) and key == "__doc__"
 
 
 def _installed(module: str, name: str) -> tuple[str, str, str]:

@@ -16,12 +16,10 @@ from numpy.typing import DTypeLike
 from gridshift.errors import RequestRefused
 from gridshift.udf import pickling, trial
 
-_SPARE_BYTES = 128 << 20
+_SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
-_BYTES_PER_ELEMENT = 128
-"""The memory for each element of a block: 16 temporary arrays of float64."""
-_BYTES_PER_ELEMENT_OF_CHUNK = 48
-"""The same for `map_blocks`, whose blocks are whole chunks, and so far larger."""
+_BYTES_PER_ELEMENT = 48
+"""The memory for each element of a block: six temporary arrays of float64."""
 _SHOWN_LINES = 20
 
 
@@ -59,15 +57,13 @@ class Function:
             "  There is no trial if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
 
-    def code(
-        self, adapter: Any, tried: trial.Trial | None, *, gets_chunks: bool = False
-    ) -> dict[str, Any]:
+    def code(self, adapter: Any, tried: trial.Trial | None) -> dict[str, Any]:
         """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given."""
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
             assert tried is not None
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
-            bytes_per_element = _BYTES_PER_ELEMENT_OF_CHUNK if gets_chunks else _BYTES_PER_ELEMENT
+            bytes_per_element = _BYTES_PER_ELEMENT
         pickled = pickling.dumps(adapter, self.name)
         return {
             "name": self.name,

@@ -22,7 +22,11 @@ from typing import NamedTuple
 
 _MAX_SAMPLE_ELEMENTS = 1 << 22
 _MAX_MEMORY_BYTES = 8 << 30
-_THREAD_COUNTS = [f"{name}_NUM_THREADS" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")]
+_ENVIRONMENT = {
+    **{f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")},
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+"""What a node sets for its children, as far as it changes their memory."""
 
 
 class Trial(NamedTuple):
@@ -41,7 +45,7 @@ def run(pickled: str, dtypes: Sequence[str], sizes: Mapping[str, int], timeout_s
     ended = subprocess.run(
         [sys.executable, "-P", "-X", "faulthandler", __file__],
         input=json.dumps([pickled, dtypes, sizes]),
-        env=os.environ | dict.fromkeys(_THREAD_COUNTS, "1"),
+        env=os.environ | _ENVIRONMENT,
         capture_output=True,
         encoding="utf-8",
         errors="replace",

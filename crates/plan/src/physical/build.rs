@@ -294,6 +294,9 @@ impl<'a> StageBuilder<'a> {
                 || has_window
                 || function.is_some()
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
+            calls_function_on_series: function
+                .zip(lowered.time)
+                .is_some_and(|(function, time)| function.axes[time].is_core),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
             element_bytes: if holds_copies {

@@ -47,6 +47,8 @@ pub(super) struct TileRules {
     pub maps_results: bool,
     /// Whether a branch needs all of a cell's values in one place.
     pub keeps_values: bool,
+    /// Whether the stage calls a user's function that has time among its core dimensions.
+    pub calls_function_on_series: bool,
     /// Whether unequal periods may be stored on a rectilinear grid.
     pub is_rectilinear: bool,
     /// Whether unequal periods may be stored in a Zarr group each.
@@ -108,7 +110,8 @@ pub(super) fn tile(
     if rules.computes {
         let inner_cells =
             inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
-        shrink_for_reduction(requests, &mut tilings, rules, inner_cells.max(1));
+        let cell_limit = inner_cells.min(function_cells(requests, rules));
+        shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
         lengthen_series(
             requests,
             &mut tilings,
@@ -123,6 +126,17 @@ pub(super) fn tile(
         check_count(request.dim, "tiles", tiling.tiles.count())?;
     }
     Ok(tilings)
+}
+
+/// The most cells in a tile of a user's function. A fit may take a second for each cell, so even a small
+/// input is cut into enough tiles for many cores.
+fn function_cells(requests: &[AxisRequest], rules: &TileRules) -> u64 {
+    const MIN_TILES: u64 = 64;
+    const MIN_CELLS: u64 = 256;
+
+    let is_free = |request: &&AxisRequest| request.role == AxisRole::Kept && request.size.is_none();
+    let cells = product(requests.iter().filter(is_free).map(|request| length(&request.selection)));
+    if rules.calls_function_on_series { (cells / MIN_TILES).max(MIN_CELLS) } else { u64::MAX }
 }
 
 /// Refuses calendar periods that the tiles only approximate, for a `function` that needs its blocks.

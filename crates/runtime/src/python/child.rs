@@ -169,6 +169,8 @@ impl PythonChild {
             .env_clear()
             .envs(INHERITED.iter().filter_map(|name| Some((name, env::var_os(name)?))))
             .envs(THREAD_COUNTS.map(|name| (name, "1")))
+            // pandas uses Arrow, whose own allocator maps a gibibyte that counts against the limit.
+            .env("ARROW_DEFAULT_MEMORY_POOL", "system")
             .env("PYTHONHASHSEED", "0")
             .env("MALLOC_MMAP_THRESHOLD_", HEAP_ALLOCATION_BYTES.to_string())
             .env("MALLOC_TRIM_THRESHOLD_", (2 * HEAP_ALLOCATION_BYTES).to_string())

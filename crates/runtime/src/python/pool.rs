@@ -5,7 +5,7 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{ChildSpec, PythonChild};
@@ -15,6 +15,10 @@ use crate::{Budgets, Host, Reservation, SubPool};
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 /// How often an idle child's keeper checks for memory pressure, under which it ends the child.
 const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Children take memory from owners' blocks only up to the pool's size divided by this.
+const CHILDREN_DIVISOR: u64 = 2;
+/// How long one request for a child may keep the node under memory pressure.
+const MAX_PRESSURE_TIME: Duration = Duration::from_secs(5);
 
 /// Keeps children between calls, each with the reservation of its memory.
 pub struct PythonPool {
@@ -27,14 +31,13 @@ pub struct PythonPool {
 pub struct PooledChild {
     /// The child.
     pub child: PythonChild,
-    memory: ChildMemory,
+    _memory: ChildMemory,
 }
 
 /// A child's reservation, which the node's buffer pool leaves free too.
 struct ChildMemory {
     budgets: Arc<Budgets>,
     reservation: Reservation,
-    is_borrowed: bool,
     shared_bytes: u64,
 }
 
@@ -46,19 +49,30 @@ impl PythonPool {
 
     /// Waits for an idle child that suits `spec`, or for the `memory` of a new one.
     pub async fn take(&self, spec: &ChildSpec, memory: &SubPool) -> io::Result<PooledChild> {
+        let (bytes, shared_bytes) = (spec.memory_bytes + spec.shared_bytes, spec.shared_bytes);
         let reservation = tokio::select! {
             biased;
             child = self.take_idle(spec) => return Ok(child),
-            reservation = memory.reserve(spec.memory_bytes + spec.shared_bytes) => reservation,
+            reservation = memory.reserve(bytes) => reservation,
+            Some(reservation) = self.displace_borrowers(bytes) => reservation,
         };
-        let (is_borrowed, shared_bytes) = (memory.is_borrowed(&reservation), spec.shared_bytes);
         self.budgets.update_unbuffered(|unbuffered| {
             unbuffered.subprocess_pool_bytes += reservation.bytes();
             unbuffered.shared_bytes += shared_bytes;
         });
         let budgets = self.budgets.clone();
-        let memory = ChildMemory { budgets, reservation, is_borrowed, shared_bytes };
-        Ok(PooledChild { child: PythonChild::new(spec.clone())?, memory })
+        let memory = ChildMemory { budgets, reservation, shared_bytes };
+        Ok(PooledChild { child: PythonChild::new(spec.clone())?, _memory: memory })
+    }
+
+    /// Reserves `bytes` by making owners spill, unless children have their share already. Owners' blocks
+    /// fill all free memory, and would otherwise leave a slow function a single core.
+    async fn displace_borrowers(&self, bytes: u64) -> Option<Reservation> {
+        let memory = &self.budgets.memory;
+        let has_room =
+            || self.budgets.subprocess_pool_bytes() + bytes <= memory.capacity() / CHILDREN_DIVISOR;
+        let reserving = has_room().then(|| timeout(MAX_PRESSURE_TIME, memory.reserve(bytes)))?;
+        reserving.await.ok().filter(|_| has_room())
     }
 
     async fn take_idle(&self, spec: &ChildSpec) -> PooledChild {
@@ -83,9 +97,6 @@ impl PythonPool {
 
     /// Keeps `child` for a while, unless its memory is wanted for something else.
     pub fn give_back(self: &Arc<Self>, host: &dyn Host, child: PooledChild) {
-        if child.memory.is_borrowed && self.budgets.memory.is_under_pressure() {
-            return;
-        }
         let (pool, since) = (self.clone(), Instant::now());
         self.idle.lock().push((since, child));
         self.returned.notify_waiters();

@@ -64,6 +64,10 @@ impl GangDemand {
 /// costs every one of them messages.
 fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
     let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
+    // A user's function may take long on a few bytes, so each of its shards is worth a node.
+    let shards_of_function =
+        task.pipeline.program.function.as_ref().map(|_| task.sub_shuffle.shards());
+    let portions = portions.max(shards_of_function.unwrap_or(0).into());
     let parts = task.sub_shuffle.inputs().max(task.sub_shuffle.shards());
     let width = portions.min(portions.isqrt().max(tuning.wide_gang_width)).min(parts.into());
     width.clamp(1, MAX_GANG_WIDTH) as u32
