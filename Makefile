@@ -37,10 +37,32 @@ OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $
 SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
+.PHONY: build build-both demo wheel test-wheel test-aarch64 test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
+
+# An sdist, and a wheel that is built from it. Zig links the binary against glibc 2.17.
+ARCH ?= $(shell uname -m)
+WHEEL = dist/*_$(ARCH).whl
+wheel: .tools/wheel/.synced
+	rm -f $(WHEEL) dist/*.tar.gz
+	PATH="$(abspath .tools/wheel/bin):$$PATH" CARGO_TARGET_DIR=$(abspath $(or $(CARGO_TARGET_DIR),target)) \
+		maturin build --sdist --release --locked --zig --compatibility manylinux2014 \
+		--target $(ARCH)-unknown-linux-gnu --out dist
+	.tools/wheel/bin/auditwheel show $(WHEEL) | grep manylinux_2_17_$(ARCH)
+
+# Installs the wheel in an environment of its own, and checks that it gives the recorded bytes.
+test-wheel: | $(UV)
+	rm -rf .tools/installed
+	PATH="$$PATH$(PYENV_PATH)" $(call sync,.tools/installed) --group test --python '>=3.12'
+	$(UV) pip install --quiet --python .tools/installed --python-platform $(ARCH)-manylinux2014 --no-deps $(WHEEL)
+	$(EMULATE) .tools/installed/bin/pytest -n $(TEST_WORKERS) tests/results/test_recorded_results.py tests/api/test_user_functions.py
+
+test-aarch64:
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc tests/support/with_qemu.sh \
+		cargo test --locked --target aarch64-unknown-linux-gnu -p gridshift-reduce --lib --tests
+	$(MAKE) wheel test-wheel ARCH=aarch64 EMULATE=tests/support/with_qemu.sh
 
 demo: build
 	.venv/bin/python examples/demo.py
@@ -171,7 +193,7 @@ clang:
 	$(call apt-install,clang,clang libclang-rt-dev llvm)
 
 clean:
-	rm -rf .venv .tools target demo
+	rm -rf .venv .tools target demo dist
 
 sync = UV_PROJECT_ENVIRONMENT=$(1) $(UV) sync --quiet --locked --inexact --no-install-project \
 	--all-extras --group build
@@ -198,6 +220,10 @@ $(RECENT)/.synced: pyproject.toml uv.lock | $(UV)
 $(SCIENCE)/.synced: tests/functions/science.txt .venv/.synced
 	$(UV) venv --quiet --clear --python .venv/bin/python $(SCIENCE)
 	$(UV) pip install --quiet --python $(SCIENCE)/bin/python --requirement $<
+	touch $@
+
+.tools/wheel/.synced: pyproject.toml uv.lock | $(UV)
+	UV_PROJECT_ENVIRONMENT=.tools/wheel $(UV) sync --quiet --locked --only-group wheel
 	touch $@
 
 .tools/bin/versitygw:

@@ -77,9 +77,16 @@ def broken_links(page) -> list[str]:
 
 
 def test_every_link_leads_to_what_it_names():
-    pages = [ROOT / "README.md", *(ROOT / "docs").glob("*.md")]
+    pages = [*ROOT.glob("*.md"), *(ROOT / "docs").glob("*.md")]
 
     assert [link for page in pages for link in broken_links(page)] == []
+
+
+def test_the_changelog_and_the_citation_have_this_version():
+    version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
+
+    assert f"\n## {version}\n" in (ROOT / "CHANGELOG.md").read_text()
+    assert f"\nversion: {version}\n" in (ROOT / "CITATION.cff").read_text()
 
 
 def test_the_reference_has_every_command_and_option_and_no_other():
