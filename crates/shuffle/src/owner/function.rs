@@ -5,7 +5,11 @@
 //!                                          └► child ─┘
 //! ```
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
@@ -120,6 +124,7 @@ impl Finishing {
         let pooled = context.timer.wait(Activity::Memory, taking).await.map_err(|error| {
             ShardError::Function(failure(function, &format!("has no shared memory: {error}"), ""))
         })?;
+        shard.awaits_child.store(false, Relaxed);
         let (at, held) = (context.clone(), shard.clone());
         let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
         let reserving = memory.finishing.reserve_up_to(wanted_bytes);

@@ -25,7 +25,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -87,6 +87,8 @@ struct OwnedShard {
     incomplete: AtomicUsize,
     /// The number of elements that the blocks so far stand for.
     elements: AtomicU64,
+    /// Whether the shard is for a user's function and has no child yet, which may take long.
+    awaits_child: AtomicBool,
 }
 
 impl OwnedShard {
@@ -160,7 +162,17 @@ impl Owner {
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
             let missing = tiles.iter().map(|tile| tile.lock().missing()).collect();
             let (ownership, elements) = (ownership.number, AtomicU64::default());
-            Arc::new(OwnedShard { index, shard, ownership, tiles, missing, incomplete, elements })
+            let awaits_child = task.pipeline.program.function.is_some().into();
+            Arc::new(OwnedShard {
+                index,
+                shard,
+                ownership,
+                tiles,
+                missing,
+                incomplete,
+                elements,
+                awaits_child,
+            })
         });
         Some(shards.collect())
     }
@@ -213,8 +225,9 @@ impl Owner {
                 }
                 // Skip a complete shard: it is about to free its memory, and its workspace was
                 // sized for the blocks that it has in memory now.
-                let Some(mut tile) = tile.try_lock().filter(|_| held.incomplete.load(Relaxed) > 0)
-                else {
+                let may_spill =
+                    || held.incomplete.load(Relaxed) > 0 || held.awaits_child.load(Relaxed);
+                let Some(mut tile) = tile.try_lock().filter(|_| may_spill()) else {
                     continue;
                 };
                 if let Err(error) = tile.evict(&self.context) {
