@@ -120,3 +120,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
 - [146](146-overwriting.md) Overwriting by an exchange of folders
 - [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
+- [140](140-functions-in-the-plan.md) A user's function ends a stage
+- [141](141-python-children.md) Python children, their memory and their end
+- [142](142-the-same-function.md) Telling whether a function is the same
+- [144](144-wheels.md) Wheels for old glibc and for ARM
