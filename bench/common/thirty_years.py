@@ -53,14 +53,14 @@ def write_metadata(store: Path, time: pd.DatetimeIndex, chunk: tuple[int, int, i
     )
 
 
-def write(folder: Path, grid: tuple[int, int]):
+def write(folder: Path, grid: tuple[int, int], years: int = 30):
     """Makes `hourly`, `daily` and `netcdf` in `folder`, unless they are there."""
     if (folder / "netcdf").exists():
         return
     (folder / "netcdf").mkdir(parents=True)
-    hours = pd.date_range(FIRST_DAY, "2020-12-31T23", freq="h")
+    hours = pd.date_range(FIRST_DAY, f"{FIRST_DAY.year + years - 1}-12-31T23", freq="h")
     write_metadata(folder / "hourly", hours, (24, *grid))
     write_metadata(folder / "daily", hours[::24], (1, 4 * grid[0], 6 * grid[1]))
-    months = pd.date_range(FIRST_DAY, periods=360, freq="MS")
+    months = pd.date_range(FIRST_DAY, periods=12 * years, freq="MS")
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("forkserver")) as workers:
-        list(workers.map(write_month, [folder] * 360, [grid] * 360, months))
+        list(workers.map(write_month, [folder] * months.size, [grid] * months.size, months))

@@ -200,6 +200,7 @@ def main():
     add = parser.add_argument
     add("--folder", type=Path, default="/dev/shm/climatology", help="for the archives")
     add("--grid", type=int, nargs=2, default=(128, 144), help="of the hourly archives")
+    add("--years", type=int, default=30, help="fewer, for a trial")
     add("--jobs", nargs="+", default=list(JOBS), choices=list(JOBS))
     add("--days", type=int, nargs="+", default=(8, 31), help="in a task of Dask")
     add("--cells", type=int, default=288, help="in a block that xclim is given")
@@ -207,7 +208,7 @@ def main():
     add("--repeats", type=int, default=3, help="of Gridshift")
     add("--alone", action="store_true", help="run only Gridshift")
     options = parser.parse_args()
-    thirty_years.write(options.folder, tuple(options.grid))
+    thirty_years.write(options.folder, tuple(options.grid), options.years)
     for name in ("hourly", "netcdf"):
         stored = sum(path.stat().st_size for path in (options.folder / name).rglob("*"))
         print(json.dumps({"input": name, "stored_gb": round(stored / 1e9, 1), "cores": CORES}))

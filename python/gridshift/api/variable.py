@@ -94,6 +94,9 @@ class Variable:
             dims=_reduced_dims(self.form.dims, how, in_dataset),
             bare=self.form.bare or how.bare,
         )
+        if any(function["name"] == "quantile" for function in how.functions):
+            others = (own for own in form.looked_up if own[1] != "quantile")
+            form = replace(form, looked_up=frozenset(others))
         if how.grouped and not how.grouped.keys:
             shown = how.grouped.shown or how.grouped.dim
             form = replace(form, periods={**form.periods, how.grouped.dim: shown})
