@@ -149,11 +149,11 @@ bench-wind: build .venv/.tested
 	PYTHONPATH=.tools/flox .venv/bin/python -m bench.speed.wind_speed $(BENCH)
 
 # xclim and flox change how xarray computes, so they have an environment of their own.
-bench-climatology: build cdo
+bench-climatology bench-indices: build cdo
 	$(UV) venv --quiet --allow-existing --python .venv/bin/python .tools/xclim
 	$(UV) pip install --quiet --python .tools/xclim -r pyproject.toml xclim flox numbagg distributed zarr zarrs netCDF4 psutil pytest
 	ln -sf ../../../.venv/bin/gridshift .tools/xclim/bin/gridshift
-	PYTHONPATH=python:tests .tools/xclim/bin/python -m bench.speed.climatology $(BENCH)
+	PYTHONPATH=python:tests .tools/xclim/bin/python -m bench.speed.$(@:bench-%=%) $(BENCH)
 
 bench-function: build .venv/.tested
 	.venv/bin/python -m bench.speed.user_function $(BENCH)

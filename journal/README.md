@@ -120,6 +120,10 @@ Entries up to 051 use words that have since been replaced: see the
 - [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
 - [146](146-overwriting.md) Overwriting by an exchange of folders
 - [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
+- [135](135-selections-with-gaps.md) Selections with gaps are dense views below the reader
+- [136](136-operands.md) Operands from xarray and from other sources
+- [137](137-weights-and-runs.md) Weighted means in one read, and run lengths as bitmaps
+- [138](138-the-bootstrap.md) The bootstrap of TX90p as a function of a series
 - [140](140-functions-in-the-plan.md) A user's function ends a stage
 - [141](141-python-children.md) Python children, their memory and their end
 - [142](142-the-same-function.md) Telling whether a function is the same

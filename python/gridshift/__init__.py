@@ -13,6 +13,7 @@ runs. No array data passes through Python until a result is read.
      └──── xarray.Dataset ◄── result ◄─────────────────────────────┘
 """
 
+from gridshift import climate
 from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.computation import Computation, Options
 from gridshift.api.dataset import DataArray, Dataset, Rolling, source
@@ -77,6 +78,7 @@ __all__ = [
     "StoreFailed",
     "UnknownName",
     "apply_ufunc",
+    "climate",
     "corr",
     "cov",
     "function",

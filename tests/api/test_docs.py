@@ -44,7 +44,7 @@ def help_of(*command) -> str:
 
 
 @pytest.mark.parametrize(
-    "page", ["tutorial", "climatologies", "coming-from-dask", "functions", "reference"]
+    "page", ["tutorial", "climatologies", "climate", "coming-from-dask", "functions", "reference"]
 )
 def test_a_page_can_be_followed(tmp_path, page):
     blocks = BLOCK.findall((ROOT / f"docs/{page}.md").read_text())

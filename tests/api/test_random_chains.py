@@ -132,6 +132,67 @@ def roll(draw, x):
     return Step(f"x.rolling(time=3, min_periods=1).{one_of(draw, ['sum', 'max'])}()")
 
 
+def positions(draw, size: int, count=None) -> list[int]:
+    sizes = {"min_size": count or 1, "max_size": count or 6}
+    return draw(st.lists(st.integers(0, size - 1), **sizes))
+
+
+@step(lambda x: x.ndim > 0)
+def select_with_gaps(draw, x):
+    dim = one_of(draw, x.dims)
+    if dim != "time" and draw(st.booleans()):
+        chosen = list(dict.fromkeys(positions(draw, x.sizes[dim])))
+        return Step(f"x.sel({dim}=x[{dim!r}].values[{chosen}])")
+    mask = f"np.resize({[True, *draw(st.lists(st.booleans(), max_size=9))]}, x.sizes[{dim!r}])"
+    return Step(f"x.isel({dim}={one_of(draw, [mask, 'slice(None, None, 3)'])})")
+
+
+@step(lambda x: {"lat", "lon"} <= set(x.dims))
+def select_points(draw, x):
+    lat, lon = (
+        f"xr.DataArray({positions(draw, x.sizes[dim], 3)}, {{'n': [5, 1, 2]}})"
+        for dim in ("lat", "lon")
+    )
+    return Step(f"x.isel(lat={lat}, lon={lon})")
+
+
+def pattern(draw, dims) -> str:
+    """Code for an xarray object that has the labels of `x` along `dims`."""
+    values = one_of(draw, ["[1, 0, 2]", "[0.5, 0.25, 4, 1]"])
+    labels = f"{{dim: x[dim].values for dim in {dims}}}"
+    shape = f"[x.sizes[dim] for dim in {dims}]"
+    return f"xr.DataArray(np.resize({values}, {shape}), {labels})"
+
+
+def some_dims(draw, x) -> list[str]:
+    return draw(st.lists(st.sampled_from(x.dims), min_size=1, max_size=2, unique=True))
+
+
+@step(lambda x: x.ndim > 0 and x.dtype != bool, needs_exact=True)
+def combine_with_xarray(draw, x):
+    code = one_of(draw, ["x * {}", "x > {}", "x.where({} > 0.5)", "np.maximum({}, x)"])
+    return Step(code.format(pattern(draw, some_dims(draw, x))))
+
+
+@step(lambda x: x.ndim > 0)
+def weigh(draw, x):
+    weights, call = pattern(draw, some_dims(draw, x)), one_of(draw, ["sum", "mean"])
+    return Step(f"x.weighted({weights}).{call}({some_dims(draw, x)})", call == "sum")
+
+
+@step(lambda x: x.dtype != bool and max(x.shape, default=0) > 1)
+def diff(draw, x):
+    dim = one_of(draw, [dim for dim in x.dims if x.sizes[dim] > 1])
+    return Step(f"x.diff({dim!r}, label={one_of(draw, ['upper', 'lower'])!r})")
+
+
+@step(lambda x: {"lat", "lon"} <= set(x.dims))
+def group_by_a_raster(draw, x):
+    reduced = reduction(draw, x, "stacked_lat_lon")
+    regions = pattern(draw, ["lat", "lon"])
+    return Step(f"x.groupby({regions}.rename('region')){reduced.code}", reduced.is_exact)
+
+
 @st.composite
 def archives(draw) -> xr.Dataset:
     """Small multiples of a quarter, so that sums are exact in any order."""

@@ -55,6 +55,7 @@ def libraries(paths):
     """The names that code sees in xarray, and in Gridshift."""
     loaded = {name: xr.open_zarr(path, chunks=None).load() for name, path in paths.items()}
     shared = {"np": np, "xr": xr, "stations": STATIONS, "held": loaded["other"]}
+    shared["regions"] = REGIONS
     shared["cos"] = np.cos(np.deg2rad(loaded["ds"].lat.astype("f8"))).drop_vars("band")
     lazy = {name: gridshift.source(path) for name, path in paths.items()}
     return shared | loaded | {"lib": xr}, shared | lazy | {"lib": gridshift}
@@ -121,6 +122,24 @@ def test_a_selection_keeps_the_packing_and_reads_only_its_chunks(paths, cluster,
         assert status.input_chunks == lazy.plan().input_chunks == chunks
         assert status.bytes_read == lazy.plan().bytes_read == chunks * chunk_bytes
     assert result.p.encoding["dtype"] == "int16"
+
+
+@pytest.mark.parametrize("compressors", [None, "auto"])
+def test_gaps_are_read_from_an_object_store_and_from_the_local_cache(
+    libraries, new_cluster, s3, tmp_path, compressors
+):
+    """Uncompressed chunks are otherwise fetched in place, where a selection has no room."""
+    stored = libraries[0]["ds"][["t"]].isel(time=slice(60)).reset_coords(drop=True).drop_encoding()
+    encoding = {"t": {"chunks": (4, 3, 12), "compressors": compressors}}
+    stored.to_zarr(tmp_path / "in", encoding=encoding, write_empty_chunks=True)
+    bucket = s3.bucket()
+    s3.upload(tmp_path / "in", f"{bucket}/in")
+    cluster = new_cluster(2, "--local-cache=64MiB", "--cache=0", env=s3.env)
+    # The first two selections are alike in the shapes and the numbers of their chunks.
+    for number, (flag, lon) in enumerate([("0,90", [0, 90]), ("30,60", [30, 60])] * 2):
+        array = "--var=t" if number < 3 else "--expr=t*1"
+        cluster.run(f"{bucket}/in", tmp_path / f"out{number}", array, f"--sel=lon={flag}")
+        xr.testing.assert_equal(xr.open_zarr(tmp_path / f"out{number}").t, stored.t.sel(lon=lon))
 
 
 def test_the_command_line_joins_ranges(paths, cluster, tmp_path):
@@ -198,6 +217,10 @@ def test_operands_with_other_labels_are_refused(libraries, code):
         ("ds.t * xr.DataArray(np.zeros(3 << 20), dims='n')", "gridshift.source"),
         ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
         ("ds.t.weighted(cos).std()", "not supported"),
+        ("ds.t.groupby(regions[1:])", "does not have the array's labels"),
+        ("ds.t.groupby(regions) - 1", "can only be reduced"),
+        ("ds.t.groupby('time.month').longest_run().plan()", "use resample"),
+        ("model.t.idxmax('time').isel(lon=[3, 1]).mean('lon').sizes", "computed dates"),
         ("ds.t.polyfit('time', 2)", "only deg=1"),
     ],
 )
@@ -272,6 +295,81 @@ def test_polyfit(libraries, cluster, code):
     xr.testing.assert_allclose(
         result, theirs, rtol=1e-6, atol=1e-25 if "'time', 1" in code else 1e-9
     )
+
+
+REGIONS = xr.DataArray(
+    np.random.default_rng(0).choice([3, 7, 8, np.nan], (12, 5)),
+    {"lon": LON, "lat": np.linspace(60, -60, 5)},
+    name="region",
+)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t.groupby(regions).mean()",
+        "ds.p.groupby(regions.fillna(0).astype(int)).quantile(0.9)",
+        "ds.p.groupby(regions).max(...)",
+        "ds[['t', 'p']].resample(time='MS').max().groupby(regions).sum()",
+        "(ds.t * cos).groupby(regions).sum() / (ds.t.notnull() * cos).groupby(regions).sum()",
+        "ds.t.isel(lat=slice(1, 3)).groupby('cell').mean().resample(time='YS').mean()",
+        "ds.t.groupby('band').mean(['lat', 'lon'])",
+    ],
+)
+def test_regions(compare, code):
+    compare(code)
+
+
+def test_points_and_regions_do_not_get_a_tile_for_each_time_step():
+    t2m = gridshift.source("synth://?years=2019..2020&grid=5x12").t2m
+    regions = REGIONS.drop_vars("lat")
+    for lazy in (t2m.sel(STATIONS, method="nearest"), t2m.groupby(regions).mean()):
+        assert lazy.plan().tiles < 20
+
+
+def test_regions_read_each_chunk_once(paths):
+    part = {"lat": slice(1, None), "lon": slice(3, None)}
+    p = gridshift.source(paths["ds"]).p.isel(part)
+    plan = p.groupby(REGIONS.isel(part).fillna(0)).mean().plan()
+    assert plan.input_chunks == p.plan().input_chunks == 18 * 3 * 3
+
+
+@pytest.mark.parametrize(
+    ("flags", "code"),
+    [
+        (
+            "--expr=wind=hypot(t,p) --sel=time=2019 --reduce=max",
+            "np.hypot(ds.t, ds.p).sel(time='2019').max('time').rename('wind')",
+        ),
+        (
+            "--expr=where(t>-2.5,t*area,coords.lon) --isel=lon=2:7",
+            "xr.where(ds.t > -2.5, ds.t * ds.area, ds.lon).isel(lon=slice(2, 7))",
+        ),
+        (
+            "--var=p --weights=cos(deg2rad(coords.lat)) --sel=lat=30..-60 "
+            "--over=lat,lon --reduce=mean",
+            "ds.p.isel(lat=slice(1, 5)).weighted(cos[1:]).mean(['lat', 'lon'])",
+        ),
+        (
+            "--expr=t>0 --weights=area --over=lat,lon --reduce=sum",
+            "(ds.t > 0).weighted(ds.area).sum(['lat', 'lon'])",
+        ),
+    ],
+)
+def test_the_command_line_has_expressions_and_weights(
+    paths, libraries, cluster, tmp_path, flags, code
+):
+    cluster.run(paths["ds"], tmp_path / "out", *flags.split())
+    expected = eval(code, dict(libraries[0]))
+    assert_like_xarray(xr.open_zarr(tmp_path / "out")[[expected.name or "t"]].load(), expected)
+
+
+def test_the_command_line_runs_a_plan_that_python_saved(paths, libraries, cluster, tmp_path):
+    code = "(ds.t - other.t.mean('time')).isel(time=slice(0, 99, 7)).weighted(cos).mean('lat')"
+    theirs, ours = (eval(code, dict(names)) for names in libraries)
+    ours.plan().save(tmp_path / "plan.json")
+    cluster.run(paths["ds"], tmp_path / "out", "--plan", tmp_path / "plan.json")
+    assert_like_xarray(xr.open_zarr(tmp_path / "out").load(), theirs)
 
 
 def runs_of(series):

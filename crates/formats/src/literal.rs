@@ -7,7 +7,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use gridshift_grid::{
-    AxisChunks, Dtype, Encoding, Input, InvalidRequest, Region, Variable, index::product,
+    AxisChunks, Dataset, Dtype, Encoding, Input, InvalidRequest, Labels, Region, Variable,
+    index::product,
 };
 use gridshift_plan::{AbsentChunks, Literal, LiteralValues};
 use gridshift_storage::{Location, StoreProvider, Version};
@@ -89,6 +90,28 @@ fn unpack(
         0 => Ok(()),
         _ => Err(std::io::Error::other("there are more")),
     }
+}
+
+/// The labels of `dim` in `dataset`, as a literal that has none itself.
+pub(crate) fn of_labels(dim: &str, dataset: &Dataset) -> Result<Literal, InvalidRequest> {
+    let numbers: Vec<f64> = match dataset.labels.get(dim) {
+        Some(Labels::Floats { values, .. }) => values.clone(),
+        Some(labels @ Labels::Integers(_)) => {
+            (0..labels.count()).filter_map(|index| labels.show(index).parse().ok()).collect()
+        }
+        _ => return Err(InvalidRequest::Plan(format!("`{dim}` has no coordinate of numbers"))),
+    };
+    let planes = (0..8).flat_map(|byte| numbers.iter().map(move |it| it.to_le_bytes()[byte]));
+    let (shuffled, mut compressed): (Vec<_>, _) = (planes.collect(), Vec::new());
+    let mut encoder = flate2::bufread::ZlibEncoder::new(&shuffled[..], flate2::Compression::fast());
+    encoder.read_to_end(&mut compressed).map_err(invalid)?;
+    let (dtype, data) = (Dtype::F64.to_string(), BASE64_STANDARD.encode(compressed));
+    Ok(Literal {
+        dims: vec![dim.into()],
+        shape: vec![numbers.len() as u64],
+        values: LiteralValues::Numbers { dtype, data, attributes: Attributes::new() },
+        coordinates: BTreeMap::new(),
+    })
 }
 
 impl LiteralCatalog {

@@ -16,7 +16,7 @@ use crate::{
     TileEncoder, ZarrSink,
     files::{self, FileFormat, FileList},
     grib, icechunk, kerchunk,
-    literal::{LiteralArray, LiteralCatalog},
+    literal::{self, LiteralArray, LiteralCatalog},
     netcdf::{NetCdfArray, NetCdfCatalog},
     sink::cache_encoder::CacheEncoder,
     source::JoinedCatalog,
@@ -42,7 +42,10 @@ pub async fn open_catalog(
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
     let own = Box::pin(open_one(stores, location, query)).await?;
-    if query.other_sources.is_empty() && query.literals.is_empty() {
+    if query.other_sources.is_empty()
+        && query.literals.is_empty()
+        && query.label_operands.is_empty()
+    {
         return Ok(own);
     }
     let mut joined = JoinedCatalog::new(own);
@@ -54,6 +57,10 @@ pub async fn open_catalog(
     }
     for literal in &query.literals {
         joined.add(&literal.source(), Box::new(LiteralCatalog::new(literal, location)?));
+    }
+    for labels in &query.label_operands {
+        let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
+        joined.add(&labels.source(), Box::new(LiteralCatalog::new(&literal, location)?));
     }
     Ok(Box::new(joined))
 }

@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use gridshift_failure::{Flag, message};
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
-use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
+use gridshift_reduce::{Expr, MinCount, QuantileMethod, Reduction, ReductionSpec};
 
 use crate::{
+    formula::Formula,
     logical::{
         LogicalPlan,
         operator::{
-            Aggregate, FunctionCall, Operator, OperatorId, Rechunk, Scan, Select, Selection,
+            Aggregate, FunctionCall, Map, Operator, OperatorId, Rechunk, Scan, Select, Selection,
             Selector, Write, WriteOutput,
         },
     },
@@ -23,6 +24,10 @@ use crate::{
 pub struct RequestFlags {
     /// The variables. If empty, all that have the dimensions which the request names.
     pub vars: Vec<String>,
+    /// An expression of variables, which takes the place of `vars`.
+    pub expr: Option<Formula>,
+    /// The weights of a mean or a sum.
+    pub weights: Option<Formula>,
     /// Selections by label.
     pub sel: Vec<Sel>,
     /// Selections by index, applied after those by label.
@@ -55,28 +60,35 @@ impl RequestFlags {
     /// Builds the chain Scan, Select..., Rechunk, Aggregate, Write, without the operators that have
     /// nothing to do. Refuses flags that contradict each other.
     pub fn to_plan(&self) -> Result<LogicalPlan, InvalidRequest> {
-        let scan =
-            Scan { variables: self.vars.clone(), absent_chunks: self.absent_chunks, source: None };
-        let mut operators = vec![Operator::Scan(scan)];
-        for (dim, by) in self.selectors() {
-            operators.push(Operator::Select(Select {
-                input: operators.len() - 1,
-                dim: dim.clone(),
-                by,
-            }));
-        }
-        if !self.chunks.is_empty() {
-            let chunks = self.chunk_sizes()?;
-            operators.push(Operator::Rechunk(Rechunk { input: operators.len() - 1, chunks }));
+        let mut operators = Vec::new();
+        let mut inputs = self.add_arrays(&mut operators)?;
+        for input in &mut inputs {
+            for (dim, by) in self.selectors() {
+                operators.push(Operator::Select(Select { input: *input, dim: dim.clone(), by }));
+                *input = operators.len() - 1;
+            }
+            if !self.chunks.is_empty() {
+                operators.push(Operator::Rechunk(Rechunk {
+                    input: *input,
+                    chunks: self.chunk_sizes()?,
+                }));
+                *input = operators.len() - 1;
+            }
         }
         if self.reduce.is_empty() {
             self.check_rechunk()?;
         } else {
+            let is_weighted_mean = inputs.len() > 1;
+            let reductions = if is_weighted_mean {
+                vec![Reduction::of("ratio_of_sums")]
+            } else {
+                self.reductions()?
+            };
             operators.push(Operator::Aggregate(Aggregate {
-                inputs: vec![operators.len() - 1],
+                inputs,
                 grouping: self.by.clone(),
                 over: Some(self.over.clone()).filter(|over| !over.is_empty()),
-                functions: self.reductions()?.iter().map(FunctionCall::from).collect(),
+                functions: reductions.iter().map(FunctionCall::from).collect(),
                 min_count: self.min_count,
             }));
         }
@@ -89,6 +101,42 @@ impl RequestFlags {
             history_note: is_method_unused.then(|| format!("--method {}", self.method)),
         }));
         LogicalPlan::new(operators)
+    }
+
+    /// Appends the operators that read the input, and returns those whose arrays are reduced. For a
+    /// weighted mean these are the weighted values, and the weights.
+    fn add_arrays(&self, operators: &mut Vec<Operator>) -> Result<Vec<OperatorId>, InvalidRequest> {
+        let (variables, absent_chunks) = (self.vars.clone(), self.absent_chunks);
+        match &self.expr {
+            None => operators.push(Operator::Scan(Scan { variables, absent_chunks, source: None })),
+            Some(expr) if variables.is_empty() => _ = expr.add_to(operators, absent_chunks),
+            Some(_) => {
+                return Err(InvalidRequest::option(
+                    Flag::Var,
+                    "--expr names the variables",
+                    "leave it out",
+                ));
+            }
+        }
+        let values = operators.len() - 1;
+        let Some(weights) = &self.weights else { return Ok(vec![values]) };
+        let reductions = self.reductions()?;
+        let names: Vec<_> = reductions.iter().map(Reduction::name).collect();
+        if !matches!(names[..], ["mean" | "sum"]) || self.expr.is_none() && self.vars.len() != 1 {
+            let advice = "give one --var or --expr, and --reduce mean or sum";
+            return Err(InvalidRequest::option(
+                "--weights",
+                "it weights one array in one reduction",
+                advice,
+            ));
+        }
+        let inputs = vec![values, weights.add_to(operators, absent_chunks)];
+        let weight = Expr::call("float64", &[Expr::input(1)])?;
+        let product = Expr::call("multiply", &[Expr::input(0), weight.clone()])?;
+        let exprs = [product].into_iter().chain((names == ["mean"]).then_some(weight));
+        let first = operators.len();
+        operators.extend(exprs.map(|expr| Operator::Map(Map::new(inputs.clone(), expr))));
+        Ok((first..operators.len()).collect())
     }
 
     /// The flags that write `plan`, if there are any. Selections are sorted by dimension, and
@@ -265,6 +313,8 @@ impl fmt::Display for RequestFlags {
         let chunks: Vec<_> = self.chunks.iter().map(ChunkRule::to_string).collect();
         let options = [
             each("var", &self.vars),
+            each("expr", &self.expr),
+            each("weights", &self.weights),
             each("sel", &self.sel),
             each("isel", &self.isel),
             each("chunks", changed(chunks.join(","))),

@@ -33,6 +33,7 @@
 mod bound;
 mod flags;
 mod fold;
+mod formula;
 mod logical;
 mod lower;
 mod options;
@@ -49,6 +50,7 @@ pub use bound::{
 };
 pub use flags::RequestFlags;
 pub use fold::Fold;
+pub use formula::Formula;
 pub use logical::{
     LogicalPlan,
     literal::{Literal, LiteralValues, qualified_name},

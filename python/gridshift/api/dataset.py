@@ -37,7 +37,6 @@ from gridshift.api.operands import literal
 from gridshift.api.reductions import Dims, missing_attribute
 from gridshift.api.registry import reductions
 from gridshift.api.schema import ArraySchema
-from gridshift.api.selections import Selections
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -110,7 +109,7 @@ def source(
     return Dataset._of(variables, scan)
 
 
-class Lazy(Selections, Groupable):
+class Lazy(Groupable):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     @classmethod
@@ -418,6 +417,11 @@ class DataArray(Lazy, ArraySchema):
     def rename(self, name: str) -> DataArray:
         """The same array under another name."""
         return DataArray._of(Dataset({name: self})._variables)
+
+    def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> DataArray:
+        """The same values with more attributes, such as the `units` that an expression lacks."""
+        given = user_functions.plain_attributes({**(attrs or {}), **by_name})
+        return self._changed(lambda _, own: statistics.with_quantity(own, self.attrs, given))
 
     def to_dataset(self, *, name: str | None = None) -> Dataset:
         """A Dataset that has only this array."""

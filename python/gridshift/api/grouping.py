@@ -6,7 +6,7 @@ import copy
 from abc import abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, ClassVar, NoReturn
+from typing import Any, ClassVar, NoReturn, Self
 
 import numpy as np
 import xarray as xr
@@ -19,11 +19,13 @@ from gridshift.api.elementwise import Elementwise
 from gridshift.api.operands import in_one_source
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
-from gridshift.api.variable import Aggregate
+from gridshift.api.regions import cells_of
+from gridshift.api.selections import Selections
+from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
 
-class Groupable(Computation, Elementwise, Reductions):
+class Groupable(Selections, Reductions):
     """The methods that group a lazy array."""
 
     def resample(
@@ -54,18 +56,34 @@ class Groupable(Computation, Elementwise, Reductions):
 
         A key is a part of a date, such as "time.month", "time.season", "time.dayofyear" or
         "time.hour". It may also be a coordinate's name, or a named `xarray.DataArray`.
+        One with several dimensions is a raster of regions, in which NaN belongs to none.
         """
         if groupers or group is None:
             raise RequestRefused(
                 'groupby takes no Grouper objects\n  Name its keys, as in groupby("time.month"), '
                 "or give it a DataArray of labels. For a TimeResampler, use resample."
             )
+        if isinstance(group, str) and "." not in group and group in self.coords:
+            group = self._coordinate(group)
+        if isinstance(group, xr.DataArray) and group.ndim > 1:
+            cells, labels = cells_of(group, self)
+            grouped = self.isel(cells)._with_last(str(labels.dims[0])).groupby(labels)
+            return Regions(grouped._array, grouped._dim, grouped._grouping)
         keys = [self._key(own) for own in (group if isinstance(group, list | tuple) else [group])]
         dims = {dim for dim, _ in keys}
         if len(dims) != 1:
             raise RequestRefused("the keys of a groupby must lie along one dimension")
         (dim,) = dims
         return GroupBy(self, dim, Grouping(self._stored(dim), {"keys": [key for _, key in keys]}))
+
+    def _with_last(self, dim: str) -> Self:
+        """The same array with `dim` as its last dimension, where xarray's `stack` puts one."""
+
+        def move(own: Variable) -> Variable:
+            dims = tuple(sorted(own.form.dims, key=lambda other: other == dim))
+            return replace(own, form=replace(own.form, dims=dims))
+
+        return self._each(move, lambda joint: joint)
 
     def _key(self, group: Any) -> tuple[str, Any]:
         """The dimension along which `group` lies, and the key that stands for it in a plan."""
@@ -79,7 +97,8 @@ class Groupable(Computation, Elementwise, Reductions):
                 raise RequestRefused(f"there is no coordinate {group!r} to group by") from error
         if not isinstance(group, xr.DataArray) or group.ndim != 1 or group.name is None:
             raise RequestRefused(
-                "cannot group by this\n  Give a name, or a named DataArray that has one dimension."
+                "cannot group by this\n"
+                "  Give a name, or a named xarray.DataArray. Compute a lazy one first."
             )
         dim, name = str(group.dims[0]), str(group.name)
         own = self._coordinate(dim) if dim in self.dims else None
@@ -94,10 +113,6 @@ class Groupable(Computation, Elementwise, Reductions):
     @abstractmethod
     def dims(self) -> tuple[str, ...]:
         """The dimensions."""
-
-    @abstractmethod
-    def _stored(self, shown: str) -> str:
-        """The engine's name for the dimension that xarray calls `shown`."""
 
     def _looked_up(self, grouped: Groupable, grouping: Grouping) -> Groupable:
         """This array's value for the group of each element of `grouped`."""
@@ -183,6 +198,17 @@ class GroupBy(Resample, Elementwise):
     def fillna(self, value: Any) -> Any:
         """The elements, with the `value` of their group in place of NaN."""
         return self._array.fillna(self._apply("where", [True, value, self]))
+
+
+@dataclass(frozen=True, eq=False)
+class Regions(GroupBy):
+    """An array grouped by a raster of labels. A reduction takes the cells of each region."""
+
+    def _ungrouped(self, operands: Sequence[Any]) -> NoReturn:
+        raise RequestRefused(
+            "an array that is grouped by a raster can only be reduced\n"
+            "  Compute the values of the regions, and select them by the raster in xarray."
+        )
 
 
 @dataclass(frozen=True, eq=False)

@@ -30,9 +30,12 @@ def reduce_pair(a: Variable, b: Variable, how: Aggregate) -> Variable:
     return replace(reduced, node=how.node(*map(as_operand, inputs)), name=a.name)
 
 
-def with_quantity(variable: Variable, attrs: Mapping[str, Any]) -> Variable:
-    """`variable` with the units and names in `attrs`, which the result of an expression lacks."""
+def with_quantity(
+    variable: Variable, attrs: Mapping[str, Any], more: Mapping[str, Any] | None = None
+) -> Variable:
+    """`variable` with the units and names in `attrs`, which an expression drops, and `more`."""
     kept = {key: attrs[key] for key in ("units", "long_name", "standard_name") if key in attrs}
+    kept |= more or {}
     node = as_operand(variable.node).then("map", expr=[{"input": 0}], attributes=kept or None)
     return replace(variable, node=node)
 

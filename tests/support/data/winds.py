@@ -47,6 +47,18 @@ JOBS = {
         ds.u.sel(time="2020").mean("time") - ds.u.sel(time="2019").mean("time")
     ),
     "covariance": lambda lib, ds: lib.cov(ds.u, ds.v, dim="time"),
+    "winter noons at points": lambda lib, ds: (
+        ds.u.sel(time=(ds.time.dt.season == "DJF") & (ds.time.dt.hour >= 12))
+        .isel(lat=xr.DataArray([0, 29, 3], dims="n"), lon=xr.DataArray([1, 39, 20], dims="n"))
+        .quantile(0.9, "time")
+    ),
+    "weighted regions": lambda lib, ds: (
+        (ds.u * np.cos(np.deg2rad(ds.lat)))
+        .rename("u")
+        .groupby((ds.lat // 7 * 9 + ds.lon // 9).rename("region"))
+        .mean()
+    ),
+    "weighted mean": lambda lib, ds: ds.u.weighted(np.cos(np.deg2rad(ds.lat))).mean(["lat", "lon"]),
 }
 """Each takes `gridshift` or `xarray`, and that library's Dataset."""
 

@@ -9,7 +9,9 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use gridshift_grid::{Isel, Sel};
-use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, LogicalPlan, RequestFlags};
+use gridshift_plan::{
+    AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
+};
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 
 use crate::output::UsageError;
@@ -49,6 +51,13 @@ struct FlagArgs {
     /// A variable; repeatable [default: all that have the dimensions which the request names]
     #[arg(long = "var", value_name = "NAME")]
     vars: Vec<String>,
+    /// Compute this in place of a variable: 'wind=hypot(u10, v10)', 't2m > 303.15'. It has Python's
+    /// operators and NumPy's ufuncs, and coords.DIM is a coordinate
+    #[arg(long, value_name = "[NAME=]EXPRESSION", allow_hyphen_values = true)]
+    expr: Option<Formula>,
+    /// The weights of a mean or a sum: a variable, or for areas 'cos(deg2rad(coords.lat))'
+    #[arg(long, value_name = "EXPRESSION")]
+    weights: Option<Formula>,
     /// Select by label, inclusive: time=2019..2020, lat=71..-33.3, level=850, lon=nearest:18.07.
     /// Commas join several: level=850,500, or across the meridian lon=350..,..10
     #[arg(long, value_name = "DIM=FIRST..LAST")]
@@ -108,6 +117,8 @@ impl From<FlagArgs> for RequestFlags {
     fn from(args: FlagArgs) -> Self {
         Self {
             vars: args.vars,
+            expr: args.expr,
+            weights: args.weights,
             sel: args.sel,
             isel: args.isel,
             chunks: args.chunks,

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_plan::{Literal, LogicalPlan, operator::Operator};
+use gridshift_plan::{
+    Literal, LogicalPlan,
+    operator::{CoordinateLabels, Operator},
+};
 use gridshift_storage::ReadAccess;
 
 /// Tells a catalog which labels to read, and which faults in the source are errors. A faulty array
@@ -20,6 +23,8 @@ pub struct CatalogQuery {
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The arrays that are written out in the request.
     pub literals: Vec<Literal>,
+    /// The labels that the request computes with.
+    pub label_operands: Vec<CoordinateLabels>,
     /// What the source may refer to, beside its own objects.
     pub access: ReadAccess,
     /// Whether a long pass over a set of files ends early, with
@@ -65,7 +70,12 @@ impl From<&LogicalPlan> for CatalogQuery {
             Operator::Literal(literal) => Some(literal.clone()),
             _ => None,
         });
+        let label_operands = plan.operators().iter().filter_map(|operator| match operator {
+            Operator::Labels(labels) => Some(labels.clone()),
+            _ => None,
+        });
         Self {
+            label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
             literals: literals.collect(),
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),

@@ -50,9 +50,10 @@ pub(crate) fn bind<'a>(
             Operator::Scan(scan) => scan::bind(&mut graph, plan, id, scan)?,
             Operator::Select(select) => select::bind(&mut graph, select, inputs[0])?,
             Operator::Literal(literal) => {
-                let variables = vec![Literal::VARIABLE.into()];
-                let (absent_chunks, source) = (AbsentChunks::Error, Some(literal.source()));
-                scan::bind(&mut graph, plan, id, &Scan { variables, absent_chunks, source })?
+                scan::bind(&mut graph, plan, id, &of_values(literal.source()))?
+            }
+            Operator::Labels(labels) => {
+                scan::bind(&mut graph, plan, id, &of_values(labels.source()))?
             }
             Operator::Lookup(lookup) => lookup::bind(&mut graph, id, lookup, &inputs)?,
             Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
@@ -73,6 +74,12 @@ pub(crate) fn bind<'a>(
         check_array_count(yielded.iter().map(Vec::len).sum())?;
     }
     unreachable!("a plan ends with a write")
+}
+
+/// The scan of a `source` that the catalog has made of a literal.
+fn of_values(source: String) -> Scan {
+    let variables = vec![Literal::VARIABLE.into()];
+    Scan { variables, absent_chunks: AbsentChunks::Error, source: Some(source) }
 }
 
 /// A rechunk changes no node. Its lengths go with the arrays, to the stages that compute them.

@@ -177,6 +177,7 @@ impl LogicalPlan {
                 | Operator::Aggregate(Aggregate { grouping: None, .. })
                 | Operator::Scan(_)
                 | Operator::Literal(_)
+                | Operator::Labels(_)
                 | Operator::Take(_)
                 | Operator::Map(_)
                 | Operator::Series(_)

@@ -27,6 +27,8 @@ pub enum Operator {
     Scan(Scan),
     /// An array that is written out in the plan.
     Literal(Literal),
+    /// The labels of a dimension, as an array.
+    Labels(CoordinateLabels),
     /// Keeps a contiguous range of one dimension.
     Select(Select),
     /// Keeps the elements at some positions.
@@ -53,7 +55,7 @@ impl Operator {
     /// The operators whose output this one reads.
     pub fn inputs(&self) -> Vec<OperatorId> {
         match self {
-            Self::Scan(_) | Self::Literal(_) => Vec::new(),
+            Self::Scan(_) | Self::Literal(_) | Self::Labels(_) => Vec::new(),
             Self::Select(Select { input, .. })
             | Self::Rechunk(Rechunk { input, .. })
             | Self::Pick(Pick { input, .. })
@@ -83,6 +85,21 @@ pub struct Scan {
     /// The absolute path or the URL of the source, if it is another than the job's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+}
+
+/// The labels of one dimension of the source, which must be numbers, as an array of `float64`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinateLabels {
+    /// The dimension.
+    pub dim: String,
+}
+
+impl CoordinateLabels {
+    /// The name under which the catalog offers the labels, as it would a [`Literal`].
+    pub fn source(&self) -> String {
+        format!("labels-of-{}", self.dim)
+    }
 }
 
 /// Keeps the elements at some positions, in any order and with repeats, as xarray's `isel` does with
@@ -195,6 +212,14 @@ pub struct Map {
     /// Attributes of the result, such as its `units`, which cannot be inferred.
     #[serde(default, skip_serializing_if = "serde_json::Map::is_empty")]
     pub attributes: serde_json::Map<String, serde_json::Value>,
+}
+
+impl Map {
+    /// The map `expr` of `inputs`, without any of the options.
+    pub(crate) fn new(inputs: Vec<OperatorId>, expr: Expr) -> Self {
+        let (drop, by_position, attributes) = Default::default();
+        Self { inputs, expr, name: None, drop, by_position, attributes }
+    }
 }
 
 /// Reduces some dimensions, as a whole or group by group, with one or more functions.

@@ -37,6 +37,10 @@ const MAX_LINKED_SUB_SHUFFLES: u64 = 64;
 /// A function's tiles are this many times smaller than others, since each child holds one whole.
 const FUNCTION_TILE_DIVISOR: u64 = 4;
 
+/// What an owner holds for each element of a tile of whole series: the element as it came, as gathered,
+/// as decoded, and as a result before and after its compression, with some to spare.
+const SERIES_ELEMENT_BYTES: u64 = 64;
+
 /// Builds the stages of one plan, in order.
 pub(super) struct StageBuilder<'a> {
     graph: &'a Graph<'a>,
@@ -248,6 +252,7 @@ impl<'a> StageBuilder<'a> {
                 size,
                 groups_per_tile,
                 times: self.graph.times(axis).filter(|_| is_time),
+                has_dates: self.graph.times(axis).is_some(),
                 stored_length: match &pipeline.reader {
                     Reader::Stored(_) if is_source => grid[at].longest(),
                     Reader::Joined { inputs, .. } => {
@@ -289,6 +294,8 @@ impl<'a> StageBuilder<'a> {
         let function = lowered.program.function.as_ref();
         let rules = TileRules {
             computes: reduces || has_tile_ops || function.is_some(),
+            is_intermediate,
+            reads_points: pipeline.inputs().iter().any(PipelineInput::has_points),
             maps_results: pipeline.is_dependent() && lowered.map.is_some(),
             keeps_values: holds_copies
                 || has_window
@@ -299,8 +306,10 @@ impl<'a> StageBuilder<'a> {
                 .is_some_and(|(function, time)| function.axes[time].is_core),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
-            element_bytes: if holds_copies {
+            element_bytes: if matches!(pipeline.reader, Reader::Joined { .. }) {
                 boxes::JOINED_ELEMENT_BYTES
+            } else if holds_copies {
+                SERIES_ELEMENT_BYTES
             } else if has_window {
                 // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
                 4 * pipeline.element_bytes()

@@ -10,7 +10,7 @@ use super::{output::Output, stage::Stage};
 use crate::{
     Fold,
     bound::graph::AxisRole,
-    pipeline::{Origin, PipelineInput},
+    pipeline::{InputAxis, Origin, PipelineInput},
 };
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
@@ -44,6 +44,8 @@ struct ScanSummary {
     dims: Vec<Option<String>>,
     /// The start and the stop index of the selection on each of those.
     indices: Vec<[u64; 2]>,
+    /// On each of those, how many selected elements the first chunk has room for, and the longest.
+    chunks: Vec<[u64; 2]>,
     input_chunks: u64,
 }
 
@@ -137,17 +139,18 @@ fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
         Origin::Source { variable } => (variable.clone(), None),
         Origin::Stage { stage, output } => (format!("{stage}.{output}"), Some(*stage)),
     };
+    let region = stage.pipeline.source_region(&stage.selection);
+    let chunks = |axis: &InputAxis| {
+        let start = axis.indices(&region).start;
+        [axis.stored(&axis.chunks_in(start..start + 1)).end - start, axis.longest_chunk()]
+    };
     ScanSummary {
+        chunks: input.axes.iter().map(chunks).collect(),
         array,
         stage: earlier,
         dtype: input.encoding.dtype.name(),
         dims: input.axes.iter().map(|axis| Some(stage.dims[axis.along?].clone())).collect(),
-        indices: input
-            .region(&stage.pipeline.source_region(&stage.selection))
-            .0
-            .iter()
-            .map(|range| [range.start, range.end])
-            .collect(),
+        indices: input.region(&region).0.iter().map(|range| [range.start, range.end]).collect(),
         input_chunks: stage.read_of(input).0,
     }
 }
@@ -235,7 +238,7 @@ impl fmt::Display for Explain {
 
 impl fmt::Display for ScanSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { array, stage, dtype, dims, indices, input_chunks } = self;
+        let Self { array, stage, dtype, dims, indices, chunks: _, input_chunks } = self;
         let ranges = dims.iter().zip(indices).map(|(dim, [start, stop])| match dim {
             Some(dim) => format!("{dim}={start}:{stop}"),
             None => start.to_string(),

@@ -43,6 +43,10 @@ const MAX_INNER_CELLS: u64 = 1 << 19;
 pub(super) struct TileRules {
     /// Whether the stage has a branch or a tile operation.
     pub computes: bool,
+    /// Whether only later stages read what the stage writes.
+    pub is_intermediate: bool,
+    /// Whether the stage reads single points, of which one time step has too few for a tile.
+    pub reads_points: bool,
     /// Whether the stage maps the result of an earlier one, as anomalies do.
     pub maps_results: bool,
     /// Whether a branch needs all of a cell's values in one place.
@@ -77,6 +81,8 @@ pub(super) struct AxisRequest<'a> {
     pub groups_per_tile: Option<u64>,
     /// The dates of the axis, if it is the time axis and has them.
     pub times: Option<&'a Times>,
+    /// Whether the labels are dates. They may be though the stage groups another axis, as it does regions.
+    pub has_dates: bool,
     /// The length of the longest input chunk, which tiles keep unless `size` says otherwise.
     pub stored_length: u64,
 }
@@ -112,14 +118,9 @@ pub(super) fn tile(
             inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
         let cell_limit = inner_cells.min(function_cells(requests, rules));
         shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
-        lengthen_series(
-            requests,
-            &mut tilings,
-            rules.element_bytes,
-            DEFAULT_TILE_CELLS,
-            MAX_SERIES_TILES,
-        );
-    } else if rules.maps_results {
+        let cells = if rules.is_intermediate { MIN_MAPPED_TILE_CELLS } else { DEFAULT_TILE_CELLS };
+        lengthen_series(requests, &mut tilings, rules.element_bytes, cells, MAX_SERIES_TILES);
+    } else if rules.maps_results || rules.reads_points {
         lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
     }
     for (request, tiling) in requests.iter().zip(&tilings) {
@@ -198,8 +199,9 @@ fn lengthen_series(
     cells: u64,
     max_tiles: u64,
 ) {
+    let has_time = requests.iter().any(|request| request.times.is_some());
     let is_free = |axis_request: &AxisRequest| {
-        axis_request.times.is_some()
+        (axis_request.times.is_some() || axis_request.has_dates && !has_time)
             && axis_request.role == AxisRole::Kept
             && axis_request.size.is_none()
     };

@@ -9,7 +9,7 @@ use crate::{QuantileMethod, registry::Estimator};
 /// The two equal or adjacent ranks, counted from the least value, that a quantile is interpolated
 /// between.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct QuantilePosition {
+pub(crate) struct QuantilePosition {
     pub ranks: [u64; 2],
     interpolation: Interpolation,
 }

@@ -20,6 +20,7 @@ pub(crate) mod schedule;
 mod select;
 mod top_k;
 
+pub(crate) use self::method::QuantilePosition;
 use self::{bounds::QuantileBand, neighbours::Side};
 pub(crate) use self::{exchange::OrderStatistics, neighbours::Neighbours};
 use crate::{ExchangeOptions, QuantileMethod, registry::Estimator};

@@ -260,16 +260,19 @@ impl FromStr for Reduction {
     }
 }
 
-/// It is stored as its text and what it is bound to, so a new reduction changes no message's shape.
+/// It is stored as its text, with `@` before any longest group, and its labels, so a new reduction changes no message's shape.
 impl Serialize for Reduction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_string(), &self.labels, self.longest_group).serialize(serializer)
+        let bound = Some(self.longest_group).filter(|len| *len > 0).map(|len| format!("@{len}"));
+        (self.to_string() + &bound.unwrap_or_default(), &self.labels).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Reduction {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (text, labels, longest_group): (String, _, _) = Deserialize::deserialize(deserializer)?;
+        let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
+        let (text, longest_group) = text.split_once('@').unwrap_or((&text, "0"));
+        let longest_group = longest_group.parse().map_err(D::Error::custom)?;
         let parsed = match text.split_once(':') {
             Some((name, level)) if name == NEIGHBOURS.name => {
                 Self::of_spec(&NEIGHBOURS, [("q", level)])
@@ -319,7 +322,7 @@ mod tests {
             let error = text.parse::<Reduction>().unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
-        let bytes = postcard::to_stdvec(&("quantile:1.5", None::<u8>, 0)).unwrap();
+        let bytes = postcard::to_stdvec(&("quantile:1.5", None::<u8>)).unwrap();
         assert!(postcard::from_bytes::<Reduction>(&bytes).is_err());
     }
 }

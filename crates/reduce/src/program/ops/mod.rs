@@ -2,6 +2,7 @@
 //! and give [`TileOp`] a variant for it.
 
 mod aggregate;
+mod bootstrap;
 mod map;
 mod rolling;
 mod series;

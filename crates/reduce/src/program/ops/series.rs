@@ -10,14 +10,14 @@ use gridshift_grid::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Operation, TileArray, rolling::Rolling};
+use super::{Operation, TileArray, bootstrap::Bootstrap, rolling::Rolling};
 use crate::{
     Error, OutputArray,
     output::fill,
     values::decode::{ValueDecoder, ValueRange},
 };
 
-/// A function that makes a series of another, of the same length. Each is named as in xarray.
+/// A function that makes a series of another, of the same length. Those that xarray has are named as there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SeriesFunction {
@@ -29,6 +29,8 @@ pub enum SeriesFunction {
     Cumsum,
     /// A reduction of the window around each element.
     Rolling(Rolling),
+    /// How often each day exceeds the bootstrapped percentile of its day of the year.
+    Bootstrap(Bootstrap),
 }
 
 impl fmt::Display for SeriesFunction {
@@ -38,6 +40,9 @@ impl fmt::Display for SeriesFunction {
             Self::Bfill => f.write_str("bfill"),
             Self::Cumsum => f.write_str("cumsum"),
             Self::Rolling(rolling) => rolling.fmt(f),
+            Self::Bootstrap(bootstrap) => {
+                write!(f, "bootstrap of percentile {}", bootstrap.percent)
+            }
         }
     }
 }
@@ -51,6 +56,10 @@ impl SeriesFunction {
                     "a rolling `window` and `min_periods` must be at least 1".into(),
                 ))
             }
+            Self::Bootstrap(bootstrap) if !bootstrap.is_valid() => Err(InvalidRequest::Plan(
+                "a bootstrap needs a percentage, an odd window of up to 61 days, and real years"
+                    .into(),
+            )),
             _ => Ok(()),
         }
     }
@@ -60,6 +69,7 @@ impl SeriesFunction {
         match self {
             Self::Ffill | Self::Bfill | Self::Cumsum => 0,
             Self::Rolling(rolling) => rolling.work_bytes(len),
+            Self::Bootstrap(bootstrap) => bootstrap.work_bytes(len),
         }
     }
 
@@ -70,6 +80,7 @@ impl SeriesFunction {
             Self::Bfill => fill_gaps(series.iter_mut().rev()),
             Self::Cumsum => accumulate(series),
             Self::Rolling(rolling) => rolling.apply(series, range),
+            Self::Bootstrap(bootstrap) => bootstrap.apply(series),
         }
     }
 
@@ -79,6 +90,7 @@ impl SeriesFunction {
         let floats = |decoded| Encoding { decoded, ..Encoding::plain(Dtype::F64) };
         let integers = |dtype, fill| Encoding { fill, ..Encoding::plain(dtype) };
         OutputArray::holding(&match (self, encoding.decoded) {
+            (Self::Bootstrap(_), _) => floats(Dtype::F64),
             (_, float) if float.is_float() => floats(float),
             (Self::Cumsum, Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64)
                 if !encoding.is_boolean =>

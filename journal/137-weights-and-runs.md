@@ -1,0 +1,20 @@
+# 137. Weighted means and run lengths
+
+**Weighted means.** As two sums, a weighted mean reads its input twice, since the sums are of different maps. The reduction `ratio_of_sums` takes both maps in one read.
+But each element then costs two `float64` values. Area weights do not vary with longitude, so Python first sums and counts the stored values along the dimensions that the
+weights lack, and weights those sums in a small second stage. The command line cannot know the dimensions of its weights, and always takes the general way.
+
+**Run lengths** seem to need their values in order.
+
+| Option | Against it |
+|---|---|
+| A function of whole series, and then a sum | Shuffles whole series, and writes a full-size intermediate array |
+| A prefix, a suffix and a best run for each batch | Batches arrive in any order, and are not stretches of time |
+| **A bitmap of each cell's true positions** | The state grows with the period: 48 bytes for a year of days |
+
+Merging bitmaps is an OR, so this is an ordinary reduction. It runs at the readers or on a tile, after any `resample`, and beside other reductions. The bitmap is a ring that
+is one bit longer than the longest period, so an accumulator need not know where its period starts.
+
+The planner binds that length to the reduction. A first version added it as a field, which changed the stored form of precompute declarations. It is now a suffix of the reduction's text.
+
+**`diff`** is a map of two selections that are aligned by position. It reads its input twice, but needs no whole series. **`polyfit`** uses the exact sums of a covariance.

@@ -1,0 +1,38 @@
+"""Grouping by a raster of region labels: its cells become points, which are grouped."""
+
+from __future__ import annotations
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.selections import Selections
+from gridshift.errors import RequestRefused
+
+
+def cells_of(
+    raster: xr.DataArray, array: Selections
+) -> tuple[dict[str, xr.DataArray], xr.DataArray]:
+    """The indexers of the cells of `array` that have a label in `raster`, and those labels.
+
+    The cells of one stored chunk come together, so that each chunk is read once.
+    """
+    dims = [str(dim) for dim in raster.dims]
+    for dim in dims:
+        is_aligned = raster.sizes[dim] == array.sizes.get(dim) and (
+            dim not in raster.coords or np.array_equal(raster[dim], array._coordinate(dim))
+        )
+        if not is_aligned:
+            raise RequestRefused(f"{raster.name!r} does not have the array's labels along {dim!r}")
+    cells = np.nonzero(raster.notnull().values)
+    plan = array.isel({str(dim): slice(1) for dim in array.sizes if dim not in dims}).plan()
+    scan = max(plan.stages[0]["scans"], key=lambda scan: len(scan["dims"]))
+    chunks = dict(zip(scan["dims"], scan["chunks"], strict=True))
+    numbers = [
+        (positions - chunks[dim][0]) // chunks[dim][1] if dim in chunks else 0 * positions
+        for dim, positions in zip(dims, cells, strict=True)
+    ]
+    order, stacked = np.lexsort(numbers[::-1]), "_".join(["stacked", *dims])
+    indexers = {
+        dim: xr.DataArray(own[order], dims=stacked) for dim, own in zip(dims, cells, strict=True)
+    }
+    return indexers, xr.DataArray(raster.values[cells][order], dims=stacked, name=raster.name)

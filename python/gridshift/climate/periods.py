@@ -1,0 +1,50 @@
+"""From days to the periods of an index, which are missing unless all their days are there."""
+
+from __future__ import annotations
+
+import datetime
+import re
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.dataset import DataArray
+from gridshift.climate.percentiles import days_of
+from gridshift.errors import RequestRefused
+
+
+class Periods:
+    """The years, seasons or months of a `daily` array. With `skipna`, missing days are left out."""
+
+    def __init__(self, daily: DataArray, freq: str, skipna: bool) -> None:
+        if not re.fullmatch(r"M[SE]|[YQ][SE](-[A-Z]{3})?", freq):
+            raise RequestRefused(
+                f'freq must be like "YS", "YS-JUL", "QS-DEC" or "MS", not {freq!r}'
+            )
+        self.daily, self.freq, self.skipna, self.time = daily, freq, skipna, days_of(daily)
+        self.days = self._count(self.time)
+        """The number of time steps in each period."""
+
+    def reduce(self, values: DataArray, reduction: str, **parameters: Any) -> DataArray:
+        """A `reduction` of `values`, which are computed day by day."""
+        if not self.skipna and values is not self.daily:
+            values = values.where(self.daily.notnull())
+        method = getattr(values.resample(time=self.freq), reduction)
+        return self._without_partial(method(skipna=self.skipna, **parameters))
+
+    def mask(self, result: DataArray) -> DataArray:
+        """`result`, without the periods that have a missing day. It takes a read of its own."""
+        if self.skipna:
+            return result
+        valid = self.daily.resample(time=self.freq).count()
+        return self._without_partial(result.where(valid == self.days))
+
+    def _without_partial(self, result: DataArray) -> DataArray:
+        index, day = self.time.to_index(), datetime.timedelta(days=1)
+        longer = np.array([index[0] - day, *index, index[-1] + day])
+        is_whole = self._count(xr.DataArray(longer, {"time": longer})) == self.days
+        return result if self.skipna or is_whole.all() else result.where(is_whole)
+
+    def _count(self, time: xr.DataArray) -> xr.DataArray:
+        return xr.ones_like(time, int).resample(time=self.freq).sum().rename("days")
