@@ -48,6 +48,18 @@ def test_a_window_has_numpys_bits_and_sends_only_its_halo_twice(cluster, days, d
     assert days.t2m.size < outcome["elements"] < 1.3 * days.t2m.size
 
 
+@pytest.mark.parametrize("dims", [("time", "lat", "lon"), ("lat", "time", "lon")])
+def test_long_windows_are_reduced_in_strips_of_padded_tiles(cluster, tmp_path, dims):
+    def quantiles(t2m):
+        windows = t2m.rolling(time=31).construct("window").groupby("time.season")
+        return windows.quantile([0.2, 0.9], ["time", "window"])
+
+    days = weather(steps=400, grid=(13, 17)).transpose(*dims)
+    lazy = gridshift.source(write(days, tmp_path / "in", {"time": 50})).t2m.chunk(lat=9, lon=10)
+    result = quantiles(lazy).compute(cluster=cluster.location)
+    xr.testing.assert_equal(result, quantiles(days.t2m.astype("f8")))
+
+
 def test_groups_commit_one_by_one_and_survive_a_lost_node(new_cluster, cluster, daily, tmp_path):
     nodes, dest = new_cluster(3), tmp_path / "out"
     with Held(chunk_path(daily, 5 * 365 + 300)) as held:  # Late in October of the last year.

@@ -21,6 +21,9 @@ use crate::{
     output::fill, output_arrays,
 };
 
+/// The size of the windows that are reduced at once. With their copies they fit a second-level cache.
+const STRIP_BYTES: u64 = 256 << 10;
+
 /// The elements around one element. A window is cut short at the ends of its tile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
@@ -91,8 +94,6 @@ impl Windowed {
         out: &mut [&mut [u8]],
     ) -> Result<(), Error> {
         let (axis, keys) = tile.keys.as_ref().expect("a window comes with keys");
-        let (len, inner) = (keys.groups.len(), &tile.region.shape()[axis + 1..]);
-        let row_bytes = (product(inner.iter().copied()) * self.element_bytes) as usize;
         let mut members = vec![Vec::new(); keys.lengths.len() + 1];
         (0..).zip(keys.groups.iter()).for_each(|(at, group)| members[group as usize].push(at));
         members.pop();
@@ -105,28 +106,60 @@ impl Windowed {
         for (array, chunk) in self.arrays.iter().zip(&mut *out) {
             fill(chunk, array.dtype.bytes(), array.fill);
         }
-        for (number, members) in members.iter().enumerate() {
-            let windows = || members.iter().map(|&at| self.window.around(at, len));
-            rows.clear();
-            for series in gathered.chunks(len as usize * row_bytes) {
-                for Range { start, end } in windows() {
-                    rows.extend(&series[start as usize * row_bytes..end as usize * row_bytes]);
-                }
+        let (len, shape) = (keys.groups.len(), tile.region.shape());
+        let inner = |shape: &[u64]| product(shape[axis + 1..].iter().copied()) as usize;
+        let (row_bytes, cells) =
+            (inner(&shape) * self.element_bytes as usize, inner(&tile.chunk_shape));
+        for (part, whole) in self.strips(&largest, *axis) {
+            let portion = |all: usize| all / whole * part.start..all / whole * part.end;
+            let mut strip = tile.clone();
+            if whole > 1 {
+                strip.region.0[axis + 1] = part.start as u64..part.end as u64;
+                strip.chunk_shape[axis + 1] = part.len() as u64;
             }
-            let group = one_group(tile, *axis, windows().map(|own| own.end - own.start).sum());
-            let chunk = Chunk { region: &group.region, bytes: &rows };
-            let mut own: Vec<_> = results.iter_mut().map(Vec::as_mut_slice).collect();
-            local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
-            for ((array, from), to) in self.arrays.iter().zip(&results).zip(&mut *out) {
-                let cells = product(tile.chunk_shape[axis + 1..].iter().copied());
-                let bytes = cells as usize * array.dtype.bytes();
-                let all_groups = to.chunks_mut(bytes * tile.chunk_shape[*axis] as usize);
-                for (from, to) in from.chunks(bytes).zip(all_groups) {
-                    to[number * bytes..][..bytes].copy_from_slice(from);
+            let strip_cells = inner(&strip.chunk_shape);
+            let first_cell = part.start * strip_cells / part.len();
+            for (number, members) in members.iter().enumerate() {
+                let windows = || members.iter().flat_map(|&at| self.window.around(at, len));
+                rows.clear();
+                for series in gathered.chunks(len as usize * row_bytes) {
+                    for at in windows() {
+                        rows.extend(&series[at as usize * row_bytes..][portion(row_bytes)]);
+                    }
+                }
+                let group = one_group(&strip, *axis, windows().count() as u64);
+                let own = results.iter_mut().zip(&self.arrays);
+                let mut own: Vec<_> = own
+                    .map(|(all, array)| &mut all[..array.chunk_bytes(&group) as usize])
+                    .collect();
+                let chunk = Chunk { region: &group.region, bytes: &rows };
+                local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
+                for ((array, from), to) in self.arrays.iter().zip(own).zip(&mut *out) {
+                    let width = array.dtype.bytes();
+                    let all_groups =
+                        to.chunks_mut(cells * width * tile.chunk_shape[*axis] as usize);
+                    for (from, to) in from.chunks(strip_cells * width).zip(all_groups) {
+                        to[(number * cells + first_cell) * width..][..from.len()]
+                            .copy_from_slice(from);
+                    }
                 }
             }
         }
         Ok(())
+    }
+
+    /// Cuts the axis after the keyed `axis` of a `group` into strips whose windows stay in the cache, if
+    /// that axis is kept. Each is a range, with the length that it is a part of.
+    fn strips(
+        &self,
+        group: &Tile,
+        axis: usize,
+    ) -> impl Iterator<Item = (Range<usize>, usize)> + use<> {
+        let is_kept = group.groups.get(axis + 1).is_some_and(Option::is_none);
+        let whole = if is_kept { group.region.shape()[axis + 1] } else { 1 };
+        let group_bytes = (group.region.elements() * self.element_bytes).max(1);
+        let (step, whole) = ((STRIP_BYTES * whole / group_bytes).max(1) as usize, whole as usize);
+        (0..whole).step_by(step).map(move |start| (start..whole.min(start + step), whole))
     }
 }
 
