@@ -1,5 +1,6 @@
 """`gridshift.source` of an xarray object holds its values, and copies them only if it must."""
 
+import json
 import subprocess
 import sys
 import uuid
@@ -8,13 +9,14 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
-from hypothesis import given, settings
+from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
 import gridshift
 from gridshift.api import from_xarray
 from support.data import netcdf
 from support.data.archives import weather, write
+from support.data.grib import write_grib
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -107,8 +109,11 @@ def test_what_was_changed_is_not(home, cluster, copies, opener):
 @given(st.sampled_from(list(OPENERS)), st.lists(st.sampled_from([*MOVES, *CHANGES]), max_size=3))
 def test_any_steps(home, cluster, opener, steps):
     array = OPENERS[opener](home)["t2m"]
-    for step in steps:
-        array = (MOVES | CHANGES)[step](array)
+    try:
+        for step in steps:
+            array = (MOVES | CHANGES)[step](array)
+    except NotImplementedError:
+        reject()  # xarray cannot edit an array that is lazily transposed.
     assert_same(array, cluster)
 
 
@@ -124,6 +129,37 @@ def test_files_that_are_decoded_or_joined_otherwise(home, cluster, copies):
     for number, data in enumerate([raw, xr.decode_cf(rescaled), swapped, mixed, square], 1):
         assert_same(data, cluster)
         assert len(copies) == number
+
+
+@pytest.mark.recent
+def test_grib_icechunk_and_kerchunk(tmp_path, home, cluster, copies):
+    import icechunk
+    from kerchunk.hdf import SingleHdf5ToZarr
+
+    data = weather(6, (5, 6))
+    paths = [write_grib(data["t2m"][at : at + 3], tmp_path / f"{at}.grib") for at in (0, 3)]
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(f"{tmp_path}/ice"))
+    with repository.transaction("main", message="first") as store:
+        data.to_zarr(store, consolidated=False)
+    references = SingleHdf5ToZarr(str(home / "files/2019-01.nc")).translate()
+    (tmp_path / "refs.json").write_text(json.dumps(references))
+    cfgrib = {"engine": "cfgrib", "indexpath": ""}
+
+    for opened in [
+        xr.open_mfdataset(paths, **cfgrib),
+        xr.open_zarr(repository.readonly_session("main").store, consolidated=False),
+        xr.open_zarr("reference://", storage_options={"fo": f"{tmp_path}/refs.json"}),
+        xr.open_dataset(f"{tmp_path}/refs.json", engine="kerchunk"),
+        xr.open_zarr(f"file://{home}/zarr"),
+    ]:
+        assert_same(opened.isel(time=slice(1, 5)), cluster)
+        assert not copies
+
+    uncommitted = repository.writable_session("main").store
+    (data + 1).to_zarr(uncommitted, mode="r+", consolidated=False)
+    assert_same(xr.open_zarr(uncommitted, consolidated=False), cluster)
+    assert_same(xr.open_dataset(paths[0], values_dtype=np.dtype("f8"), **cfgrib), cluster)
+    assert len(copies) == 2
 
 
 def test_in_memory(cluster):

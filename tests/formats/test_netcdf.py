@@ -1,5 +1,6 @@
 """NetCDF files give the answers that xarray's `open_mfdataset` gives, or are refused by name."""
 
+import importlib.metadata
 import itertools
 import tempfile
 from pathlib import Path
@@ -109,6 +110,35 @@ def test_real_files(tmp_path, cluster, path):
         xr.testing.assert_equal(found[name], expected[name])
 
 
+CMIP6 = importlib.metadata.distribution("esmvaltool-sample-data").locate_file(
+    "esmvaltool_sample_data"
+)
+
+
+@pytest.mark.parametrize(
+    "folder",
+    sorted({path.parent for path in Path(CMIP6).rglob("*.nc")}),
+    ids=lambda folder: f"{folder.parts[-7]}-{folder.parts[-4]}",
+)
+def test_real_file_sets(tmp_path, cluster, folder):
+    """Air temperature from the CMIP6 models, in all their calendars and units of time."""
+    dates = xr.coders.CFDatetimeCoder(use_cftime=True)
+    files = [
+        xr.load_dataset(path, decode_times=dates)["ta"] for path in sorted(folder.glob("*.nc"))
+    ]
+    expected = xr.concat(files, "time", join="exact")
+    # Levels under the ground hold NetCDF's default fill value, which xarray takes for a number.
+    expected = expected.where(expected != np.float32(netCDF4.default_fillvals["f4"]))
+    cluster.run(folder, tmp_path / "copy", "--var=ta", "--chunks=time=all")
+    cluster.run(folder, tmp_path / "max", "--var=ta", "--by=year", "--reduce=max")
+
+    copy, greatest = (
+        xr.open_zarr(tmp_path / it, decode_times=dates, chunks=None)["ta"] for it in ("copy", "max")
+    )
+    xr.testing.assert_equal(copy, expected)
+    np.testing.assert_array_equal(greatest, expected.groupby("time.year").max())
+
+
 def test_variables_in_separate_files_from_python_by_glob_and_by_list(tmp_path, cluster):
     u, v = weather(731).rename(t2m="u"), weather(731).rename(t2m="v") * 2
     u_files, v_files = monthly(tmp_path / "in/u[1]", u, True), monthly(tmp_path / "in/v,", v)
@@ -190,6 +220,10 @@ def test_what_was_never_written_is_not_data(tmp_path, cluster):
     assert "in.nc (v from [8]) is missing" in cluster.run(*request, status=1)["error"]
     cluster.run(request[0], tmp_path / "filled", *request[2:], "--absent-chunks=fill")
     assert open_zarr(tmp_path / "filled")["v"] == 5
+
+    cluster.run(request[0], tmp_path / "copy", "--absent-chunks=fill")
+    cluster.run(tmp_path / "copy", tmp_path / "of_copy", *request[2:])
+    assert open_zarr(tmp_path / "of_copy")["v"] == open_zarr(tmp_path / "copy")["v"].max() == 5
 
 
 def test_on_s3(tmp_path, s3, new_cluster):

@@ -17,10 +17,11 @@ from typing import Any
 import xarray as xr
 from zarr.storage import FsspecStore, LocalStore
 
-from gridshift import icechunk_stores, stores
+from gridshift import stores
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.icechunk_stores import is_icechunk
 from gridshift.locations import Location
 from gridshift.result.temporary import temporary_store
 
@@ -71,7 +72,7 @@ def _data_names(data: xr.Dataset) -> list[Hashable]:
 
 def _copy(data: xr.Dataset, folder: Location | None) -> str:
     """Writes `data` to a store that lasts as long as this process."""
-    data, encoding = data.compute().drop_encoding(), {}
+    data, encoding = data.compute().as_numpy().drop_encoding(), {}
     for name in _data_names(data):
         array = data.variables[name]
         # The values are final. With these attributes they would be masked or scaled once more.
@@ -124,6 +125,12 @@ class _Handle:
             self.group, self.variable = posixpath.split(backend.get_array().path)
         elif type(backend).__name__ in ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"):
             self.store, self.group, self.variable = backend.datastore, None, backend.variable_name
+        elif type(backend).__name__ == "CfGribArrayWrapper":
+            self.store, self.group = backend.datastore, None
+            variables = self.store.ds.variables.items()
+            self.variable = next(name for name, it in variables if it.data is backend.array)
+            if backend.array.index.filter_by_keys.keys() - {"paramId"}:
+                raise NotFromFiles("it was opened with filter_by_keys")
         else:
             raise NotFromFiles(f"it is read by a {type(backend).__name__}")
 
@@ -137,24 +144,44 @@ class _Handle:
 def _open_again(handle: _Handle) -> _Place:
     store, group = handle.store, handle.group
     if group is None:
-        if store._group or not os.path.isfile(store._filename):
+        path = getattr(store, "_filename", None) or store.ds.encoding.get("source")
+        if getattr(store, "_group", None) or not os.path.isfile(str(path)):
             raise NotFromFiles("it is not the root group of a local file")
-        return _Place(store._filename, {}, xr.open_dataset(store, engine="store"), is_zarr=False)
+        return _Place(path, {}, xr.open_dataset(store, engine="store"), is_zarr=False)
     options: dict[str, Any] = {"group": group}
     if isinstance(store, LocalStore):
-        location = store.root
-    elif icechunk_stores.is_icechunk(store):
+        location: Any = store.root
+    elif is_icechunk(store):
         location = store
     elif isinstance(store, FsspecStore):
-        location = store.fs.unstrip_protocol(store.path).replace("s3a://", "s3://")
-        given = store.fs.storage_options.items()
-        options["storage_options"] = {key: it for key, it in given if key != "asynchronous"}
+        location, options["storage_options"] = _fsspec_address(store)
     else:
         raise NotFromFiles(f"it lies in a {type(store).__name__}")
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         as_stored = xr.open_zarr(store, group=group or None, chunks=None)
     return _Place(location, options, as_stored, is_zarr=True)
+
+
+def _fsspec_address(store: FsspecStore) -> tuple[str, dict[str, Any]]:
+    """The URL of `store`, and its `storage_options`."""
+    files = getattr(store.fs, "sync_fs", store.fs)
+    options = {key: it for key, it in files.storage_options.items() if key != "asynchronous"}
+    if files.protocol != "reference":
+        url = files.unstrip_protocol(store.path).removeprefix("file://")
+        return url, options if "://" in url else {}
+    path = options.get("fo")
+    given = {key for key, it in options.items() if it is not None}
+    is_plain = isinstance(path, str) and given <= {"fo", "remote_protocol", "remote_options"}
+    # References may be edited in memory. Those in Parquet are too many to compare.
+    if is_plain and isinstance(files.references, dict):
+        again = type(files)(**files.storage_options, skip_instance_cache=True)
+        is_plain = files.references == again.references
+    elif not store.read_only:
+        is_plain = False
+    if not is_plain:
+        raise NotFromFiles("its references are not just those of a file")
+    return f"{path}/{store.path.strip('/')}".rstrip("/"), {}
 
 
 @dataclass(frozen=True)
@@ -224,6 +251,8 @@ class _Selection:
             at = slice(start, start + self._array.sizes[dim]) if is_kept else start
             if at != slice(0, self._sizes[dim]):
                 lazy = lazy.isel({dim: at})
+        if lazy.dtype != self._array.dtype:
+            raise NotFromFiles(f"its type is not {lazy.dtype}")
         labels = lazy.coords
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):

@@ -24,6 +24,7 @@ _TRANSPARENT_WRAPPERS = (
     "MemoryCachedArray",
     "CopyOnWriteArray",
     "ImplicitToExplicitIndexingAdapter",
+    "DaskIndexingAdapter",
 )
 
 
@@ -109,15 +110,13 @@ class _Mosaic:
 
 def pieces(variable: xr.Variable) -> list[Piece]:
     """The pieces that together make up `variable`."""
-    if variable.chunks is None:
-        return _unwrap(variable._data).pieces
-    return list(_trace(variable.data))
+    return _unwrap(variable._data).pieces
 
 
 def _unwrap(array: Any) -> _Mosaic:
-    """What xarray's lazy wrappers around a backend's array select of it."""
+    """What xarray's lazy wrappers select of a backend's array, or of a Dask array."""
     dtype, decoding, keys = array.dtype, [], []
-    while not isinstance(array, BackendArray):
+    while not isinstance(array, BackendArray) and not hasattr(array, "__dask_graph__"):
         name = type(array).__name__
         if not type(array).__module__.startswith("xarray.") or not hasattr(array, "array"):
             raise NotFromFiles("it is in memory")
@@ -128,9 +127,14 @@ def _unwrap(array: Any) -> _Mosaic:
         elif name not in _TRANSPARENT_WRAPPERS:
             decoding.append(name)
         array = array.array
-    shape = array.shape  # type: ignore[attr-defined]
-    whole = Piece(Leaf(array, tuple(decoding)), tuple(map(range, shape)), (0,) * len(shape))
-    return functools.reduce(_Mosaic.__getitem__, reversed(keys), _Mosaic(shape, dtype, [whole]))
+    shape = array.shape
+    if isinstance(array, BackendArray):
+        found = [Piece(Leaf(array, tuple(decoding)), tuple(map(range, shape)), (0,) * len(shape))]
+    elif decoding:
+        raise NotFromFiles("its values are computed")
+    else:
+        found = list(_trace(array))
+    return functools.reduce(_Mosaic.__getitem__, reversed(keys), _Mosaic(shape, dtype, found))
 
 
 def _describe(function: Any) -> str:

@@ -9,7 +9,7 @@ use gridshift_grid::{Dtype, Encoding};
 use serde_json::Value;
 
 use super::scalar::{StoredNumber, numbers, values};
-use crate::{Attributes, json};
+use crate::{Attributes, CatalogQuery, json};
 
 pub(super) const FILL_VALUE: &str = "_FillValue";
 pub(super) const MISSING_VALUE: &str = "missing_value";
@@ -147,11 +147,15 @@ fn to_json(number: StoredNumber) -> Value {
 }
 
 /// Adds `valid_range`, `valid_min` and `valid_max` to the `encoding` of a data variable. They bound
-/// the stored numbers, before any scaling.
+/// the stored numbers, before any scaling. An unclear range is left out, so the caller must also
+/// call [`check_range_is_clear`].
 pub(crate) fn add_valid_range(
     encoding: &mut Encoding,
     attributes: &Attributes,
 ) -> Result<(), String> {
+    if has_unclear_range(encoding, attributes) {
+        return Ok(());
+    }
     let one = |key| match numbers(attributes, key)?[..] {
         [] => Ok(None),
         [bound] => Ok(Some(bound)),
@@ -182,16 +186,35 @@ pub(crate) fn add_valid_range(
     Ok(())
 }
 
+/// Whether packed integers have a valid range in floats, as NCEP's reanalyses do. Readers take such
+/// a range for packed numbers, for unpacked ones, or for nothing.
+fn has_unclear_range(encoding: &Encoding, attributes: &Attributes) -> bool {
+    let is_float = |bound| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
+    let keys = ["valid_range", "valid_min", "valid_max"].into_iter();
+    !encoding.dtype.is_float()
+        && encoding.scale.or(encoding.offset).is_some()
+        && keys.flat_map(|key| numbers(attributes, key).unwrap_or_default()).any(is_float)
+}
+
+/// Refuses a variable whose valid range is unclear, unless `query` only copies its elements.
+pub(crate) fn check_range_is_clear(
+    encoding: &Encoding,
+    attributes: &Attributes,
+    query: &CatalogQuery,
+) -> Result<(), &'static str> {
+    if query.needs_masks && has_unclear_range(encoding, attributes) {
+        return Err("it holds packed integers, but its valid range is given in floats, so it can \
+                    only be rechunked");
+    }
+    Ok(())
+}
+
 /// One end of a valid range, as a stored number. `None` if it is infinite, NaN or the type's own end.
 fn stored_bound(encoding: &Encoding, bound: StoredNumber) -> Result<Option<f64>, String> {
     let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
     if viewed.is_float() || !bound.float().is_finite() {
         let rounded = if viewed.is_float() { bound.cast(viewed) } else { bound };
         return Ok(Some(rounded.float()).filter(|bound| bound.is_finite()));
-    }
-    if matches!(bound, StoredNumber::Float(_)) && encoding.scale.or(encoding.offset).is_some() {
-        // Readers take such a range for packed numbers, for unpacked ones, or for nothing.
-        return Err("it holds packed integers, but its valid range is given in floats".into());
     }
     let element = bound.equals_in(encoding.dtype).first().copied();
     let bound = element.map_or(bound, |bits| StoredNumber::of(viewed, bits)).float();

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::header::default_fill;
 use crate::{
     Attributes,
-    cf::{decode, mask},
+    cf::{decode, mask, scalar::StoredNumber},
     json,
 };
 
@@ -56,14 +56,21 @@ pub(super) fn encoding(
     fill: u64,
     attributes: &mut Attributes,
 ) -> Result<Encoding, String> {
+    // The NetCDF conventions make the default fill value a missing value. For floats, where it is
+    // 9.97e36, it can be nothing else. Writers do use it as data in integers (journal 105).
+    let masks_default = dtype.is_float() && !attributes.contains_key("_FillValue");
+    // Zarr has no such default, so a rechunk must declare it. xarray cannot write a variable with
+    // two different masks, so not beside a `missing_value`.
+    if masks_default && !attributes.contains_key("missing_value") {
+        let default = StoredNumber::of(dtype, default_fill(dtype)).float();
+        attributes.insert("_FillValue".into(), default.into());
+    }
     let mut encoding = decode::encoding(dtype, fill, false, attributes)?;
     mask::add_valid_range(&mut encoding, attributes)?;
     if [encoding.scale, encoding.offset].iter().flatten().any(|number| !number.is_finite()) {
         return Err("its scale_factor or add_offset is not finite".into());
     }
-    // The NetCDF conventions make the default fill value a missing value. For floats, where it is
-    // 9.97e36, it can be nothing else. Writers do use it as data in integers (journal 105).
-    if dtype.is_float() && !attributes.contains_key("_FillValue") {
+    if masks_default {
         encoding.missing.push(default_fill(dtype));
         encoding.missing.sort_unstable();
         encoding.missing.dedup();

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
-    cf::labels,
+    cf::{labels, mask},
     files::{FileList, FileSource, index_files},
 };
 
@@ -90,7 +90,11 @@ impl NetCdfCatalog {
         let mut parts = Vec::new();
         for &file in holders {
             match &file.variables[name] {
-                Ok(variable) => parts.push(Part { file, variable, skipped: 0 }),
+                Ok(variable) => {
+                    mask::check_range_is_clear(&variable.encoding, &variable.attributes, query)
+                        .map_err(|problem| file.unsupported(name, problem))?;
+                    parts.push(Part { file, variable, skipped: 0 });
+                }
                 Err(Unreadable::Unsupported(problem)) => {
                     return Err(file.unsupported(name, problem));
                 }

@@ -19,6 +19,8 @@ pub struct CatalogQuery {
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
     /// groups by time without naming one.
     pub needs_all_dates: bool,
+    /// Whether the request computes with values, and so must know which are missing.
+    pub needs_masks: bool,
     /// The other sources that are needed, each with its variables.
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The arrays that are written out in the request.
@@ -74,7 +76,12 @@ impl From<&LogicalPlan> for CatalogQuery {
             Operator::Labels(labels) => Some(labels.clone()),
             _ => None,
         });
+        let only_copies = |operator: &Operator| {
+            use Operator::{Rechunk, Scan, Select, Take, Write};
+            matches!(operator, Scan(_) | Select(_) | Take(_) | Rechunk(_) | Write(_))
+        };
         Self {
+            needs_masks: !plan.operators().iter().all(only_copies),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
             literals: literals.collect(),

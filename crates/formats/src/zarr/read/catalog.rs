@@ -30,7 +30,7 @@ use super::{
 use crate::{
     Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceArray,
     SourceError, SourceSchema,
-    cf::{decode, labels},
+    cf::{decode, labels, mask},
 };
 
 /// How many coordinates the planner reads at once. Each is held in memory whole.
@@ -104,7 +104,7 @@ impl ZarrCatalog {
         for (name, array) in listing.arrays {
             let member = array.and_then(|array| {
                 let is_coordinate = referenced.contains(&name) || array.dims == [name.as_str()];
-                GroupMember::new(&location, &store, array, is_coordinate)
+                GroupMember::new(&location, &store, array, is_coordinate, query)
             });
             match member {
                 Err(fault) if !query.includes(&name) => {
@@ -266,6 +266,7 @@ impl GroupMember {
         store: &Arc<dyn ObjectStore>,
         description: ArrayDescription,
         is_coordinate: bool,
+        query: &CatalogQuery,
     ) -> Result<Self> {
         let fingerprint = ArrayFingerprint::of(&description);
         let ArrayDescription { folder, object, metadata, dims, mut attributes, .. } = description;
@@ -301,7 +302,9 @@ impl GroupMember {
             return Ok(Self::Unsupported(format!("its type is {}", array.data_type())));
         };
         // Not for coordinates, in which the conventions allow no missing values.
-        crate::cf::mask::add_valid_range(&mut encoding, &attributes).map_err(unsupported)?;
+        mask::add_valid_range(&mut encoding, &attributes).map_err(unsupported)?;
+        mask::check_range_is_clear(&encoding, &attributes, query)
+            .map_err(|problem| unsupported(problem.into()))?;
         let chunks = ChunkLayout::of(&array).map_err(unsupported)?.chunks;
         let mut descriptor = ZarrArray::new(location, folder, array.metadata());
         descriptor.fingerprint.variable = Some(fingerprint);
