@@ -37,7 +37,7 @@ OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $
 SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo wheel test-wheel test-aarch64 test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
+.PHONY: build build-both demo docs wheel test-wheel test-aarch64 test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -66,6 +66,10 @@ test-aarch64:
 
 demo: build
 	.venv/bin/python examples/demo.py
+
+docs: build .venv/.tested
+	.venv/bin/python -m sphinx --quiet --jobs auto --conf-dir docs . site
+	@echo "Open site/index.html"
 
 test: tools slurm chromium cdo strace lint
 	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
@@ -193,7 +197,7 @@ clang:
 	$(call apt-install,clang,clang libclang-rt-dev llvm)
 
 clean:
-	rm -rf .venv .tools target demo dist
+	rm -rf .venv .tools target demo dist site
 
 sync = UV_PROJECT_ENVIRONMENT=$(1) $(UV) sync --quiet --locked --inexact --no-install-project \
 	--all-extras --group build

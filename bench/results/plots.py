@@ -34,12 +34,9 @@ def bars(axes, runs: dict[str, list[float]], shift: float, **style):
     axes.yaxis.set_inverted(True)
 
 
-def speed():
-    figure, (one, many) = plt.subplots(
-        1, 2, figsize=(10, 3.6), width_ratios=(3, 2), layout="constrained"
-    )
+def beside_dask(one):
     series = load("version-0.3")["beside_dask"]
-    sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask-zarrs", "Dask P2P, zarrs", 0.2, THEIRS)]
+    sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask-zarrs", "Dask, tuned", 0.2, THEIRS)]
     for engine, label, shift, color in sides:
         own = [row for row in series if row["engine"] == engine]
         walls_s = {CASES[row["job"], row["format"]]: row["wall_s"] for row in own}
@@ -48,6 +45,18 @@ def speed():
     one.set(xlabel="seconds (less is better)", xlim=(0, 22))
     one.legend(frameon=False, loc="upper right")
 
+
+def readme():
+    figure, axes = plt.subplots(figsize=(7.5, 3.4), layout="constrained")
+    beside_dask(axes)
+    figure.savefig(DOCS / "beside-dask.png", dpi=110)
+
+
+def speed():
+    figure, (one, many) = plt.subplots(
+        1, 2, figsize=(10, 3.6), width_ratios=(3, 2), layout="constrained"
+    )
+    beside_dask(one)
     rates = load("many-machines")["64"]
     bars(many, {label: rates[job] for job, label in JOBS.items()}, 0, height=0.5, color=OURS)
     many.axvline(statistics.median(rates["wire"]), color="k", linestyle=":", label="wire limit")
@@ -78,5 +87,6 @@ def scale():
 
 if __name__ == "__main__":
     plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
+    readme()
     speed()
     scale()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import html
+import re
 from typing import Any, Self
 
 from gridshift import backend, engine
@@ -43,12 +44,12 @@ class Client(NamedCluster):
         super().__init__(absolute(cluster), temp_store and absolute(temp_store))
         self._status()
         if set_as_default:
-            self.defaults.append(self)
+            self._defaults.append(self)
 
     def close(self) -> None:
         """Stops being the default. The cluster and its jobs go on."""
-        if self in self.defaults:
-            self.defaults.remove(self)
+        if self in self._defaults:
+            self._defaults.remove(self)
 
     def __enter__(self) -> Self:
         return self
@@ -70,7 +71,7 @@ class Client(NamedCluster):
         return _jobs(self._status(), everyone)
 
     def job(self, job_id: str) -> Job:
-        """The job with this id. Its result has the stored form, as `gridshift.open` gives it."""
+        """The job with this id. Its `result` is what `gridshift.open` now finds where it wrote."""
         dest = engine.call("status", self.folder, job_id)["dest"]
         return DetachedJob(self.folder, job_id, None, lambda: backend.open(dest))
 
@@ -82,7 +83,7 @@ class Client(NamedCluster):
         lines = [f"<gridshift.Client {self.folder}: {_capacity(status)}>"]
         lines += [f"status page: {status['page']}"] if status["page"] else []
         for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]:
-            lines.append(f"{job.id}  {job.user}  {job.dest}  {caption(job)}")
+            lines.append(f"{job.id}  {job.user}  {_result_name(job)}  {caption(job)}")
         return escape("\n".join(lines))
 
     def _repr_html_(self) -> str | None:
@@ -91,7 +92,7 @@ class Client(NamedCluster):
         except GridshiftError:
             return None
         rows = [
-            _row("td", _text(job.id), _text(job.user), _text(job.dest), _progress(job))
+            _row("td", _text(job.id), _text(job.user), _text(_result_name(job)), _progress(job))
             for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]
         ]
         table = f"<table>{_row('th', 'job', 'user', 'result', 'progress')}{''.join(rows)}</table>"
@@ -118,6 +119,11 @@ def _capacity(status: engine.Report) -> str:
         f"nodes: {len(nodes)}, threads: {threads}, memory: {size(memory)}, "
         f"jobs running: {states.count('running')}, queued: {states.count('queued')}"
     )
+
+
+def _result_name(job: JobStatus) -> str:
+    """The name that the user gave, where the job writes under a hidden one first."""
+    return re.sub(r"/\.([^/]+)\.gridshift-new$", r"/\1", job.dest)
 
 
 def _progress(job: JobStatus) -> str:

@@ -1,42 +1,16 @@
-"""The examples in the documentation run, and print what the pages say.
+"""The examples in the documentation run, its links lead somewhere, and the reference is whole."""
 
-Their `sh` and `python` blocks are run in order, as one session. A `text` block is what the block
-before it prints, with `...` for whatever is left out. Other blocks are not run.
-"""
-
-import os
 import re
 import subprocess
-import sys
 
 import pytest
 
 from support import BINARY, ROOT, gridshift
+from support.pages import check_page, follow
 
 REFERENCE = (ROOT / "docs/reference.md").read_text()
-BLOCK = re.compile(r"^```(sh|python)\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.M | re.S)
 LINK = re.compile(r"\[([^]]*)\]\((?!https?:)([^)#]*)#?([^)]*)\)")
 HIDDEN_OPTIONS = {"--sink", "--no-cutoffs", "--no-reuse"}
-END_OF_BLOCK = "-- end of block --"
-
-
-def as_one_script(blocks) -> str:
-    statements = []
-    for language, code, _ in blocks:
-        shell = f"__import__('subprocess').run(['sh', '-ec', {code!r}], check=True)"
-        statements += [shell if language == "sh" else code, f"print({END_OF_BLOCK!r})"]
-    return "\n".join(statements)
-
-
-def follow(blocks, folder) -> list[str]:
-    """What each block prints."""
-    env = os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
-    command = [sys.executable, "-u", "-c", as_one_script(blocks)]
-    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True)
-    if done.returncode != 0:
-        gridshift("down", folder / "cluster")
-        pytest.fail(done.stdout + done.stderr)
-    return done.stdout.split(END_OF_BLOCK)[:-1]
 
 
 def help_of(*command) -> str:
@@ -44,14 +18,11 @@ def help_of(*command) -> str:
 
 
 @pytest.mark.parametrize(
-    "page", ["tutorial", "climatologies", "climate", "coming-from-dask", "functions", "reference"]
+    "page",
+    ["command-line", "climatologies", "climate", "coming-from-dask", "functions", "reference"],
 )
 def test_a_page_can_be_followed(tmp_path, page):
-    blocks = BLOCK.findall((ROOT / f"docs/{page}.md").read_text())
-    assert blocks
-    for (_, _, shown), printed in zip(blocks, follow(blocks, tmp_path), strict=True):
-        parts = (re.escape(part.strip()) for part in shown.split("..."))
-        assert re.search(".*".join(parts), printed, re.S), f"{shown}\nis not in\n{printed}"
+    check_page((ROOT / f"docs/{page}.md").read_text(), tmp_path)
 
 
 def broken_links(page) -> list[str]:

@@ -1,11 +1,13 @@
 """The Python client in a real Jupyter kernel, driven through the notebook protocol."""
 
+import base64
 from collections.abc import Iterator
 
 import psutil
 import pytest
 from jupyter_client.manager import KernelManager
 
+from support.clients.page import browser, chromium
 from support.data.archives import synthetic
 
 PATIENCE_S = 300
@@ -55,6 +57,31 @@ def test_a_plan_is_a_table_and_progress_is_one_bar(notebook):
     assert [bar["kind"] for bar in bars].count("display_data") == 1
     assert '<progress value="1.000">' in bars[-1]["data"]["text/html"]
     assert "t2m_count" in result["data"]["text/html"]
+
+
+def test_arrays_a_plot_and_a_client_show_in_a_browser(notebook, cluster):
+    if not chromium():
+        pytest.skip("no chromium on the PATH; install it, or name it in CHROMIUM")
+    cells = [
+        f"import gridshift; ds = gridshift.source({synthetic('2019..2020', '10x20')!r}); ds",
+        "ds.t2m",
+        f"client = gridshift.Client({str(cluster.location)!r}); ds.t2m.max('time').plot();",
+        "ds.t2m.max('time').to_netcdf('max.nc'); client",
+    ]
+    outputs = [output for cell in cells for output in notebook.run(cell)]
+    assert [output for output in outputs if "data" not in output] == []
+    (picture,) = (own["data"]["image/png"] for own in outputs if "image/png" in own["data"])
+
+    with browser() as running:
+        tab = running.new_page()
+        tab.set_content("".join(output["data"].get("text/html", "") for output in outputs))
+        shown = tab.inner_text("body")
+        link = tab.get_by_role("link", name="status page").get_attribute("href")
+    wanted = ["gridshift.Dataset (14.2 MB)", "gridshift.DataArray (14.0 MB)", "17544", "2019-01-01"]
+    wanted += ["not computed", "2 metre temperature", "/max.nc"]
+    assert [text for text in wanted if text not in shown] == []
+    assert link == cluster.status()["page"]
+    assert base64.b64decode(picture).startswith(b"\x89PNG")
 
 
 def test_the_stop_button_cancels_the_job_and_spares_the_kernel(notebook):

@@ -116,10 +116,39 @@ def test_a_selection_does_not_inherit_the_schema_of_its_array(ds):
     assert pickle.loads(pickle.dumps(ds)).sizes == ds.sizes
 
 
-def test_a_change_of_attributes_is_not_lost_silently(ds):
-    with pytest.raises(gridshift.RequestRefused, match="cannot be changed"):
-        ds.t2m.attrs["units"] = "degC"
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ds.t2m.attrs['units'] = 'degC'",
+        "ds.coords['lon'] = ds.lon - 180",
+        "ds['lon'] = ds.lon - 180",
+        "ds.lon = ds.lon - 180",
+        "ds.t2m.name = 'tas'",
+    ],
+)
+def test_a_change_in_place_is_not_lost_silently(ds, change):
+    with pytest.raises(gridshift.RequestRefused, match="assign_coords"):
+        exec(change)
+
+
+def test_copies_of_attributes_and_coordinates_are_ordinary_ones(ds):
     copy.deepcopy(ds.t2m.attrs)["units"] = "degC"
+    weights = xr.DataArray(np.ones(4), ds.t2m.isel(time=0, lon=0, drop=True).coords)
+    weights.coords["lat"] = [1, 2, 3, 4]
+    assert ds.lat[0] == 90
+
+
+def test_new_variables_and_attributes_reach_the_stored_result(ds, cluster, tmp_path):
+    warmest = ds.max("time")
+    warmest["celsius"] = (warmest.t2m - 273.15).assign_attrs(units="degC")
+    warmest["noted"] = warmest.t2m.assign_attrs({"comment": "hourly"})
+    warmest.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+
+    stored = xr.open_zarr(tmp_path / "out.zarr")
+    assert stored.celsius.units == "degC"
+    assert (stored.noted.units, stored.noted.comment) == ("K", "hourly")
+    assert stored.noted.equals(stored.t2m)
+    assert stored.celsius.equals(stored.t2m - 273.15)
 
 
 def test_assign_does_not_add_labels_which_xarray_would_drop(ds):

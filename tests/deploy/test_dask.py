@@ -256,3 +256,18 @@ def test_nodes_get_their_local_caches(client, tmp_path):
     nodes = up(client, tmp_path / "cluster", "--local-cache=8MiB")["nodes"]
 
     assert {node["local_cache_bytes"] for node in nodes} == {8 << 20}
+
+
+def test_compute_and_netcdf_use_the_workers_and_a_result_is_read_by_them(
+    client, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    yearly = gs.source("synth://?years=2019..2020&grid=6x8").t2m.resample(time="YS").max()
+
+    computed = yearly.compute(cluster=client)
+    yearly.to_netcdf("a.nc", cluster=client)
+    stored = yearly.to_zarr("a.zarr", mode="w", cluster=client).t2m
+
+    assert len(gs.Client(folder_for(client, "a.zarr"), set_as_default=False).jobs()) == 3
+    assert xr.load_dataset("a.nc").t2m.equals(computed)
+    assert client.compute(stored.max().data).result() == computed.max()

@@ -93,6 +93,16 @@ def test_cdo_reads_the_grid_the_dates_the_levels_and_the_gaps(source, cluster, o
     np.testing.assert_allclose(found, expected.sel(quantile=0.9).mean("time"), rtol=1e-12)
 
 
+@pytest.mark.parametrize("keys", [["time.season"], ["time.year", "time.month"]])
+def test_cdo_reads_a_climatology(source, cluster, out, keys):
+    package.source(source).t2m.groupby(keys).max().to_netcdf(out / "a.nc", cluster=cluster.location)
+    expected = weather().t2m.groupby(keys).max().transpose(..., "lat", "lon")
+
+    assert xr.load_dataset(out / "a.nc").t2m.transpose(*expected.dims).equals(expected)
+    printed = cdo("outputf,%.9g,1", "-selname,t2m", out / "a.nc").split()
+    np.testing.assert_array_equal(np.array(printed, "f4"), expected.values.ravel())
+
+
 def test_a_file_for_each_period(source, out):
     done = gridshift("run", source, out / "t_{year}-{month}.nc", "--sel=time=2019-11..2020-02-09")
     names = [f"t_{month}.nc" for month in ("2019-11", "2019-12", "2020-01", "2020-02")]
@@ -130,6 +140,12 @@ def test_only_gridshifts_own_files_are_replaced(source, cluster, out):
 def test_what_cannot_be_written_is_refused_before_the_job(out, name, options, words):
     source = synthetic("2019..2019", "30x60")
     assert words in gridshift("run", source, out / name, *options.split(), status=2)["error"]
+    assert os.listdir(out) == []
+
+
+def test_a_binary_without_the_package_says_so(source, out):
+    refused = gridshift("run", source, out / "a.nc", env={"GRIDSHIFT_PYTHON": "false"}, status=2)
+    assert "pip install" in refused["error"]
     assert os.listdir(out) == []
 
 

@@ -6,18 +6,16 @@ import contextlib
 import copy
 import warnings
 from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from types import MappingProxyType
 from typing import (
     Any,
     ClassVar,
-    Generic,
     Literal,
     NoReturn,
     Self,
     TypedDict,
-    TypeVar,
     Unpack,
     overload,
 )
@@ -29,13 +27,14 @@ from gridshift import engine, icechunk_stores
 from gridshift.api import expressions, statistics, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.from_xarray import from_xarray
-from gridshift.api.grouping import Groupable, GroupBy, Windows
+from gridshift.api.grouping import Groupable, GroupBy
 from gridshift.api.indexers import chunk_rule
 from gridshift.api.logical_plan import Node
 from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.operands import literal
-from gridshift.api.reductions import Dims, missing_attribute
+from gridshift.api.reductions import Dims
 from gridshift.api.registry import reductions
+from gridshift.api.rolling import Rolling
 from gridshift.api.schema import ArraySchema
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -514,10 +513,16 @@ class Dataset(Lazy):
             self = Dataset._of(self._variables | added._variables)
         return self
 
+    def __setitem__(self, name: str, array: DataArray) -> None:
+        if name not in self._variables and name in {*self.coords, *self.dims}:
+            raise RequestRefused(f"{name} is a coordinate\n  Use assign_coords.")
+        self._variables, self._joint = self.assign({name: array})._variables, None
+
     def _check_keeps_labels(self, added: Dataset) -> None:
         """xarray's `assign` drops the labels that the Dataset lacks, and a job would keep them."""
         (variable,) = added._variables.values()
-        if any(own.form == variable.form for own in self._variables.values()):
+        origins = [(own.source, own.form) for own in self._variables.values()]
+        if (variable.source, variable.form) in origins:
             return
         for dim in self.indexes.keys() & added.indexes.keys():
             if not added.indexes[dim].isin(self.indexes[dim]).all():
@@ -536,48 +541,3 @@ def as_lazy(operand: Any) -> Any:
     array = DataArray._of({str(operand.name or "values"): literal(operand)})
     array._is_named = operand.name is not None
     return array
-
-
-LazyT = TypeVar("LazyT", bound=Lazy)
-
-
-@dataclass(frozen=True)
-class Rolling(Generic[LazyT]):
-    """A window around each element of an array, which a reduction turns into one value each."""
-
-    _array: LazyT
-    _dim: str
-    _window: int
-    _center: bool
-    _min_periods: int
-
-    def sum(self) -> LazyT:
-        """The exact sum of each window's valid values, rounded once."""
-        return self._reduce("sum")
-
-    def mean(self) -> LazyT:
-        """The mean of each window's valid values."""
-        return self._reduce("mean")
-
-    def min(self) -> LazyT:
-        """The least valid value in each window."""
-        return self._reduce("min")
-
-    def max(self) -> LazyT:
-        """The greatest valid value in each window."""
-        return self._reduce("max")
-
-    def construct(self, window_dim: str) -> Windows:
-        """The windows along a new dimension, which only `groupby` and a reduction can follow."""
-        if not isinstance(window_dim, str) or window_dim in self._array.dims:
-            raise RequestRefused("construct takes the name of a new dimension")
-        fields = {"window": self._window, "center": None if self._center else False}
-        return Windows(self._array, self._dim, window_dim, fields)
-
-    def __getattr__(self, name: str) -> NoReturn:
-        in_xarray = type(xr.DataArray([0], dims="time").rolling(time=1))
-        raise missing_attribute(self, name, in_xarray)
-
-    def _reduce(self, reduction: str) -> LazyT:
-        window = {"window": self._window, "center": self._center, "min_periods": self._min_periods}
-        return self._array._along(self._dim, {"rolling": {"reduction": reduction, **window}})

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 from abc import abstractmethod
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, ClassVar, NoReturn, Self
 
 import numpy as np
@@ -138,7 +138,7 @@ class Resample(Reductions):
     """An array grouped into periods, which a reduction turns into one value each."""
 
     _in_xarray: ClassVar[type] = DataArrayResample
-    _array: Groupable
+    _array: Groupable = field(repr=False)
     _dim: str
     _grouping: Grouping
 
@@ -215,7 +215,7 @@ class Regions(GroupBy):
 class Windows:
     """An array with a further dimension, along which each element has its rolling window."""
 
-    _array: Groupable
+    _array: Groupable = field(repr=False)
     _dim: str
     _window_dim: str
     _fields: Mapping[str, Any]

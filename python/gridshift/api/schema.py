@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 import numpy as np
 import xarray as xr
 
+from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.escape import escape
 
@@ -29,8 +30,8 @@ class Schema(ABC):
 
     @property
     def coords(self) -> Any:
-        """A copy of the coordinates, as `xarray.Coordinates`."""
-        return self._template().coords.to_dataset().copy(deep=True).coords
+        """The coordinates, as `xarray.Coordinates`. `assign_coords` changes them."""
+        return _ReadOnlyCoordinates(self._template().coords)
 
     @property
     def indexes(self) -> Any:
@@ -39,13 +40,18 @@ class Schema(ABC):
 
     @property
     def attrs(self) -> dict[str, Any]:
-        """The attributes that the result will have. They cannot be changed here."""
+        """The attributes that the result will have. `assign_attrs` changes those of an array."""
         return _ReadOnlyAttributes(self._template().attrs)
 
     @property
     def nbytes(self) -> int:
         """The size that the result would have in memory."""
         return int(self._template().nbytes)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if not name.startswith("_"):
+            _refuse_change()
+        super().__setattr__(name, value)
 
     def __repr__(self) -> str:
         name = f"gridshift.{type(self).__name__}"
@@ -61,7 +67,8 @@ class Schema(ABC):
         except GridshiftError:
             return f"<pre>{html.escape(repr(self))}</pre>"
         page: str = shown._repr_html_()
-        return page.replace(f"xarray.{type(shown).__name__}", f"gridshift.{type(self).__name__}")
+        title = f"gridshift.{type(self).__name__} ({size(shown.nbytes)})"
+        return page.replace(f"xarray.{type(shown).__name__}<", f"{title}<", 1)
 
     def _coordinate(self, name: str) -> xr.DataArray:
         """The coordinate `name`, which may be one of xarray's virtual ones, as "time.month" is."""
@@ -160,16 +167,22 @@ class _NotComputed:
         return "not computed"
 
 
+def _refuse_change(*_: Any, **__: Any) -> NoReturn:
+    """Refuses a change in place, which would otherwise be lost without a word."""
+    raise RequestRefused(
+        "a lazy array cannot be changed in place\n"
+        "  Use assign, assign_coords, assign_attrs or rename, which return a new one."
+    )
+
+
+class _ReadOnlyCoordinates(xr.Coordinates):
+    __slots__ = ()
+    __setitem__ = __delitem__ = update = _refuse_change
+
+
 class _ReadOnlyAttributes(dict[str, Any]):
-    """Refuses a change, which would otherwise be lost without a word."""
-
-    def _refuse(self, *_: Any, **__: Any) -> NoReturn:
-        raise RequestRefused(
-            "the attributes of a lazy array cannot be changed\n  Change those of its result."
-        )
-
-    __setitem__ = __delitem__ = __ior__ = _refuse
-    clear = pop = popitem = setdefault = update = _refuse
+    __setitem__ = __delitem__ = __ior__ = _refuse_change
+    clear = pop = popitem = setdefault = update = _refuse_change
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is an ordinary dict."""

@@ -33,7 +33,7 @@ class Selections(Computation, Elementwise):
         """Selects by label: one label, a slice, a list, a boolean mask, or points.
 
         A slice includes both ends, and runs as the coordinate does: `lat=slice(70, 50)` if
-        latitudes descend. `xarray.DataArray`s along a common dimension select points.
+        latitudes descend. DataArrays of xarray along a common dimension select points.
         """
         chosen = {**(indexers or {}), **by_name}
         is_plain = method in (None, "nearest") and tolerance is None

@@ -19,7 +19,7 @@ Cluster: TypeAlias = "NamedCluster | Location | Client | None"
 class NamedCluster:
     """What a job needs to know of a `gridshift.Client`."""
 
-    defaults: ClassVar[list[NamedCluster]] = []
+    _defaults: ClassVar[list[NamedCluster]] = []
     """The open clients. Jobs run on the last, or else on nodes of their own."""
 
     def __init__(self, folder: str, temp_store: Location | None) -> None:
@@ -28,7 +28,7 @@ class NamedCluster:
 
 def or_default(cluster: Cluster) -> Cluster:
     """`cluster`, or for None the default client if there is one."""
-    return NamedCluster.defaults[-1] if cluster is None and NamedCluster.defaults else cluster
+    return NamedCluster._defaults[-1] if cluster is None and NamedCluster._defaults else cluster
 
 
 def cluster_folder(cluster: Cluster, dest: Location) -> str | None:

@@ -102,7 +102,10 @@ class NetCdfExport:
         limit_bytes = self._memory_bytes and self._memory_bytes // _COPIES_OF_A_BLOCK
         groups = StoredResult.groups(result, decode_times=False)
         dataset = self._shape({name: own.undecoded(limit_bytes) for name, own in groups.items()})
-        if not isinstance(dataset, xr.Dataset):
+        # Booleans become objects when their labels are joined with others.
+        if not isinstance(dataset, xr.Dataset) or any(
+            array.chunks and array.dtype == object for array in dataset.data_vars.values()
+        ):
             raise RequestRefused(
                 "results with different labels cannot share a NetCDF file\n  Write one for each."
             )

@@ -30,15 +30,15 @@ def write(dataset: xr.Dataset, path: Path, is_compressed: bool) -> None:
     import dask.array
     import netCDF4
 
-    time, names = time_dim(dataset), _computed(dataset)
+    time, names = _record_dim(dataset), _computed(dataset)
     coordinates = {name: own.dims for name, own in dataset.coords.items() if own.dims != (name,)}
     rest: Any = dataset.drop_vars(names).reset_coords().copy()
     rest.attrs = _storable({"Conventions": "CF-1.11"} | rest.attrs)
     for variable in rest.variables.values():
         variable.attrs = _storable(variable.attrs)
         variable.encoding.setdefault("_FillValue", None)
-        if variable.dtype.kind in "OT" and "units" not in variable.encoding:
-            variable.encoding.pop("dtype", None)
+        if variable.dtype.kind in "OTU" and "units" not in variable.encoding:
+            variable.encoding["dtype"] = "S1"  # CDO fails on NetCDF4's own strings.
     rest.to_netcdf(path, engine="netcdf4", unlimited_dims=[time] if time else [])
 
     with netCDF4.Dataset(path, "a") as file:
@@ -119,6 +119,19 @@ def largest_block_bytes(dataset: xr.Dataset) -> int:
     """The size of the largest block that `write` would read."""
     arrays = [dataset[name].data for name in _computed(dataset)]
     return max(int(math.prod(array.chunksize) * array.itemsize) for array in arrays)
+
+
+def _record_dim(dataset: xr.Dataset) -> Hashable | None:
+    """Time, or what stands for it in a climatology: CDO reads no four dimensions without one."""
+    if (time := time_dim(dataset)) is not None:
+        return time
+    dims = max((dataset[name].dims for name in _computed(dataset)), key=len)
+    others = (dim for dim in dims if "degree" not in str(dataset[dim].attrs.get("units")))
+    return (
+        next((dim for dim in others if dataset[dim].dtype.kind in "iuf"), None)
+        if dims[3:]
+        else None
+    )
 
 
 def time_dim(dataset: xr.Dataset) -> Hashable | None:

@@ -61,8 +61,12 @@ async fn relay_notes(stderr: ChildStderr, output: Output) -> std::io::Result<Str
     Ok(last)
 }
 
-/// The Python of the environment that this program was installed in, or else the one in PATH.
+/// The Python that `GRIDSHIFT_PYTHON` names, or that of the environment that this program was
+/// installed in, or else the one in PATH.
 pub fn interpreter() -> PathBuf {
+    if let Some(chosen) = env::var_os("GRIDSHIFT_PYTHON") {
+        return chosen.into();
+    }
     // The program may have been started through a link that lies in the environment.
     let as_started = env::args_os().next().map(PathBuf::from).filter(|path| path.is_absolute());
     let programs = env::current_exe().into_iter().chain(as_started);

@@ -96,7 +96,8 @@ impl NetCdfWriter {
 fn no_python() -> UsageError {
     UsageError(format!(
         "NetCDF is written by the Python package, which {} cannot run\n  \
-         Install it with `pip install 'gridshift[netcdf]'`, and use its command.",
+         Install it with `pip install 'gridshift[netcdf]'`, and use its command, or name its \
+         Python in GRIDSHIFT_PYTHON.",
         interpreter().display()
     ))
 }

@@ -46,7 +46,8 @@ function newCard(job, request) {
 }
 
 function title(job, ...prefix) {
-  const name = job.dest.split("/").pop();
+  // A job that overwrites, or that writes NetCDF, first writes under a hidden name.
+  const name = job.dest.split("/").pop().replace(/^\.(.+)\.gridshift-new$/, "$1");
   return element(
     "span.clipped",
     ...prefix,
