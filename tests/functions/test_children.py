@@ -134,6 +134,25 @@ def test_a_fault_fails_the_job_and_the_same_function_resumes(fault, source, new_
     assert cluster.status(job.id)["sub_shuffles_reused"] == 1
 
 
+def test_a_crash_in_the_trial_spares_the_session(source):
+    def peak(values, axis):
+        segfaults(values)
+
+    with pytest.raises(gs.RequestRefused, match=r"(?s)a trial of the function peak.*in segfaults"):
+        gs.source(source)["t2m"].reduce(peak, "time")
+
+
+@pytest.mark.parametrize(
+    ("python", "words"),
+    [("/no/such/python", "cannot start /no/such/python"), ("/bin/false", "exit status: 1")],
+)
+def test_a_node_without_a_working_python_says_so(python, words, source, new_cluster, tmp_path):
+    cluster = new_cluster(1, env={"GRIDSHIFT_PYTHON": python})
+
+    with pytest.raises(gs.FunctionFailed, match=words):
+        yearly(source, np.max).to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+
+
 def test_a_child_that_is_killed_once_costs_only_time(source, new_cluster, tmp_path):
     def peak(values, axis):
         with contextlib.suppress(FileExistsError):

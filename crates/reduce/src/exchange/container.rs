@@ -9,7 +9,11 @@
 use bytemuck::pod_read_unaligned;
 use smallvec::SmallVec;
 
-use crate::{BlockCodec, Error, block::bitpack::BitPacking, values::key::unaligned};
+use crate::{
+    BlockCodec, Error, WrittenBlock,
+    block::{bitpack::BitPacking, writer::OUTPUT_FITS},
+    values::key::unaligned,
+};
 
 const MALFORMED: Error = Error::Malformed("its parts do not match its table of lengths");
 
@@ -31,6 +35,21 @@ impl ContainerFormat {
         let parts = unaligned::<u64>(&table[8..]).map(|len| rest.split_off(..len as usize));
         let parts: Option<_> = parts.collect();
         parts.filter(|_| rest.is_empty()).ok_or(MALFORMED)
+    }
+
+    /// Writes a container whose parts `write_part` makes in turn. The counts are those of the first.
+    pub fn write_each(
+        &self,
+        out: &mut [u8],
+        mut write_part: impl FnMut(usize, &mut [u8]) -> WrittenBlock,
+    ) -> WrittenBlock {
+        let (mut container, mut first) = (self.writer(out).expect(OUTPUT_FITS), None);
+        for index in 0..self.parts {
+            let written = write_part(index, container.rest());
+            container.close_part(index, written.len);
+            first.get_or_insert(written);
+        }
+        WrittenBlock { len: container.len, ..first.expect("a container has parts") }
     }
 
     /// Starts an empty container. `None` if `out` is too short for the table.

@@ -17,9 +17,7 @@ use super::local::unreduced;
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error,
     Exchange, ExchangeOptions, OutputArray, Received, TileCosts, TileCounts, WrittenBlock,
-    block::{bitpack::BitPacking, writer::OUTPUT_FITS},
-    exchange::container::ContainerFormat,
-    values::decode::ValueDecoder,
+    block::bitpack::BitPacking, exchange::container::ContainerFormat, values::decode::ValueDecoder,
 };
 
 /// The most elements that a function is called with at once, if it can take part of a tile. Its
@@ -166,18 +164,14 @@ impl Exchange for GatherArguments {
 impl BlockSender for ArgumentsTile<Arc<GatherArguments>> {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
         let GatherArguments { gather, format, element_bytes } = &*self.exchange;
-        let (mut container, mut first) = (format.writer(out).expect(OUTPUT_FITS), None);
-        for argument in 0..format.parts {
+        format.write_each(out, |argument, out| {
             let chunks = round.chunks.iter().map(|&Chunk { region, bytes }| {
                 let len = region.elements() as usize * element_bytes;
                 Chunk { region, bytes: &bytes[argument * len..][..len] }
             });
             let own = BlockInputs { chunks: &chunks.collect::<Vec<_>>(), ..*round };
-            let written = gather.clone().sender(&self.tile).write(&own, scratch, container.rest());
-            container.close_part(argument, written.len);
-            first.get_or_insert(written);
-        }
-        WrittenBlock { len: container.len, ..first.expect("a function has arguments") }
+            gather.clone().sender(&self.tile).write(&own, scratch, out)
+        })
     }
 }
 

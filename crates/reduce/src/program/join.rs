@@ -21,7 +21,7 @@ use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error,
     Evaluator, Exchange, ExchangeOptions, Expr, Received, Store, TileCosts, TileCounts,
     WrittenBlock,
-    block::{bitpack::BitPacking, check::CHECK_BYTES, writer::OUTPUT_FITS},
+    block::{bitpack::BitPacking, check::CHECK_BYTES},
     exchange::container::ContainerFormat,
     values::decode::ValueDecoder,
 };
@@ -109,17 +109,13 @@ struct JoinTile<J> {
 
 impl BlockSender for JoinTile<Arc<Join>> {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
-        let (mut container, mut first) = (self.join.format.writer(out).expect(OUTPUT_FITS), None);
-        for (input, (gather, _)) in self.join.gathers.iter().enumerate() {
+        self.join.format.write_each(out, |input, out| {
             let is_own =
                 |chunk: &&Chunk| chunk.region.0[self.tile.groups.len()].start == input as u64;
             let chunks: &Vec<_> = &round.chunks.iter().filter(is_own).copied().collect();
             let own = BlockInputs { chunks, ..*round };
-            let written = gather.clone().sender(&self.tile).write(&own, scratch, container.rest());
-            container.close_part(input, written.len);
-            first.get_or_insert(written);
-        }
-        WrittenBlock { len: container.len, ..first.expect("a join has inputs") }
+            self.join.gathers[input].0.clone().sender(&self.tile).write(&own, scratch, out)
+        })
     }
 }
 
