@@ -7,7 +7,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+import xarray as xr
 
+import gridshift as python_api
 from support import Opens, chunk_hashes, gridshift, wait_until
 from support.data import formats
 from support.data.archives import write
@@ -58,6 +60,13 @@ def test_describing_slicing_and_the_bytes_of_zarr(tmp_path, cluster, archive):
     cluster.wait(job)
     check(part, expected, tmp_path / "part")
     wait_until(lambda: not list(cluster.location.glob(f"references/{job}")), "the table to go")
+
+
+def test_what_xarray_has_opened_is_read_from_its_files(tmp_path, cluster, archive):
+    opened = archive.open().isel(time=slice(20, 400))
+    lazy = python_api.source(opened, temp_store=tmp_path / "copies")["t2m"]
+    assert not (tmp_path / "copies").exists()
+    xr.testing.assert_equal(lazy.compute(cluster=cluster.location), opened["t2m"])
 
 
 def test_a_killed_node_changes_nothing(tmp_path, new_cluster, archive):
@@ -122,7 +131,7 @@ def test_a_file_that_is_replaced_during_the_job_commits_nothing(tmp_path, new_cl
 
 def test_damaged_files_are_named_and_end_no_node(tmp_path, cluster, archive):
     nodes, random = cluster.status()["nodes"], np.random.default_rng(0)
-    for path in (archive.months[3], archive.index()):
+    for path in (archive.months[3], archive.index):
         whole = path.read_bytes()
         for damaged in (b"", whole[:50], whole[: len(whole) // 2 + 1], random.bytes(len(whole))):
             path.write_bytes(damaged)

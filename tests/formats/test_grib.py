@@ -56,7 +56,8 @@ def fields(draw, shape, edition: int) -> dict:
     values[0, 0] = 1
     packing = draw(st.sampled_from(PACKINGS if edition == 2 else PACKINGS[:1]))
     options = {"bits": draw(st.integers(1, 24)), "decimalScaleFactor": draw(st.integers(-1, 3))}
-    return {"values": values * draw(st.sampled_from([1, 1, 1, 0])), "packing": packing, **options}
+    values = values * draw(st.sampled_from([1, 1, 1, 0])) + draw(st.sampled_from([0, 7.3]))
+    return {"values": values, "packing": packing, **options}
 
 
 @settings(max_examples=25)
@@ -246,6 +247,11 @@ def test_variables_that_cfgrib_needs_filters_for_from_python(tmp_path, cluster):
     source = python_api.source(path)
     assert set(source) == {"t2m", "u10", "t_isobaricInhPa", "t_hybrid", "param_0_17_190"}
     assert_as_cfgrib(cluster, path, name="t_hybrid", filter_by_keys={"typeOfLevel": "hybrid"})
+
+    # cfgrib's `t` is one of two here, so it is copied, and not taken for the other.
+    hybrid = {"engine": "cfgrib", "indexpath": "", "filter_by_keys": {"typeOfLevel": "hybrid"}}
+    opened = xr.open_dataset(path, **hybrid)["t"]
+    xr.testing.assert_equal(python_api.source(opened).compute(), opened)
 
     t2m, u10 = (open_grib(path, filter_by_keys={"paramId": id}) for id in (167, 165))
     found = (source["t2m"] + source["u10"]).max("time").compute(cluster=cluster.location)

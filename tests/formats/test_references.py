@@ -83,6 +83,21 @@ def test_a_group_of_whole_files_with_an_absent_chunk(tmp_path, cluster, zarr_for
     check(COPY, data, tmp_path / "out")
 
 
+def test_a_coordinate_along_no_dimension_of_the_variable_keeps_its_values(tmp_path, cluster):
+    data = weather(20).assign_coords(depth=5.0, depth_bounds=("ends", [2.0, 8.0]))
+    data["depth"].attrs["bounds"] = "depth_bounds"
+    data["other"] = ("ends", [1, 2])
+    source = save(whole_files(write(data, tmp_path / "zarr", {})), tmp_path / "refs.json")
+    cluster.run(source, tmp_path / "out", *COPY)
+    assert list(open_zarr(tmp_path / "out")["depth_bounds"]) == [2, 8]
+
+
+def test_a_folder_of_netcdf_files_may_hold_a_folder_named_repo(tmp_path):
+    write_file(weather(3), tmp_path / "a.nc")
+    (tmp_path / "repo").mkdir()
+    assert "t2m" in gridshift("describe", tmp_path)["variables"]
+
+
 def test_targets_are_checked_before_they_are_touched(tmp_path, new_cluster, s3):
     site, bucket = MultiUserCluster(new_cluster(1, env=s3.env), tmp_path), s3.bucket()
     s3.upload(site.era, f"{bucket}/era")
@@ -189,9 +204,6 @@ def test_branches_tags_snapshots_groups_and_python_stores(tmp_path, cluster, spe
     for source, added in sources:
         found = python_api.source(source, group="era")["t2m"].compute(cluster=cluster.location)
         xr.testing.assert_equal(found, data["t2m"] + added)
-
-    opened = python_api.source(open_zarr(session.store, group="era"))
-    assert f"repo/@{session.snapshot_id}/era" in repr(opened._variables["t2m"].source)
 
     repository.delete_tag("v1")
     assert (

@@ -10,8 +10,8 @@ import xarray as xr
 
 from support import Opens, gridshift, wait_until
 from support.data.archives import weather
-from support.data.grib import open_grib, write_grib
-from support.data.netcdf import open_files, packed, write_file
+from support.data.grib import write_grib
+from support.data.netcdf import packed, write_file
 from support.data.oracle import Request, open_zarr
 from support.faults import Held
 
@@ -26,10 +26,14 @@ class Archive:
     source: Path
     months: list[Path]
     """For each month, a file that holds values of that month and of no other."""
-    read: Callable[[], xr.Dataset]
-    """The archive as it is now, read by the format's own library."""
-    index: Callable[[], Path]
+    open: Callable[[], xr.Dataset]
+    """The archive as it is now, opened lazily by the format's own library."""
+    index: Path
     """A file that must be parsed to find the chunks."""
+
+    def read(self) -> xr.Dataset:
+        with self.open() as data:
+            return data.compute(scheduler="synchronous")
 
 
 def two_years(grid=(9, 14)) -> xr.Dataset:
@@ -46,7 +50,7 @@ def netcdf(home: Path, data: xr.Dataset) -> Archive:
         write_file(month, home / f"in/{name}.nc", zlib=True, chunksizes=chunks, **packed(month))
         for name, month in by_month(data)
     ]
-    return Archive(home / "in", paths, lambda: open_files(paths), lambda: paths[0])
+    return Archive(home / "in", paths, lambda: xr.open_mfdataset(paths), paths[0])
 
 
 def grib(home: Path, data: xr.Dataset) -> Archive:
@@ -56,11 +60,8 @@ def grib(home: Path, data: xr.Dataset) -> Archive:
         for number, (name, month) in enumerate(by_month(data))
     ]
 
-    def read():
-        options = {"coords": "different", "compat": "equals"}
-        return xr.concat([open_grib(path) for path in paths], "time", **options)
-
-    return Archive(home / "in", paths, read, lambda: paths[0])
+    options = {"engine": "cfgrib", "indexpath": "", "coords": "minimal", "compat": "override"}
+    return Archive(home / "in", paths, lambda: xr.open_mfdataset(paths, **options), paths[0])
 
 
 def virtualize(home: Path, data: xr.Dataset) -> tuple[list[Path], xr.Dataset]:
@@ -87,16 +88,21 @@ def virtualize(home: Path, data: xr.Dataset) -> tuple[list[Path], xr.Dataset]:
     return paths, xr.concat(parts, "time", coords="minimal", compat="override", data_vars="minimal")
 
 
+def open_references(source: Path) -> xr.Dataset:
+    options = {"fo": str(source), "remote_protocol": "file", "skip_instance_cache": True}
+    return open_zarr("reference://", storage_options=options)
+
+
 def kerchunk_json(home: Path, data: xr.Dataset) -> Archive:
     (paths, virtual), source = virtualize(home, data), home / "refs.json"
     virtual.vz.to_kerchunk(source, format="json")
-    return Archive(source, paths, lambda: open_files(paths), lambda: source)
+    return Archive(source, paths, lambda: open_references(source), source)
 
 
 def kerchunk_parquet(home: Path, data: xr.Dataset) -> Archive:
     (paths, virtual), source = virtualize(home, data), home / "refs.parq"
     virtual.vz.to_kerchunk(str(source), format="parquet", record_size=100)
-    return Archive(source, paths, lambda: open_files(paths), lambda: source / "t2m/refs.1.parq")
+    return Archive(source, paths, lambda: open_references(source), source / "t2m/refs.1.parq")
 
 
 def new_repository(path: Path, *containers: Path, spec_version=None, **settings):
@@ -124,13 +130,10 @@ def commit(repository, data: xr.Dataset, branch="main", **options) -> str:
 
 
 def _in_repository(repository, source: Path, months: list[Path]) -> Archive:
-    def read():
-        return open_zarr(repository.readonly_session("main").store).load()
-
-    def snapshot() -> Path:
-        return source / "snapshots" / repository.lookup_branch("main")
-
-    return Archive(source, months, read, snapshot)
+    snapshot = source / "snapshots" / repository.lookup_branch("main")
+    return Archive(
+        source, months, lambda: open_zarr(repository.readonly_session("main").store), snapshot
+    )
 
 
 def icechunk(home: Path, data: xr.Dataset) -> Archive:

@@ -6,12 +6,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Region;
-use gridshift_storage::{ObjectReader, StoreProvider};
+use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
 
 use super::{ChunkName, VirtualArray, VirtualStore, targets::Targets};
 use crate::{
-    Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
+    Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceError,
+    SourceSchema,
+    cf::{attributes::references, decode::coordinate_names},
     zarr::ZarrCatalog,
 };
 
@@ -24,8 +26,10 @@ const MAX_COORDINATE_CHUNKS: u64 = 1 << 20;
 pub(crate) struct VirtualCatalog {
     zarr: ZarrCatalog,
     schema: SourceSchema,
+    /// The coordinates whose chunks `zarr` has. Any other would read as its fill value.
+    copied: BTreeSet<String>,
     /// The source as the user named it.
-    location: gridshift_storage::Location,
+    location: Location,
     targets: Arc<Targets>,
 }
 
@@ -33,7 +37,7 @@ impl VirtualCatalog {
     /// Reads the coordinates that `query` may need of `store`, which the user named `location`.
     pub async fn open(
         stores: &dyn StoreProvider,
-        location: &gridshift_storage::Location,
+        location: &Location,
         mut store: VirtualStore,
         query: &CatalogQuery,
     ) -> Result<Self> {
@@ -50,20 +54,31 @@ impl VirtualCatalog {
         let outline =
             ZarrCatalog::read(memory.clone(), objects.clone(), &CatalogQuery::schema_only())
                 .await?;
-        let schema = outline.schema();
-        let dims: BTreeSet<_> = schema.queried_dims(query).into_iter().map(|dim| dim.0).collect();
-        for (name, coordinate) in &schema.coordinates {
-            let is_used = coordinate.dims.iter().any(|dim| dims.contains(dim))
-                || coordinate.dims.is_empty() && query.variables != Some(BTreeSet::new());
-            if is_used {
-                copy_coordinate(stores, &targets, &outline, name, &memory).await?;
-            }
+        let copied = needed_coordinates(outline.schema(), query);
+        for name in &copied {
+            copy_coordinate(stores, &targets, &outline, name, &memory).await?;
         }
         let zarr = ZarrCatalog::read(memory, objects, query).await?;
         let mut schema = zarr.schema().clone();
         schema.left_out.extend(targets.store.left_out.clone());
-        Ok(Self { zarr, schema, location: location.clone(), targets })
+        Ok(Self { zarr, schema, copied, location: location.clone(), targets })
     }
+}
+
+/// The coordinates that a result of the variables in `query` may hold: those along their dimensions,
+/// scalars, and all that these or the variables name, such as bounds.
+fn needed_coordinates(schema: &SourceSchema, query: &CatalogQuery) -> BTreeSet<String> {
+    let variables: Vec<_> =
+        schema.variable_attributes.iter().filter(|it| query.includes(it.0)).collect();
+    let dims: BTreeSet<_> = schema.queried_dims(query).into_iter().map(|dim| dim.0).collect();
+    let own = schema.coordinates.iter().filter(|(_, Coordinate { dims: own, .. })| {
+        own.iter().any(|dim| dims.contains(dim)) || own.is_empty() && !variables.is_empty()
+    });
+    let attributes = own.clone().map(|it| &it.1.attributes).chain(variables.iter().map(|it| it.1));
+    let named = attributes
+        .flat_map(|it| coordinate_names(it).chain(references(it)))
+        .filter(|it| schema.coordinates.contains_key(*it));
+    own.map(|it| it.0.as_str()).chain(named).map(String::from).collect()
 }
 
 async fn copy_coordinate(
@@ -111,6 +126,7 @@ impl Catalog for VirtualCatalog {
     }
 
     async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
+        assert!(self.copied.contains(name), "the query did not need the coordinate {name}");
         self.zarr.read_coordinate(name, region).await
     }
 
