@@ -38,3 +38,11 @@ Every target passes `ReadAccess::permit` in one function, before its version is 
 Our first version reported the resolved path of a link that led outside the grants. That told a user where any link in a shared archive pointed. The test that all formats share found it.
 
 Kerchunk 0.2.10 writes the key of a scalar as `time/`, where Zarr has `time/0`. An absent chunk of a coordinate reads as its fill value, so such a date would have been 1970. Both keys are now tried.
+
+The catalog first copied only the coordinates that lie along a queried dimension, and scalars. The bounds of a scalar are neither, and were written to the result as NaN.
+Named coordinates are now copied too, and reading one that was not copied is an error.
+
+## What is left
+
+A coordinate is read whole, each time. So references in which `time_bnds` has a chunk for each step, and none inline, cost a request for each step of the archive.
+The scheduler takes a job's store from SOURCE, which is wrong for references in one store whose targets lie in another. That can cost priority, and no correctness.

@@ -31,3 +31,15 @@ The tests found the first two. The third is from reading ecCodes' `level` of 420
 - ecCodes rounds a pressure to whole hectopascals, so two levels can get one label.
 
 ecCodes also searches for the next `GRIB` after damage. That would turn a damaged message into a gap that nobody notices, so only zeros may lie between messages.
+
+## What it costs
+
+`bench/speed/grib.py` at b7de593d, on 16 cores of a quiet machine: the main job on two years at 300 x 600 (12.6 GB decoded), from 24 monthly files of 16 bits in memory.
+Our times include starting the node and indexing. Dask's include neither its start nor the making of cfgrib's index files. Its results were equal to ours.
+
+| Packing | Gridshift, median of 5 | cfgrib with Dask, 2 runs | Ratio |
+|---|---|---|---|
+| Simple | 1.54 s (1.49 to 2.33), 18 s of CPU | 15.4 and 20.6 s, 249 s of CPU | 12 |
+| CCSDS | 3.65 s (3.41 to 3.69), 50 s of CPU | 17.3 and 19.0 s, 252 s of CPU | 5 |
+
+The packings differ only in decoding, so libaec takes about two thirds of our CPU time with CCSDS. CDO had not finished when that run reached its time limit.

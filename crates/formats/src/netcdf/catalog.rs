@@ -20,6 +20,9 @@ use crate::{
     files::{FileList, FileSource, index_files},
 };
 
+/// Planning takes at least this much memory for each file.
+const MIN_BYTES_PER_FILE: usize = 4 << 10;
+
 /// The [`Catalog`] of one or more NetCDF files.
 pub(crate) struct NetCdfCatalog {
     schema: SourceSchema,
@@ -42,6 +45,9 @@ impl NetCdfCatalog {
         list: FileList,
         query: &CatalogQuery,
     ) -> Result<Self> {
+        // A subprocess with too little memory is run again with more. This makes it fail at once,
+        // and not after most of the work (journal 123).
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(list.keys.len() * MIN_BYTES_PER_FILE)));
         let objects = list.source.reader(stores)?;
         let mut files =
             index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0]), query).await?;
