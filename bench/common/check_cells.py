@@ -31,12 +31,13 @@ def count_valid():
     return function
 
 
-def check_counts(counts: xr.DataArray, hours: np.ndarray, seed: int):
-    """`counts` begins at the source's first row and column."""
+def check_counts(counts: xr.DataArray, hours: np.ndarray, seed: int, first_row=0):
+    """`counts` begins at the source's `first_row`, and at its first column."""
     expected, count = np.zeros(counts.shape, "u4"), count_valid()
 
     def count_row(row: int):
-        count(noise_keys(seed, hours, row), len(hours), expected[row], counts.shape[1])
+        keys = noise_keys(seed, hours, first_row + row)
+        count(keys, len(hours), expected[row], counts.shape[1])
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         list(pool.map(count_row, range(len(expected))))

@@ -13,9 +13,17 @@ from collections import defaultdict
 from pathlib import Path
 
 from bench.common.measures import cpu_s, require_same_bytes
-from bench.scale.separate_machines import start
 from support import MAIN_JOB, Cluster, wait_until
 from support.faults.network import Network
+
+
+def start(binary: Path, home: Path, machines: dict) -> Cluster:
+    instead = ("sh", "-c", 'shift; exec "$0" "$@"', binary)
+    cluster = Cluster(home, client_wrapper=instead)
+    for core, machine in machines.items():
+        options = ("--threads=1", "--memory=2GiB", f"--listen={machine.address}:0")
+        cluster.add(1, *options, wrapper=(*machine.wrapper, "taskset", "-c", core, *instead))
+    return cluster
 
 
 def lose_one(cluster: Cluster, network: Network, machines: list, is_silent: bool):

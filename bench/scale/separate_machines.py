@@ -1,65 +1,200 @@
-"""Compares builds on nodes that see each other as separate machines. Needs root.
+"""Runs a table of builds and jobs on separate machines, and checks each answer before it goes on.
 
-Each node has one core and a network namespace. By default its link is more than it can fill.
-The builds run alternately, and must write the same bytes.
+Start it on every host, with the same arguments but for --index:
+
+    python -m bench.scale.separate_machines --hosts alder,birch,cedar --index 0 \\
+        ./new=p90,p90,median ./old=p90,p90,median ./new@1=p90
+
+Each row of the table, BINARY[@MACHINES]=JOB,..., runs on new nodes. The first host runs no node: it
+serves CLUSTER and the results by S3, submits the jobs, and writes the JSON. The other hosts only
+learn from it when a row has ended, and answer with samples of their cores and links.
+
+`--namespaces N` rehearses the table on one machine, with N one-core hosts. That needs root.
 """
 
 import argparse
 import contextlib
+import json
 import os
-import statistics
+import socket
+import subprocess
+import sys
 import tempfile
+import threading
+import time
+from dataclasses import dataclass
 from pathlib import Path
 
-from bench.common.measures import require_same_bytes
-from support import MAIN_JOB, Cluster
-from support.faults.network import Network
+from support.faults.network import HUB_ADDRESS, Network
+from support.servers.s3 import S3Server, client_env
 
-JOBS = {"p90": MAIN_JOB, "median": (*MAIN_JOB[:-1], "--reduce=median")}
-
-
-def start(binary: Path, home: Path, machines: dict) -> Cluster:
-    instead = ("sh", "-c", 'shift; exec "$0" "$@"', binary)
-    cluster = Cluster(home, client_wrapper=instead)
-    for core, machine in machines.items():
-        options = ("--threads=1", "--memory=2GiB", f"--listen={machine.address}:0")
-        cluster.add(1, *options, wrapper=(*machine.wrapper, "taskset", "-c", core, *instead))
-    return cluster
+S3_PORT, ROW_PORT, NODE_PORT = 7070, 7071, 7100
+SAMPLE_INTERVAL_S = 0.5
+HOST_TIMEOUT_S = 120
 
 
-def compare(clusters: dict[Path, Cluster], job: str, grid: str, runs: int):
-    walls_s = {binary: [] for binary in clusters}
-    for run in range(runs + 1):
-        source, results = f"synth://?years=2019..2020&grid={grid}&seed={run}", []
-        for binary, cluster in list(clusters.items())[:: 1 if run % 2 else -1]:
-            dest = cluster.home / f"{job}-{run}"
-            walls_s[binary].append(cluster.run(source, dest, *JOBS[job])["wall_s"])
-            results.append(dest)
-        require_same_bytes(results)
-    for binary, (_warm_up, *timed) in walls_s.items():
-        each = " ".join(f"{wall_s:.2f}" for wall_s in timed)
-        print(f"{job:7} {binary}: median {statistics.median(timed):.2f} s of {each}", flush=True)
+@dataclass
+class Row:
+    binary: Path
+    jobs: list[str]
+    machines: int | None
+
+    @classmethod
+    def parse(cls, text: str):
+        build, jobs = text.rsplit("=", 1)
+        binary, _, machines = build.partition("@")
+        return cls(Path(binary).resolve(), jobs.split(","), int(machines) if machines else None)
+
+    def members(self, hosts: list[str]) -> list[int]:
+        """The indices of the hosts that run nodes. They are spread, since neighbours are alike."""
+        count = self.machines or len(hosts) - 1
+        return [1 + number * (len(hosts) - 1) // count for number in range(count)]
+
+
+def cluster_url(row_number: int) -> str:
+    return f"s3://bench/cluster-{row_number}"
+
+
+def sample() -> list[float]:
+    """The time, the seconds that this host's cores were idle, and the bytes that it received."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    idle_ticks = sum(int(line[4]) + int(line[5]) for line in lines if line[0] in cores)
+    links = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    # A tunnel's traffic shows on two interfaces, so they are not added up.
+    received = max(int(counts.split()[0]) for name, counts in links if name.strip() != "lo")
+    return [round(time.time(), 2), idle_ticks / os.sysconf("SC_CLK_TCK"), received]
+
+
+def connect(host: str) -> socket.socket:
+    deadline = time.monotonic() + HOST_TIMEOUT_S
+    while True:
+        try:
+            return socket.create_connection((host, ROW_PORT))
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
+
+
+@contextlib.contextmanager
+def node(options, number: int, row: Row, work: Path):
+    command = [row.binary, "node", cluster_url(number), "--exit-with-stdin", "--cache=0"]
+    command += [f"--listen=0.0.0.0:{NODE_PORT}", f"--advertise={options.hosts[options.index]}"]
+    command += [f"--scratch={work}", *options.node_options.split()]
+    env = os.environ | client_env(f"http://{options.hosts[0]}:{S3_PORT}")
+    with subprocess.Popen(command, env=env, stdin=subprocess.PIPE) as process:
+        yield
+        process.kill()
+
+
+def run_nodes(options, work: Path):
+    """The part of every host but the first: one node for each row, until the row has ended."""
+    with connect(options.hosts[0]) as link, link.makefile("rw") as first_host:
+        print(options.index, len(os.sched_getaffinity(0)), file=first_host, flush=True)
+        for number, row in enumerate(options.table):
+            if options.index not in row.members(options.hosts):
+                continue
+            if not first_host.readline():
+                raise SystemExit("the first host has given up")
+            ended, samples = threading.Thread(target=first_host.readline), [sample()]
+            ended.start()
+            with node(options, number, row, work):
+                while ended.is_alive():
+                    ended.join(SAMPLE_INTERVAL_S)
+                    samples.append(sample())
+            print(json.dumps(samples), file=first_host, flush=True)
+
+
+class Hosts:
+    """The first host's links to the others. A host that stops answering is left out from then on."""
+
+    def __init__(self, count: int):
+        self.links, self.cores = {}, {}
+        with socket.create_server(("", ROW_PORT), backlog=count) as server:
+            server.settimeout(HOST_TIMEOUT_S)
+            while len(self.links) < count:
+                link = server.accept()[0]
+                link.settimeout(10)
+                stream = link.makefile("rw")
+                index, self.cores[index] = map(int, stream.readline().split())
+                self.links[index] = stream
+
+    def signal(self, members: list[int]):
+        """Tells `members` that their next row begins, or that their present one has ended."""
+        for index in self.links.keys() & members:
+            with contextlib.suppress(OSError):
+                print(file=self.links[index], flush=True)
+
+    def end_row(self, members: list[int]) -> dict[int, list]:
+        self.signal(members)
+        samples = {}
+        for index in self.links.keys() & members:
+            try:
+                samples[index] = json.loads(self.links[index].readline())
+            except (OSError, ValueError):
+                print(f"host {index} is lost", flush=True)
+                del self.links[index]
+        return samples
+
+
+def run_jobs(options, work: Path):
+    """The first host's part."""
+    from bench.scale import checked_jobs  # Only this host needs NumPy and xarray.
+
+    runs = []
+    with S3Server(work, socket.gethostbyname(options.hosts[0]), S3_PORT) as s3:
+        s3.path("s3://bench").mkdir()
+        hosts, runner = Hosts(len(options.hosts) - 1), checked_jobs.Runner(s3, options.gb_per_core)
+        for number, row in enumerate(options.table):
+            members = sorted(hosts.links.keys() & row.members(options.hosts))
+            hosts.signal(members)
+            cores = sum(hosts.cores[index] for index in members)
+            runner.wait_for_nodes(row.binary, cluster_url(number), len(members))
+            facts = {"row": number, "build": row.binary.name}
+            facts |= {"machines": len(members), "cores": cores}
+            for job in row.jobs:
+                runs.append(facts | runner.run(row.binary, cluster_url(number), job, cores))
+                print(checked_jobs.summary(runs[-1]), flush=True)
+                options.json.write_text(json.dumps(runs))
+            samples = hosts.end_row(members)
+            for run in runs[-len(row.jobs) :]:
+                run |= checked_jobs.load(run, samples, hosts.cores)
+                print(checked_jobs.summary(run), flush=True)
+            options.json.write_text(json.dumps(runs))
+
+
+def rehearse(options):
+    with Network() as network:
+        machines = [network.add(options.mbit_s) for _ in range(options.namespaces)]
+        hosts = ",".join([HUB_ADDRESS, *(machine.address for machine in machines)])
+        script = [sys.executable, "-m", __spec__.name, *sys.argv[1:], f"--hosts={hosts}"]
+        processes = [subprocess.Popen([*network.hub.wrapper, *script, "--index=0"])]
+        cores = sorted(os.sched_getaffinity(0))
+        for index, machine in enumerate(machines, 1):
+            pinned = (*machine.wrapper, "taskset", "-c", str(cores[index % len(cores)]))
+            command = [*pinned, *script, f"--index={index}"]
+            processes.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        raise SystemExit(max(abs(process.wait()) for process in processes))
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binaries", nargs="+", type=Path)
-    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS)
-    parser.add_argument("--grid", default="600x1200")
-    parser.add_argument("--mbit-s", type=int, default=100_000, help="of each link")
-    parser.add_argument("--runs", type=int, default=7)
-    parser.add_argument("--work", help="where the nodes keep their files")
+    layout = argparse.RawDescriptionHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=layout)
+    parser.add_argument("table", nargs="+", type=Row.parse, help="see JOBS in checked_jobs.py")
+    parser.add_argument("--hosts", type=lambda text: text.split(","))
+    parser.add_argument("--index", type=int, help="this host's place in --hosts, from 0")
+    parser.add_argument("--gb-per-core", type=float, default=8, help="the input of a job")
+    parser.add_argument("--node-options", default="", help="such as '--memory=3GiB'")
+    parser.add_argument("--json", type=Path, default=Path("runs.json"))
+    parser.add_argument("--work", help="where scratch and the S3 server keep their files")
+    parser.add_argument("--namespaces", type=int, default=4, help="used without --hosts")
+    parser.add_argument("--mbit-s", type=int, default=100_000, help="of each namespace's link")
     options = parser.parse_args()
-    with contextlib.ExitStack() as stack:
-        network = stack.enter_context(Network())
-        machines = {core: network.add(options.mbit_s) for core in os.sched_getaffinity(0)}
-        network.hub.enter()
-        clusters = {}
-        for binary in options.binaries:
-            home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work)))
-            clusters[binary] = stack.enter_context(start(binary.resolve(), home, machines))
-        for job in options.jobs:
-            compare(clusters, job, options.grid, options.runs)
+    if not options.hosts:
+        rehearse(options)
+    with tempfile.TemporaryDirectory(dir=options.work) as work:
+        (run_nodes if options.index else run_jobs)(options, Path(work))
 
 
 if __name__ == "__main__":

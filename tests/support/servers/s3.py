@@ -21,20 +21,25 @@ def free_port() -> int:
         return probe.getsockname()[1]
 
 
+def client_env(endpoint: str) -> dict[str, str]:
+    """The variables with which Gridshift reaches an `S3Server` at `endpoint`."""
+    return {
+        "AWS_ACCESS_KEY_ID": KEY,
+        "AWS_SECRET_ACCESS_KEY": SECRET,
+        "AWS_REGION": "us-east-1",
+        "AWS_ENDPOINT_URL": endpoint,
+        "AWS_ALLOW_HTTP": "true",
+    }
+
+
 class S3Server(contextlib.AbstractContextManager):
-    def __init__(self, home: Path, host="127.0.0.1"):
+    def __init__(self, home: Path, host="127.0.0.1", port=None):
         self.folder = home / "buckets"
         self.folder.mkdir(parents=True)
         self.host = host
-        self.port = free_port()
+        self.port = port or free_port()
         self.endpoint = f"http://{host}:{self.port}"
-        self.env = {
-            "AWS_ACCESS_KEY_ID": KEY,
-            "AWS_SECRET_ACCESS_KEY": SECRET,
-            "AWS_REGION": "us-east-1",
-            "AWS_ENDPOINT_URL": self.endpoint,
-            "AWS_ALLOW_HTTP": "true",
-        }
+        self.env = client_env(self.endpoint)
         listen = ("--port", f"{host}:{self.port}", "--quiet", "--keep-alive")
         self.process = subprocess.Popen(
             [ROOT / ".tools/bin/versitygw", *listen, "posix", self.folder],

@@ -1,0 +1,143 @@
+"""The jobs of `separate_machines.py`: their sizes, the checks of their answers, and their figures."""
+
+import itertools
+import json
+import math
+import os
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import xarray as xr
+
+from bench.common.check_cells import check_cells, check_counts
+from support import MAIN_JOB, S3Server, chunk_hashes, wait_until
+from support.data.synthetic_reference import hours_of
+
+YEARS, SEED, TILE = (2019, 2020), 7, 75
+FULL_GRID = (11250, 22500)
+# Each job's request, and the quantile that it computes. One S3 server cannot take a rechunk's
+# result, so that is discarded, and only the engine's own counts check it.
+JOBS = {
+    "p90": (MAIN_JOB, 0.9),
+    "full-size": (MAIN_JOB, 0.9),
+    "median": ((*MAIN_JOB[:-1], "--reduce=median"), 0.5),
+    "rechunk": ((*MAIN_JOB[:-2], "--sink"), None),
+}
+CHECKED_ROWS, CHECKED_CELLS = 4, 1000
+COSTS = ("wall_s", "bytes_planned", "bytes_read", "bytes_sent", "bytes_spilled", "time_s")
+
+
+def grid_of(job: str, input_bytes: float) -> tuple[int, int]:
+    """A grid of whole tiles, about twice as wide as high, whose two years have `input_bytes`."""
+    if job == "full-size":
+        return FULL_GRID
+    tiles = input_bytes / (4 * len(hours_of(*YEARS)) * TILE * TILE)
+    rows = max(1, round(math.sqrt(tiles / 2)))
+    return rows * TILE, max(1, round(tiles / rows)) * TILE
+
+
+def check(dest: Path, grid: tuple[int, int], quantile: float):
+    """Every cell must have a value. All counts of random rows, and random cells, must be exact."""
+    result, random = xr.open_zarr(dest, consolidated=False, chunks=None), np.random.default_rng()
+    if result["t2m"].shape != (len(YEARS), *grid):
+        raise SystemExit(f"{dest} has the shape {result['t2m'].shape}")
+
+    def check_year(index: int):
+        year, hours = result.isel(time=index).load(), hours_of(YEARS[index], YEARS[index])
+        if not np.isfinite(year["t2m"].values).all():
+            raise SystemExit(f"{dest} lacks cells of {YEARS[index]}")
+        for row in random.integers(0, grid[0], CHECKED_ROWS):
+            check_counts(year["t2m_count"][row : row + 1], hours, SEED, first_row=row)
+        check_cells(year, hours, SEED, grid, quantile, random.integers(0, grid, (CHECKED_CELLS, 2)))
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(check_year, range(len(YEARS))))
+
+
+class Runner:
+    """Runs jobs. The first answer to a request is checked, and later ones must have its bytes."""
+
+    def __init__(self, s3: S3Server, gb_per_core: float):
+        self.s3, self.gb_per_core, self.env = s3, gb_per_core, os.environ | s3.env
+        self.numbers, self.answers = itertools.count(), {}
+
+    def status(self, binary: Path, cluster: str) -> dict:
+        command = (binary, "status", cluster, "--json")
+        return json.loads(subprocess.run(command, env=self.env, capture_output=True).stdout)
+
+    def wait_for_nodes(self, binary: Path, cluster: str, count: int):
+        wait_until(lambda: len(self.status(binary, cluster).get("nodes", ())) >= count, "the nodes")
+
+    def run(self, binary: Path, cluster: str, job: str, cores: int) -> dict:
+        (request, quantile), grid = JOBS[job], grid_of(job, self.gb_per_core * 1e9 * cores)
+        source = "synth://?years={}..{}&grid={}x{}&seed={}".format(*YEARS, *grid, SEED)
+        dest = f"s3://bench/result-{next(self.numbers)}"
+        command = (binary, "run", source, dest, f"--cluster={cluster}", *request, "--no-reuse")
+        known_faults, began = self.status(binary, cluster)["faults"], time.time()
+        outcome, progress = self.follow(command)
+        faults = [f for f in self.status(binary, cluster)["faults"] if f not in known_faults]
+        answer = outcome["valid_elements"]
+        if quantile:
+            answer = chunk_hashes(self.s3.path(dest))
+            if (job, grid) not in self.answers:
+                check(self.s3.path(dest), grid, quantile)
+            shutil.rmtree(self.s3.path(dest))
+        if not answer or self.answers.setdefault((job, grid), answer) != answer:
+            raise SystemExit(f"the answer of {binary} to {job} differs from an earlier one")
+        facts = {"job": job, "grid": grid, "began": began, "faults": faults, "progress": progress}
+        return facts | {cost: outcome.get(cost) for cost in COSTS}
+
+    def follow(self, command: tuple) -> tuple[dict, list]:
+        """A job's outcome, and about each second its time and the GB that it had read and sent."""
+        pipes, progress = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}, [[0, 0, 0]]
+        command = (*command, "--json", "--progress=json")
+        with subprocess.Popen(command, env=self.env, text=True, **pipes) as client:
+            for status in (json.loads(line) for line in client.stderr if line.startswith("{")):
+                if status["wall_s"] >= progress[-1][0] + 0.9:
+                    sizes = (status["bytes_read"] / 1e9, status["bytes_sent"] / 1e9)
+                    progress.append([round(value, 1) for value in (status["wall_s"], *sizes)])
+            outcome = json.load(client.stdout)
+        if client.returncode:
+            raise SystemExit(f"the job failed: {outcome}")
+        return outcome, progress
+
+
+def load(run: dict, samples: dict[int, list], cores: dict[int, int]) -> dict:
+    """How busy the hosts were in each second of `run`, and on average while it was reading."""
+
+    def rates(edges_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """For each host and interval: the busy share of its cores, and the MB/s that it received."""
+        busy, received = [], []
+        for index, rows in samples.items():
+            times, idle_s, received_bytes = np.transpose(rows)
+            at = run["began"] + edges_s
+            busy.append(1 - np.diff(np.interp(at, times, idle_s)) / np.diff(at) / cores[index])
+            received.append(np.diff(np.interp(at, times, received_bytes)) / np.diff(at) / 1e6)
+        return np.array(busy), np.array(received)
+
+    times_s, read_gb, _ = np.transpose(run["progress"])
+    reading_s = times_s[np.argmax(read_gb >= 0.99 * read_gb[-1])] or run["wall_s"]
+    (busy, received), whole = rates(np.arange(run["wall_s"] + 1)), rates(np.array([0, reading_s]))
+    return {
+        "busy": round(whole[0].mean(), 2),
+        "received_mb_s": round(whole[1].mean()),
+        "busy_each_s": busy.mean(axis=0).round(2).tolist(),
+        "received_mb_each_s": received.mean(axis=0).round().tolist(),
+    }
+
+
+def summary(run: dict) -> str:
+    planned = run["bytes_planned"]
+    text = (
+        f"{run['build']} on {run['machines']}, {run['job']}: {run['wall_s']:.1f} s, "
+        f"{planned / run['wall_s'] / run['cores'] / 1e6:.0f} MB/s a core; "
+        f"read {run['bytes_read'] / planned:.3f}, sent {run['bytes_sent'] / planned:.3f}, "
+        f"spilled {run['bytes_spilled'] / planned:.3f}; {len(run['faults'])} faults"
+    )
+    if "busy" in run:
+        text += f"; cores {run['busy']:.0%} busy, {run['received_mb_s']} MB/s received"
+    return text
