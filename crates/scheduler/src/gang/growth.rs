@@ -11,6 +11,9 @@ use super::{
 use crate::{JobId, attempts::RunningAttempt, state::ClusterState};
 
 /// Adds free nodes to the gang of the attempt `id`, if it is narrower than it should be.
+///
+/// A new member may be given all the shards of a lost one. So it must have less to do than the
+/// members have, or it would hold up both this gang and its other one (journal 110).
 pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
     let Some(running) = state.attempts.get(id) else { return };
     let (width, desired) = (running.gang.len(), running.desired_width as usize);
@@ -18,7 +21,9 @@ pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
         return;
     }
     let mut offers = offers(state, running.job(), running.position);
-    offers.retain(|offer| can_join(state, offer, running));
+    let members = offers.iter().filter(|offer| is_member(state, offer, running));
+    let max_load = members.map(|offer| offer.load_ahead).reduce(f64::max).unwrap_or(f64::INFINITY);
+    offers.retain(|offer| offer.load_ahead < max_load && can_join(state, offer, running));
     for node in least_loaded(offers, desired - width) {
         state.attempts.add_member(id, node);
     }
@@ -52,6 +57,9 @@ pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awai
 }
 
 fn can_join(state: &ClusterState, offer: &Offer, running: &RunningAttempt) -> bool {
-    state.attempts.on_node(offer.id).all(|other| other.attempt.id != running.attempt.id)
-        && offer.can_join(&running.attempt.sizing, running.gang.len())
+    !is_member(state, offer, running) && offer.can_join(&running.attempt.sizing, running.gang.len())
+}
+
+fn is_member(state: &ClusterState, offer: &Offer, running: &RunningAttempt) -> bool {
+    state.attempts.on_node(offer.id).any(|other| other.attempt.id == running.attempt.id)
 }

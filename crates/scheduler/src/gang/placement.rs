@@ -74,7 +74,7 @@ pub(crate) struct Offer {
     allocated: ResourceDemand,
     /// The load of this job and of those ahead of it in the queue, on the node or on its machine,
     /// whichever is higher. The other jobs yield to this one, or need another resource.
-    load_ahead: f64,
+    pub(super) load_ahead: f64,
     /// Whether any attempt that makes up that load has input left to read.
     is_read_ahead: bool,
     last_placement: u64,
@@ -121,7 +121,8 @@ pub(crate) fn offers(state: &ClusterState, job: JobId, position: usize) -> Vec<O
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
         let mut is_read_ahead = false;
         for running in state.attempts.on_node(id) {
-            if running.is_copy() {
+            // Members of a gang that is committing have staged their shards, and hold none.
+            if running.is_copy() || running.progress.is_committing {
                 continue;
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);

@@ -54,7 +54,8 @@ impl GangDemand {
 
         let gangs = self.nodes.div_ceil(usual).max(1);
         let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
-        let share = self.nodes.div_ceil(gangs.min(from_this_wave).min(self.uncommitted).max(1));
+        // Rounding up would put some node in two gangs, and both would go at its pace (journal 110).
+        let share = self.nodes / gangs.min(from_this_wave).min(self.uncommitted).max(1);
         let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
         (width as u32).clamp(1, max_useful_width(task, tuning))
     }
