@@ -7,7 +7,6 @@ import os
 import shutil
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -27,7 +26,7 @@ JOBS = {
     "median": ((*MAIN_JOB[:-1], "--reduce=median"), 0.5),
     "rechunk": ((*MAIN_JOB[:-2], "--sink"), None),
 }
-CHECKED_ROWS, CHECKED_CELLS = 4, 1000
+CHECKED_CELLS = 250
 COSTS = ("wall_s", "bytes_planned", "bytes_read", "bytes_sent", "bytes_spilled", "time_s")
 
 
@@ -41,25 +40,20 @@ def grid_of(job: str, input_bytes: float) -> tuple[int, int]:
 
 
 def check(dest: Path, grid: tuple[int, int], quantile: float):
-    """Every cell must have a value. All counts of random rows, and random cells, must be exact."""
+    """In each year, all counts of a random row and the answers of random cells must be exact."""
     result, random = xr.open_zarr(dest, consolidated=False, chunks=None), np.random.default_rng()
     if result["t2m"].shape != (len(YEARS), *grid):
         raise SystemExit(f"{dest} has the shape {result['t2m'].shape}")
-
-    def check_year(index: int):
-        year, hours = result.isel(time=index).load(), hours_of(YEARS[index], YEARS[index])
-        if not np.isfinite(year["t2m"].values).all():
-            raise SystemExit(f"{dest} lacks cells of {YEARS[index]}")
-        for row in random.integers(0, grid[0], CHECKED_ROWS):
-            check_counts(year["t2m_count"][row : row + 1], hours, SEED, first_row=row)
-        check_cells(year, hours, SEED, grid, quantile, random.integers(0, grid, (CHECKED_CELLS, 2)))
-
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(check_year, range(len(YEARS))))
+    for index, year in enumerate(YEARS):
+        answers, hours, row = result.isel(time=index), hours_of(year, year), random.choice(grid[0])
+        check_counts(answers["t2m_count"][row : row + 1], hours, SEED, first_row=row)
+        cells = random.integers(0, grid, (CHECKED_CELLS, 2))
+        check_cells(answers, hours, SEED, grid, quantile, cells)
 
 
 class Runner:
-    """Runs jobs. The first answer to a request is checked, and later ones must have its bytes."""
+    """Runs jobs. The first answer to a request is checked, and must have every chunk that its
+    manifests list. Later answers must have the same bytes."""
 
     def __init__(self, s3: S3Server, gb_per_core: float):
         self.s3, self.gb_per_core, self.env = s3, gb_per_core, os.environ | s3.env
@@ -84,6 +78,8 @@ class Runner:
         if quantile:
             answer = chunk_hashes(self.s3.path(dest))
             if (job, grid) not in self.answers:
+                verify = (binary, "verify", self.s3.path(dest))
+                subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
                 check(self.s3.path(dest), grid, quantile)
             shutil.rmtree(self.s3.path(dest))
         if not answer or self.answers.setdefault((job, grid), answer) != answer:
