@@ -71,7 +71,7 @@ impl Capacity {
     /// How many batches a reader may have in flight: those being read, and those whose frames are
     /// not yet acknowledged.
     pub fn batches_in_flight(&self) -> u32 {
-        self.cpu_permits() + self.cpu_permits().div_ceil(2).max(2) + crate::knob("FLIGHT", 0) as u32 - crate::knob("LESS", 0) as u32
+        self.cpu_permits() + self.cpu_permits().div_ceil(2).max(2)
     }
 
     /// The limits on this node's requests to an object store, for a caller that waits for `turn`.
@@ -83,6 +83,6 @@ impl Capacity {
 
     /// How many frames the node may have sent and not had acknowledged.
     pub(crate) fn send_window_frames(&self) -> usize {
-        crate::knob("WINDOW", 0) as usize + BASE_SEND_WINDOW_FRAMES + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
+        BASE_SEND_WINDOW_FRAMES + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
     }
 }

@@ -48,9 +48,3 @@ pub use sandbox::{ProcessLimits, Sandbox, SandboxCall, SandboxError, subprocess}
 pub use scope::Scope;
 pub use scratch::ScratchDir;
 pub use scratch_cache::{CacheFile, ScratchCache};
-
-/// knob
-pub fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|(k, _)| k.starts_with("X_")).map(|(k, v)| (k[2..].to_owned(), v.parse().unwrap())).collect());
-    K.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
-}

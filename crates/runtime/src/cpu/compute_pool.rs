@@ -26,7 +26,7 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
 /// Only Linux has a niceness for each thread. Elsewhere it belongs to the whole process.
 fn lower_priority() {
     if cfg!(target_os = "linux") {
-        rustix::process::nice(crate::knob("NICE", COMPUTE_NICENESS as u64) as i32).ok();
+        rustix::process::nice(COMPUTE_NICENESS).ok();
     }
 }
 

@@ -130,7 +130,7 @@ impl GateState {
             };
             let is_another_job = !ahead.priority.is_same_job(&waiter.priority);
             let is_active = match (ahead.state, resource) {
-                (ReadState::Reading, _) => is_another_job || crate::knob("NOGATE", 0) == 0,
+                (ReadState::Reading, _) => true,
                 (ReadState::Draining, Resource::Store) => is_another_job,
                 (ReadState::Idle, _) | (ReadState::Finishing, Resource::Store) => false,
                 (_, Resource::Cores) => is_another_job && Instant::now() < ahead.deadline,

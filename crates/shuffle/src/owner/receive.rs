@@ -143,7 +143,7 @@ impl Owner {
     /// readers keep sending that much. So frames wait in their sockets, and their acknowledgements
     /// then carry the new feedback (journal 039).
     pub async fn wait_for_feedback(&self) {
-        if gridshift_runtime::knob("NOWAIT", 0) == 0 { self.feedback_permits.acquire().await.ok(); }
+        self.feedback_permits.acquire().await.ok();
     }
 
     async fn update_feedback(self: Arc<Self>, shard: Arc<OwnedShard>, position: usize) {

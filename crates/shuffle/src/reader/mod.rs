@@ -213,7 +213,7 @@ impl Reader {
     async fn flush_if_due(self: &Arc<Self>, in_flight: &Arc<InFlightBatch>) -> bool {
         let context = &self.context;
         let share =
-            if context.budgets.memory.is_under_pressure() { 0.0 } else { gridshift_runtime::knob("FLUSH", (FLUSH_AT_SHARE_OF_TARGET * 100.0) as u64) as f64 / 100.0 };
+            if context.budgets.memory.is_under_pressure() { 0.0 } else { FLUSH_AT_SHARE_OF_TARGET };
         match self.send_buffer.decide((context.sizing().frames.target_bytes as f64 * share) as u64)
         {
             FlushDecision::Flush(frames) => {
@@ -310,7 +310,7 @@ impl Reader {
         let mut routes = self.routes.subscribe();
         // Few peers with many cores need several links each to keep the cores busy.
         let owners = routes.borrow().ownerships.len().max(1);
-        let max_links = (worker.budgets.capacity.threads as usize).div_ceil(owners).max(gridshift_runtime::knob("LINKS", 1) as usize);
+        let max_links = (worker.budgets.capacity.threads as usize).div_ceil(owners);
         let len = frame.bytes().len() as u64;
         let delivery = async {
             if owner.id == worker.me.id {

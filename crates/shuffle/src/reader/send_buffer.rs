@@ -139,7 +139,7 @@ impl SendBuffer {
         // Feedback is made from the first blocks, and comes back with acknowledgements. So the
         // timer is short at first. While it is shorter than a usual round, waiting would gain nothing.
         state.rounds += 1;
-        let share = gridshift_runtime::knob("LINGER", (LINGER_SHARE * 1000.0) as u64) as f64 / 1000.0;
+        let share = LINGER_SHARE;
         let elapsed = state.first_batch_began.map_or(Duration::ZERO, |began| began.elapsed());
         let linger = elapsed.mul_f64(share).min(self.max_linger);
         let is_too_early = f64::from(state.rounds) * share <= 1.0;

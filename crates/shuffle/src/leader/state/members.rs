@@ -154,8 +154,7 @@ impl Members {
     pub fn candidate(&self, member: &MemberState, owned_elements: u64) -> Option<OwnerCandidate> {
         let &Report { space, threads, throughput, .. } = member.report.as_ref()?;
         let is_busy = self.all.len() as u32 >= BUSY_LEADER_MEMBERS_PER_CORE * threads;
-        let place = self.all.iter().position(|other| other.peer.id == member.peer.id)? as u64;
- let is_last_resort = is_busy && member.peer.id == self.leader || place >= gridshift_runtime::knob("OWNERS", 9999);
+        let is_last_resort = is_busy && member.peer.id == self.leader;
         let throughput = u64::from(threads) * throughput.percent();
         Some(OwnerCandidate { space: space?, throughput, owned_elements, is_last_resort })
     }
