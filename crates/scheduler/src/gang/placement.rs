@@ -127,7 +127,9 @@ pub(crate) fn offers(state: &ClusterState, job: JobId, position: usize) -> Vec<O
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             allocated += demand;
-            if running.position <= position && state.jobs.competes_with(job, running) {
+            // The job's own attempts may not have been raised to its position yet.
+            let is_ahead = running.position <= position || running.job() == job;
+            if is_ahead && state.jobs.competes_with(job, running) {
                 is_read_ahead |= running.progress.done < 1.0;
                 load_ahead += demand.load;
                 machine_load.add_member(running.attempt.id, demand.load * core_share);

@@ -2,6 +2,7 @@
 
 mod cached_inputs;
 mod retries;
+mod side_by_side;
 mod six_hundred_nodes;
 mod unequal_nodes;
 mod work;
