@@ -1,4 +1,4 @@
-"""The jobs of `separate_machines.py`: their sizes, the checks of their answers, and their figures."""
+"""The jobs of `separate_machines.py`: their sizes, checks and figures."""
 
 import itertools
 import json
@@ -106,7 +106,7 @@ def load(run: dict, samples: dict[int, list], cores: dict[int, int]) -> dict:
     """How busy the hosts were in each second of `run`, and on average while it was reading."""
 
     def rates(edges_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """For each host and interval: the busy share of its cores, and the MB/s that it received."""
+        """For each host and interval: the busy share of its cores, and the MB/s received."""
         busy, received = [], []
         for index, rows in samples.items():
             times, idle_s, received_bytes = np.transpose(rows)

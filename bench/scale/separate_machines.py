@@ -107,7 +107,7 @@ def run_nodes(options, work: Path):
 
 
 class Hosts:
-    """The first host's links to the others. A host that stops answering is left out from then on."""
+    """The first host's links to the others. One that stops answering is left out."""
 
     def __init__(self, count: int):
         self.links, self.cores = {}, {}
