@@ -62,12 +62,3 @@ pub struct Peer {
     /// Where the node listens, as `host:port`.
     pub address: Arc<str>,
 }
-
-impl Peer {
-    /// Whether both addresses name the same host, so that no network lies between the two nodes.
-    pub fn shares_host_with(&self, other: &Self) -> bool {
-        let [mine, theirs] =
-            [self, other].map(|peer| peer.address.rsplit_once(':').map(|(host, _)| host));
-        mine.is_some() && mine == theirs
-    }
-}

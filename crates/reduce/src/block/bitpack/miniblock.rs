@@ -117,7 +117,7 @@ pub(super) fn write<W: Word>(
     append(out, bytes_of(&bitmap))?;
     for_each_set(&bitmap, |rank, place| keys[rank] = keys[place]);
     let others = len - counts[end];
-    // Single bytes mostly belong to bitmaps, which no scale shortens.
+    // Single bytes mostly belong to accumulators, which no scale shortens.
     if W::BITS == 8 {
         return write_raw(&keys[..others], out);
     }
