@@ -22,6 +22,7 @@ climatology by key. Python resolves indexers by calling xarray's own `sel` on th
 **What went wrong.**
 
 - Points and regions first got a tile for each time step: 394,488 sub-shuffles for three stations over 45 hourly years. Their tiles are now lengthened in time.
+  The simulation then found the same for a plain selection of hours: 3 of 80 seeds did not end in time. So every stage with gaps has longer tiles.
 - The cells of a raster in row order would read a tiled chunk once for each of its rows. They are now sorted by chunk, which the plan reports.
   A user's list of stations is not sorted, since its order is that of the result.
 - xarray puts the dimension of regions last, wherever latitude was. The random chains found that.

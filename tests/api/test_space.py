@@ -229,6 +229,18 @@ def test_what_is_not_supported_is_refused_when_it_is_written(libraries, code, ad
         eval(code, dict(libraries[1]))
 
 
+def test_dates_that_cannot_be_decoded_are_not_aligned_by_position(tmp_path):
+    def source(name, units):
+        times = xr.Variable("time", [0, 1, 2], {"units": units})
+        xr.Dataset({"x": ("time", [1.0, 2, 3])}, {"time": times}).to_zarr(tmp_path / name)
+        return gridshift.source(tmp_path / name).x
+
+    months, days = source("a", "months since 2000-01-01"), source("b", "days since 2000-01-01")
+    for lazy in (lambda: months + days, lambda: days + months, lambda: months + days.time.dt.day):
+        with pytest.raises(RequestRefused, match="cannot read times"):
+            lazy().plan()
+
+
 def test_the_values_of_an_operand_identify_the_request(paths, cluster, tmp_path):
     """Neither the result cache nor DEST may take other weights or positions for the same."""
     t, expected = gridshift.source(paths["ds"]).t, xr.open_zarr(paths["ds"]).t.load()

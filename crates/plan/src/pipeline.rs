@@ -221,11 +221,6 @@ impl PipelineInput {
         Region(self.axes.iter().map(|axis| axis.indices(region)).collect())
     }
 
-    /// Whether the input takes single points, so that it has fewer axes than the stored array.
-    pub(crate) fn has_points(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| view.0.len() > self.axes.len())
-    }
-
     /// The smallest part of the stored array that holds what the stage's `region` is made from.
     pub fn stored_region(&self, region: &Region) -> Region {
         let own = self.region(region);

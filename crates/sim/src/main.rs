@@ -31,6 +31,8 @@ enum Draw {
     Formulas,
     /// Requests that group by keys, with windows and anomalies.
     Climatologies,
+    /// Requests that select with gaps.
+    Gaps,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
 }
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Some(Draw::Precomputing) => Scenario::draw_with_precomputing,
         Some(Draw::Formulas) => Scenario::draw_with_formulas,
         Some(Draw::Climatologies) => Scenario::draw_with_climatologies,
+        Some(Draw::Gaps) => Scenario::draw_with_gaps,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {

@@ -44,6 +44,17 @@ fn random_climatologies_keep_every_promise() {
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
 
+#[test]
+fn random_selections_with_gaps_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
+        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
+    ];
+    let sweep = sweep(0..80, Scenario::draw_with_gaps, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
 /// The oracle knows the result of the input before the change and after it, and of no mixture.
 #[test]
 fn a_chunk_that_changes_between_two_stages_fails_the_job() {

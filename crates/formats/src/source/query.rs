@@ -64,7 +64,6 @@ impl CatalogQuery {
 impl From<&LogicalPlan> for CatalogQuery {
     fn from(plan: &LogicalPlan) -> Self {
         let owned = |names: Vec<&str>| names.into_iter().map(String::from).collect();
-        let date_dims = plan.labelled_dims();
         let in_source = |source: &str| {
             (source.into(), plan.variables_in(Some(source)).map(owned).unwrap_or_default())
         };
@@ -80,14 +79,23 @@ impl From<&LogicalPlan> for CatalogQuery {
             use Operator::{Rechunk, Scan, Select, Take, Write};
             matches!(operator, Scan(_) | Select(_) | Take(_) | Rechunk(_) | Write(_))
         };
+        // Dates that cannot be decoded must not pass for no labels, which match those of any operand.
+        let mut date_dims = plan.labelled_dims().filter(|_| plan.other_sources().is_empty());
+        let literals: Vec<_> = literals.collect();
+        if let Some(dims) = &mut date_dims {
+            dims.extend(
+                literals.iter().flat_map(|literal| literal.coordinates.keys().map(String::as_str)),
+            );
+        }
+        let (needs_all_dates, date_dims) = (date_dims.is_none(), date_dims.map(owned));
         Self {
             needs_masks: !plan.operators().iter().all(only_copies),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
-            literals: literals.collect(),
+            literals,
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
-            needs_all_dates: date_dims.is_none(),
-            date_dims: date_dims.map(owned).unwrap_or_default(),
+            needs_all_dates,
+            date_dims: date_dims.unwrap_or_default(),
             access: ReadAccess::Anywhere,
             indexes_in_rounds: false,
         }

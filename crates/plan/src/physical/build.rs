@@ -295,7 +295,7 @@ impl<'a> StageBuilder<'a> {
         let rules = TileRules {
             computes: reduces || has_tile_ops || function.is_some(),
             is_intermediate,
-            reads_points: pipeline.inputs().iter().any(PipelineInput::has_points),
+            has_gaps: pipeline.inputs().iter().any(|input| input.view.is_some()),
             maps_results: pipeline.is_dependent() && lowered.map.is_some(),
             keeps_values: holds_copies
                 || has_window

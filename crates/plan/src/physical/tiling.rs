@@ -45,8 +45,8 @@ pub(super) struct TileRules {
     pub computes: bool,
     /// Whether only later stages read what the stage writes.
     pub is_intermediate: bool,
-    /// Whether the stage reads single points, of which one time step has too few for a tile.
-    pub reads_points: bool,
+    /// Whether the stage selects with gaps. A time step may then have as few elements as some stations.
+    pub has_gaps: bool,
     /// Whether the stage maps the result of an earlier one, as anomalies do.
     pub maps_results: bool,
     /// Whether a branch needs all of a cell's values in one place.
@@ -120,7 +120,7 @@ pub(super) fn tile(
         shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
         let cells = if rules.is_intermediate { MIN_MAPPED_TILE_CELLS } else { DEFAULT_TILE_CELLS };
         lengthen_series(requests, &mut tilings, rules.element_bytes, cells, MAX_SERIES_TILES);
-    } else if rules.maps_results || rules.reads_points {
+    } else if rules.maps_results || rules.has_gaps {
         lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
     }
     for (request, tiling) in requests.iter().zip(&tilings) {

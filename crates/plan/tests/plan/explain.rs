@@ -22,7 +22,8 @@ Stage 0: sub_shuffles=2
 
     let scan = json!({
         "array": "t2m", "stage": null, "dtype": "float32", "dims": ["time", "lat", "lon"],
-        "indices": [[341_880, 359_424], [0, 11250], [0, 22500]], "input_chunks": 17544,
+        "indices": [[341_880, 359_424], [0, 11250], [0, 22500]], "chunks": [[1, 1], [11250, 11250], [22500, 22500]],
+                "input_chunks": 17544,
     });
     let aggregate = json!({"functions": ["quantile:0.9"], "over": ["time"], "by": "year"});
     let write = |array, name, dtype| {

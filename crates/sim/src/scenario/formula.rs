@@ -24,6 +24,8 @@ pub enum Formula {
     OverTime(&'static str, Option<Period>, Box<Self>),
     /// `min`, `max`, `median`, `sum` or `quantile` (the upper quartile) over all cells.
     OverSpace(&'static str, Box<Self>),
+    /// The time steps of the operand at these positions, in any order and with repeats.
+    Taken(Vec<usize>, Box<Self>),
     /// `ffill` along time.
     Filled(Box<Self>),
     /// `subtract`, `add` or `greater`.
@@ -134,6 +136,22 @@ impl Formula {
         }
     }
 
+    /// Some of the hours, or of a daily result, reduced or as they are.
+    pub fn draw_with_gaps(rng: &mut impl Rng, hours: u64) -> Self {
+        let (steps, len) =
+            pick(rng, [(Steps::Hourly, hours), (Steps::By(Period::Day), hours / 24)]);
+        let (step, depth) = (pick(rng, [2, 5, 7]), pick(rng, [1, 1, 2]));
+        let mut positions: Vec<_> = (0..len as usize).filter(|at| at % step < step / 2).collect();
+        let shift = rng.random_range(0..positions.len());
+        positions.rotate_left(shift);
+        positions.extend_from_within(..1);
+        let taken = Self::Taken(positions, Self::with_steps(rng, hours, steps, depth).into());
+        match pick(rng, [None, Some("sum"), Some("median"), Some("quantile")]) {
+            Some(name) => Self::OverTime(name, None, taken.into()),
+            None => taken,
+        }
+    }
+
     fn finer(rng: &mut impl Rng, steps: Steps) -> Steps {
         match steps {
             Steps::None => {
@@ -222,6 +240,10 @@ impl Formula {
                 let expr = json!([{"input": 0}, {"input": 1}, {"call": ["subtract", [0, 1]]}]);
                 json!({"op": "map", "inputs": [each, operators.len() - 1], "expr": expr})
             }
+            Self::Taken(positions, operand) => {
+                let runs: Vec<_> = positions.iter().map(|&position| [position, 1, 1]).collect();
+                json!({"op": "take", "inputs": [add(operand)], "dim": "time", "positions": {"time": runs}})
+            }
             Self::Filled(operand) => {
                 json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
             }
@@ -283,6 +305,13 @@ impl Formula {
                     row.iter_mut().zip(usual).for_each(|(value, usual)| *value -= usual);
                 }
                 values
+            }
+            Self::Taken(positions, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values {
+                    hours: hours.map(|hours| positions.iter().map(|&at| hours[at]).collect()),
+                    rows: positions.iter().map(|&at| rows[at].clone()).collect(),
+                }
             }
             Self::Filled(operand) => {
                 let Values { hours, mut rows } = operand.evaluate(input);

@@ -255,6 +255,14 @@ impl Scenario {
         })
     }
 
+    /// Like [`Self::draw_with_formulas`], but each request selects with gaps.
+    pub fn draw_with_gaps(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            workload.formulas = vec![formula::Formula::draw_with_gaps(rng, workload.hours)];
+        })
+    }
+
     /// The random scenario of `seed`, with requests from `draw`, and nodes that fit those.
     fn draw_with_requests(seed: u64, draw: fn(&mut Workload, &mut Xoshiro256PlusPlus)) -> Self {
         let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
