@@ -143,6 +143,26 @@ def test_anonymous_requests_are_not_signed(s3, archives):
     assert error["failure"]["kind"] == "access_denied"
 
 
+def test_without_credentials_the_error_says_how_to_read_a_public_bucket():
+    with WebServer(lambda _: (400, {}, b"")) as metadata_service:
+        options = {
+            "s3://era": {
+                "endpoint": metadata_service.origin,
+                "metadata_endpoint": metadata_service.origin,
+            },
+            "az://era": {
+                "account_name": "a",
+                "endpoint": metadata_service.origin,
+                "msi_endpoint": metadata_service.origin,
+            },
+        }
+        for bucket in options:
+            assert (
+                "anonymous@"
+                in gridshift("describe", bucket, env=stores(options), status=1)["error"]
+            )
+
+
 def test_a_store_without_put_if_absent_is_refused(tmp_path, s3, archives):
     objects = {}
 

@@ -70,6 +70,24 @@ def test_a_bucket_redirects_no_user_elsewhere(tmp_path, s3, new_cluster):
     assert not inner.seen
 
 
+def test_https_checks_the_certificate_and_is_never_left(tmp_path):
+    zarr.consolidate_metadata(write(weather(), tmp_path / "in", {"time": 100}))
+
+    def respond(request):
+        if request.path.startswith("/moved"):
+            return 302, {"Location": plain.origin + request.path.replace("moved", "in")}, b""
+        return files_in(tmp_path)(request)
+
+    with WebServer(files_in(tmp_path)) as plain, WebServer(respond, tmp_path) as secure:
+        assert "certificate" in gridshift("describe", f"{secure.origin}/in", status=1)["error"]
+        assert not secure.seen
+        trust = {"SSL_CERT_FILE": str(tmp_path / "certificate.pem")}
+        gridshift("run", f"{secure.origin}/in", tmp_path / "out", *MEAN, env=trust)
+        error = gridshift("describe", f"{secure.origin}/moved", env=trust, status=1)["error"]
+    assert "not HTTPS" in error
+    assert not plain.seen
+
+
 def all_text(folder) -> str:
     files = (path for path in folder.rglob("*") if path.is_file())
     return "".join(path.read_text(encoding="latin-1") for path in files)

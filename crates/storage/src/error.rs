@@ -117,7 +117,7 @@ pub enum Error {
     },
 
     /// The store rejected a request, or did not answer.
-    #[error("cannot {action} {object}: {cause}\n  {}", StoreErrorKind::of(cause).advice())]
+    #[error("cannot {action} {object}: {cause}\n  {}", advice(cause))]
     Store {
         /// A verb: "read", "write", "list".
         action: &'static str,
@@ -269,6 +269,15 @@ impl StoreErrorKind {
             }
         }
     }
+}
+
+/// What to do about `error`. Without other credentials a client asks the machine's metadata service
+/// for a token, which outside a cloud does not answer.
+fn advice(error: &object_store::Error) -> &'static str {
+    if ["token request", "/latest/api/token"].iter().any(|text| error.to_string().contains(text)) {
+        return "No credentials could be had. For a public bucket, put anonymous@ before its name.";
+    }
+    StoreErrorKind::of(error).advice()
 }
 
 /// Whether a store's response has one of these error `codes`.

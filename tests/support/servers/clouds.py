@@ -9,6 +9,7 @@ import http.server
 import json
 import re
 import socket
+import ssl
 import subprocess
 import threading
 import uuid
@@ -159,9 +160,13 @@ class WebServer(http.server.ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self, respond):
+    def __init__(self, respond, tls_folder: Path | None = None):
+        """With a `tls_folder` it speaks HTTPS, and leaves its `certificate.pem` there."""
         super().__init__(("127.0.0.1", 0), Handler)
         self.respond, self.origin = respond, f"http://127.0.0.1:{self.server_port}"
+        if tls_folder:
+            self.socket = _tls_context(tls_folder).wrap_socket(self.socket, server_side=True)
+            self.origin = self.origin.replace("http", "https")
         self.seen: list[str] = []
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
@@ -171,6 +176,17 @@ class WebServer(http.server.ThreadingHTTPServer):
     def __exit__(self, *_):
         self.shutdown()
         self.server_close()
+
+
+def _tls_context(folder: Path) -> ssl.SSLContext:
+    certificate, key = folder / "certificate.pem", folder / "key.pem"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test"
+    command += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
+    files = ("-out", certificate, "-keyout", key)
+    subprocess.run([*command.split(), *files], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    return context
 
 
 def files_in(folder: Path):

@@ -4,7 +4,7 @@
 //! `object_store` has seen the URL, and lets no part of a response into an error but its code.
 //! Servers quote requests in their error pages, signatures and session tokens included.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, error::Error, fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
@@ -158,6 +158,15 @@ impl GuardedClient {
         Ok(Self { inner: builder.build()?, rules })
     }
 
+    /// Sends one request. reqwest's errors say only that it failed, so their root cause is shown.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        self.inner.call(request).await.map_err(|error| {
+            let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+            let root = causes.last().map(ToString::to_string).unwrap_or_default();
+            HttpError::new_boxed(error.kind(), root.into())
+        })
+    }
+
     /// Sends a read, and follows its redirects.
     async fn read(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let url = Url::parse(&request.uri().to_string());
@@ -167,7 +176,7 @@ impl GuardedClient {
             if self.rules.service == Service::Web || redirects > 0 {
                 self.rules.address(&mut sent, url.clone())?;
             }
-            let response = self.inner.call(sent).await?;
+            let response = self.send(sent).await?;
             let Some(next) = self.rules.redirect(&url, &response)? else { return Ok(response) };
             // No credential goes along. A bucket's signature holds for one URL anyway.
             let range = request.headers_mut().remove(header::RANGE);
@@ -222,7 +231,7 @@ impl HttpService for GuardedClient {
             (Service::Web, true) => self.read_from_web(request).await?,
             (Service::Web, false) => return Err(unservable("a web server cannot list or write")),
             (_, true) => self.read(request).await?,
-            (_, false) => self.inner.call(request).await?,
+            (_, false) => self.send(request).await?,
         };
         match response.status() {
             StatusCode::NOT_IMPLEMENTED => Err(unservable("the server does not implement this")),
