@@ -16,11 +16,12 @@ runs. No array data passes through Python until a result is read.
 from gridshift import climate
 from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.computation import Computation, Options
-from gridshift.api.dataset import DataArray, Dataset, source
+from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, merge, where
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.api.rolling import Rolling
+from gridshift.api.source import source
 from gridshift.backend import open
 from gridshift.client import Client
 from gridshift.engine.job import Job

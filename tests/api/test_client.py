@@ -51,6 +51,15 @@ def test_a_client_of_no_cluster_is_refused_and_is_not_the_default(tmp_path, t2m)
     assert t2m.isel(time=0).compute().shape == (40, 60)
 
 
+def test_compute_may_pass_its_result_through_a_bucket(t2m, s3, monkeypatch):
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    bucket, first_day = s3.bucket(), t2m.isel(time=slice(24)).max("time")
+
+    assert first_day.compute(temp_store=bucket).equals(first_day.compute())
+    assert s3.client().list_objects_v2(Bucket=bucket.removeprefix("s3://"))["KeyCount"] == 0
+
+
 def test_a_plot_shows_the_computed_values(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     t2m = gridshift.source(write(weather(), tmp_path / "in.zarr", {"time": 99})).t2m

@@ -5,9 +5,8 @@ from __future__ import annotations
 import contextlib
 import copy
 import warnings
-from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, Mapping, Sequence
+from collections.abc import Callable, ItemsView, Iterator, KeysView, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
 from types import MappingProxyType
 from typing import (
     Any,
@@ -15,18 +14,14 @@ from typing import (
     Literal,
     NoReturn,
     Self,
-    TypedDict,
-    Unpack,
     overload,
 )
 
 import numpy as np
 import xarray as xr
 
-from gridshift import engine, icechunk_stores
 from gridshift.api import expressions, statistics, user_functions
 from gridshift.api.computation import Computation
-from gridshift.api.from_xarray import from_xarray
 from gridshift.api.grouping import Groupable, GroupBy
 from gridshift.api.indexers import chunk_rule
 from gridshift.api.logical_plan import Node
@@ -38,74 +33,6 @@ from gridshift.api.rolling import Rolling
 from gridshift.api.schema import ArraySchema
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
-from gridshift.escape import escape
-from gridshift.locations import Location, absolute, as_one
-from gridshift.result.xarray_compat import Form
-from gridshift.stores import StorageOptions, register
-
-
-class _SourceOptions(TypedDict, total=False):
-    group: str | None
-    absent_chunks: Literal["error", "fill"]
-    storage_options: StorageOptions
-    temp_store: Location | None
-
-
-@overload
-def source(location: xr.DataArray, **options: Unpack[_SourceOptions]) -> DataArray: ...
-@overload
-def source(location: Any, **options: Unpack[_SourceOptions]) -> Dataset: ...
-def source(
-    location: Location | Iterable[Location] | xr.Dataset | xr.DataArray,
-    *,
-    group: str | None = None,
-    absent_chunks: Literal["error", "fill"] = "error",
-    storage_options: StorageOptions = None,
-    temp_store: Location | None = None,
-) -> Dataset | DataArray:
-    """Describes an archive of Zarr, Icechunk, NetCDF, GRIB or Kerchunk, from its metadata alone.
-
-    Parameters
-    ----------
-    location
-        A path, a URL of `s3://`, `gs://`, `az://` or `https://`, which may be signed, or
-        `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF and GRIB files
-        are named as one file, a folder, a glob or a list, and are joined along time. An Icechunk
-        repository may also be given as a store, a session or a `Repository`.
-        An xarray object is read from its files if it was only opened and sliced. Otherwise its
-        values are copied to a temporary store, which lasts as long as this process.
-    group
-        The path of a group inside the archive.
-    absent_chunks
-        Whether a missing input chunk fails the job, or is read as the fill value.
-    storage_options
-        `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
-        that this call's job starts get the latter: those of a running cluster have their own.
-    temp_store
-        A folder or bucket for that copy, which the nodes can read. By default the system's own.
-    """
-    if isinstance(location, xr.Dataset | xr.DataArray):
-        return from_xarray(location, partial(source, absent_chunks=absent_chunks), temp_store)  # type: ignore[no-any-return]
-    if icechunk_stores.is_icechunk(location):
-        location = icechunk_stores.address(location)
-    location = as_one(location, lambda file: register(file, storage_options))
-    address = absolute(f"{location}/{group.strip('/')}" if group else location)
-    described = engine.call("describe", address, "--no-dates")
-    for warning in described["warnings"]:
-        warnings.warn(escape(warning), stacklevel=2)
-    for name, reason in described["left_out"].items():
-        warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
-    dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}
-    if not dims:
-        raise RequestRefused(
-            f'{address} has no variables\n  If they lie in a group, name it: group="2019".'
-        )
-    scan = Node("scan", {"variables": list(dims), "absent_chunks": absent_chunks})
-    variables = {
-        name: Variable(address, scan.scanning([name]), name, Form(tuple(own)))
-        for name, own in dims.items()
-    }
-    return Dataset._of(variables, scan)
 
 
 class Lazy(Groupable):
