@@ -24,7 +24,9 @@ def test_the_site_has_every_page_a_search_and_the_whole_api(tmp_path):
     ] == []
 
     api = (tmp_path / "docs/api.html").read_text()
-    names = [*gridshift.__all__, "DataArray.quantile", "DataArray.to_netcdf", "Client.jobs"]
+    names = [name for name in gridshift.__all__ if name != "climate"]
+    names += [f"climate.{name}" for name in gridshift.climate.__all__]
+    names += ["DataArray.quantile", "DataArray.to_netcdf", "Client.jobs"]
     assert [name for name in names if f'id="gridshift.{name}"' not in api] == []
 
     with browser() as running:
