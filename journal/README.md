@@ -120,6 +120,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
 - [146](146-overwriting.md) Overwriting by an exchange of folders
 - [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
+- [148](148-documentation-site.md) The documentation site, and examples that are tests
 - [135](135-selections-with-gaps.md) Selections with gaps are dense views below the reader
 - [136](136-operands.md) Operands from xarray and from other sources
 - [137](137-weights-and-runs.md) Weighted means in one read, and run lengths as bitmaps
