@@ -43,3 +43,7 @@ Our times include starting the node and indexing. Dask's include neither its sta
 | CCSDS | 3.65 s (3.41 to 3.69), 50 s of CPU | 17.3 and 19.0 s, 252 s of CPU | 5 |
 
 The packings differ only in decoding, so libaec takes about two thirds of our CPU time with CCSDS. CDO had not finished when that run reached its time limit.
+So it was timed once at 75 x 150, on two cores of a loaded machine, where only CPU time means anything: 72 s, against 3.0 s for our debug build and 36 s for Dask.
+It is approximate, and was off by up to 0.09 K.
+
+The codec was fuzzed for four minutes (430,000 inputs), with libaec under AddressSanitizer. Nothing was found.

@@ -156,6 +156,7 @@ def test_a_damaged_table_fails_the_job_and_the_next_run_makes_another(tmp_path, 
     with formats.held_after_planning(cluster, *arguments) as job:
         cluster.kill()
     (table,) = cluster.location.glob(f"references/{job}/*/*/*")
+    assert (cluster.location / "references").stat().st_mode & 0o077 == 0
     table.write_bytes(table.read_bytes().replace(b"2020-11.nc", b"2020-09.nc"))
     cluster.add(1)
     assert f"{table} is missing or damaged" in cluster.wait(job, status=1)["error"]

@@ -28,7 +28,7 @@ pub(super) enum FileKind {
 
 /// The folders of CLUSTER, and the permission bits that are cleared on each. Users must read the
 /// lease to find the coordinator. Records and logs would show them each other's work.
-const FOLDERS: [(&str, u32); 10] = [
+const FOLDERS: [(&str, u32); 11] = [
     ("", 0o022),
     ("lease", 0o022),
     ("pleas", 0o077),
@@ -37,6 +37,7 @@ const FOLDERS: [(&str, u32); 10] = [
     ("closing", 0o077),
     ("ended", 0o077),
     ("declarations", 0o077),
+    ("references", 0o077),
     ("damaged", 0o077),
     ("logs", 0o077),
 ];
