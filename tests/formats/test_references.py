@@ -293,3 +293,12 @@ def test_a_repository_on_s3_with_tagged_virtual_chunks(tmp_path, s3, new_cluster
     xr.testing.assert_equal(read(tag), data["t2m"])
     with pytest.raises(python_api.GridshiftError, match="plain/0: it has been modified"):
         read("another")
+
+
+@pytest.mark.parametrize("name", ["repo/@main", "refs.json", "refs.parq"])
+def test_on_a_web_server(tmp_path, cluster, name):
+    writers = {"refs.json": formats.kerchunk_json, "refs.parq": formats.kerchunk_parquet}
+    archive = writers.get(name, formats.icechunk)(tmp_path, two_years().isel(time=slice(59)))
+    with WebServer(files_in(tmp_path)) as web:
+        cluster.run(f"{web.origin}/{name}", tmp_path / "out", *P90)
+    check(P90, archive.read(), tmp_path / "out")
