@@ -39,6 +39,7 @@ const CONCURRENT_HEADS: usize = 64;
 pub struct ObjectReader {
     location: Location,
     backend: ReadBackend,
+    can_list: bool,
 }
 
 #[derive(Clone)]
@@ -134,7 +135,11 @@ impl ObjectReader {
                     confined: location.is_confined(),
                     recent_since: RecentSince::NEVER,
                 };
-                Ok(Self { location: location.clone(), backend: ReadBackend::FileReader(files) })
+                Ok(Self {
+                    location: location.clone(),
+                    backend: ReadBackend::FileReader(files),
+                    can_list: true,
+                })
             }
             None => Ok(Self::remote(location, location.open()?, location.traffic())),
         }
@@ -142,7 +147,7 @@ impl ObjectReader {
 
     /// A reader of `store`, which errors call `location`.
     pub fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
-        Self::remote(location, store, Arc::default())
+        Self { can_list: true, ..Self::remote(location, store, Arc::default()) }
     }
 
     fn remote(
@@ -151,12 +156,21 @@ impl ObjectReader {
         traffic: Arc<BucketTraffic>,
     ) -> Self {
         let remote = RemoteReader { store, traffic, limits: None, max_ranges: 1 };
-        Self { location: location.clone(), backend: ReadBackend::Store(remote) }
+        Self {
+            location: location.clone(),
+            backend: ReadBackend::Store(remote),
+            can_list: location.can_list(),
+        }
     }
 
     /// The full address of `key`, for messages.
     pub fn address(&self, key: &str) -> Location {
         self.location.join(key)
+    }
+
+    /// Whether folders can be listed. On a web server they cannot, but in a copy of its objects they can.
+    pub fn can_list(&self) -> bool {
+        self.can_list
     }
 
     /// Whether reads go to an object store, and not to files.

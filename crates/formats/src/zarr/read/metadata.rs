@@ -131,7 +131,7 @@ impl DocumentReader<'_> {
         format: ZarrFormat,
         store: &Arc<dyn ObjectStore>,
     ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
-        let folders = if self.location.can_list() {
+        let folders = if self.objects.can_list() {
             let listed = with_retries(|| async {
                 let listed = store.list_with_delimiter(None).await;
                 listed.map_err(|error| Error::store("list", self.location, error))
