@@ -15,6 +15,7 @@ our rule on redirects and the simulation. The whole of CI, with a cold build, mu
 | `parquet` with Arrow | Not built. The four columns of Kerchunk's files need no Arrow. |
 | **`parquet` with only zstd and Snappy** | Chosen. |
 
+With `grib-aec`, the two add 51 packages to the lock file. A cold release build of the whole binary took 158 s on 32 cores (b7de593d).
 Neither crate is used by a node. Both run in the planner's subprocess, where a panic is caught and names the file.
 
 ## A store in Python
