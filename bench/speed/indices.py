@@ -119,9 +119,12 @@ def bootstrap(folder: Path, options):
         seconds, rows = zip(
             *pool.map(with_xclim, [sample[:, row] for row in range(CORES)]), strict=True
         )
+        call_s, _ = pool.submit(with_xclim, sample[:, 0, :1]).result()
     theirs = xr.concat(rows, "lat").transpose(*ours.dims)
     difference = abs(theirs.values - ours.sel(lat=sample.lat, lon=sample.lon).values)
-    scaled_s = np.mean(seconds) * ours[0].size / theirs[0].size
+    # What xclim takes for a single cell is its cost for a call, which larger blocks would share.
+    each_cell_s = (np.mean(seconds) - call_s) / (options.cells - 1)
+    scaled_s = each_cell_s * ours[0].size / CORES
     report = {"job": "bootstrap", "engine": "xclim", "cells": theirs[0].size, "of": ours[0].size}
     report |= {"s": round(np.mean(seconds), 1), "scaled_s": round(scaled_s)}
     report |= {"share_unequal": (difference > 1e-9).mean(), "max_days": difference.max()}

@@ -79,6 +79,8 @@ def compare(libraries, cluster, tmp_path):
     [
         "ds.t.sel(time=ds.time.dt.season == 'JJA')",
         "ds.p.sel(time=ds.time.dt.hour == 12).resample(time='MS').mean()",
+        "(ds.p > 9).sel(time=ds.time.dt.season == 'DJF').resample(time='MS').max()",
+        "(ds.p > 9).sel(time=ds.time.dt.hour == 0).resample(time='MS').max()",
         "ds.p.sel(time=ds.time.dt.season == 'DJF').resample(time='MS').max()",
         "ds.isel(time=slice(3, None, 7), lat=slice(None, None, -1), lon=[11, 0, 0, 4, 3])",
         "ds.t.sel(lon=[300, 330, 0, 30], lat=[30]).quantile([0.1, 0.9], 'time')",

@@ -106,7 +106,7 @@ class Variable:
         )
         is_boolean = self.is_boolean and names in (["min"], ["max"])
         if is_boolean:  # An aggregate is stored as a number, and a map in its own type.
-            node = node.then("map", expr=[{"input": 0}])
+            node = node.then("map", expr=[{"input": 0}], attributes={"dtype": "bool"})
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
     def look_up(

@@ -13,6 +13,9 @@ pub(crate) struct DerivedAttributes<'a> {
     derivations: &'a [Derivation],
     /// The attributes of each derivation, and whether a cell may have no result.
     derived: Vec<(Attributes, bool)>,
+    /// For each derivation, whether it comes from booleans that may be missing: the extreme of an empty
+    /// period, which a map has declared as `dtype: bool`. A comparison is never missing.
+    may_lack_booleans: Vec<bool>,
 }
 
 impl<'a> DerivedAttributes<'a> {
@@ -23,7 +26,12 @@ impl<'a> DerivedAttributes<'a> {
         plan: &'a PhysicalPlan,
         of_variable: impl Fn(&str) -> Attributes,
     ) -> Result<Self, InvalidRequest> {
-        let mut all = Self { catalog, derivations: plan.derivations(), derived: Vec::new() };
+        let mut all = Self {
+            catalog,
+            derivations: plan.derivations(),
+            derived: Vec::new(),
+            may_lack_booleans: Vec::new(),
+        };
         for (index, derivation) in plan.derivations().iter().enumerate() {
             let derived = match derivation {
                 Derivation::Variable(name) => (of_variable(name), false),
@@ -59,6 +67,13 @@ impl<'a> DerivedAttributes<'a> {
                     (all.of_reduction(index, None), *may_leave_cells_empty || inherits_empty_cells)
                 }
             };
+            all.may_lack_booleans.push(match derivation {
+                Derivation::Map { operands, attributes } => {
+                    derived.1 && attributes == r#"{"dtype":"bool"}"#
+                        || operands.iter().any(|&at| all.may_lack_booleans[at])
+                }
+                _ => false,
+            });
             all.derived.push(derived);
         }
         Ok(all)
@@ -88,7 +103,11 @@ impl<'a> DerivedAttributes<'a> {
         if result.has_scalar_quantile {
             attributes::add_coordinates(&mut attributes, [gridshift_plan::QUANTILE]);
         }
-        if output.numpy_type.is_none() && output.dtype.bytes() == 1 {
+        // xarray would read a missing boolean as True, so those that may be missing stay numbers.
+        let is_boolean = output.numpy_type.is_none() && output.dtype.bytes() == 1;
+        if is_boolean && self.may_lack_booleans[result.derivation] {
+            attributes.insert("_FillValue".into(), (-1).into());
+        } else if is_boolean {
             attributes.insert("dtype".into(), "bool".into());
         }
         // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
