@@ -144,7 +144,9 @@ def test_cdo_agrees(cluster, tmp_path, operator, by, reduction, order):
     weather(steps=3000, freq="6h").to_netcdf(source, encoding={"t2m": {"_FillValue": -9e33}})
     cdo(operator, source, tmp_path / "cdo.nc")
     cluster.run(source, tmp_path / "out", f"--by={by}", f"--reduce={reduction}")
-    ours, theirs = xr.open_zarr(tmp_path / "out").t2m, xr.open_dataset(tmp_path / "cdo.nc").t2m
+    ours = xr.open_zarr(tmp_path / "out").t2m
+    # CDO 2.1.1 sometimes labels the seasons of `yseasmax` with numbers that are no dates.
+    theirs = xr.open_dataset(tmp_path / "cdo.nc", decode_times=operator == "dhourmin").t2m
     if operator == "dhourmin":  # CDO's hours begin with the first after midnight.
         theirs = theirs.sortby(theirs.time.dt.hour)
     np.testing.assert_allclose(ours.values[order], theirs, rtol=1e-6)
