@@ -4,6 +4,18 @@
 But each element then costs two `float64` values. Area weights do not vary with longitude, so Python first sums and counts the stored values along the dimensions that the
 weights lack, and weights those sums in a small second stage. The command line cannot know the dimensions of its weights, and always takes the general way.
 
+`make bench-indices` on 32 cores, with 30 hourly years of 128 x 144 cells, in one run of the benchmark:
+
+| Engine | Input | Time | Peak memory |
+|---|---|---|---|
+| Gridshift | Zarr with Blosc, 10.5 GB | 2.7 to 3.0 s | 1.2 GB |
+| xarray on Dask, 31 days to a task | The same | 7.4 s | 20 GB |
+| xarray on Dask, 8 days to a task | The same | 16.0 s | 17 GB |
+| Gridshift | NetCDF, 8.3 GB | 3.6 to 3.9 s | 1.1 GB |
+| CDO, a process for each file on all cores | The same | 6.1 s | 2.7 GB |
+
+That is 2.6 times as fast as Dask, so the target of 5 is missed, and 1.7 times as fast as CDO. Where the 2.9 s go was not examined.
+
 **Run lengths** seem to need their values in order.
 
 | Option | Against it |
