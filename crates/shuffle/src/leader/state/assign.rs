@@ -51,11 +51,19 @@ impl OwnerCandidate {
 /// The owner of each of `shards` that fits somewhere, as an index into `candidates` and a backing.
 ///
 /// The largest shard goes first, each to the candidate with space for it that would finish soonest.
+///
+/// Shards that are assigned in the middle of a pass have to catch up with all that was read, and
+/// the gang waits for that. So they are spread even if one candidate owns nothing (journal 111).
 pub(super) fn assign_shards(
     mut shards: Vec<u32>,
     shard_sizes: &[ShardSize],
     mut candidates: Vec<OwnerCandidate>,
 ) -> BTreeMap<u32, (usize, Backing)> {
+    let owned: u64 = candidates.iter().map(|candidate| candidate.owned_elements).sum();
+    let mean_owned = owned / candidates.len().max(1) as u64;
+    for candidate in &mut candidates {
+        candidate.owned_elements = candidate.owned_elements.max(mean_owned);
+    }
     let size = |shard: &u32| shard_sizes[*shard as usize];
     shards.sort_by_key(|shard| Reverse((size(shard).elements, size(shard).need_bytes)));
     let mut assigned = BTreeMap::new();
@@ -118,6 +126,15 @@ mod tests {
                 assign_shards((0..shards).collect(), &shard_sizes(&[4; 14]), candidates.clone());
             assert_eq!(assigned.values().filter(|&&(at, _)| at == 0).count(), its_own);
         }
+    }
+
+    #[test]
+    fn lost_shards_are_spread_although_one_candidate_owns_nothing() {
+        let mut candidates = vec![OwnerCandidate { owned_elements: 32, ..candidate(99, 0) }; 20];
+        candidates[3].owned_elements = 0;
+        let assigned = assign_shards((0..8).collect(), &shard_sizes(&[4; 8]), candidates);
+        let owners: Vec<_> = assigned.values().map(|&(at, _)| at).collect();
+        assert_eq!(owners, [0, 1, 2, 3, 4, 5, 6, 7]);
     }
 
     #[test]
