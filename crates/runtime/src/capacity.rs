@@ -18,10 +18,10 @@ const SHORT_JOB_DIVISOR: u64 = 16;
 /// The most memory that is left free for a short job (journal 049).
 const MAX_SHORT_JOB_BYTES: u64 = 128 << 20;
 /// The fixed part of a node's send window: the frames that it may have sent and not had
-/// acknowledged. A longer window gained nothing (journal 039).
-const BASE_SEND_WINDOW_FRAMES: usize = 32;
-/// The send window grows by this many frames for each thread.
-const SEND_WINDOW_FRAMES_PER_THREAD: usize = 2;
+/// acknowledged. With one thread, a longer window gained nothing (journal 039).
+const BASE_SEND_WINDOW_FRAMES: usize = 24;
+/// The send window grows by this many frames for each thread (journal 112).
+const SEND_WINDOW_FRAMES_PER_THREAD: usize = 10;
 /// A node has one more CPU permit than threads for every this many threads, which hides the wait
 /// for the store.
 const THREADS_PER_SPARE_PERMIT: u32 = 8;

@@ -49,6 +49,9 @@ use crate::{
 /// A send buffer is flushed once its frames have this share of their target length on average
 /// (journal 038).
 const FLUSH_AT_SHARE_OF_TARGET: f64 = 0.5;
+/// A link is idle while its owner inserts a frame. So a node with several threads may use this many
+/// links to each owner, and more if it has few owners (journal 112).
+const PIPELINED_LINKS: usize = 4;
 
 pub(crate) struct Reader {
     context: Arc<ReaderContext>,
@@ -308,9 +311,9 @@ impl Reader {
     async fn send(&self, owner: &Peer, ownership: u64, mut frame: Frame) -> bool {
         let (context, worker) = (&self.context, &self.context.worker);
         let mut routes = self.routes.subscribe();
-        // Few peers with many cores need several links each to keep the cores busy.
-        let owners = routes.borrow().ownerships.len().max(1);
-        let max_links = (worker.budgets.capacity.threads as usize).div_ceil(owners);
+        let (threads, owners) =
+            (worker.budgets.capacity.threads as usize, routes.borrow().ownerships.len().max(1));
+        let max_links = threads.div_ceil(owners).max(threads.min(PIPELINED_LINKS));
         let len = frame.bytes().len() as u64;
         let delivery = async {
             if owner.id == worker.me.id {
