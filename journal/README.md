@@ -129,4 +129,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [140](140-functions-in-the-plan.md) A user's function ends a stage
 - [141](141-python-children.md) Python children, their memory and their end
 - [142](142-the-same-function.md) Telling whether a function is the same
+- [143](143-speed-of-functions.md) A user's function beside Dask
 - [144](144-wheels.md) Wheels for old glibc and for ARM

@@ -87,6 +87,8 @@ impl PythonPool {
             returned.as_mut().enable();
             {
                 let mut idle = self.idle.lock();
+                // A child that is too small would only keep memory from its successor.
+                idle.retain(|entry| entry.1.child.spec().owner != spec.owner || suits(entry));
                 if let Some(at) = idle.iter().rposition(suits) {
                     return idle.remove(at).1;
                 }

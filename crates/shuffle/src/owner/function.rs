@@ -57,6 +57,8 @@ impl SharedLayout {
         let argument_bytes = tile.region.elements() * task.pipeline.encoding().dtype.bytes() as u64;
         let arguments = function.arguments.iter().map(|_| place(argument_bytes)).collect();
         let results = function.arrays().map(|array| place(array.chunk_bytes(tile))).collect();
+        // Rounded up, so that a leap year's tiles usually fit the children of the year before.
+        let bytes = bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(1));
         Self { arguments, results, bytes }
     }
 }
