@@ -112,6 +112,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [131](131-anomalies.md) Anomalies: readers hold the climatology
 - [132](132-climatology-speed.md) The first times of climatologies: windows are slow, and Dask was not measured
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
+- [106](106-shared-reads.md) Waiting jobs share a read, by the means of precomputing
 - [107](107-test-time.md) The time of the whole test suite
 - [115](115-coding-the-bitmaps.md) Coding the bitmaps, and where the bytes really were
 - [116](116-pruning.md) The start: owners prune what they hold

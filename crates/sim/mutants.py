@@ -211,7 +211,7 @@ MUTANTS = {
         [
             (
                 "scheduler/src/precompute.rs",
-                "job.on_precomputed(running.index())",
+                "job.on_precomputed(running.index(), key.declaration().is_some())",
                 "if ON { job.commit(running.index(), Default::default(), &[], None) } else { OLD }",
             ),
         ],

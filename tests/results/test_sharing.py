@@ -15,7 +15,7 @@ from support.faults import Held
 
 P90 = ("--var=t2m", "--chunks=time=year,lat=4,lon=5", "--by=year", "--reduce=quantile:0.9")
 CACHE = "--cache=1GiB"
-FOLLOWING = "another job that computes the same"
+FOLLOWING = "another job that reads the same input"
 
 
 def years(first, last=None):
@@ -126,6 +126,21 @@ def test_a_running_year_is_computed_once(new_cluster, source, tmp_path):
     assert cluster.wait(follower)["input_chunks"] == 0
     assert (longer["sub_shuffles_reused"], longer["input_chunks"]) == (1, 365)
     assert chunk_hashes(tmp_path / "a") == chunk_hashes(tmp_path / "b") != {}
+
+
+def test_jobs_that_wait_for_the_same_year_share_one_read(new_cluster, source, tmp_path):
+    cluster = new_cluster(1, CACHE, "--threads=1")
+    reductions = ["quantile:0.1", "quantile:0.99", "median"]
+    requests = [(*P90[:3], f"--reduce={reduction}", years(2020)) for reduction in reductions]
+    with following(cluster, source, tmp_path):
+        jobs = [cluster.submit(source, tmp_path / f"{n}", *r) for n, r in enumerate(requests)]
+        for job in jobs:
+            wait_until(lambda job=job: cluster.status(job)["waiting_for"] == FOLLOWING, "a wait")
+
+    assert sum(cluster.wait(job)["input_chunks"] for job in jobs) == 366
+    for number, request in enumerate(requests):
+        cluster.run(source, tmp_path / f"alone{number}", *request, "--no-reuse")
+        assert chunk_hashes(tmp_path / f"{number}") == chunk_hashes(tmp_path / f"alone{number}")
 
 
 @pytest.mark.parametrize("cancelled", [0, 1], ids=["maker", "follower"])

@@ -85,13 +85,13 @@ define_events! {
     /// The file system had no room for a record, so caches were evicted for it.
     ClusterFull {} => WARN, "cluster_full", "a record found its volume full, so caches were evicted";
 
-    /// A gang has begun to compute the declared statistics of a period.
+    /// A gang has begun to compute the statistics of a period that are declared, or that waiting jobs want.
     PrecomputeStarted {
         /// The sub-shuffle's label, such as its year.
         label: String,
     } => DEBUG, "precompute_started", "statistics are being precomputed";
 
-    /// The declared statistics of a period are in the cache.
+    /// The precomputed statistics of a period are in the cache.
     PrecomputeFinished {
         /// The sub-shuffle's label, such as its year.
         label: String,

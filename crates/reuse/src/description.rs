@@ -178,6 +178,11 @@ impl ResultDescription {
             && self.family == cached.family
     }
 
+    /// Whether this result has every cell of `wanted`, though perhaps with other statistics.
+    pub fn has_cells_of(&self, wanted: &Self) -> bool {
+        wanted.overlap(self).is_some_and(|overlap| overlap.cells.ours == wanted.sub_shuffle.cells())
+    }
+
     /// Whether this result has every value of `wanted`.
     pub fn contains(&self, wanted: &Self) -> bool {
         wanted.overlap(self).is_some_and(|Overlap { cells, layers }| {

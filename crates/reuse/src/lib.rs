@@ -35,7 +35,7 @@ mod staging;
 
 pub use self::{
     description::ResultDescription,
-    precompute::Declaration,
+    precompute::{Declaration, combined_task},
     service::CacheService,
     staging::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
 };

@@ -84,15 +84,37 @@ impl Declaration {
         }
         let sub_shuffle = plan.widen(&request.sub_shuffle, self.period)?;
         let requested = requested.iter().filter(|_| with_requested);
-        let mut reduce = Reduction::general_forms(self.reductions.iter().chain(requested));
-        // Every result has a count, so naming it must not change the cache key.
-        let count = Reduction::of("count");
-        reduce.retain(|reduction| *reduction != count);
-        reduce.push(count);
-        let encoder =
-            ResultEncoder::for_cache(&sub_shuffle, &output_arrays(&reduce, &input.encoding));
-        let program = Program::new(reduce, MinCount::default());
-        let pipeline = Pipeline { reader: request.pipeline.reader.clone(), program };
-        Some(Task { sub_shuffle, pipeline, encoder, ..request.clone() })
+        let reduce = Reduction::general_forms(self.reductions.iter().chain(requested));
+        for_cache(Task { sub_shuffle, ..request.clone() }, reduce, MinCount::default())
     }
+}
+
+/// The task that computes the statistics of `request` and of the `others`, in the cells of `request`.
+/// Statistics that depend on where a sub-shuffle begins are left out.
+pub fn combined_task(request: Task, others: &[Task]) -> Option<Task> {
+    let (_, own, min_count) = request.pipeline.single_aggregate()?;
+    let mut reduce = own.to_vec();
+    for (_, reductions, _) in others.iter().filter_map(|task| task.pipeline.single_aggregate()) {
+        for reduction in reductions.iter().filter(|reduction| !reduction.spec().uses_position) {
+            if !reduce.contains(reduction) {
+                reduce.push(reduction.clone());
+            }
+        }
+    }
+    if reduce.len() == own.len() {
+        return None;
+    }
+    for_cache(request, reduce, min_count)
+}
+
+/// Makes `task` compute `reduce`, into files that only the cache holds.
+fn for_cache(task: Task, mut reduce: Vec<Reduction>, min_count: MinCount) -> Option<Task> {
+    // Every result has a count, so naming it must not change the cache key.
+    let count = Reduction::of("count");
+    reduce.retain(|reduction| *reduction != count);
+    reduce.push(count);
+    let arrays = output_arrays(&reduce, &task.pipeline.stored_input()?.encoding);
+    let encoder = ResultEncoder::for_cache(&task.sub_shuffle, &arrays);
+    let pipeline = Pipeline { program: Program::new(reduce, min_count), ..task.pipeline };
+    Some(Task { pipeline, encoder, ..task })
 }

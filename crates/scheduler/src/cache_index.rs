@@ -123,7 +123,7 @@ impl CacheIndex {
     /// Why the statistics of `candidate` should not be computed now, if there is a reason.
     pub fn refusal(&self, now: Instant, candidate: CacheCandidate) -> Option<&'static str> {
         let id = candidate.key.declaration();
-        if self.declarations.iter().all(|declaration| Some(declaration.id) != id) {
+        if id.is_some_and(|id| self.declarations.iter().all(|declared| declared.id != id)) {
             return Some("their declaration has been dropped");
         }
         let space = &self.spaces[&id];

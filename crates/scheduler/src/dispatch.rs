@@ -5,11 +5,12 @@
 //!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
 //!                             ├─ is in the cache ──────► copy it, whatever else is waiting
 //!                             ├─ other results have it ► wait for them, or derive it from them
+//!                             ├─ its input is in use ──► wait, if no node is spare, and share the next read
 //!                             └─ none of these ────────► a gang, when it is this job's turn. On a declared
 //!                                                        archive it first computes the statistics
 //! ```
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
@@ -24,9 +25,10 @@ use tokio::time::Instant;
 use crate::{
     CacheKeyRequest, EndReason, Job, JobId, SchedulerAction, SizedSubShuffle, SizingRequest,
     attempts::RunningAttempt,
+    combine,
     gang::{self, MAX_PREPARATION_WAIT, Offer, SizingState, SizingTable},
-    job::{CacheCandidate, CoverSearch, PendingReason, Precomputation},
-    precompute,
+    job::{CacheCandidate, CoverSearch, PendingReason},
+    precompute::{self, WiderTask},
     recent_inputs::is_long_scan,
     state::ClusterState,
     work::is_worth_awaiting,
@@ -230,6 +232,12 @@ impl DispatchRound<'_> {
         if let Some(started) = self.start_contained(next) {
             return started;
         }
+        let shared_read =
+            || combine::read_to_await(self.state, next.job, next.index, next.position);
+        if let Some(key) = candidate.and_then(|_| shared_read()) {
+            self.job_mut(next).await_other_job(next.index, key);
+            return Ok(());
+        }
         self.start_shuffle(next, candidate).inspect_err(|&reason| {
             if reason != PendingReason::NoNodeFits {
                 self.gang_searches_left = self.gang_searches_left.saturating_sub(1);
@@ -359,13 +367,13 @@ impl DispatchRound<'_> {
         candidate: Option<CacheCandidate>,
     ) -> Result<(), PendingReason> {
         let is_sized_now = self.gang_searches_left > 0 || self.job(next).is_unschedulable();
-        let missing = || precompute::missing_statistics(self.state, self.now, next.job, next.index);
-        let statistics = is_sized_now.then(missing).flatten();
+        let statistics = is_sized_now.then(|| self.wider_task(next, candidate.is_some())).flatten();
         if statistics.is_none() && self.job(next).is_fill() {
             precompute::fail_fill_if_hopeless(self.state, next.job, next.index);
             return Err(PendingReason::Priority);
         }
-        let wanted = statistics.as_ref().map(|statistics| statistics.candidate);
+        let wanted = statistics.as_ref().map(WiderTask::candidate);
+        let is_declared = matches!(statistics, Some(WiderTask::Declared(_)));
         let gang = self.find_gang(next, statistics);
         self.limit_wait_for_larger_node(next, gang == Err(PendingReason::NoNodeFits));
         let gang = gang?;
@@ -374,7 +382,7 @@ impl DispatchRound<'_> {
         else {
             unreachable!("a gang is found only for a sub-shuffle that is sized");
         };
-        let reuse = if wanted.is_some() || precomputes.is_some() {
+        let reuse = if is_declared || precomputes.is_some() {
             // If the statistics are given up, or were sized too late, the sub-shuffle is sized again.
             let sized = precomputes.map(|statistics| statistics.key);
             let Some(key) = precompute::reserve(self.state, next.job, wanted, sized)? else {
@@ -392,10 +400,21 @@ impl DispatchRound<'_> {
         Ok(())
     }
 
+    /// What to compute in place of the sub-shuffle. Only a result that `is_cacheable` is worth
+    /// combining with those of other jobs, since it is then written twice.
+    fn wider_task(&mut self, next: NextSubShuffle, is_cacheable: bool) -> Option<WiderTask> {
+        let (state, now, NextSubShuffle { job, index, .. }) = (&mut *self.state, self.now, next);
+        if let Some(declared) = precompute::missing_statistics(state, now, job, index) {
+            return Some(WiderTask::Declared(declared));
+        }
+        let combined = is_cacheable.then(|| combine::with_waiting_jobs(state, now, job, index));
+        combined.flatten().map(|(task, candidate)| WiderTask::Combined(task.into(), candidate))
+    }
+
     fn find_gang(
         &mut self,
         next: NextSubShuffle,
-        statistics: Option<Arc<Precomputation>>,
+        statistics: Option<WiderTask>,
     ) -> Result<Vec<NodeId>, PendingReason> {
         let state = &*self.state;
         let job = state.jobs.get(next.job).ok_or(PendingReason::Priority)?;

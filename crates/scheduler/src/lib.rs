@@ -22,6 +22,7 @@ mod action;
 mod attempts;
 mod cache_index;
 mod caller;
+mod combine;
 mod description_index;
 mod dispatch;
 mod failover;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind, message};
 use gridshift_runtime::AttemptId;
+use gridshift_shuffle::Task;
 use gridshift_storage::{CacheKey, Costs};
 use tokio::time::Instant;
 
@@ -27,6 +28,24 @@ use crate::{
 const MAX_RETRIES_SPENT: u32 = 2;
 /// An attempt that precomputes is given up if it needs a leader after this many, in case it kills them.
 const MAX_LEADERS: u32 = 3;
+
+/// A task that contains a job's own sub-shuffle, and is run in its place if it fits the nodes.
+#[derive(Clone)]
+pub(crate) enum WiderTask {
+    /// The statistics of a declared archive.
+    Declared(Arc<Precomputation>),
+    /// The statistics that [waiting jobs want](crate::combine).
+    Combined(Arc<Task>, CacheCandidate),
+}
+
+impl WiderTask {
+    pub fn candidate(&self) -> CacheCandidate {
+        match self {
+            Self::Declared(statistics) => statistics.candidate,
+            Self::Combined(_, candidate) => *candidate,
+        }
+    }
+}
 
 /// The statistics that sub-shuffle `index` of the job `id` should precompute: those that are declared,
 /// and neither cached nor being computed.
@@ -123,7 +142,7 @@ pub(crate) fn finish(
     let Some(job) = jobs.active_mut(running.job()) else { return };
     job.requeue(running.index(), Costs { bytes_written: 0, ..costs });
     match kept_bytes {
-        Some(_) => job.on_precomputed(running.index()),
+        Some(_) => job.on_precomputed(running.index(), key.declaration().is_some()),
         None => job.stop_precomputing(&Failure::new(FailureKind::StoreFailed, UNWRITABLE)),
     }
     jobs.on_served(running.job());

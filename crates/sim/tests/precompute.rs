@@ -186,13 +186,48 @@ fn a_job_that_waited_for_the_store_finds_what_the_job_ahead_has_cached() {
 
 /// A write to the cache takes as long here as a read from the store, so many are dropped.
 #[test]
-fn six_undeclared_quantiles_with_a_slow_local_cache_miss_the_limit_on_the_wait() {
-    assert_known_miss(six_quantiles(with_local_cache).1, 3.8);
+fn six_undeclared_quantiles_with_a_slow_local_cache_wait_at_most_2_1_times_as_long_as_one() {
+    let (read, wait) = six_quantiles(with_local_cache);
+    assert!(read <= 2.1 && wait <= 2.1, "read {read}, waited {wait}");
 }
 
 #[test]
-fn six_undeclared_quantiles_without_a_local_cache_miss_the_limit_on_the_wait() {
-    assert_known_miss(six_quantiles(undeclared).1, 6.0);
+fn six_undeclared_quantiles_without_a_local_cache_wait_at_most_2_1_times_as_long_as_one() {
+    let (read, wait) = six_quantiles(undeclared);
+    assert!(read <= 2.1 && wait <= 2.1, "read {read}, waited {wait}");
+}
+
+/// Four users of an undeclared source on a saturated store, so no node is spare. Their jobs are equally
+/// large, since a smaller one would go first.
+fn combining() -> Scenario {
+    let workloads = ["quantile:0.9", "quantile:0.1", "quantile:0.99", "median"]
+        .map(|reduction| Workload { grid: (48, 72), ..workload(reduction) });
+    undeclared(users(workloads.into(), Duration::from_millis(300)))
+}
+
+#[test]
+fn a_shared_read_outlives_a_member_its_leader_and_the_coordinator() {
+    for kind in [FaultKind::Kill, FaultKind::Pause] {
+        for target in [FaultTarget::Member, FaultTarget::GangLeader, FaultTarget::Coordinator] {
+            let faults = with_fault(target, kind, FaultPhase::Reading, 9).faults;
+            check(&Scenario { faults, ..combining() }, |report| {
+                report.has(&finished()) && times_read(report) <= 3.1
+            });
+        }
+    }
+}
+
+#[test]
+fn a_shared_read_serves_the_others_whichever_job_is_cancelled() {
+    for user in 0..4 {
+        let mut scenario = combining();
+        let after = Duration::from_secs(5);
+        scenario.users[user].interruption =
+            Some(Interruption { workload: user, after, cancel: true, wipe: true });
+        // The first job has read a sixth by then, and asks again too late for the shared read.
+        let limit = if user == 0 { 2.3 } else { 2.1 };
+        check(&scenario, |report| report.has(&finished()) && times_read(report) <= limit);
+    }
 }
 
 #[test]

@@ -8,11 +8,7 @@ use gridshift_shuffle::{Gang, Sizing, Task};
 use gridshift_tuning::Tuning;
 
 use super::{GangDemand, Offer, placement::effective_nodes};
-use crate::{
-    Job, JobId, JobPlan,
-    job::{CacheCandidate, Precomputation},
-    largest_nodes,
-};
+use crate::{Job, JobId, JobPlan, job::CacheCandidate, largest_nodes, precompute::WiderTask};
 use gridshift_shuffle::MIN_FAILURES_FOR_MARKERS;
 
 /// A sub-shuffle that has been sized, and waits for its gang.
@@ -32,7 +28,7 @@ pub struct SizingRequest {
     /// The index of the sub-shuffle.
     pub index: u64,
     /// The statistics to compute in place of the sub-shuffle, if they fit the nodes.
-    pub(crate) precomputation: Option<Arc<Precomputation>>,
+    pub(crate) precomputation: Option<WiderTask>,
     plan: Arc<JobPlan>,
     /// How many sub-shuffles the job has left.
     uncommitted: u64,
@@ -108,8 +104,13 @@ impl SizingRequest {
 
     /// Sizes the statistics that contain `request`. `None` unless one read of the input is enough.
     fn size_statistics(&self, request: &Task, source: &dyn Source) -> Option<SizedSubShuffle> {
-        let Precomputation { declaration, candidate, .. } = &**self.precomputation.as_ref()?;
-        let task = declaration.task(&self.plan.physical, request, true)?;
+        let wider = self.precomputation.as_ref()?;
+        let task = match wider {
+            WiderTask::Declared(statistics) => {
+                statistics.declaration.task(&self.plan.physical, request, true)?
+            }
+            WiderTask::Combined(task, _) => Task::clone(task),
+        };
         // Quantiles all over the range need every value anyway. Long batches would save nothing, and a
         // lost owner would cost a whole second read (journal 064).
         let (_, reductions, _) = task.pipeline.single_aggregate()?;
@@ -118,7 +119,7 @@ impl SizingRequest {
         let allows_long_batches = !has_quantiles && !self.prefers_short_batches;
         let (desired_width, sizing) =
             self.size_for(&task, source, &self.preferred, allows_long_batches);
-        let (sizing, precomputes) = (sizing?, Some(*candidate));
+        let (sizing, precomputes) = (sizing?, Some(wider.candidate()));
         let shards_on = |offer: &Offer| sizing.shard_room_bytes(offer.capacity);
         let room_bytes = self.preferred.iter().filter_map(shards_on).fold(0, u64::saturating_add);
         (room_bytes >= sizing.total_bytes).then_some(SizedSubShuffle {

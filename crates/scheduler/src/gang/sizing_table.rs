@@ -114,7 +114,7 @@ impl SizingTable {
 /// changes its capacity.
 fn fingerprint(request: &SizingRequest) -> u64 {
     let mut hash = DefaultHasher::new();
-    request.precomputation.as_ref().map(|statistics| statistics.candidate.key.0).hash(&mut hash);
+    request.precomputation.as_ref().map(|statistics| statistics.candidate().key.0).hash(&mut hash);
     for offer in request.nodes() {
         let Capacity { memory_bytes, scratch_bytes, threads } = offer.capacity;
         (offer.id.0, memory_bytes, scratch_bytes, threads).hash(&mut hash);

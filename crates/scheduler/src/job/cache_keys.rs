@@ -31,7 +31,7 @@ pub(crate) struct CacheCandidate {
 impl CacheCandidate {
     /// The key and the size of the result of `task`, which has this `description`. Precomputed
     /// statistics belong to a `declaration`.
-    fn new(
+    pub fn new(
         task: &Task,
         description: Option<&ResultDescription>,
         declaration: Option<DeclarationId>,
@@ -147,6 +147,12 @@ impl CacheKeys {
 
     pub(super) fn precomputation(&self, index: u64) -> Option<&Arc<Precomputation>> {
         self.at(index)?.precomputation.as_ref()
+    }
+
+    /// The index and the description of each that has one.
+    pub(super) fn descriptions(&self) -> impl Iterator<Item = (u64, &ResultDescription)> {
+        let indexed = (self.first_index..).zip(&self.keys);
+        indexed.filter_map(|(index, keys)| Some((index, keys.description.as_deref()?)))
     }
 
     /// What sub-shuffle `index` holds, if it is among them and other results may contain it.

@@ -385,7 +385,7 @@ impl Job {
     /// What keeps its next sub-shuffle from starting, in words that follow "waiting for".
     pub(crate) fn waiting_for(&self) -> Option<&'static str> {
         if self.backlog.awaits_other_jobs() {
-            return Some("another job that computes the same");
+            return Some("another job that reads the same input");
         }
         Some(match self.pending? {
             PendingReason::Priority => "its turn",

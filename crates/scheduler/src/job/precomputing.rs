@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
 use gridshift_failure::Failure;
+use gridshift_reuse::ResultDescription;
 
 use super::{Job, Precomputation};
 
@@ -15,7 +16,7 @@ pub(super) struct PrecomputeHistory {
     finished: BTreeSet<u64>,
     /// Why the job no longer precomputes.
     failure: Option<Failure>,
-    /// How many sub-shuffles have precomputed statistics.
+    /// How many sub-shuffles have precomputed the statistics of a declaration.
     pub computed: u64,
     /// How many sub-shuffles were derived from statistics, whichever job made those.
     pub served: u64,
@@ -35,8 +36,19 @@ impl Job {
 
     /// The statistics that sub-shuffle `index` may precompute. They come with the cache keys.
     pub(crate) fn precomputation(&self, index: u64) -> Option<&Arc<Precomputation>> {
-        let may_try = self.precomputing.failure.is_none() && !self.has_precomputed(index);
-        self.cache_keys.precomputation(index).filter(|_| may_try)
+        self.cache_keys.precomputation(index).filter(|_| self.may_precompute(index))
+    }
+
+    /// Whether sub-shuffle `index` may still be computed as part of a wider task.
+    pub(crate) fn may_precompute(&self, index: u64) -> bool {
+        self.precomputing.failure.is_none() && !self.has_precomputed(index)
+    }
+
+    /// The descriptions that are at hand of sub-shuffles that have yet to commit, with their indices.
+    pub(crate) fn uncommitted_descriptions(
+        &self,
+    ) -> impl Iterator<Item = (u64, &ResultDescription)> {
+        self.cache_keys.descriptions().filter(|&(index, _)| !self.tally.contains(index))
     }
 
     /// Whether sub-shuffle `index` has made its statistics, and has yet to be derived from them.
@@ -44,9 +56,9 @@ impl Job {
         self.precomputing.finished.contains(&index)
     }
 
-    pub(crate) fn on_precomputed(&mut self, index: u64) {
+    pub(crate) fn on_precomputed(&mut self, index: u64, is_declared: bool) {
         self.precomputing.finished.insert(index);
-        self.precomputing.computed += 1;
+        self.precomputing.computed += u64::from(is_declared);
     }
 
     pub(crate) fn on_derived_from_statistics(&mut self) {
