@@ -27,14 +27,18 @@ def held_after_planning(cluster, paths, dest, request=P90):
     return formats.held_after_planning(cluster, paths[0].parent, paths[JUNE_2020], dest, request)
 
 
-def test_a_file_that_is_touched_while_the_cluster_is_down_means_the_same(tmp_path, new_cluster):
+def test_a_job_resumes_after_a_touch_and_reads_only_its_remaining_files(tmp_path, new_cluster):
     paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2)
     with held_after_planning(cluster, paths, tmp_path / "out") as job:
+        wait_until(lambda: cluster.status(job)["sub_shuffles_committed"], "2019 to commit")
         cluster.kill()
-    os.utime(paths[-1])
-    cluster.add(2)
-    cluster.wait(job)
+    os.utime(paths[-1])  # A file that is touched still means the same.
+    with Opens(tmp_path / "in") as opens:
+        cluster.add(2)
+        cluster.wait(job)
+    assert set(opens.paths) == set(paths[12:])
     check(P90, open_files(paths), tmp_path / "out")
+    assert cluster.run(tmp_path / "in", tmp_path / "out", *P90)["sub_shuffles_reused"] == 2
 
 
 def test_the_index_is_made_once_and_follows_the_files(tmp_path, cluster, index_cache):
@@ -201,6 +205,19 @@ def test_a_user_reads_no_file_outside_the_grants(tmp_path, new_cluster):
     # A granted name that is itself a glob must not grant what it matches.
     gridshift("allow", site.folder, f"--read={tmp_path}/v*")
     assert "the cluster's own folder" in refusal(tmp_path / "v*/2019-03.nc")
+
+
+def test_precomputed_statistics_serve_files_that_are_packed_differently(tmp_path, new_cluster):
+    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2, *CACHES)
+    gridshift("precompute", cluster.location, tmp_path / "in/*.nc", "--var=t2m", "--by=year")
+    first, second = (
+        replace(P90, isel={"lat": (1, 3)}),
+        replace(P90, reduce=("median",), isel={"lat": (2, 4)}),
+    )
+    for name, request in (("first", first), ("second", second)):
+        outcome = cluster.run(tmp_path / "in/*.nc", tmp_path / name, *request)
+        check(request, open_files(paths), tmp_path / name)
+    assert outcome["input_chunks"] == 0
 
 
 def test_budgets_hold_while_unlike_files_are_unpacked(tmp_path, budgeted):

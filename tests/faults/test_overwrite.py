@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import xarray as xr
@@ -87,15 +88,22 @@ def test_a_kill_at_any_rename_or_removal_leaves_a_whole_result(cluster, source, 
     assert seen == {OLD, NEW} | (set() if can_exchange else {"moved aside"})
 
 
-def test_a_job_that_fails_leaves_the_old_result_and_is_resumed(cluster, source, dest, tmp_path):
-    before, last = tree_hashes(dest), chunk_path(source, 10)
-    last.rename(tmp_path / "aside")
-    failed = cluster.run(source, dest, *NEW, "--overwrite", status=1)
+def test_a_job_that_fails_leaves_the_old_result_and_is_resumed(new_cluster, source, dest):
+    cluster, before, last = new_cluster(2), tree_hashes(dest), chunk_path(source, 10)
+    whole = last.read_bytes()
+    last.write_bytes(b"torn")
+    with ThreadPoolExecutor() as pool, Held(last):
+        running = pool.submit(cluster.run, source, dest, *NEW, "--overwrite", status=1)
+        wait_until(
+            lambda: any(job["sub_shuffles_committed"] for job in cluster.status()["jobs"]),
+            "a commit",
+        )
+    failed = running.result()
     assert tree_hashes(dest) == before
 
-    (tmp_path / "aside").rename(last)
+    last.write_bytes(whole)
     resumed = cluster.run(source, dest, *NEW, "--overwrite")
-    assert resumed["sub_shuffles_reused"] >= failed["sub_shuffles_committed"]
+    assert resumed["sub_shuffles_reused"] >= failed["sub_shuffles_committed"] > 0
     assert_is_replaced(dest)
 
 

@@ -78,7 +78,9 @@ def test_a_killed_node_changes_nothing(tmp_path, new_cluster, archive):
     check(P90, archive.read(), tmp_path / "out")
 
 
-def test_a_job_resumes_on_new_nodes_and_reads_only_what_remains(tmp_path, new_cluster, archive):
+def test_a_job_resumes_on_new_nodes_and_reads_only_what_remains(
+    tmp_path, new_cluster, writer, archive
+):
     cluster = new_cluster(2)
     with held_in_2020(cluster, archive, tmp_path / "out") as job:
         wait_for_2019(cluster, job)
@@ -86,7 +88,9 @@ def test_a_job_resumes_on_new_nodes_and_reads_only_what_remains(tmp_path, new_cl
     with Opens(archive.months[0].parent) as opens:
         cluster.add(2)
         cluster.wait(job)
+    # Icechunk has a file for each day, of which `months` names one a month.
     assert set(opens.paths) & set(archive.months) == set(archive.months[12:])
+    assert len(set(opens.paths)) == (366 if writer is formats.icechunk else 12)
     check(P90, archive.read(), tmp_path / "out")
     assert cluster.run(archive.source, tmp_path / "out", *P90)["sub_shuffles_reused"] == 2
 

@@ -237,7 +237,9 @@ def test_held_blocks_are_spilled_to_make_room_for_children(new_cluster, tmp_path
     t2m = gs.source("synth://?years=2019..2019&grid=160x200")["t2m"]
 
     request = t2m.reduce(gs.function(peak, memory="150MiB", dtype="f4"), "time")
-    request.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
+    job = request.submit(tmp_path / "out.zarr", cluster=cluster.location)
+    job.result()
+    assert cluster.status(job.id)["bytes_spilled"] > 0
 
 
 def holding(folder: Path):
@@ -273,7 +275,7 @@ def test_a_killed_node_leaves_no_child_and_changes_no_byte(source, new_cluster, 
     (tmp_path / "go").touch()
     check(job.result())
     request.to_zarr(tmp_path / "alone.zarr", nodes=1, memory="1GiB")
-    assert chunk_hashes(tmp_path / "out.zarr") == chunk_hashes(tmp_path / "alone.zarr")
+    assert chunk_hashes(tmp_path / "out.zarr") == chunk_hashes(tmp_path / "alone.zarr") != {}
 
 
 def test_a_waiting_function_stops_no_other_job_and_ends_with_its_own(source, new_cluster, tmp_path):
