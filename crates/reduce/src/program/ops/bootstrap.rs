@@ -43,6 +43,16 @@ struct Sample {
     bounds: [f64; 2],
 }
 
+/// What all replicates of one year keep of a [`Sample`].
+struct Kept {
+    /// The valid values of the other years, in ascending order.
+    rest: Vec<f64>,
+    /// The days of the year whose values are replaced.
+    days: Vec<usize>,
+    /// No replicate of this year has its percentile outside these. They are narrower than the sample's.
+    bounds: [f64; 2],
+}
+
 /// One cell's days, by year.
 struct Years<'a> {
     options: Bootstrap,
@@ -183,22 +193,40 @@ impl Years<'_> {
             return f64::NAN;
         }
         let samples = &samples[..=usize::from(weight > 0.0)];
-        let is_below = samples.iter().all(|sample| value < sample.bounds[0]);
-        if is_below || samples.iter().all(|sample| value > sample.bounds[1]) {
-            return f64::from(is_below != self.options.above);
+        let settled = |bounds: &mut dyn Iterator<Item = [f64; 2]>| {
+            let [low, high] = bounds.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])])?;
+            (value < low || value > high).then(|| f64::from((value < low) != self.options.above))
+        };
+        if let Some(share) = settled(&mut samples.iter().map(|sample| sample.bounds)) {
+            return share;
         }
-        let (first, second) = (self.replicates(&samples[0], year), samples.get(1));
-        let second = second.map_or_else(|| first.clone(), |sample| self.replicates(sample, year));
+        let kept: Vec<_> = samples.iter().map(|sample| self.without(sample, year)).collect();
+        if let Some(share) = settled(&mut kept.iter().map(|kept| kept.bounds)) {
+            return share;
+        }
+        let first = self.replicates(&kept[0], year);
+        let second = kept.get(1).map_or_else(|| first.clone(), |kept| self.replicates(kept, year));
         let percentiles = first.iter().zip(second).map(|(low, high)| low + (high - low) * weight);
         let is_exceeded =
             |limit: &f64| if self.options.above { value > *limit } else { value < *limit };
         percentiles.filter(is_exceeded).count() as f64 / first.len() as f64
     }
 
-    /// The percentile of `sample` with each other year in the place of `year`.
-    fn replicates(&self, sample: &Sample, year: usize) -> Vec<f64> {
-        let rest: Vec<_> = sample.sorted.iter().filter(|it| it.1 != year).map(|it| it.0).collect();
-        let days: Vec<_> = sample.members.iter().filter(|it| it.0 == year).map(|it| it.1).collect();
+    fn without(&self, sample: &Sample, year: usize) -> Kept {
+        let others = sample.sorted.iter().filter(|(_, own)| *own != year);
+        let rest: Vec<_> = others.map(|(value, _)| *value).collect();
+        let members = sample.members.iter().filter(|(own, _)| *own == year);
+        let days: Vec<_> = members.map(|(_, day)| *day).collect();
+        // Each added value raises the percentile's rank by at most one, and may lie below all the rest.
+        let [low, high] = self.options.position((rest.len() + days.len()).max(1)).ranks;
+        let lowest = (low as usize).checked_sub(days.len()).and_then(|rank| rest.get(rank));
+        let highest = rest.get(high as usize);
+        let bounds = [*lowest.unwrap_or(&f64::NEG_INFINITY), *highest.unwrap_or(&f64::INFINITY)];
+        Kept { rest, days, bounds }
+    }
+
+    /// The percentile with each other year in the place of `year`.
+    fn replicates(&self, Kept { rest, days, .. }: &Kept, year: usize) -> Vec<f64> {
         let mut added = Vec::with_capacity(days.len());
         let replicate = |other| {
             added.clear();
@@ -209,7 +237,7 @@ impl Years<'_> {
                 return f64::NAN;
             }
             let position = self.options.position(rest.len() + added.len());
-            position.value(position.ranks.map(|rank| select(&rest, &added, rank as usize)))
+            position.value(position.ranks.map(|rank| select(rest, &added, rank as usize)))
         };
         (0..self.values.len()).filter(|other| *other != year).map(replicate).collect()
     }
