@@ -63,6 +63,20 @@ Whole jobs: one year of `synth://`, on nodes at different loopback addresses of 
 | 8, ample (a trial build, with fixed sample shares) | p90; median | 7.1; 10.0 | 0 | |
 | 32, ample, 2 GB of input each | p90 | 8.8 | 0 | |
 
+## On one node, beside 238e92f
+
+[109](109-the-table-again.md) left the p90 3.1% and the median 3.4% slower than at 238e92f, where 3% is allowed. **Pruning did not win that back.** `bench/speed/one_machine.py`,
+zstd input, 16 cores of an idle EPYC guest, in turns, every answer checked. Medians and ranges:
+
+| | Runs | 238e92f, s | cfca0ed6, s | | Memory, GB |
+|---|---|---|---|---|---|
+| p90 | 9 | 3.01 (2.73 to 3.27) | 3.09 (2.84 to 3.35) | +2.7% | 2.05 → 1.94 |
+| median | 9 | 3.27 (3.09 to 3.77) | 3.43 (3.21 to 3.79) | **+4.9%** | 2.68 → 1.90 |
+| rechunk | 3 | 7.80 (7.76 to 7.99) | 8.18 (7.81 to 8.22) | **+4.9%** | 3.23 → 3.23 |
+
+Runs of one build differ by up to a fifth, so these cannot show a difference of 3% or rule it out. The rechunk has no bounds and moved as much, so any cause may lie elsewhere.
+**Wrong guess:** profiles on a busy Xeon, scaled by the samples in zstd, had promised 6 to 9% less CPU time. That machine has no instruction counter.
+
 ## Limits
 
 - **The targets are met only in narrow gangs, and not for int16,** whose values are half as long for as many bits. More bounds would cost a wide gang more in messages than they save.
