@@ -206,6 +206,18 @@ def test_operands_with_other_labels_are_refused(libraries, code):
         eval(code, dict(libraries[1])).plan()
 
 
+def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
+    def forecast(name, units):
+        step = xr.Variable("step", [0, 1, 2], {"units": units})
+        xr.Dataset({"t": ("step", [1.0, 2, 4])}, {"step": step}).to_zarr(tmp_path / name)
+        return gridshift.source(tmp_path / name).t
+
+    hours = forecast("hours", "hours")
+    (hours - forecast("other", "hours")).plan()
+    with pytest.raises(RequestRefused, match=r"0 to 2 days, and they have 3 from 0 to 2 hours"):
+        (hours - forecast("days", "days")).plan()
+
+
 @pytest.mark.parametrize(
     ("code", "advice"),
     [

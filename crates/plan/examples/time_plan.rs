@@ -31,6 +31,7 @@ fn main() -> Result<(), InvalidRequest> {
     let dataset = Dataset {
         variables: [("t2m".into(), variable)].into(),
         labels: [("time".into(), Labels::Times(times))].into(),
+        ..Dataset::default()
     };
     let reduce = vec!["quantile:0.9".parse()?];
     let mut request =

@@ -164,7 +164,7 @@ fn holds_times(attributes: &Attributes) -> bool {
 
 /// Whether xarray treats the units as those of a duration, even where it does not convert the
 /// numbers.
-fn has_duration_units(attributes: &Attributes) -> bool {
+pub(crate) fn has_duration_units(attributes: &Attributes) -> bool {
     const UNITS: [&str; 7] =
         ["days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds"];
     attributes.get("units").and_then(Value::as_str).is_some_and(|units| UNITS.contains(&units))

@@ -33,6 +33,7 @@ impl JoinedCatalog {
         let (all, own) = (&mut self.schema, catalog.schema());
         extend(&mut all.dataset.variables, source, &own.dataset.variables);
         extend(&mut all.dataset.labels, source, &own.dataset.labels);
+        extend(&mut all.dataset.duration_units, source, &own.dataset.duration_units);
         extend(&mut all.variable_attributes, source, &own.variable_attributes);
         extend(&mut all.coordinates, source, &own.coordinates);
         self.others.insert(source.into(), catalog);

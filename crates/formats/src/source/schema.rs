@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{Dataset, InvalidRequest, Variable};
 
-use crate::{CatalogQuery, Coordinate, Result};
+use crate::{CatalogQuery, Coordinate, Result, cf::decode::has_duration_units};
 
 /// The attributes of a dataset or of an array.
 pub type Attributes = serde_json::Map<String, serde_json::Value>;
@@ -39,6 +39,11 @@ impl SourceSchema {
         coordinate: Coordinate,
         query: &CatalogQuery,
     ) -> Result<()> {
+        if has_duration_units(&coordinate.attributes)
+            && let Some(units) = coordinate.attributes["units"].as_str()
+        {
+            self.dataset.duration_units.insert(name.into(), units.into());
+        }
         if query.names(name) {
             let advice = "name a data variable, and its coordinates are carried over with it";
             return Err(InvalidRequest::variable(name, "is a coordinate", advice).into());

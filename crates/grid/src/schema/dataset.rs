@@ -11,6 +11,8 @@ pub struct Dataset {
     pub variables: BTreeMap<String, Variable>,
     /// The labels of each dimension that has a coordinate.
     pub labels: BTreeMap<String, Labels>,
+    /// The units of each coordinate that holds durations. Its labels are the stored numbers.
+    pub duration_units: BTreeMap<String, String>,
 }
 
 impl Dataset {

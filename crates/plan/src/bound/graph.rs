@@ -373,6 +373,12 @@ impl<'a> Graph<'a> {
         }
     }
 
+    /// The units of the labels of `axis`, if those are durations.
+    pub fn duration_units(&self, axis: &Axis) -> Option<&String> {
+        let source = self.source_of(axis).map(String::as_str);
+        self.dataset.duration_units.get(&qualified_name(source, &axis.dim))
+    }
+
     /// The source that the labels of `axis` come from, unless it is the job's own.
     pub fn source_of<'b>(&'b self, axis: &'b Axis) -> Option<&'b String> {
         match &axis.labels {

@@ -123,8 +123,10 @@ fn broadcast(
 
 fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -> bool {
     let range = |axis: &Axis| axis.range.start as usize..axis.range.end as usize;
+    let units = graph.duration_units(a).zip(graph.duration_units(b));
     match (&a.labels, &b.labels, graph.labels(a), graph.labels(b)) {
         _ if a == b => true,
+        _ if units.is_some_and(|(ours, theirs)| ours != theirs) => false,
         (AxisLabels::Quantiles(ours), AxisLabels::Quantiles(theirs), ..) => {
             ours[range(a)] == theirs[range(b)]
         }
@@ -154,7 +156,11 @@ fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -> bool {
 fn describe(graph: &Graph, axis: &Axis) -> String {
     let (first, last, len) = (axis.range.start, axis.range.end - 1, axis.len());
     match (&axis.labels, graph.labels(axis)) {
-        (_, Some(labels)) => format!("{len} from {} to {}", labels.show(first), labels.show(last)),
+        (_, Some(labels)) => {
+            let units =
+                graph.duration_units(axis).map_or(String::new(), |units| format!(" {units}"));
+            format!("{len} from {} to {}{units}", labels.show(first), labels.show(last))
+        }
         (AxisLabels::Quantiles(levels), _) => {
             format!("{:?}", &levels[first as usize..=last as usize])
         }
