@@ -198,6 +198,9 @@ def test_files_that_do_not_fit_are_refused_naming_both(tmp_path, cluster, proble
     write_file(MISFITS[problem], tmp_path / "in/b.nc")
     error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=mean", status=2)["error"]
     assert all(word in error for word in (problem, "in/a.nc", "in/b.nc")), error
+    if problem == "grids differ in lat":
+        with pytest.raises(python_api.RequestRefused, match=problem):
+            python_api.source(tmp_path / "in")
 
 
 def test_an_unsupported_filter_is_refused_by_name(tmp_path, cluster):

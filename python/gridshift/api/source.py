@@ -79,6 +79,8 @@ def source(
     for name, reason in described["left_out"].items():
         warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
     dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}
+    if not dims and (reasons := list(described["left_out"].values())):
+        raise RequestRefused(f"no variable of {address} can be read: {reasons[0]}")
     if not dims:
         raise RequestRefused(
             f'{address} has no variables\n  If they lie in a group, name it: group="2019".'
