@@ -43,7 +43,7 @@ mod sub_shuffle;
 mod view;
 
 pub use bound::{
-    function::GivenLabels,
+    graph::GivenLabels,
     graph::{AxisRole, Derivation, QUANTILE},
     result_view::{DimView, GroupView},
     write::{GroupLabels, ResultArray, ResultLabels},

@@ -10,8 +10,8 @@ use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
 use super::{
     graph::{
-        AggregateNode, Array, Axis, AxisLabels, AxisRole, Derivation, Graph, Node, NodeId,
-        NodeKind, Periods, QUANTILE, repeated,
+        AggregateNode, Array, Axis, AxisLabels, AxisRole, Derivation, Graph, MAX_TILES_PER_AXIS,
+        Node, NodeId, NodeKind, Periods, QUANTILE, repeated,
     },
     keys, map,
 };
@@ -19,9 +19,6 @@ use crate::logical::{
     invalid_operator,
     operator::{Aggregate, FunctionCall, OperatorId},
 };
-
-/// The most tiles or periods on one axis. Planning takes time in proportion to their number.
-pub(crate) const MAX_TILES_PER_AXIS: u64 = 1 << 22;
 
 /// An array for each function and each array of the input.
 pub(super) fn bind(

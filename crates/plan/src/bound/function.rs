@@ -5,13 +5,12 @@ use std::{ops::Range, rc::Rc};
 
 use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times};
 use gridshift_reduce::{Expr, FunctionAxis, MinCount, TileFunction};
-use serde::{Deserialize, Serialize};
 
 use super::{
     aggregate::{count_of, has_empty_group},
     graph::{
-        Array, Axis, AxisLabels, AxisRole, Derivation, Graph, Node, NodeId, NodeKind, TileLengths,
-        repeated,
+        Array, Axis, AxisLabels, AxisRole, Derivation, FunctionNode, GivenLabels, Graph, Node,
+        NodeKind, TileLengths, repeated,
     },
     map,
     write::check_name,
@@ -30,41 +29,6 @@ const MAX_LAYERS: u64 = 1 << 32;
 const MAX_MEMORY_BYTES: u64 = 1 << 48;
 /// The most memory that a plan may ask for with each element.
 const MAX_BYTES_PER_ELEMENT: u64 = 1 << 10;
-
-/// One call of a function on each tile. All its outputs share this.
-#[derive(Clone, PartialEq, Serialize)]
-pub(crate) struct FunctionNode {
-    /// A node with an expression for each argument, or else the only argument.
-    pub input: NodeId,
-    /// The role of each of the input's axes.
-    pub roles: Vec<AxisRole>,
-    /// The input's time axis, if it has one.
-    pub time: Option<usize>,
-    /// What the time axis becomes, if it is grouped.
-    pub grouped: Option<Axis>,
-    /// The entry of [`Graph::keyed`] by which that axis is grouped instead.
-    pub keyed: Option<usize>,
-    /// The tile lengths that the function needs, whatever is asked for later.
-    pub chunks: TileLengths,
-    pub function: TileFunction,
-}
-
-impl FunctionNode {
-    /// Whether a part of the results along `dim` can be computed from that part of the arguments.
-    pub fn is_independent_along(&self, dim: &str) -> bool {
-        let TileFunction { axes, needs_exact_blocks, .. } = &self.function;
-        !needs_exact_blocks && axes.iter().any(|axis| axis.dim == dim && !axis.is_core)
-    }
-}
-
-/// A coordinate that the plan spells out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GivenLabels {
-    /// The coordinate's values. `None` if the dimension has no coordinate.
-    pub values: Option<KeyLabels>,
-    /// The coordinate's attributes, as a JSON object. CF `units` and `calendar` make it one of dates.
-    pub attributes: String,
-}
 
 impl GivenLabels {
     /// The same coordinate, with only the values in `range`.

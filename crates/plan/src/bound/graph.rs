@@ -4,25 +4,23 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     rc::Rc,
+    sync::Arc,
 };
 
 use gridshift_grid::{
-    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, PeriodLabels, Resampling, Times,
-    index::length,
+    AxisChunks, Dataset, Dtype, Encoding, GroupKeys, IndexMap, InvalidRequest, Labels,
+    PeriodLabels, Resampling, Times, index::length,
 };
-use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction};
+use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    function::{FunctionNode, GivenLabels},
-    keys::KeyedGroups,
-    take::Taken,
-};
 use crate::{
     logical::literal::qualified_name,
     options::{AbsentChunks, ChunkSize, KeyLabels},
 };
 
+/// The most tiles or periods on one axis. Planning takes time in proportion to their number.
+pub(crate) const MAX_TILES_PER_AXIS: u64 = 1 << 22;
 /// The most nodes in a graph, and the most arrays that all operators yield together. Both multiply
 /// with the number of variables, and selections can double the nodes at each operator.
 pub(super) const MAX_ARRAYS: usize = 1 << 19;
@@ -255,6 +253,72 @@ impl Array {
             None => self.variable.clone(),
         }
     }
+}
+
+/// One call of a function on each tile. All its outputs share this.
+#[derive(Clone, PartialEq, Serialize)]
+pub(crate) struct FunctionNode {
+    /// A node with an expression for each argument, or else the only argument.
+    pub input: NodeId,
+    /// The role of each of the input's axes.
+    pub roles: Vec<AxisRole>,
+    /// The input's time axis, if it has one.
+    pub time: Option<usize>,
+    /// What the time axis becomes, if it is grouped.
+    pub grouped: Option<Axis>,
+    /// The entry of [`Graph::keyed`] by which that axis is grouped instead.
+    pub keyed: Option<usize>,
+    /// The tile lengths that the function needs, whatever is asked for later.
+    pub chunks: TileLengths,
+    pub function: TileFunction,
+}
+
+impl FunctionNode {
+    /// Whether a part of the results along `dim` can be computed from that part of the arguments.
+    pub fn is_independent_along(&self, dim: &str) -> bool {
+        let TileFunction { axes, needs_exact_blocks, .. } = &self.function;
+        !needs_exact_blocks && axes.iter().any(|axis| axis.dim == dim && !axis.is_core)
+    }
+}
+
+/// A coordinate that the plan spells out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GivenLabels {
+    /// The coordinate's values. `None` if the dimension has no coordinate.
+    pub values: Option<KeyLabels>,
+    /// The coordinate's attributes, as a JSON object. CF `units` and `calendar` make it one of dates.
+    pub attributes: String,
+}
+
+/// The groups of an aggregate that has keys. They are numbered in C order of their labels.
+pub(crate) struct KeyedGroups {
+    /// The result's axis for each key.
+    pub axes: Vec<Axis>,
+    pub window: Option<Window>,
+    /// Whether some combination of several keys' labels never occurs.
+    pub has_empty_group: bool,
+    /// The labels of the first key in a section. The last section may have fewer.
+    pub per_section: u64,
+    pub sections: Vec<Section>,
+    /// The position on the grouped axis of each element of each section.
+    pub(super) positions: IndexMap,
+}
+
+/// The groups of one tile along the grouped axis.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Section {
+    /// What users see, such as `dayofyear=1..16`.
+    pub label: String,
+    pub keys: Arc<GroupKeys>,
+}
+
+/// An axis whose elements were picked from others.
+pub(crate) struct Taken {
+    /// Each axis that was picked from, with an index among its labels for each element.
+    pub from: Vec<(Axis, IndexMap)>,
+    /// For a new dimension of points, the axis that labels it, if any does.
+    pub named_by: Option<Axis>,
+    pub labels: Option<Labels>,
 }
 
 /// The nodes of a plan. Equal nodes are stored once (hash consing), so a step that several

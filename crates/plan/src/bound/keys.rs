@@ -12,15 +12,16 @@ use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 use gridshift_failure::Flag;
 use gridshift_grid::{
-    AxisChunks, DateComponent, GroupKeys, IndexMap, Integers, InvalidRequest, Labels,
+    AxisChunks, DateComponent, GroupKeys, Integers, InvalidRequest, Labels,
     index::{length, product},
 };
 use gridshift_reduce::Window;
-use serde::{Deserialize, Serialize};
 
 use super::{
-    aggregate::MAX_TILES_PER_AXIS,
-    graph::{Array, Axis, AxisLabels, Graph, NodeId, NodeKind, key},
+    graph::{
+        Array, Axis, AxisLabels, Graph, KeyedGroups, MAX_TILES_PER_AXIS, NodeId, NodeKind, Section,
+        key,
+    },
     take::Picks,
 };
 use crate::options::{GroupKey, Grouping, KeyLabels};
@@ -32,28 +33,6 @@ const MAX_SECTIONS: u64 = 24;
 /// The factor by which reading may grow, for halos and for chunks that several sections need. With the
 /// planner's own 5% that stays below 1.3.
 const MAX_READ_AMPLIFICATION: f64 = 1.23;
-
-/// The groups of an aggregate that has keys. They are numbered in C order of their labels.
-pub(crate) struct KeyedGroups {
-    /// The result's axis for each key.
-    pub axes: Vec<Axis>,
-    pub window: Option<Window>,
-    /// Whether some combination of several keys' labels never occurs.
-    pub has_empty_group: bool,
-    /// The labels of the first key in a section. The last section may have fewer.
-    pub per_section: u64,
-    pub sections: Vec<Section>,
-    /// The position on the grouped axis of each element of each section.
-    positions: IndexMap,
-}
-
-/// The groups of one tile along the grouped axis.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Section {
-    /// What users see, such as `dayofyear=1..16`.
-    pub label: String,
-    pub keys: Arc<GroupKeys>,
-}
 
 impl KeyLabels {
     pub(crate) fn to_labels(&self) -> Labels {

@@ -5,11 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{AxisChunks, IndexMap, InvalidRequest, Labels};
+use gridshift_grid::{AxisChunks, IndexMap, InvalidRequest};
 
-use super::{
-    aggregate::MAX_TILES_PER_AXIS,
-    graph::{Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, key},
+use super::graph::{
+    Array, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Taken, key,
 };
 use crate::{
     logical::{
@@ -21,15 +20,6 @@ use crate::{
 
 /// The most positions that all takes of a plan list together. Planning goes through each.
 const MAX_POSITIONS: u64 = 16 * MAX_TILES_PER_AXIS;
-
-/// An axis whose elements were picked from others.
-pub(crate) struct Taken {
-    /// Each axis that was picked from, with an index among its labels for each element.
-    pub from: Vec<(Axis, IndexMap)>,
-    /// For a new dimension of points, the axis that labels it, if any does.
-    pub named_by: Option<Axis>,
-    pub labels: Option<Labels>,
-}
 
 /// What a take asks of each node that it passes.
 pub(super) struct Picks {

@@ -7,7 +7,7 @@ use gridshift_grid::Dtype;
 use serde::Serialize;
 
 use crate::bound::{
-    function::FunctionNode,
+    graph::FunctionNode,
     graph::{AggregateNode, Axis, AxisRole, Graph, NodeId, NodeKind, Operand, TileLengths, key},
 };
 

@@ -5,8 +5,8 @@ use gridshift_grid::{AxisChunks, index::length};
 use super::tiling::{Groups, Tiling, regular_if_possible};
 use crate::{
     bound::{
+        graph::KeyedGroups,
         graph::{Axis, Graph, Periods},
-        keys::KeyedGroups,
     },
     lower::{Grouping, LoweredStage, mean_seconds},
     sub_shuffle::TimeGrouping,

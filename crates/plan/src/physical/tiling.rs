@@ -16,7 +16,7 @@ use crate::{
     bound::{
         aggregate::{ascending_times, check_count},
         graph::{Axis, AxisRole},
-        keys::{KeyedGroups, Section},
+        graph::{KeyedGroups, Section},
     },
     options::ChunkSize,
     sub_shuffle::AxisGroups,

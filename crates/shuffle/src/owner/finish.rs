@@ -24,7 +24,7 @@ pub(super) async fn stage(
         return store(context, ownership, finished).await;
     }
     let (at, held) = (context.clone(), shard.clone());
-    let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
+    let wanted_bytes = context.scope.blocking(move || held.finishing_bytes(&at)).await;
     let finishing = &context.memory.finishing;
     let reservation = if context.streams_tiles {
         // On an object store a streamed file costs one more copy, so it is made in memory if there
@@ -101,13 +101,6 @@ async fn keep(context: &OwnerContext, shard: u32, files: &[ResultFile]) {
         )
         .await;
     }
-}
-
-pub(super) fn wanted_bytes(context: &OwnerContext, shard: &OwnedShard) -> u64 {
-    let workspaces = shard.tiles.iter().map(|tile| tile.lock().workspace_bytes(context));
-    let first = context.sub_shuffle().tile(shard.shard.tiles[0].0);
-    ShardBuffers::bytes(&context.attempt.task.encoder, &context.fields, &first, shard.tiles.len())
-        + workspaces.max().unwrap_or(0)
 }
 
 fn finish(

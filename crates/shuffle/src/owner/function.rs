@@ -22,7 +22,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::{OwnedShard, context::OwnerContext, error::ShardError, finish::wanted_bytes};
+use super::{OwnedShard, context::OwnerContext, error::ShardError};
 use crate::{Task, Wait, receipts::Receipt, shard_buffers::ShardBuffers};
 
 /// What a tile's blocks are divided by in each try. A crash may have come from outside, so the second
@@ -128,7 +128,7 @@ impl Finishing {
         })?;
         shard.awaits_child.store(false, Relaxed);
         let (at, held) = (context.clone(), shard.clone());
-        let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
+        let wanted_bytes = context.scope.blocking(move || held.finishing_bytes(&at)).await;
         let reserving = memory.finishing.reserve_up_to(wanted_bytes);
         let mut reservation = context.timer.wait(Activity::Memory, reserving).await;
         let buffers = ShardBuffers::carve(

@@ -51,6 +51,7 @@ use crate::{
     config::spill_range_bytes,
     health::Work,
     receipts::PerInputBox,
+    shard_buffers::ShardBuffers,
     wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
 };
 
@@ -92,6 +93,18 @@ struct OwnedShard {
 }
 
 impl OwnedShard {
+    /// The memory for the shard's result chunks, and for finishing its largest tile.
+    fn finishing_bytes(&self, context: &OwnerContext) -> u64 {
+        let workspaces = self.tiles.iter().map(|tile| tile.lock().workspace_bytes(context));
+        let first = context.sub_shuffle().tile(self.shard.tiles[0].0);
+        ShardBuffers::bytes(
+            &context.attempt.task.encoder,
+            &context.fields,
+            &first,
+            self.tiles.len(),
+        ) + workspaces.max().unwrap_or(0)
+    }
+
     /// Locks a tile. The lock's holder may be spilling, so waiting for it is not recorded as
     /// computing.
     fn lock_tile(&self, position: usize) -> MutexGuard<'_, OwnedTile> {
