@@ -114,6 +114,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [106](106-shared-reads.md) Waiting jobs share a read, by the means of precomputing
 - [107](107-test-time.md) The time of the whole test suite
+- [110](110-one-node-in-two-gangs.md) Wide gangs, and the node that was in two of them
+- [111](111-spreading-lost-shards.md) A lost owner's shards all went to one node
+- [112](112-eight-cores.md) Why machines of eight cores idled
 - [115](115-coding-the-bitmaps.md) Coding the bitmaps, and where the bytes really were
 - [116](116-pruning.md) The start: owners prune what they hold
 - [117](117-bytes-under-load.md) Bytes that depended on the machine's load

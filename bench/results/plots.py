@@ -67,21 +67,16 @@ def speed():
 
 
 def scale():
-    figure, (axes, more) = plt.subplots(1, 2, figsize=(10, 3.2), layout="constrained")
-    runs, colors = load("scale"), (OURS, "#c8553d")
-    for (label, times_s), color in zip(runs["commits_s"].items(), colors, strict=True):
-        axes.step([0, *times_s], range(len(times_s) + 1), where="post", color=color, label=label)
-    axes.set(title="3.2 TB on 1,000 nodes, on 100 one-core VMs")
-    axes.set(xlabel="seconds", ylabel="years committed")
-    axes.legend(frameon=False)
-
-    for (label, rates), color in zip(runs["mb_s_a_machine"].items(), colors, strict=True):
-        more.plot(list(rates), list(map(statistics.median, rates.values())), c=color, label=label)
-        for machines, own in rates.items():
-            more.plot([machines] * len(own), own, ".", color=color)
-    more.set(title="The same work for each machine", ylim=(0, None))
-    more.set(xlabel="one-core VMs", ylabel="MB/s of input for each")
-    more.legend(frameon=False, loc="lower left")
+    figure, axes = plt.subplots(figsize=(7.5, 3.2), layout="constrained")
+    for run in load("separate-machines")["254 one-core VMs"]:
+        if run["job"] == "full-size":
+            times_s, read_gb, _ = zip(*run["progress"], strict=True)
+            label = f"{run['build']}, {run['note']}: {run['wall_s']:.0f} s"
+            axes.plot(times_s, [size / 1000 for size in read_gb], label=label)
+    axes.axhline(17.76, color=THEIRS, linewidth=1, zorder=0)
+    axes.set(title="The full-size main job on about 250 one-core VMs")
+    axes.set(xlabel="seconds", ylabel="TB read, of 17.8")
+    axes.legend(frameon=False, loc="lower right", fontsize="small")
     figure.savefig(DOCS / "scale.png", dpi=110)
 
 
