@@ -20,4 +20,7 @@ been measured on a quiet machine. A test copies 420 MB within a budget of 80 MiB
 **For CDO,** time is the first dimension and unlimited, so several quantiles are levels. Floats get NaN as their `_FillValue`,
 since CDO otherwise takes NaN for a number.
 
-**Replacing.** A global attribute holds a hash of the request. It marks the file as ours, and no other file is ever replaced.
+**Replacing.** At first a global attribute held a hash of the request, and marked the file as ours. That lost data: xarray and CDO copy
+attributes, so a file that a user had derived from a result, or edited in place, was replaced too. Now 52 bytes after the end of the HDF5 data
+hold that hash and a CRC-32 of the file, at the cost of reading the file. Extended attributes are missing on many NFS mounts, a modification time is
+lost by `cp`, and a hash of the values would mean decompressing them. No file without a matching trailer is ever replaced.

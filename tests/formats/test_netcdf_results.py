@@ -1,8 +1,10 @@
 """A result as NetCDF: xarray, CDO and ncdump read it, it appears whole, and it fits the budget."""
 
 import os
+import shutil
 import subprocess
 import sys
+from functools import partial
 
 import netCDF4
 import numpy as np
@@ -126,6 +128,43 @@ def test_only_gridshifts_own_files_are_replaced(source, cluster, out):
     refused = cluster.run(source, out / "b_{year}.nc", *MAXIMA, "--overwrite", status=2)
     assert "Gridshift did not write it" in refused["error"]
     assert sorted(os.listdir(out)) == ["a.nc", "b_2020.nc"]
+
+
+def derive_with_xarray(result, path):
+    (xr.load_dataset(result).assign(doubled=lambda ds: ds.t2m * 2)).to_netcdf(path)
+
+
+def correct_one_value(result, path):
+    shutil.copy(result, path)
+    with netCDF4.Dataset(path, "a") as file:
+        file["t2m"][0, 0, 0] = 1
+
+
+def change_one_byte(result, path):
+    content = bytearray(result.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize(
+    "make", [derive_with_xarray, partial(cdo, "mulc,2"), correct_one_value, change_one_byte]
+)
+def test_a_file_that_a_user_made_from_a_result_is_not_replaced(source, cluster, out, make):
+    cluster.run(source, out / "result.nc", *MAXIMA, "--codec=none")
+    make(out / "result.nc", mine := out / "mine.nc")
+    before = mine.read_bytes()
+
+    for options in ([], ["--overwrite"]):
+        refused = cluster.run(source, mine, *MAXIMA, "--codec=none", *options, status=2)
+        assert "Gridshift did not write it" in refused["error"]
+    assert mine.read_bytes() == before
+
+
+def test_a_result_is_a_source_and_is_still_replaced_after_it_was_read(source, cluster, out):
+    cluster.run(source, out / "a.nc", *MAXIMA)
+    found = package.source(out / "a.nc").t2m.compute(cluster=cluster.location)
+    assert found.equals(xr.load_dataset(out / "a.nc").t2m)
+    cluster.run(source, out / "a.nc", *MAXIMA)
 
 
 @pytest.mark.parametrize(

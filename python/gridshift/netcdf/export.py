@@ -19,12 +19,10 @@ import xarray as xr
 
 from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
-from gridshift.netcdf import writer
+from gridshift.netcdf import trailer, writer
 from gridshift.result.store import StoredResult, planned_objects
 
 _PERIOD_FIELD = re.compile(r"\{(year|month|day)\}")
-_REQUEST_ATTRIBUTE = "gridshift_request"
-"""The global attribute that marks a file as Gridshift's. It holds a hash of the request."""
 _COPIES_OF_A_BLOCK = 5
 """A block is held compressed, decoded, joined, transposed, and in the NetCDF library."""
 
@@ -56,7 +54,7 @@ class NetCdfExport:
         self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
         self._shape, self._overwrite = shape, overwrite
         self._memory_bytes = None if memory is None else parse_bytes(memory)
-        self._request = hashlib.sha256(f"{source} {plan}".encode()).hexdigest()[:32]
+        self._request = hashlib.sha256(f"{source} {plan}".encode()).digest()
         self._exits = contextlib.ExitStack()
         self.staging = str(self._hidden("new"))
 
@@ -78,8 +76,8 @@ class NetCdfExport:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir()
             for file, dataset in files.items():
-                marked = dataset.assign_attrs({_REQUEST_ATTRIBUTE: self._request})
-                writer.write(marked, folder / file.name, is_compressed)
+                writer.write(dataset, folder / file.name, is_compressed)
+                trailer.append(folder / file.name, self._request)
                 _sync(folder / file.name)
             for file in files:
                 self._check_may_replace(file)
@@ -145,10 +143,10 @@ class NetCdfExport:
     def _check_may_replace(self, file: Path) -> None:
         if not os.path.lexists(file):
             return
-        request = writer.global_attribute(file, _REQUEST_ATTRIBUTE)
+        request = trailer.request_of(file)
         if request is None:
             raise DestinationInUse(
-                f"{file} is not overwritten: Gridshift did not write it\n"
+                f"{file} is not overwritten: Gridshift did not write it, or it was changed since\n"
                 "  Choose another name, or remove this one."
             )
         if request != self._request and not self._overwrite:

@@ -138,16 +138,3 @@ def time_dim(dataset: xr.Dataset) -> Hashable | None:
     """The dimension whose labels are dates. Among several, the one that is called `time`."""
     dated = [dim for dim, index in dataset.indexes.items() if hasattr(index, "year")]
     return "time" if "time" in dated else next(iter(dated), None)
-
-
-def global_attribute(path: Path, name: str) -> Any:
-    """None if the file lacks the attribute, or is no NetCDF file."""
-    import netCDF4
-
-    if not path.is_file():
-        return None
-    try:
-        with netCDF4.Dataset(path) as file:
-            return getattr(file, name, None)
-    except OSError:
-        return None

@@ -1,0 +1,45 @@
+"""The last bytes of a NetCDF result, which tell that the file is still as Gridshift wrote it.
+
+HDF5 records where its own data ends, and readers ignore what follows. Unlike an attribute, the
+trailer is not copied into a file that is derived from the result (journal 147).
+"""
+
+from __future__ import annotations
+
+import struct
+import zlib
+from pathlib import Path
+from typing import BinaryIO
+
+_MAGIC = b"gridshift result"
+_TRAILER = struct.Struct("<16s32sI")
+"""The magic, the SHA-256 of the request, and the CRC-32 of all bytes before the trailer."""
+_READ_BYTES = 1 << 20
+
+
+def append(path: Path, request: bytes) -> None:
+    """Marks the finished file at `path` as the result of `request`."""
+    with path.open("r+b") as file:
+        file.write(_TRAILER.pack(_MAGIC, request, _checksum(file, path.stat().st_size)))
+
+
+def request_of(path: Path) -> bytes | None:
+    """None unless `path` is a file that `append` has marked, and that has not changed since."""
+    try:
+        if not path.is_file() or (length := path.stat().st_size - _TRAILER.size) < 0:
+            return None
+        with path.open("rb") as file:
+            file.seek(length)
+            magic, request, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
+            is_unchanged = magic == _MAGIC and checksum == _checksum(file, length)
+            return request if is_unchanged else None
+    except (OSError, struct.error):
+        return None
+
+
+def _checksum(file: BinaryIO, length: int) -> int:
+    """The CRC-32 of the first `length` bytes, after which it leaves the file's position."""
+    checksum = file.seek(0)
+    for start in range(0, length, _READ_BYTES):
+        checksum = zlib.crc32(file.read(min(_READ_BYTES, length - start)), checksum)
+    return checksum
