@@ -54,6 +54,33 @@ def check(build, archive, cluster):
             assert found.attrs.get("units") == wanted.attrs.get("units")
 
 
+def largest_above(values, axis=-1, *, limit):
+    return np.ma.masked_less_equal(values, limit).max(axis)
+
+
+@pytest.mark.parametrize("name", ["x", "byte"])
+@pytest.mark.parametrize("way", ["reduce", "apply_ufunc", "vectorize"])
+def test_what_a_function_masks_is_nan(way, name, archive, cluster):
+    lazy = gridshift.source(archive)[name].isel(time=slice(4))
+    largest = xr.open_zarr(archive)[name][:4].max("time").load()
+    limit = {"x": 1.0, "byte": 200}[name]
+    if way == "reduce":
+        result = lazy.reduce(largest_above, "time", limit=limit)
+    else:
+        options = {"vectorize": True, "output_dtypes": ["f4"]} if way == "vectorize" else {}
+        result = gridshift.apply_ufunc(
+            largest_above, lazy, input_core_dims=[["time"]], kwargs={"limit": limit}, **options
+        )
+    expected = largest.where(largest > limit)
+    assert 0 < expected.count() < expected.size
+    xr.testing.assert_equal(result.compute(cluster=cluster.location), expected)
+
+
+def test_a_masked_operand_is_nan(archive, cluster):
+    total = gridshift.source(archive).x.max("time") + np.ma.masked_array(2.0, mask=True)
+    assert total.compute(cluster=cluster.location).isnull().all()
+
+
 def second_largest(values, axis):
     return np.sort(values, axis=axis).take(-2, axis=axis)
 

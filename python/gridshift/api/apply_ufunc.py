@@ -107,6 +107,7 @@ class _Signature:
         spelled = [spell(*own) for own in enumerate([*self.inputs, *self.outputs])]
         inputs, outputs = spelled[: len(self.inputs)], spelled[len(self.inputs) :]
         signature = f"{','.join(inputs)}->{','.join(outputs)}" if numbers else None
+        func = functools.partial(adapters.call_unmasked, func)
         return np.vectorize(func, otypes=self.dtypes, signature=signature)
 
 

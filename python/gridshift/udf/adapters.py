@@ -45,7 +45,7 @@ def reduce(
 ) -> list[np.ndarray]:
     """`DataArray.reduce`, of an array that has `dims`."""
     values = _with_dims(arguments[0], list(region), dims)
-    result = np.asarray(func(values, **kwargs))
+    result = np.asarray(_unmasked(func(values, **kwargs)))
     kept = [dim for dim in dims if dim not in over]
     _check_shape(result, kept, {dim: _length(region[dim]) for dim in kept})
     return [_with_dims(result, kept, [dim for dim in region if dim not in over])]
@@ -91,7 +91,7 @@ def ufunc(
         )
     kept, results = [dim for dim in region if dim not in over], []
     for number, (core, new) in outputs.items():
-        result, dims = np.asarray(returned[number]), [*loop_dims, *core]
+        result, dims = np.asarray(_unmasked(returned[number])), [*loop_dims, *core]
         _check_shape(result, dims, {**{dim: _length(region[dim]) for dim in kept}, **sizes})
         results.append(_with_dims(result, dims, [*new, *kept]))
     return results
@@ -159,6 +159,24 @@ def as_array(dataset: Any, *, name: str | None) -> Any:
     """The one variable of `dataset`, under its own `name`."""
     (array,) = dataset.data_vars.values()
     return array.rename(name)
+
+
+def call_unmasked(func: Callable[..., Any], *arguments: Any) -> Any:
+    """Calls `func` for `numpy.vectorize`, which would drop the masks of what it returns."""
+    returned = func(*arguments)
+    return tuple(map(_unmasked, returned)) if isinstance(returned, tuple) else _unmasked(returned)
+
+
+def _unmasked(result: Any) -> Any:
+    """`result` with NaN for the masked elements of a masked array, as xarray reads one."""
+    if not isinstance(result, np.ma.MaskedArray):
+        return result
+    mask, values = np.ma.getmaskarray(result), np.asarray(result)
+    if not mask.any():
+        return values
+    if values.dtype.kind != "f":
+        values = values.astype(np.promote_types(values.dtype, "float32"))
+    return np.where(mask, values.dtype.type(np.nan), values)
 
 
 def _with_dims(values: np.ndarray, dims: Dims, wanted: Dims) -> np.ndarray:
