@@ -126,7 +126,13 @@ def test_a_killed_client_whose_job_goes_on_and_a_killed_node(new_cluster, source
     assert held_request(dest) == NEW
 
 
-@pytest.mark.parametrize("foreign", ["notes.txt", "t2m/notes.txt", "mine/zarr.json", None])
+@pytest.mark.parametrize(
+    "foreign",
+    [
+        *("notes.txt", "t2m/notes.txt", "mine/zarr.json", "c/0", "t2m/c/0.bak", "t2m/c/0/a.txt"),
+        *("__gridshift/notes.txt", "__gridshift/0123456789abcdef/notes.txt", None),
+    ],
+)
 def test_nothing_but_a_result_is_deleted(cluster, source, dest, foreign):
     if foreign:
         (dest / foreign).parent.mkdir(exist_ok=True)
@@ -138,6 +144,13 @@ def test_nothing_but_a_result_is_deleted(cluster, source, dest, foreign):
     refused = cluster.run(source, dest, *NEW, "--overwrite", status=2)
     assert "no Gridshift job wrote" in refused["error"]
     assert (tree_hashes(dest), os.listdir(dest.parent)) == (before, [dest.name])
+
+
+def test_the_temporary_files_of_a_killed_node_do_not_stop_an_overwrite(cluster, source, dest):
+    for key in ("t2m/c/0#1", "__gridshift/claim.json#2", "__gridshift/probe-00000000000000af"):
+        (dest / key).touch()
+    cluster.run(source, dest, *NEW, "--overwrite")
+    assert_is_replaced(dest)
 
 
 def test_a_file_that_is_added_while_the_job_runs_is_not_deleted(cluster, source, dest):

@@ -38,6 +38,7 @@ pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
+    is_bookkeeping,
 };
 pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};

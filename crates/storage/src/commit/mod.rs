@@ -43,7 +43,7 @@ pub use self::metadata_format::MetadataFormat;
 pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
     records::{
-        layout::{BOOKKEEPING, INTERMEDIATES},
+        layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
         manifest::{Costs, Counts, Manifest, ManifestSummary, ResultFile, Staged},
     },

@@ -9,7 +9,7 @@
 
 use std::{
     collections::BTreeSet,
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use gridshift_storage::{BOOKKEEPING, Destination, Error, Location};
+use gridshift_storage::{Destination, Error, Location, is_bookkeeping};
 use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
     io::Errno,
@@ -155,20 +155,25 @@ async fn check_is_only_a_result(folder: &Path) -> Result<()> {
     bail!(occupied(folder, problem)?)
 }
 
-/// The first entry under `root/folder` that is neither `written`, nor chunks, nor bookkeeping.
+/// The first entry under `root/folder` that is neither `written`, nor a chunk, nor bookkeeping.
 fn first_foreign(
     root: &Path,
     folder: &Path,
     written: &BTreeSet<&Path>,
 ) -> io::Result<Option<PathBuf>> {
-    let is_root = folder.as_os_str().is_empty();
-    for entry in fs::read_dir(root.join(folder))? {
+    let entries = match fs::read_dir(root.join(folder)) {
+        // The job of a client that was killed may still be removing its own folders.
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        entries => entries?,
+    };
+    for entry in entries {
         let entry = entry?;
         let path = folder.join(entry.file_name());
-        if entry.file_name() == if is_root { BOOKKEEPING } else { CHUNKS } {
-            continue;
-        }
-        if !written.contains(path.as_path()) {
+        let is_own = |key: &str| {
+            let key = Path::new(without_temporary_suffix(key));
+            written.contains(key) || is_chunk(key, written) || is_bookkeeping(key)
+        };
+        if !path.to_str().is_some_and(is_own) {
             return Ok(Some(entry.path()));
         }
         if entry.file_type()?.is_dir()
@@ -178,6 +183,23 @@ fn first_foreign(
         }
     }
     Ok(None)
+}
+
+/// A file is called `KEY#NUMBER` while it is being written.
+fn without_temporary_suffix(path: &str) -> &str {
+    path.rsplit_once('#').filter(|(_, suffix)| is_number(suffix)).map_or(path, |(key, _)| key)
+}
+
+/// Whether `key` is `ARRAY/c`, followed by any number of indices, for an array that is `written`.
+fn is_chunk(key: &Path, written: &BTreeSet<&Path>) -> bool {
+    let is_index = |path: &Path| path.file_name().and_then(OsStr::to_str).is_some_and(is_number);
+    let chunks = key.ancestors().find(|path| !is_index(path)).filter(|path| path.ends_with(CHUNKS));
+    let array = chunks.and_then(Path::parent);
+    array.is_some_and(|array| !array.as_os_str().is_empty() && written.contains(array))
+}
+
+fn is_number(text: &str) -> bool {
+    text.parse::<u64>().is_ok()
 }
 
 pub fn location_of(path: &Path) -> Result<Location> {

@@ -29,6 +29,18 @@ pub const BOOKKEEPING: &str = "__gridshift";
 /// published like any other, and removed once the result is complete (journal 093).
 pub const INTERMEDIATES: &str = "__gridshift/intermediate";
 
+/// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
+pub fn is_bookkeeping(key: &std::path::Path) -> bool {
+    const WORDS: &str = "claim closed contents generations intent json new outline probe published \
+                         slots staged staging zarr";
+    let is_own = |word: &str| {
+        u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
+    };
+    let inner = key.strip_prefix(BOOKKEEPING).ok().and_then(std::path::Path::to_str);
+    key.starts_with(INTERMEDIATES)
+        || inner.is_some_and(|inner| inner.split_terminator(['/', '.', '-']).all(is_own))
+}
+
 pub(crate) fn intermediates() -> Path {
     Path::from(INTERMEDIATES)
 }
