@@ -95,6 +95,21 @@ def test_a_climatology_from_elsewhere_is_an_operand(cluster, days, daily, tmp_pa
     xr.testing.assert_equal(ours.compute(cluster=cluster.location), expected)
 
 
+@pytest.mark.parametrize("key", ["year", "month"])
+@pytest.mark.parametrize("code", ["groups.fillna(p90)", "groups.where(p90 > 0)", "groups - p90"])
+def test_the_level_of_a_quantile_stays_a_scalar_where_it_does_in_xarray(
+    cluster, days, daily, key, code
+):
+    def chain(t2m):
+        groups = t2m.groupby(f"time.{key}")
+        combined = eval(code, {"groups": groups, "p90": groups.quantile(0.9, dim="time")})
+        return combined, combined.std(dim="time")
+
+    both = chain(gridshift.source(daily).t2m), chain(days.t2m.astype("f8"))
+    for ours, theirs in zip(*both, strict=True):
+        xr.testing.assert_allclose(ours.compute(cluster=cluster.location), theirs)
+
+
 def test_anomalies_read_a_climatology_once_for_each_sub_shuffle(cluster, days, daily, tmp_path):
     usual = days.t2m.groupby("time.month").max()
     stored = gridshift.source(write(usual.to_dataset(), tmp_path / "usual", {})).t2m

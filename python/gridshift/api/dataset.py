@@ -300,7 +300,7 @@ class Lazy(Groupable):
     ) -> Any:
         operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
-            operands = grouped[0]._ungrouped(operands)
+            operands = grouped[0]._ungrouped(function, operands)
 
         def of_variable(name: str) -> Variable:
             each = [

@@ -114,14 +114,16 @@ class Groupable(Selections, Reductions):
     def dims(self) -> tuple[str, ...]:
         """The dimensions."""
 
-    def _looked_up(self, grouped: Groupable, grouping: Grouping) -> Groupable:
-        """This array's value for the group of each element of `grouped`."""
+    def _looked_up(self, function: str, grouped: Groupable, grouping: Grouping) -> Groupable:
+        """This array's value for the group of each element of `grouped`, for `function`."""
         (key,) = grouping.keys
         if key not in self.dims:
             raise RequestRefused(f"the other operand of a groupby needs the dimension {key!r}")
         like = next(own for own in grouped._variables.values() if own.has(grouping.dim))
-        quantile = self.coords.get("quantile") if self._source else None
-        level = quantile.item() if quantile is not None and quantile.ndim == 0 else None
+        quantile, level = self.coords.get("quantile") if self._source else None, None
+        if quantile is not None and quantile.ndim == 0:
+            # xarray repeats the level for each element, except in `where` and `fillna`.
+            level = (None if function in ("where", "mask") else grouping.dim, quantile.item())
         looked_up = copy.copy(self)
         looked_up._joint = None
         like, *variables = in_one_source([like, *self._variables.values()])
@@ -183,14 +185,14 @@ class GroupBy(Resample, Elementwise):
     ) -> Any:
         return self._array._apply(function, operands, order, named)
 
-    def _ungrouped(self, operands: Sequence[Any]) -> list[Any]:
+    def _ungrouped(self, function: str, operands: Sequence[Any]) -> list[Any]:
         """`operands` with the array in place of this, and the other arrays looked up by its key."""
         if self._grouping.keys[1:] or sum(isinstance(own, GroupBy) for own in operands) > 1:
             raise RequestRefused("arithmetic takes one grouped operand, which has one key")
 
         def aligned(operand: Any) -> Any:
             if isinstance(operand, Groupable):
-                return operand._looked_up(self._array, self._grouping)
+                return operand._looked_up(function, self._array, self._grouping)
             return self._array if operand is self else operand
 
         return [*map(aligned, operands)]
@@ -204,7 +206,7 @@ class GroupBy(Resample, Elementwise):
 class Regions(GroupBy):
     """An array grouped by a raster of labels. A reduction takes the cells of each region."""
 
-    def _ungrouped(self, operands: Sequence[Any]) -> NoReturn:
+    def _ungrouped(self, function: str, operands: Sequence[Any]) -> NoReturn:
         raise RequestRefused(
             "an array that is grouped by a raster can only be reduced\n"
             "  Compute the values of the regions, and select them by the raster in xarray."

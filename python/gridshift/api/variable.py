@@ -110,11 +110,11 @@ class Variable:
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
     def look_up(
-        self, dim: str, like: Variable, grouping: Grouping, level: float | None
+        self, dim: str, like: Variable, grouping: Grouping, level: tuple[str | None, float] | None
     ) -> Variable:
         """For each element of `like`, the element along `dim` that has the label of its group.
 
-        `level` is the scalar coordinate `quantile`, which xarray then repeats for each element.
+        `level` is the dimension that the scalar coordinate `quantile` gets, if any, and its value.
         """
         if dim not in self.form.dims:
             return self
@@ -126,7 +126,7 @@ class Variable:
             dims=tuple(along if own == dim else own for own in self.form.dims),
             periods={**form.periods, **periods},
             looked_up=form.looked_up.union(
-                added, [] if level is None else [(along, "quantile", level)]
+                added, [] if level is None else [(level[0], "quantile", level[1])]
             ),
         )
         fields = {"on": dim, "dim": along, "key": key}

@@ -35,10 +35,11 @@ class Form:
     """All selections, which tell whether two operands have the same scalar coordinate."""
     periods: Mapping[str, str] = field(default_factory=dict)
     """xarray's name for each resampled dimension."""
-    looked_up: frozenset[tuple[str, str, float | None]] = frozenset()
+    looked_up: frozenset[tuple[str | None, str, float | None]] = frozenset()
     """The coordinates that grouped arithmetic adds: a dimension, a name, and a value.
 
-    Without a value, it is that part of the dimension's dates, such as `month`.
+    Without a value, it is that part of the dimension's dates, such as `month`. Without a
+    dimension, it is a scalar.
     """
     bare: bool = False
     """Whether `keep_attrs` was False."""
@@ -83,15 +84,26 @@ class Form:
             name: result[name].variable.transpose(*order, missing_dims="ignore") for name in names
         }
         result = result.assign(ordered)
-        for dim, name, value in sorted(self.looked_up, key=str):
-            values = result[f"{dim}.{name}"].data if value is None else [value] * result.sizes[dim]
-            result = result.assign_coords({name: (dim, values)})
+        result = self._with_looked_up(result)
         for dim in (dim for dim in self.periods if self.shown(dim) != dim):
             result = result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
         # The order decides whether a coordinate over two of these dimensions is dropped.
         last_selection = {dim: place for place, (dim, _) in enumerate(self.selections)}
         for dim in sorted({*self.scalars, *self.texts}, key=lambda d: last_selection.get(d, -1)):
             result = self._select_label(result, dim, source)
+        return result
+
+    def _with_looked_up(self, result: xr.Dataset) -> xr.Dataset:
+        """`result` with the coordinates of `looked_up`. As in xarray, scalars must agree."""
+        levels = {value for dim, _, value in self.looked_up if dim is None}
+        if levels and "quantile" not in result.dims:
+            levels |= {result["quantile"].item()} if "quantile" in result.coords else set()
+            result = result.drop_vars("quantile", errors="ignore")
+            if len(levels) == 1:
+                result = result.assign_coords(quantile=levels.pop())
+        for dim, name, value in sorted((own for own in self.looked_up if own[0]), key=str):
+            values = result[f"{dim}.{name}"].data if value is None else [value] * result.sizes[dim]
+            result = result.assign_coords({name: (dim, values)})
         return result
 
     def _select_label(self, result: xr.Dataset, dim: str, source: str) -> xr.Dataset:
