@@ -60,6 +60,20 @@ def test_long_windows_are_reduced_in_strips_of_padded_tiles(cluster, tmp_path, d
     xr.testing.assert_equal(result, quantiles(days.t2m.astype("f8")))
 
 
+@pytest.mark.parametrize("level", [0.1, 0.9])
+@pytest.mark.parametrize("dims", [("time", "lat", "lon"), ("lat", "time", "lon")])
+@pytest.mark.parametrize("over", [[], ["lat"]])
+def test_a_tail_of_short_windows_in_any_layout(cluster, tmp_path, level, dims, over):
+    def tail(t2m):
+        windows = t2m.rolling(time=3).construct("window").groupby("time.month")
+        return windows.quantile(level, ["time", "window", *over])
+
+    days = weather(steps=100, grid=(2, 1500)).transpose(*dims)
+    lazy = gridshift.source(write(days, tmp_path / "in", {"time": 50})).t2m.chunk(lon=1100)
+    result = tail(lazy).compute(cluster=cluster.location)
+    xr.testing.assert_equal(result, tail(days.t2m.astype("f8")))
+
+
 def test_groups_commit_one_by_one_and_survive_a_lost_node(new_cluster, cluster, daily, tmp_path):
     nodes, dest = new_cluster(3), tmp_path / "out"
     with Held(chunk_path(daily, 5 * 365 + 300)) as held:  # Late in October of the last year.

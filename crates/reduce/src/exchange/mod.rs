@@ -148,6 +148,17 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
         None
     }
 
+    /// Writes the results of `tile` straight from its elements, which `rows` has in C order and in
+    /// equal parts. `None`, with nothing written, if that is no faster than through a block.
+    fn reduce_in_memory(
+        &self,
+        _tile: &Tile,
+        _rows: &mut dyn Iterator<Item = &[u8]>,
+        _out: &mut [&mut [u8]],
+    ) -> Option<Result<TileCounts, Error>> {
+        None
+    }
+
     /// A sender for what one batch of input chunks has for `tile`.
     fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender>;
 

@@ -121,19 +121,27 @@ impl Windowed {
             let first_cell = part.start * strip_cells / part.len();
             for (number, members) in members.iter().enumerate() {
                 let windows = || members.iter().flat_map(|&at| self.window.around(at, len));
-                rows.clear();
-                for series in gathered.chunks(len as usize * row_bytes) {
-                    for at in windows() {
-                        rows.extend(&series[at as usize * row_bytes..][portion(row_bytes)]);
-                    }
-                }
+                let pieces = || {
+                    gathered.chunks(len as usize * row_bytes).flat_map(|series| {
+                        windows().map(|at| &series[at as usize * row_bytes..][portion(row_bytes)])
+                    })
+                };
                 let group = one_group(&strip, *axis, windows().count() as u64);
                 let own = results.iter_mut().zip(&self.arrays);
                 let mut own: Vec<_> = own
                     .map(|(all, array)| &mut all[..array.chunk_bytes(&group) as usize])
                     .collect();
-                let chunk = Chunk { region: &group.region, bytes: &rows };
-                local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
+                if self
+                    .reduce
+                    .reduce_in_memory(&group, &mut pieces(), &mut own)
+                    .transpose()?
+                    .is_none()
+                {
+                    rows.clear();
+                    pieces().for_each(|piece| rows.extend(piece));
+                    let chunk = Chunk { region: &group.region, bytes: &rows };
+                    local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
+                }
                 for ((array, from), to) in self.arrays.iter().zip(own).zip(&mut *out) {
                     let width = array.dtype.bytes();
                     let all_groups =

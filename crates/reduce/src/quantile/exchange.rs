@@ -27,6 +27,7 @@ use crate::{
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
     output::ResultWriter,
+    simd::LANES,
     values::decode::ValueDecoder,
 };
 
@@ -250,6 +251,35 @@ impl Exchange for OrderStatistics {
 
     fn codec(&self) -> &dyn BlockCodec {
         &self.codec
+    }
+
+    fn reduce_in_memory(
+        &self,
+        tile: &Tile,
+        rows: &mut dyn Iterator<Item = &[u8]>,
+        out: &mut [&mut [u8]],
+    ) -> Option<Result<TileCounts, Error>> {
+        // The elements are a table if there is one group, and no kept axis comes before its axes.
+        let longer = tile.groups.iter().zip(tile.region.shape()).filter(|(_, len)| *len > 1);
+        let is_table = longer.is_sorted_by_key(|(groups, _)| groups.is_none())
+            && tile.groups.iter().flatten().all(|groups| groups.len() == 1);
+        let cells = &Cells::new(tile);
+        if !is_table || tile.keys.is_some() || cells.count < LANES {
+            return None;
+        }
+        let Self { quantiles, decoder, outputs, .. } = self;
+        let k = select::list_len(quantiles, cells.max_rows(), decoder.key_bytes())?;
+        let is_whole = |row: &&[u8]| row.len() == cells.count * decoder.element_bytes();
+        let rows: Vec<_> = rows.map(|row| Some(row).filter(is_whole)).collect::<Option<_>>()?;
+        let selection = Selection { quantiles, decoder, cells, bounds: None, work_bytes: 0 };
+        Some(outputs.write(cells, out, |writer| {
+            if decoder.has_wide_keys() {
+                selection.finish_table::<i64>(&rows, k, writer)?;
+            } else {
+                selection.finish_table::<i32>(&rows, k, writer)?;
+            }
+            Ok(tile.region.elements())
+        }))
     }
 
     fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {

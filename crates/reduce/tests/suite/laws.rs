@@ -1,12 +1,12 @@
 //! Any grouping and any order gives the same bits, and they are the right ones.
 
 use gridshift_grid::{Dtype, Encoding};
-use gridshift_reduce::Reduction;
+use gridshift_reduce::{InstructionSet, QuantileMethod, Reduction};
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
 
 use crate::support::{
-    case::{Case, bits_of},
+    case::{Case, bits_of, element, encoding},
     oracle,
     run::{Run, at_random},
 };
@@ -24,6 +24,32 @@ proptest! {
             let run = at_random(&case, rng);
             assert_eq!((run.sent.elements, run.sent.valid), (case.tile.region.elements(), expected.valid));
             assert_eq!(run.finish().unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn a_table_in_memory_gives_the_bits_of_its_blocks(seed in any::<u64>()) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (encoding, level) = (encoding(rng), rng.random_range(0.0..0.15));
+        let mut ops = match rng.random_range(0..3) {
+            0 => vec![Reduction::quantile([level]), Reduction::of("min")],
+            1 => vec![Reduction::quantile([1.0 - level])],
+            _ => vec![Reduction::quantile([0.9, 1.0 - level]), Reduction::of("max")],
+        };
+        if encoding.dtype.is_wide_integer() {
+            ops.truncate(1); // Their extremes need an accumulator, and so blocks.
+        }
+        let (rows, cells) = (rng.random_range(1..160), rng.random_range(16..300));
+        let (style, missing) = (rng.random_range(0..4), *[0.0, 0.3, 0.97].choose(rng).unwrap());
+        let bits = |_, _| element(rng, &encoding, style, missing);
+        let mut case = Case::table(encoding.clone(), &ops, [rows, cells, rows], bits);
+        case.method = QuantileMethod::NAMES.choose(rng).unwrap().parse().unwrap();
+        case.tile.chunk_shape[1] += rng.random_range(0..2);
+        let mut run = Run::plain(&case);
+        let expected = run.finish().unwrap();
+        for isa in InstructionSet::available() {
+            run.isa = isa;
+            assert_eq!(run.finish_in_memory().unwrap(), expected);
         }
     }
 }

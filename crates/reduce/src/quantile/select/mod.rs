@@ -8,6 +8,7 @@
 
 mod bits;
 mod columns;
+mod insertion;
 mod quickselect;
 mod radix;
 mod rows;
@@ -17,6 +18,7 @@ mod tighten;
 use std::ops::Range;
 
 use self::columns::Column;
+pub(super) use self::insertion::list_len;
 use super::{
     Neighbours, Quantiles, Statistic,
     bounds::Bounds,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use gridshift_reduce::{
     BlockInputs, BlockSet, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
-    ExchangeOptions, Feedback, InstructionSet, MinCount, Received, TileCosts, WrittenBlock,
-    output_arrays,
+    ExchangeOptions, Feedback, InstructionSet, MinCount, Received, TileCosts, TileCounts,
+    WrittenBlock, output_arrays,
 };
 use rand::prelude::*;
 
@@ -238,15 +238,32 @@ impl<'a> Run<'a> {
     }
 
     pub fn finish(&self) -> Result<Finished, Error> {
+        self.results_of(|exchange, out| {
+            self.with_received(|received| {
+                exchange.receiver(&self.case.tile).finish(received, &self.numbers, out)
+            })
+        })
+    }
+
+    /// Finishes a case of one input chunk without blocks, which its exchange must offer.
+    pub fn finish_in_memory(&self) -> Result<Finished, Error> {
+        self.results_of(|exchange, out| {
+            let (tile, bytes) = (&self.case.tile, &self.bytes[0]);
+            let mut rows = bytes.chunks(bytes.len() / tile.region.shape()[0] as usize);
+            exchange.reduce_in_memory(tile, &mut rows, out).unwrap()
+        })
+    }
+
+    fn results_of(
+        &self,
+        write: impl FnOnce(&dyn Exchange, &mut [&mut [u8]]) -> Result<TileCounts, Error>,
+    ) -> Result<Finished, Error> {
         let (tile, fields) = (&self.case.tile, output_arrays(&self.case.ops, &self.case.encoding));
         let len: u64 = tile.chunk_shape.iter().product();
         let mut chunks: Vec<_> =
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();
         let mut out: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let exchange = self.exchange();
-        let counted = self.with_received(|received| {
-            exchange.receiver(tile).finish(received, &self.numbers, &mut out)
-        })?;
+        let counted = write(&*self.exchange(), &mut out)?;
         let bits = |element: &[u8]| {
             element.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
         };
