@@ -153,6 +153,14 @@ def test_the_temporary_files_of_a_killed_node_do_not_stop_an_overwrite(cluster, 
     assert_is_replaced(dest)
 
 
+@pytest.mark.parametrize("name", ["c", "12", "member#1"])
+def test_a_variable_with_a_name_like_a_chunks_is_replaced(cluster, source, dest, name):
+    renamed = package.source(source).t2m.max("time").rename(name)
+    renamed.to_zarr(dest, mode="w", cluster=cluster.location)
+    cluster.run(source, dest, *NEW, "--overwrite")
+    assert_is_replaced(dest)
+
+
 def test_a_file_that_is_added_while_the_job_runs_is_not_deleted(cluster, source, dest):
     run = ("run", source, dest, f"--cluster={cluster.location}", *NEW, "--overwrite")
     with Held(chunk_path(source, 10)):

@@ -173,7 +173,7 @@ fn first_foreign(
             let key = Path::new(without_temporary_suffix(key));
             written.contains(key) || is_chunk(key, written) || is_bookkeeping(key)
         };
-        if !path.to_str().is_some_and(is_own) {
+        if !written.contains(path.as_path()) && !path.to_str().is_some_and(is_own) {
             return Ok(Some(entry.path()));
         }
         if entry.file_type()?.is_dir()
