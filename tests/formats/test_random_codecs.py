@@ -84,7 +84,11 @@ SETTINGS = {
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_every_codec_of_numcodecs_in_a_variable_and_a_coordinate(tmp_path, cluster, zarr_format):
-    names = numcodecs.registry.codec_registry.keys() - NOT_FOR_NUMBERS
+    # Other packages, such as Kerchunk, add their codecs to the registry when a test imports them.
+    registry = numcodecs.registry.codec_registry
+    names = {name for name in registry if registry[name].__module__.startswith("numcodecs.")}
+    assert names > {"zstd", *SETTINGS}
+    names -= NOT_FOR_NUMBERS
     for name in sorted(names - ({"base64"} if zarr_format == 3 else set())):
         values = np.arange(37) % 3 == 0 if name == "packbits" else np.arange(37) / 7
         codec = {"id": name} | SETTINGS.get(name, {})
