@@ -256,3 +256,7 @@ def test_a_job_is_logged_in_a_few_lines_of_json(new_cluster, tmp_path):
     assert (began["user"], began["dest"], began["sub_shuffles"]) == ("ada", str(dest), 45)
     assert (ended["user"], ended["state"]) == ("ada", "Committed")
     assert len(events) < 20, "nothing is logged for each sub-shuffle"
+
+
+def test_the_page_has_data_as_soon_as_there_is_a_link_to_it(new_cluster):
+    assert ask(new_cluster(1).status()["page"], "/status") is not None

@@ -58,8 +58,7 @@ async fn respond(dashboard: &Dashboard, request: &Parts) -> Result<Response, Sta
         return Err(StatusCode::METHOD_NOT_ALLOWED);
     }
     let path = request.uri.path().trim_start_matches('/');
-    let coordinator = dashboard.node.coordinator();
-    let history = dashboard.history.lock().clone().filter(|_| coordinator.is_some());
+    let (coordinator, history) = (dashboard.node.coordinator(), dashboard.history());
     if path == "metrics" {
         let text = metrics::text(&dashboard.node.worker_status(), history.as_deref());
         return Ok(content("text/plain; version=0.0.4; charset=utf-8", text));

@@ -58,6 +58,15 @@ impl Dashboard {
         Ok(Self { node, keys, history, thumbnail_index, thumbnails })
     }
 
+    /// The history, if this node is the coordinator. A visitor who comes between the election and the
+    /// next periodic snapshot causes the first one.
+    fn history(&self) -> Option<Arc<ClusterHistory>> {
+        let coordinator = self.node.coordinator()?;
+        let first =
+            || Arc::new(ClusterHistory::after(None, Instant::now(), coordinator.snapshot()));
+        Some(self.history.lock().get_or_insert_with(first).clone())
+    }
+
     /// Takes the snapshots that all visitors share, so that visitors never hold up the scheduler.
     pub(crate) async fn sample_periodically(&self) -> Infallible {
         loop {
