@@ -39,21 +39,33 @@ def test_owners_short_of_memory_keep_only_the_top_k_of_a_high_quantile(
     assert chunk_hashes(tmp_path / "small") == chunk_hashes(tmp_path / "ample")
 
 
-@pytest.mark.parametrize("q", [0.9, 0.1])
-def test_top_k_with_upper_bounds_under_the_minimum_memory_and_a_lost_node(tmp_path, new_cluster, q):
-    hours = weather(steps=4000, grid=(60, 80), freq="h")
+# Pruning keeps the shorter tiles too small for a merge. Longer ones are merged about twice.
+# A quantile with less than 7.5% of the values beyond it would have no upper bounds.
+@pytest.mark.parametrize(
+    ("q", "steps", "event"),
+    [
+        (0.9, 4000, "tile_pruned"),
+        (0.1, 4000, "tile_pruned"),
+        (0.92, 8000, "tile_compacted"),
+        (0.08, 8000, "tile_compacted"),
+    ],
+)
+def test_top_k_with_upper_bounds_under_the_minimum_memory_and_a_lost_node(
+    tmp_path, new_cluster, q, steps, event
+):
+    hours = weather(steps=steps, grid=(60, 80), freq="h")
     # In half the cells the answer ties with most values, so no quantile bound filters them out.
     tied = hours["t2m"][:, :, ::2]
     tied.values[abs(tied.values - 280) < 18] = 280
     source = write(hours, tmp_path / "in", {"time": 1})
     request = Request(reduce=(f"quantile:{q}",), by="year", chunks={"lat": 15, "lon": 20})
-    cluster = new_cluster(0, env={"GRIDSHIFT_LOG": log_filter("tile_compacted")})
+    cluster = new_cluster(0, env={"GRIDSHIFT_LOG": log_filter(event)})
     for machine in (2, 3, 4):  # Nodes on one machine would use no upper bounds.
         cluster.add(1, "--threads=1", "--memory=48MiB", f"--listen=127.0.0.{machine}:0")
 
     with Held(chunk_path(source, 2000)):
         job = cluster.submit(source, tmp_path / "out", *request)
-        wait_until(lambda: cluster.events("tile_compacted"), "a merge")
+        wait_until(lambda: cluster.events(event), event)
         cluster.nodes[1].kill()
     cluster.wait(job)
 
