@@ -139,6 +139,21 @@ def test_real_file_sets(tmp_path, cluster, folder):
     np.testing.assert_array_equal(greatest, expected.groupby("time.year").max())
 
 
+def test_a_rechunk_declares_the_default_fill_value_beside_a_missing_value(tmp_path, cluster):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        file.createDimension("step", 4)
+        variable = file.createVariable("t", "f4", ["step"])
+        variable.missing_value = np.float32(-999)
+        variable.set_auto_mask(False)
+        variable[:3] = [1, -999, 3]  # The last is never written.
+
+    cluster.run(tmp_path / "in.nc", tmp_path / "copy", "--chunks=step=2")
+    cluster.run(tmp_path / "copy", tmp_path / "mean", "--over=step", "--reduce=mean")
+
+    np.testing.assert_array_equal(xr.open_zarr(tmp_path / "copy").t, [1, np.nan, 3, np.nan])
+    assert float(xr.open_zarr(tmp_path / "mean").t) == 2
+
+
 def test_variables_in_separate_files_from_python_by_glob_and_by_list(tmp_path, cluster):
     u, v = weather(731).rename(t2m="u"), weather(731).rename(t2m="v") * 2
     u_files, v_files = monthly(tmp_path / "in/u[1]", u, True), monthly(tmp_path / "in/v,", v)

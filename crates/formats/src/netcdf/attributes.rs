@@ -58,10 +58,8 @@ pub(super) fn encoding(
 ) -> Result<Encoding, String> {
     // The NetCDF conventions make the default fill value a missing value. For floats, where it is
     // 9.97e36, it can be nothing else. Writers do use it as data in integers (journal 105).
-    let masks_default = dtype.is_float() && !attributes.contains_key("_FillValue");
-    // Zarr has no such default, so a rechunk must declare it. xarray cannot write a variable with
-    // two different masks, so not beside a `missing_value`.
-    if masks_default && !attributes.contains_key("missing_value") {
+    // Zarr has no such default, so a rechunk must declare it, even beside a `missing_value`.
+    if dtype.is_float() && !attributes.contains_key("_FillValue") {
         let default = StoredNumber::of(dtype, default_fill(dtype)).float();
         attributes.insert("_FillValue".into(), default.into());
     }
@@ -69,11 +67,6 @@ pub(super) fn encoding(
     mask::add_valid_range(&mut encoding, attributes)?;
     if [encoding.scale, encoding.offset].iter().flatten().any(|number| !number.is_finite()) {
         return Err("its scale_factor or add_offset is not finite".into());
-    }
-    if masks_default {
-        encoding.missing.push(default_fill(dtype));
-        encoding.missing.sort_unstable();
-        encoding.missing.dedup();
     }
     // Values are unpacked in the type of the attributes (CF conventions, section 8.1). As in xarray,
     // an offset without a scale, or a wide integer, is unpacked in double precision.
