@@ -206,6 +206,8 @@ class Computation(Schema):
         dest = stores.register(store, options.pop("storage_options", None))
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
+        for check in logical_plan.checks([node for node, _ in self._outputs()]):
+            check()
         plan, node_flags = self._split(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         folder = cluster_folder(cluster, dest)

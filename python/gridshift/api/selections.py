@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import copy
+import functools
 from abc import abstractmethod
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any, Self
 
@@ -13,7 +15,7 @@ import xarray as xr
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.indexers import Nearest, has_gaps, index_selector, label_selector
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_check
 from gridshift.api.take import Take, takes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -48,7 +50,7 @@ class Selections(Computation, Elementwise):
                 variable.check_labels(self._stored(shown), at)
             self = self._select(self._stored(shown), label_selector(at), at, drop)
         if by_xarray:
-            return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), drop)
+            return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), by_xarray, drop)
         return self
 
     def isel(
@@ -60,11 +62,13 @@ class Selections(Computation, Elementwise):
         for shown, at in chosen.items():
             if shown not in by_xarray:
                 self = self._select(self._stored(shown), index_selector(shown, at), at, drop)
-        return self._take_as(lambda it: it.isel(by_xarray), drop) if by_xarray else self
+        return self._take_as(lambda it: it.isel(by_xarray), by_xarray, drop) if by_xarray else self
 
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
         """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
-        return self._take_as(lambda it: it.sortby(variables, ascending=ascending))
+        keys = variables if isinstance(variables, list) else [variables]
+        names = [name for key in keys for name in getattr(key, "dims", [key])]
+        return self._take_as(lambda it: it.sortby(variables, ascending=ascending), names)
 
     def assign_coords(self, coords: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """Gives dimensions new labels, as in `assign_coords(lon=(x.lon + 180) % 360 - 180)`."""
@@ -76,14 +80,34 @@ class Selections(Computation, Elementwise):
                     "  Assign other coordinates to the result."
                 )
             labelled = xr.DataArray(labels, dims=dim, attrs=getattr(labels, "attrs", None))
-            self = self._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
+            self = self._pinned([dim])._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
         return self
 
-    def _take_as(self, select: Callable[[Any], Any], drop: bool = False) -> Self:
+    def _take_as(
+        self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False
+    ) -> Self:
         """The elements that `select` would keep of an xarray object with the same coordinates."""
-        for take in takes(self._template(), select):
+        template, self = self._template(), self._pinned(names)
+        for take in takes(template, select):
             self = self._take(take) if isinstance(take, Take) else self.isel(dict([take]), drop)
         return self
+
+    def _pinned(self, names: Iterable[Any]) -> Self:
+        """A copy that is refused when it is run, if the dimensions `names` have other labels then.
+
+        Positions are worked out from today's labels, and a source may gain files in the meantime.
+        """
+        dims = list(self.sizes)
+        if all(isinstance(name, str) and name in dims for name in names):
+            dims = list(names)
+        check = functools.partial(_check_labels, self, dims)
+        pinned = copy.copy(self)
+        pinned._joint = self._joint and with_check(self._joint, check)
+        pinned._variables = {
+            name: replace(own, node=with_check(own.node, check))
+            for name, own in self._variables.items()
+        }
+        return pinned
 
     def _take(self, take: Take) -> Self:
         positions = {self._stored(shown): own for shown, own in take.positions.items()}
@@ -121,3 +145,16 @@ class Selections(Computation, Elementwise):
         self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
     ) -> Self:
         """The same object with each variable changed, and the chain that yields all of them."""
+
+
+def _check_labels(lazy: Selections, dims: Iterable[Any]) -> None:
+    """Refuses unless `dims` still have the labels that `lazy` has cached."""
+    fresh = copy.copy(lazy)
+    fresh._cached_template = None
+    then, now = lazy._template(), fresh._template()
+    for dim in dims:
+        if dim not in now.dims or not now[dim].variable.equals(then[dim].variable):
+            raise RequestRefused(
+                f"the labels of {dim} have changed since a selection was made from them\n"
+                "  Call gridshift.source again, and repeat the selection."
+            )
