@@ -81,6 +81,26 @@ def test_a_masked_operand_is_nan(archive, cluster):
     assert total.compute(cluster=cluster.location).isnull().all()
 
 
+def mean_unless_all_positive(values, axis=-1):
+    """The sample of a trial is positive, so only real values give float64."""
+    return values.mean(axis, dtype="f4" if (values > 0).all() else "f8")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x, func: x.reduce(func, "time"),
+        lambda x, func: gridshift.apply_ufunc(func, x, input_core_dims=[["time"]]),
+    ],
+)
+def test_a_result_is_rounded_only_to_a_type_that_the_user_gave(call, archive, cluster):
+    x = gridshift.source(archive).x
+    with pytest.raises(gridshift.FunctionFailed, match="float32 of its trial cannot hold"):
+        call(x, mean_unless_all_positive).compute(cluster=cluster.location)
+    rounding = gridshift.function(mean_unless_all_positive, dtype="f4")
+    assert call(x, rounding).compute(cluster=cluster.location).dtype == "f4"
+
+
 def second_largest(values, axis):
     return np.sort(values, axis=axis).take(-2, axis=axis)
 

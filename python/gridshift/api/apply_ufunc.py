@@ -207,13 +207,16 @@ class _Call:
         ]
         made = {dim: sizes[dim] for dims in new.values() for dim in dims}
         lazy = zip(self._variables, (own._template() for own in self._lazy), strict=True)
-        adapter = user_functions.located(self._adapter(over, new, made), lazy)
+        adapter = self._adapter(over, new, made)
+        if not signature.dtypes:
+            stored = [output["dtype"] for output, _ in outputs]
+            adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=stored)
         variables = user_functions.call(
             self._variables,
             outputs,
             over=over,
             whole=sorted(map(self._name, kept)),
-            code=udf.code(adapter, tried),
+            code=udf.code(user_functions.located(adapter, lazy), tried),
         )
         is_bare = not signature.keeps_attrs
         return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]

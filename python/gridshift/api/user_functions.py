@@ -76,6 +76,8 @@ def _reduced(
         tried = udf.try_on_sample(adapter, [template.dtype], sample)
         if dtype is None:
             dtype = tried.results[0][0] if tried.results else np.float64
+            dtypes = [stored_type(dtype, udf.name)]
+            adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     if mean.form.bare:
         output["attributes"] = {}

@@ -161,6 +161,26 @@ def as_array(dataset: Any, *, name: str | None) -> Any:
     return array.rename(name)
 
 
+def unrounded(
+    arguments: Sequence[np.ndarray],
+    region: Region,
+    *,
+    adapter: Callable[..., list[np.ndarray]],
+    dtypes: Sequence[str],
+) -> list[np.ndarray]:
+    """Calls `adapter`, and raises if `dtypes`, which a trial has shown, would round a result."""
+    results = adapter(arguments, region)
+    for result, dtype in zip(results, map(np.dtype, dtypes), strict=True):
+        if dtype.kind != "f" or result.dtype.kind not in "iuf" or result.dtype == dtype:
+            continue
+        if not np.array_equal(result.astype(dtype).astype(result.dtype), result, equal_nan=True):
+            raise TypeError(
+                f"it returned {result.dtype}, which the {dtype} of its trial cannot hold. "
+                "Give the type with gridshift.function(func, dtype=TYPE)."
+            )
+    return results
+
+
 def call_unmasked(func: Callable[..., Any], *arguments: Any) -> Any:
     """Calls `func` for `numpy.vectorize`, which would drop the masks of what it returns."""
     returned = func(*arguments)
