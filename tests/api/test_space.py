@@ -308,6 +308,7 @@ def test_diff(compare, code):
     "code",
     [
         "ds.t.polyfit('time', 1)",
+        "ds.t.sel(time=str(ds.time.dt.year.values[0])).polyfit('time', 1)",
         "ds[['t', 'p']].resample(time='MS').mean().polyfit('time', 1)",
         "model.p.polyfit('time', 1)",
         "ds.p.mean('time').polyfit('lon', deg=1)",

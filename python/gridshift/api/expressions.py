@@ -124,7 +124,7 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
 def _with_text_labels(variable: Variable) -> Form:
     """The form of `variable`, in which text that is no date has selected a scalar."""
     form = variable.form
-    if form.texts:
+    if form.texts and variable.source:  # A literal has no source, and no scalar to find.
         dates = engine.call("describe", variable.source, "--dates")["dates"]
         for dim in form.texts.keys() - dates.keys():
             form = form.with_scalar(dim)
