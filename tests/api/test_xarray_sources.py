@@ -9,7 +9,7 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
-from hypothesis import given, reject, settings
+from hypothesis import example, given, reject, settings
 from hypothesis import strategies as st
 
 import gridshift
@@ -106,6 +106,7 @@ def test_what_was_changed_is_not(home, cluster, copies, opener):
 
 
 @settings(max_examples=25)
+@example("zarr", ["sliced"] * 3)
 @given(st.sampled_from(list(OPENERS)), st.lists(st.sampled_from([*MOVES, *CHANGES]), max_size=3))
 def test_any_steps(home, cluster, opener, steps):
     array = OPENERS[opener](home)["t2m"]
@@ -114,7 +115,11 @@ def test_any_steps(home, cluster, opener, steps):
             array = (MOVES | CHANGES)[step](array)
     except NotImplementedError:
         reject()  # xarray cannot edit an array that is lazily transposed.
-    assert_same(array, cluster)
+    if array.size:
+        assert_same(array, cluster)
+    else:
+        with pytest.raises(gridshift.RequestRefused, match="empty"):
+            assert_same(array, cluster)
 
 
 def test_files_that_are_decoded_or_joined_otherwise(home, cluster, copies):
