@@ -25,7 +25,7 @@ Seconds, at d48cbbdb with the switches of f5176580. These VMs drifted by a fifth
 
 ## The choice
 
-Four links, a window of 104 frames for eight threads (11f7a3ef), and a committing attempt counts as holding no space (1e762a7b). Nodes of one thread keep their link and their window.
+Four links, a window of 104 frames for eight threads (11f7a3ef), and a committing attempt counts as holding no shards (1e762a7b, corrected in [113](113-new-seeds.md)). Nodes of one thread keep their link and their window.
 More batches in flight were left out, since they delay the bounds. On 8 other VMs:
 
 | | Later runs, s | Cores busy | Received, MB/s |

@@ -118,6 +118,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [110](110-one-node-in-two-gangs.md) Wide gangs, and the node that was in two of them
 - [111](111-spreading-lost-shards.md) A lost owner's shards all went to one node
 - [112](112-eight-cores.md) Why machines of eight cores idled
+- [113](113-new-seeds.md) A deadlock, and a time limit that is too short, from 21,000 new seeds
 - [115](115-coding-the-bitmaps.md) Coding the bitmaps, and where the bytes really were
 - [116](116-pruning.md) The start: owners prune what they hold
 - [117](117-bytes-under-load.md) Bytes that depended on the machine's load

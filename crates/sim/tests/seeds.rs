@@ -140,6 +140,13 @@ fn every_promise_is_kept_when_statistics_are_precomputed() {
     assert_passed_and_covered(&sweep(7000..7300, Scenario::draw_with_precomputing, &patterns));
 }
 
+/// A leader gave up, its attempt counted as holding nothing, and the next took the memory that
+/// either needed for a shard (journal 113).
+#[test]
+fn a_second_attempt_leaves_room_for_shards_when_a_leader_gives_up() {
+    assert_eq!(run(&Scenario::draw(1_250_404)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

@@ -121,11 +121,16 @@ pub(crate) fn offers(state: &ClusterState, job: JobId, position: usize) -> Vec<O
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
         let mut is_read_ahead = false;
         for running in state.attempts.on_node(id) {
-            // Members of a gang that is committing have staged their shards, and hold none.
-            if running.is_copy() || running.progress.is_committing {
+            if running.is_copy() {
                 continue;
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
+            if running.progress.is_committing {
+                // The members hold no shards, but keep their minimum, and go on if the leader fails.
+                // Two minimums that leave no room for a shard would wait for each other for ever.
+                allocated.min_memory_bytes += demand.min_memory_bytes;
+                continue;
+            }
             allocated += demand;
             // The job's own attempts may not have been raised to its position yet.
             let is_ahead = running.position <= position || running.job() == job;
