@@ -44,6 +44,11 @@ cost is a product of two numbers of sub-shuffles. `x - x.mean("time")` in hourly
 So a stage that writes or reads an intermediate output is cut into at most 64, which still leaves one for each year of a 45-year archive.
 The exception is a result with a Zarr group for each period, which needs a sub-shuffle for each.
 
+At first only a stage that writes a result made this check. In seeds 1600649 and 1600668 of `--draw=formulas`, a stage in the middle then
+committed an intermediate output from the new chunk and an output of the old one. No result was wrong, since the last stage saw the change and
+failed the job. But the job did all its other work first, and the oracle has no bytes to compare such an output with. Now every dependent stage
+checks. That costs a stage in the middle the listings that it would make if it wrote a result, which has not been timed.
+
 ## What the simulation found
 
 It draws random graphs, runs them under faults, and compares them with a naive evaluation. No value was wrong, but two things were.

@@ -74,6 +74,34 @@ fn a_chunk_that_changes_between_two_stages_fails_the_job() {
         if error.contains("t2m/c/1000/0/0 has changed since stage 0"))));
 }
 
+/// The second of three stages reads the source and the first stage's output. It must not commit.
+#[test]
+fn an_intermediate_output_never_mixes_two_versions_of_a_chunk() {
+    let input = || Box::new(Formula::Input);
+    let below_maximum =
+        Formula::Binary("subtract", input(), Formula::OverTime("max", None, input()).into());
+    let median = Formula::OverTime("median", None, below_maximum.into());
+    let above = Formula::Binary("subtract", input(), median.into());
+    let formulas = vec![Formula::OverTime("min", Some(Period::Month), above.into())];
+    let scenario = |chunk_fault| {
+        let workload = Workload { formulas: formulas.clone(), chunk_fault, ..Workload::of(None) };
+        Scenario::fault_free(1, workload)
+    };
+    let committed_s = run(&scenario(None)).times_s(&pattern!(ManifestWritten { .. }))[0];
+    let just_after = std::time::Duration::from_secs_f64(committed_s + 0.001);
+    let report = run(&scenario(Some(ChunkFault::Rewritten(just_after))));
+    assert_eq!(report.violation, None);
+    let failed_s = report.times_s(&pattern!(UserTold(JobState::Failed)))[0];
+    assert!(report.times_s(&pattern!(ManifestWritten { .. }))[1] > failed_s);
+}
+
+#[test]
+fn seeds_that_once_broke_a_promise_keep_it() {
+    for seed in [1_600_649, 1_600_668] {
+        assert_eq!(run(&Scenario::draw_with_formulas(seed)).violation, None, "seed {seed}");
+    }
+}
+
 /// Formulas that are this short differ in little, so each pair that differs in one step tests that step.
 #[test]
 fn plans_with_different_answers_never_share_a_hash() {

@@ -2,7 +2,7 @@
 //!
 //! A leader checks that its own inputs did not change while they were read. But two stages read at
 //! different times, so a chunk that both read could be in two versions in one cell of the result.
-//! The stage that writes the result therefore checks the earlier stages' inputs once more.
+//! Each dependent stage therefore checks the earlier stages' inputs once more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +14,10 @@ use crate::pipeline::Origin;
 /// The most sub-shuffles whose inputs one later sub-shuffle rechecks. Its task holds theirs.
 const MAX_RECHECKED_SUB_SHUFFLES: u64 = 512;
 
-/// For each of `stages` that writes a result, those that it depends on, directly or not, and that
-/// read a variable which it or another of them reads too.
+/// For each of `stages`, those that it depends on, directly or not, and that read a variable which
+/// it or another of them reads too.
 pub(super) fn rechecked_stages(stages: &[Stage]) -> Result<Vec<BTreeSet<usize>>, InvalidRequest> {
     let rechecked = |(index, stage): (usize, &Stage)| {
-        if stage.outputs.iter().all(|output| output.result.is_none()) {
-            return Ok(BTreeSet::new());
-        }
         let mut readers = BTreeMap::<_, BTreeSet<_>>::new();
         for involved in with_ancestors(stages, index) {
             for variable in stages[involved].variables() {
