@@ -49,9 +49,14 @@ impl Finalizer {
 
         // A new snapshot, since the job's clock has run on.
         let Some(job) = self.snapshot(id) else { return };
-        let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
+        let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
         if reason.state == JobState::Committed {
-            self.remove_intermediates(&job).await;
+            match self.remove_intermediates(&job).await {
+                Ok(()) => {}
+                // As with staged files, only a failure makes the user run the request again.
+                Err(error) if error.is_transient() => reason = EndReason::failed(&error),
+                Err(error) => tracing::warn!(%error, "intermediate results are left in DEST"),
+            }
         }
         let job = self.add_manifests(job, fence).await;
         let status = job.final_status(Instant::now(), &reason);
@@ -65,16 +70,13 @@ impl Finalizer {
         }
     }
 
-    /// Removes what only the stages of `job` read. Its result is complete, and a failure here does
-    /// not change that: the next run of the request tries again.
-    async fn remove_intermediates(&self, job: &Job) {
+    /// Removes what only the stages of `job` read. Its result must be complete.
+    async fn remove_intermediates(&self, job: &Job) -> Result<(), gridshift_storage::Error> {
         let record = job.record();
-        if let Some(claim) = record.claim.filter(|_| job.plan().physical.has_intermediates())
-            && let Ok(dest) = self.context.destination(&record.submission.dest)
-            && let Err(error) = dest.remove_intermediates(claim).await
-        {
-            tracing::warn!(%error, "intermediate results are left in DEST");
-        }
+        let Some(claim) = record.claim.filter(|_| job.plan().physical.has_intermediates()) else {
+            return Ok(());
+        };
+        self.context.destination(&record.submission.dest)?.remove_intermediates(claim).await
     }
 
     fn snapshot(&self, id: JobId) -> Option<Job> {
