@@ -109,6 +109,13 @@ fn every_promise_is_kept_when_jobs_read_one_source() {
     assert_passed_and_covered(&sweep(7000..7300, Scenario::draw_with_shared_source, &patterns));
 }
 
+/// A coordinator is paused while it claims DEST. It resumes after the user has cancelled that job,
+/// removed DEST and submitted again to its successor.
+#[test]
+fn a_replaced_coordinator_does_not_fence_off_a_newer_job() {
+    assert_eq!(run(&Scenario::draw_with_shared_source(1_450_270)).violation, None);
+}
+
 #[test]
 fn every_promise_is_kept_when_kept_blocks_are_replayed() {
     let patterns = [

@@ -86,10 +86,26 @@ impl Destination {
         job: u64,
         format: &dyn MetadataFormat,
     ) -> Result<Claim> {
+        self.claim_if(request_hash, metadata, job, format, async { Ok(()) }).await
+    }
+
+    /// Like [`Self::claim`], but awaits `may_take_over` before it joins another job's claim. A caller
+    /// that has been paused can so find out that it was replaced, before it fences off a newer job.
+    pub async fn claim_if<E: From<Error>>(
+        &self,
+        request_hash: u128,
+        metadata: &ResultMetadata,
+        job: u64,
+        format: &dyn MetadataFormat,
+        may_take_over: impl Future<Output = Result<(), E>>,
+    ) -> Result<Claim, E> {
         let (id, resumed) = match self.inspect(request_hash).await? {
             Some(id) => (id, true),
             None => (self.create_claim(request_hash, metadata, job).await?, false),
         };
+        if id != job {
+            may_take_over.await?;
+        }
         let contents = ResultContents::of(metadata, format);
         if resumed {
             self.check_metadata(id, &contents, format).await?;

@@ -239,7 +239,8 @@ impl SubmissionPipeline {
             None
         } else {
             context.scope.host().stores().check_writable(&real_dest).await?;
-            Some(dest.claim(hash, &metadata, id.0, gridshift_formats::metadata_format()).await?)
+            let format = gridshift_formats::metadata_format();
+            Some(dest.claim_if(hash, &metadata, id.0, format, context.lease.confirm()).await?)
         };
         let term = context.lease.term();
         let record = JobRecord {
