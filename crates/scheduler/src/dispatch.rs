@@ -208,9 +208,12 @@ impl DispatchRound<'_> {
             let ClusterState { attempts, jobs, .. } = self.state;
             let is_running = |index| attempts.of_job(id).any(|running| running.index() == index);
             let index = jobs.active_mut(id)?.next_sub_shuffle(is_running)?;
-            if let Err(reason) = self.start(NextSubShuffle { job: id, index, position }) {
+            let next = NextSubShuffle { job: id, index, position };
+            if let Err(reason) = self.start(next) {
                 return Some(reason);
             }
+            // A copy, or a wait for another job, also ends the wait for a larger node.
+            self.limit_wait_for_larger_node(next, false);
         }
     }
 
