@@ -187,6 +187,11 @@ impl User {
             (&["be reached", "not reach", "after another was lost"], excuses.was_stranded),
             (&["no node that is left"], excuses.allow_failure(submitted, now)),
             (&["no plan fits"], excuses.allow_refusal(submitted, now)),
+            // This is how "no plan fits" is worded if the largest known node has lost its disk.
+            (
+                &["does not fit without them"],
+                excuses.allow_refusal(submitted, now) && world.has_had_a_bad_disk(),
+            ),
             (&["scratch"], excuses.was_stranded && world.has_had_a_bad_disk()),
         ];
         let is_excused = causes

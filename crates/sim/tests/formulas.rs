@@ -97,8 +97,11 @@ fn an_intermediate_output_never_mixes_two_versions_of_a_chunk() {
 
 #[test]
 fn seeds_that_once_broke_a_promise_keep_it() {
-    for seed in [1_600_649, 1_600_668] {
+    for seed in [1_600_649, 1_600_668, 1_600_672] {
         assert_eq!(run(&Scenario::draw_with_formulas(seed)).violation, None, "seed {seed}");
+    }
+    for seed in [1_700_990, 1_701_082] {
+        assert_eq!(run(&Scenario::draw_with_gaps(seed)).violation, None, "seed {seed}");
     }
 }
 
