@@ -19,6 +19,7 @@ A leader that gives up reports the same state, and its attempt then goes on unde
 |---|---|
 | Tell giving up from committing | A leader can also die while it commits. |
 | Count a committing attempt in full again | It gives up the overlap that 112 gained. |
-| **Count its minimum memory, but not its shards** | Chosen. The later attempt then always has room for its shards, so it ends and frees the space. |
+| Count its minimum memory, but not its shards (9f22f85a) | That too held back a year whose shards need no memory. |
+| **Count its minimum memory only against shards that need memory** | Chosen. The later attempt then always has room for its shards, so it ends and frees the space. |
 
 A limit that often fails for a harmless reason hides the one failure that matters. Each of the 45 had to be run again to find it.

@@ -70,8 +70,10 @@ pub(crate) struct Offer {
     core_share: f64,
     /// Below 1 if the node takes turns at the machine's cores with its other nodes.
     time_share: f64,
-    /// The demand of all attempts on the node.
+    /// The demand of the attempts on the node, but for those that are committing.
     allocated: ResourceDemand,
+    /// The minimum memory of the attempts that are committing. They hold no shards.
+    committing_bytes: u64,
     /// The load of this job and of those ahead of it in the queue, on the node or on its machine,
     /// whichever is higher. The other jobs yield to this one, or need another resource.
     pub(super) load_ahead: f64,
@@ -106,9 +108,13 @@ impl Offer {
         let mut total = self.allocated;
         total += ResourceDemand::of(sizing, width, self.capacity);
         let fits_scratch = total.tile_bytes <= usable(self.capacity.scratch_bytes);
-        let in_memory_bytes = if fits_scratch { 0 } else { total.max_in_memory_bytes };
-        self.allocated.min_memory_bytes == 0
-            || total.min_memory_bytes + in_memory_bytes <= usable(self.capacity.usable_bytes())
+        // A committing attempt goes on if its leader fails. If its minimum then left no memory for a
+        // shard, both attempts would wait for ever (journal 113).
+        let (in_memory_bytes, kept_bytes) =
+            if fits_scratch { (0, 0) } else { (total.max_in_memory_bytes, self.committing_bytes) };
+        let needed_bytes = total.min_memory_bytes + in_memory_bytes + kept_bytes;
+        self.allocated.min_memory_bytes + kept_bytes == 0
+            || needed_bytes <= usable(self.capacity.usable_bytes())
     }
 }
 
@@ -119,16 +125,14 @@ pub(crate) fn offers(state: &ClusterState, job: JobId, position: usize) -> Vec<O
         let machine_load = machines.entry(machine).or_default();
         machine_load.add_node(core_share);
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
-        let mut is_read_ahead = false;
+        let (mut is_read_ahead, mut committing_bytes) = (false, 0);
         for running in state.attempts.on_node(id) {
             if running.is_copy() {
                 continue;
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             if running.progress.is_committing {
-                // The members hold no shards, but keep their minimum, and go on if the leader fails.
-                // Two minimums that leave no room for a shard would wait for each other for ever.
-                allocated.min_memory_bytes += demand.min_memory_bytes;
+                committing_bytes += demand.min_memory_bytes;
                 continue;
             }
             allocated += demand;
@@ -148,6 +152,7 @@ pub(crate) fn offers(state: &ClusterState, job: JobId, position: usize) -> Vec<O
             core_share,
             time_share: 1.0,
             allocated,
+            committing_bytes,
             load_ahead,
             is_read_ahead,
             last_placement,
