@@ -206,6 +206,14 @@ def test_operands_with_other_labels_are_refused(libraries, code):
         eval(code, dict(libraries[1])).plan()
 
 
+def test_groups_of_a_descending_coordinate_keep_its_order(tmp_path):
+    held = xr.Dataset({"t": (("lat", "lon"), [[1.0, 2], [4, 8], [16, 32]])}, {"lat": [30, 0, -30]})
+    held.to_zarr(tmp_path / "in")
+    grouped = gridshift.source(tmp_path / "in").t.groupby("lat").max(...)
+    xr.testing.assert_equal(grouped.compute(), held.t.groupby("lat").max(...))
+    assert float(grouped.sel(lat=30).compute()) == 2
+
+
 def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
     def forecast(name, units):
         step = xr.Variable("step", [0, 1, 2], {"units": units})

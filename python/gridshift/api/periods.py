@@ -88,7 +88,10 @@ def chunk_period(frequency: Any) -> str:
 
 def given_key(group: xr.DataArray) -> dict[str, Any]:
     """The key that groups by the values of `group`, which has one dimension and a name."""
-    codes, labels = pd.factorize(group.values, sort=True)
+    # xarray keeps the order of a dimension's own coordinate if that strictly descends.
+    index = pd.Index(group.values)
+    descends = group.dims == (group.name,) and index.is_unique and index.is_monotonic_decreasing
+    codes, labels = pd.factorize(group.values, sort=not descends)
     kind = {"i": "integers", "u": "integers", "f": "floats"}.get(labels.dtype.kind)
     if kind is None and all(isinstance(label, str) for label in labels):
         kind = "text"
