@@ -38,7 +38,9 @@ def test_a_row_for_cdo(folder, cluster, tmp_path, theirs, ours):
     lazy = eval(ours, {"x": x, "y": y, "np": np, "gridshift": gridshift})
     lazy.to_netcdf(tmp_path / "ours.nc", cluster=cluster.location, codec="none")
 
-    found, expected = (xr.load_dataset(tmp_path / name).v for name in ("ours.nc", "cdo.nc"))
+    found = xr.load_dataset(tmp_path / "ours.nc").v
+    # CDO 2.1.1 sometimes labels the seasons of `yseasmax` with numbers that are no dates.
+    expected = xr.load_dataset(tmp_path / "cdo.nc", decode_times=False).v
     found = found.transpose(..., "lat", "lon", missing_dims="ignore")
     # The areas of CDO's cells are not quite the cosine.
     tolerance = 1e-4 if "fldmean" in theirs else 1e-9
