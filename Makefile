@@ -35,6 +35,8 @@ DIFFERENTIAL_TESTS := tests/api tests/formats tests/results
 COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py tests/formats/test_masks.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
+# Only these files are collected for the tests that run alone, since some others need the newer environment.
+ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
 .PHONY: build build-both demo docs wheel test-wheel test-aarch64 test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
@@ -73,7 +75,7 @@ docs: build .venv/.tested
 
 test: tools slurm chromium cdo strace lint
 	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
-	.venv/bin/pytest -m alone
+	.venv/bin/pytest -m alone $(ALONE_TESTS)
 
 lint: .venv/.tested .tools/bin/cargo-deny
 	cargo fmt --all --check
@@ -89,7 +91,7 @@ test-rust: .tools/bin/versitygw
 
 test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo strace
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
-	.venv/bin/pytest -m alone
+	.venv/bin/pytest -m alone $(ALONE_TESTS)
 
 # The Python tests that may share the machine. They wait more than they compute (journal 107).
 pytest-oldest: build-both $(SCIENCE)/.synced

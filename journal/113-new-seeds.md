@@ -23,3 +23,19 @@ A leader that gives up reports the same state, and its attempt then goes on unde
 | **Count its minimum memory only against shards that need memory** | Chosen. The later attempt then always has room for its shards, so it ends and frees the space. |
 
 A limit that often fails for a harmless reason hides the one failure that matters. Each of the 45 had to be run again to find it.
+
+## Dependent stages and takeovers
+
+Seven more seeds broke other promises. None committed a wrong result, and six are fixed and kept as tests.
+
+- A middle stage could commit an intermediate output that mixed two versions of the source. Only the last stage noticed. Now every dependent stage checks.
+- Intermediate files stayed if DEST could not be listed at the end. The job now fails, and a resume removes them.
+- A paused former coordinator fenced off a newer job. It now confirms its lease first, which narrows that race and does not close it.
+- Two jobs failed for lack of a large node. One timer ran while its job waited for another. The other refusal was right, and the checker did not know its wording.
+- Seed 1150932 is open. A job was refused while its only large nodes were paused or unreachable, which the checker should probably excuse.
+
+## The promise check afterwards
+
+At a9a4f2d5, on 16 VMs with forty users: three partitions, a pause, two destroyed machines, and three power losses, one of them on every node. All 41 checks held for 760 jobs.
+A first run was void, because the clients' one machine used up its 16,384 ports. The second allowed ports to be reused, with the same seed and faults.
+The first showed one thing all the same: a `status` that cannot reach the store prints `"state": "failed"`, with no job id, while its job goes on.
