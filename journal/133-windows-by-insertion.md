@@ -28,7 +28,7 @@ machine, which had no instruction counters. All runs wrote the same bytes.
 | Insertion, with rows prefetched (kept) | 17.2, 20.1 | 8.9, 11.5 | 6.3 |
 
 User time falls by about 43%. System time is mostly page faults and waking threads, and shows no change beyond its noise. The prefetch's gain shows only in the profile.
-The time of the whole job was not measured again.
+The whole job later took 18.7 to 19.7 s, on other machines ([journal 132](132-climatology-speed.md#beside-dask)).
 
 Sharing sorted lists between neighbouring days was not built. It could save at most the 6.3 s. Ten times xclim's speed would be about 1 s, and merely reading
 this input takes 2 s, so no kernel can reach that aim on this input.

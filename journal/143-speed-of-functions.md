@@ -6,7 +6,7 @@ With a NumPy function on compressed input: three times as fast as Dask's P2P rec
 
 ## What was measured
 
-**Only on a machine that other work kept at a load of about 50 on 32 cores, and at a quarter of the benchmark's size.** Take the times as a hint. The mean of the 24 hottest hours,
+**At first only on a machine that other work kept at a load of about 50 on 32 cores, and at a quarter of the benchmark's size.** Take the times as a hint. The mean of the 24 hottest hours,
 on 150 x 300 cells with zstd (3.2 GB decoded) and 8 cores, at 63962ec. Runs alternated, every answer equalled Dask's, and Dask had zarrs and the better of two tiles.
 
     make bench-function BENCH='--grid 150 300 --cores 8 --memory 2GiB 4GiB --functions hottest_hours'
@@ -30,4 +30,10 @@ In one more run of each year, the client took 0.4 s for the schema and the trial
 The node used 13.6 core-seconds, and its children 4.9, of which the function had 2.2. Every value must be gathered, as in a rechunk, which is only twice as fast as Dask's ([speed](../docs/speed.md)).
 
 That run had 17 children for 9 CPU permits: a leap year's tiles did not fit the shared memory of the year before. Shared memory is now rounded up, and a child that is too small is ended.
-The gain is not measured. Not tried: starting children while the input is read, and the full size on a quiet machine, where the fixed costs count for a quarter as much.
+The gain is not measured. Not tried: starting children while the input is read.
+
+## The full size on a quiet machine
+
+[speed.md](../docs/speed.md) has the table, at 671b39a2. The fixed costs count for a quarter as much there, so a better ratio was expected. It is no better: 1.2 to 1.7 times.
+Gridshift spills 2.4 to 3.7 GB with budgets of 4 and 6 GiB, and the function takes only 3 to 14% of the cores' time. Dask's trials with tiles of 38 and 75 cells took 10.1 to 11.9 s.
+The count of hot hours over both years together was not run.

@@ -110,7 +110,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
 - [130](130-groups-by-keys.md) Groups by keys: sections, windows at the owner, and any frequency
 - [131](131-anomalies.md) Anomalies: readers hold the climatology
-- [132](132-climatology-speed.md) The first times of climatologies: windows are slow, and Dask was not measured
+- [132](132-climatology-speed.md) The first times of climatologies: windows are slow, and Dask needs large tasks
 - [133](133-windows-by-insertion.md) Short windows are selected by insertion, and where the time of anomalies goes
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [106](106-shared-reads.md) Waiting jobs share a read, by the means of precomputing
