@@ -20,6 +20,18 @@ That was too strict. Behind three equal, full links a healthy node was excluded 
 what the others' do, and they receive from one reader only, one frame at a time. Counting lone frames for all but the slowest reader (b3b2953) passed in a debug build, and failed again in a release build.
 Counting all of them hid the simulated slow link. So lone frames now count only when deciding whether to move the shards of a member that has no batches, and so cannot have sent them.
 
+That fix (d48cbbdb) also dropped b3b2953's count, and a link that had become ten times slower then often went unnoticed: with fewer bytes to send, its frames too arrive one at a time.
+The test of that case failed in 12 of 24 runs side by side. The clock now has both: lone frames count for all but the slowest reader, and that reader's only for the decision above.
+
+| | Slow link: runs that failed | Equal links |
+|---|---|---|
+| No lone frames count | 12 of 24 | 0 of 24 |
+| An owner with twice the median's time, lone frames included, gets a low estimate | 3 of 24 | not run |
+| And at 1.25 times it gets no batches | 8 of 48, and three starved a healthy node | not run |
+| **Both counts** | **2 of 48** | 0 of 24 |
+
+So `test_node_slowed_tenfold_while_reading_has_its_work_moved` can still fail, when the slow link is noticed a year late.
+
 ## When to move shards
 
 `cargo run -p gridshift-sim --example stragglers` has the cases. Six nodes, 8,000 hours, and one node with ten times slower cores unless stated.

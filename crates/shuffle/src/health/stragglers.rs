@@ -59,7 +59,7 @@ pub(crate) struct Pace {
     pub load: u64,
     /// The member's busy time with any work of the attempt.
     pub busy: Duration,
-    /// The time in which the member's only work was to receive one frame.
+    /// The time in which the member's only work was to receive one frame of its slowest reader.
     pub receiving_alone: Duration,
     /// The member's busy time with its shards, since the last tick.
     pub owning_since_tick: Duration,

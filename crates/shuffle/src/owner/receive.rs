@@ -39,7 +39,7 @@ impl Owner {
         if !(HEADER_LEN as u64..=context.sizing().frames.max_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let _arriving = context.report_state.begin_owning(Work::Arrival);
+        let _arriving = context.report_state.begin_owning(Work::Arrival(incoming.header.reader));
         let credit = async {
             self.wait_for_feedback().await;
             context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await

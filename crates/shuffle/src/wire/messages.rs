@@ -177,7 +177,7 @@ pub(crate) struct Report {
     pub busy: Duration,
     /// The part of `busy` in which the member worked on its shards.
     pub owning: Duration,
-    /// For how long the member's only work was to receive one frame. That is no part of `busy`.
+    /// For how long the member's only work was to receive one frame of its slowest reader. That is no part of `busy`.
     pub receiving_alone: Duration,
     pub costs: Costs,
     pub cache_hits: CacheHits,

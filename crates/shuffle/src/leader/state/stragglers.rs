@@ -16,7 +16,7 @@ const PAIR_PATIENCE: u32 = 4;
 pub(super) struct Baseline {
     /// The median owner's busy time since shards were last assigned.
     usual: Duration,
-    /// The same, but with the time in which an owner only received one frame.
+    /// The same, but with the time in which an owner only received one frame of its slowest reader.
     occupied: Duration,
     /// The median owner's busy time before shards were last assigned, on shards that the owners
     /// still hold.
