@@ -105,10 +105,10 @@ mod tests {
         advance(second).await;
         drop(task);
         advance(second).await;
-        assert_eq!((clock.elapsed(), clock.receiving_alone()), (3 * second, 2 * second));
+        assert_eq!((clock.elapsed(), clock.receiving_alone()), (3 * second, second));
         drop(arrival);
         advance(second).await;
-        assert_eq!(clock.elapsed(), 3 * second);
+        assert_eq!((clock.elapsed(), clock.receiving_alone()), (3 * second, 2 * second));
     }
 
     #[tokio::test(start_paused = true)]
