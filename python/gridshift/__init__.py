@@ -46,6 +46,7 @@ from gridshift.errors import (
     StoreFailed,
     UnknownName,
 )
+from gridshift.manage import delete, share
 from gridshift.udf.function import function
 
 __all__ = [
@@ -83,9 +84,11 @@ __all__ = [
     "climate",
     "corr",
     "cov",
+    "delete",
     "function",
     "merge",
     "open",
+    "share",
     "source",
     "where",
 ]

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 import support
 
@@ -94,23 +95,47 @@ def reverse_values(file):
     file.write_bytes(forged)
 
 
+def assert_is_finished(job):
+    job.run()
+    expected = (job.input.v > job.input.u.quantile(0.9, "time")).resample(time="YS").sum()
+    xr.testing.assert_equal(xr.open_zarr(job.dest).v, expected)
+    assert support.gridshift("verify", job.dest)["complete"]
+    assert not job.intermediates()
+
+
 @pytest.mark.parametrize(
     "damage",
-    [
-        reverse_values,
-        lambda file: file.write_bytes(bytes(file.stat().st_size)),
-        lambda file: file.write_bytes(bytes(1 << 20)),
-        lambda file: file.unlink(),
-    ],
-    ids=["forged", "zeroed", "huge", "deleted"],
+    [reverse_values, lambda file: file.write_bytes(bytes(file.stat().st_size))],
+    ids=["forged", "zeroed"],
 )
 def test_a_changed_intermediate_file_fails_the_job(job, damage):
-    damage(job.intermediates()[0])
+    damage(damaged := job.intermediates()[0])
 
     error = job.run(status=1)["error"]
     assert "intermediate" in error.replace(str(job.dest), "")
     assert "remove" in error
     assert (xr.open_zarr(job.dest).v_count.sel(time="2022") == -1).all()
+
+    damaged.unlink()
+    assert_is_finished(job)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [lambda file: file.write_bytes(bytes(1 << 20)), lambda file: file.unlink()],
+    ids=["huge", "deleted"],
+)
+def test_a_lost_intermediate_file_is_computed_again(job, damage):
+    damage(job.intermediates()[0])
+    assert_is_finished(job)
+
+
+def test_a_lost_intermediate_file_is_not_computed_again_from_other_input(job):
+    job.intermediates()[0].unlink()
+    zarr.open_array(job.source / "u", mode="r+")[:100] = 99
+
+    assert "other values" in job.run(status=1)["error"]
+    assert len(job.intermediates()) == 1
 
 
 def test_ddof_for_all_reductions_and_for_one_resume_each_other(cluster, tmp_path):

@@ -11,9 +11,9 @@ import pytest
 import xarray as xr
 
 import gridshift as package
-from support import BINARY, gridshift, start, tree_hashes, wait_until
+from support import BINARY, files, gridshift, start, tree_hashes, wait_until
 from support.data.archives import chunk_path, weather, write
-from support.faults import Held
+from support.faults import Gate, Held
 
 OLD, NEW = ("--by=year", "--reduce=min"), ("--by=month", "--reduce=max")
 EXPECTED = {
@@ -131,6 +131,7 @@ def test_a_killed_client_whose_job_goes_on_and_a_killed_node(new_cluster, source
     [
         *("notes.txt", "t2m/notes.txt", "mine/zarr.json", "c/0", "t2m/c/0.bak", "t2m/c/0/a.txt"),
         *("__gridshift/notes.txt", "__gridshift/0123456789abcdef/notes.txt", None),
+        *("t2m/c/7", "t2m/c/0/0/7", "time/c/1"),
     ],
 )
 def test_nothing_but_a_result_is_deleted(cluster, source, dest, foreign):
@@ -180,9 +181,41 @@ def test_a_link_stays_a_link_and_a_result_may_replace_its_own_source(cluster, de
     assert xr.open_zarr(dest).t2m.equals(weather().t2m.min("time"))
 
 
-def test_an_object_store_is_refused(source):
-    refused = gridshift("run", source, "s3://bucket/out.zarr", "--overwrite", status=2)
-    assert "cannot overwrite" in refused["error"]
+@pytest.mark.parametrize(
+    ("request_held", "letting", "seen"),
+    [
+        (rb"PUT \S*/out.zarr/__gridshift/claim", 0, OLD),
+        (rb"POST \S*delete", 3, None),
+        (rb"PUT \S*/out.zarr/__gridshift/claim", 1, None),
+        (rb"PUT \S*/out.zarr/t2m/c/", 2, None),
+        (rb"PUT \S*/out.zarr/zarr.json", 0, None),
+        (rb"PUT \S*gridshift-new/__gridshift/claim", 0, NEW),
+    ],
+    ids=["tombstone", "deleting", "claim", "chunks", "root", "cleanup"],
+)
+def test_a_kill_in_a_bucket_leaves_no_mixture(s3, new_cluster, source, request_held, letting, seen):
+    nodes, dest = new_cluster(1, env=s3.env), s3.path(url := f"{s3.bucket()}/results/out.zarr")
+    run = ("run", source, url, f"--cluster={nodes.location}", "--overwrite")
+    gridshift(*run, *OLD, env=s3.env)
+    with Gate(s3, request_held, letting) as gate:
+        client = start(*run, *NEW, env=gate.node_env(), stdout=subprocess.DEVNULL)
+        gate.wait_for_sender()
+        client.kill()
+        client.communicate()
+    assert (held_request(dest) if (dest / "zarr.json").exists() else None) == seen
+
+    assert gridshift(*run, *NEW, env=s3.env)["input_chunks"] == 0
+    assert held_request(dest) == NEW
+    assert files(dest.parent) == files(dest)
+
+
+def test_in_a_bucket_nothing_but_a_result_is_deleted(s3, source):
+    dest = s3.path(url := f"{s3.bucket()}/out.zarr")
+    gridshift("run", source, url, *OLD, env=s3.env)
+    (dest / "t2m/c/7").write_text("the only copy")
+    refused = gridshift("run", source, url, *NEW, "--overwrite", env=s3.env, status=2)
+    assert "no Gridshift job wrote" in refused["error"]
+    assert held_request(dest) == OLD
 
 
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):

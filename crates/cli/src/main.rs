@@ -3,8 +3,8 @@
 //! ```text
 //!   up ─► launch (this machine, Slurm, Dask) ─► node, node, node ◄─┐
 //!                                                                  │ found through CLUSTER
-//!   run, wait, cancel, status, precompute, down ─► client ─────────┘
-//!   plan, describe, verify, synth, token, allow ─► the stores alone
+//!   run, wait, cancel, status, precompute, share, down ─► client ──┘
+//!   plan, describe, verify, delete, synth, token, allow ─► the stores alone
 //! ```
 //!
 //! **Invariant.** There is one way to run a job: a `run` without a cluster starts the same nodes,
@@ -23,7 +23,9 @@ use gridshift_tuning::{TUNING_VARIABLE, Tuning, TuningError};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    commands::{access, doctor, inspect, job, node, precompute, reductions, schema, status, synth},
+    commands::{
+        access, doctor, inspect, job, node, precompute, reductions, results, schema, status, synth,
+    },
     output::{ExitState, Output},
 };
 
@@ -68,6 +70,10 @@ enum Command {
     Reductions,
     /// Check the chunks of DEST against its manifests, and say what is missing
     Verify(inspect::VerifyCommand),
+    /// Delete the result at DEST, and nothing else; the same command finishes an interrupted one
+    Delete(results::DeleteCommand),
+    /// Say which other accounts may read a result that a shared cluster wrote for you
+    Share(results::ShareCommand),
     /// Write a synthetic hourly t2m as Zarr
     Synth(synth::SynthCommand),
     /// Check a site before its first job: stores, ports, scratch speed and read bandwidth
@@ -115,10 +121,11 @@ fn main() -> ExitCode {
     let output = cli.output;
     if let Err(error) = show_tuning(&cli) {
         return output
-            .error(&output::UsageError(format!("{TUNING_VARIABLE}: {error}")).into())
+            .error(&output::UsageError(format!("{TUNING_VARIABLE}: {error}")).into(), false)
             .into();
     }
-    execute(cli.command, output).unwrap_or_else(|error| output.error(&error)).into()
+    let only_asks = matches!(cli.command, Command::Status(_) | Command::Wait(_));
+    execute(cli.command, output).unwrap_or_else(|error| output.error(&error, only_asks)).into()
 }
 
 fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
@@ -144,6 +151,8 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Describe(describe) => describe.execute(output).await,
             Command::Reductions => Ok(reductions::list(output)),
             Command::Verify(verify) => verify.execute(output).await,
+            Command::Delete(delete) => delete.execute(output).await,
+            Command::Share(share) => share.execute(output).await,
             Command::Synth(synth) => synth.execute(output).await,
             Command::Doctor(doctor) => doctor.execute(output).await,
             Command::Up(up) => up.execute(output).await,

@@ -57,6 +57,14 @@ define_events! {
         error: Option<String>,
     } => INFO, "job_ended", "a job ended";
 
+    /// The cluster has deleted a result on request.
+    ResultDeleted {
+        /// The user who asked for it.
+        user: String,
+        /// The result's location.
+        dest: String,
+    } => INFO, "result_deleted", "a result was deleted";
+
     /// No live node has enough memory and scratch for a job, which now waits for one.
     JobAwaitsLargerNode {
         /// The job's id.

@@ -182,7 +182,7 @@ pub enum SourceError {
     /// A file that an earlier stage of the job committed, and that is no longer as it was.
     #[error(
         "the intermediate result {file} has been changed since it was committed: {problem}\n  \
-         Write to a new DEST, or remove this one, to compute it afresh."
+         If that file is there, remove it. The same command then computes it again."
     )]
     Intermediate {
         /// The file's address.

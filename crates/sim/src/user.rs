@@ -54,7 +54,9 @@ impl User {
         let workload = self.script.workload;
         loop {
             let status = self.watch(self.submit(workload).await, workload).await;
-            let Some(error) = status.error else { return };
+            // This warning asks for the same request again, as an error does.
+            let left = status.warnings.into_iter().find(|text| text.contains("are left in DEST"));
+            let Some(error) = status.error.or(left) else { return };
             // A job that was planned from a redefined source could rightly commit, and the bucket
             // would take that for a broken promise. That needs a result without a time coordinate,
             // since a resume is refused if the coordinate in DEST differs.

@@ -45,6 +45,13 @@ pub enum Error {
         dest: Location,
     },
 
+    /// A deletion of the result is under way, or was interrupted.
+    #[error("{dest} is partly deleted\n  Finish that with `gridshift delete`.")]
+    PartlyDeleted {
+        /// The result's location.
+        dest: Location,
+    },
+
     /// DEST was written in a format that this version cannot verify or add to.
     #[error(
         "{dest} was written by another version of Gridshift: {difference}\n  \
@@ -68,7 +75,7 @@ pub enum Error {
 
     /// Something that was committed is no longer as it was written.
     #[error(
-        "{object} is damaged: {problem}\n  Restore it, or remove the whole result and run the same command again."
+        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete`) and run the same command again."
     )]
     DamagedResult {
         /// The damaged chunk or record.
@@ -151,6 +158,7 @@ impl Error {
             Self::BadLocation { .. }
                 | Self::NotAllowed(_)
                 | Self::Occupied { .. }
+                | Self::PartlyDeleted { .. }
                 | Self::NoResult { .. }
                 | Self::OtherFormat { .. }
         )
@@ -176,9 +184,9 @@ impl From<&Error> for Failure {
             Error::BadLocation { location, .. } => (FailureKind::InvalidRequest, location),
             Error::NotAllowed(target) => (FailureKind::AccessDenied, target),
             Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
-            Error::Occupied { dest, .. } | Error::Fenced { dest, .. } => {
-                (FailureKind::DestConflict, dest)
-            }
+            Error::Occupied { dest, .. }
+            | Error::PartlyDeleted { dest }
+            | Error::Fenced { dest, .. } => (FailureKind::DestConflict, dest),
             Error::OtherFormat { dest, .. } => (FailureKind::Incompatible, dest),
             Error::DamagedResult { object, .. } | Error::DamagedMetadata { object } => {
                 (FailureKind::DamagedResult, object)

@@ -35,13 +35,14 @@ mod volume;
 pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use commit::{
-    BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
+    BOOKKEEPING, Claim, Committed, Costs, Counts, Deletion, Destination, INTERMEDIATES, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
     is_bookkeeping,
 };
 pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};
+pub use fs::acl::{self, Reader};
 pub use location::{Location, key_in, without_secrets};
 pub use multipart::{FilePart, PartHasher, part_bytes};
 

@@ -93,7 +93,7 @@ class Computation(Schema):
         check_fits_memory(self.nbytes)
         if isinstance(cluster := or_default(cluster), NamedCluster):
             temp_store = temp_store or cluster.temp_store
-        with temporary_store(temp_store, is_local=cluster is None) as dest:
+        with temporary_store(temp_store, cluster) as dest:
             self._start(dest, cluster, options).wait(progress)
             parts = self._parts(_open_groups(dest), only_requested=True)
             return self._unwrap(self._combine(parts, _merge).load())
@@ -162,7 +162,7 @@ class Computation(Schema):
         store
             Where the result goes: a path, or a URL in a bucket.
         mode
-            "w" replaces an earlier result of Gridshift at a path, once the new one is complete.
+            "w" replaces an earlier result of Gridshift, once the new one is complete.
         cluster
             A `gridshift.Client` or its folder, or a Dask `Client`, whose workers each get a node.
             None uses the latest `gridshift.Client`, or else starts nodes here for this job.

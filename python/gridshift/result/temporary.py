@@ -12,9 +12,11 @@ from collections.abc import Iterator
 import psutil
 
 from gridshift import stores
+from gridshift.engine.clusters import Cluster
 from gridshift.engine.units import size
-from gridshift.errors import AccessDenied, RequestRefused, StoreFailed
+from gridshift.errors import AccessDenied, GridshiftError, RequestRefused, StoreFailed
 from gridshift.locations import Location, absolute
+from gridshift.manage import delete
 
 
 def check_fits_memory(result_bytes: int) -> None:
@@ -27,14 +29,17 @@ def check_fits_memory(result_bytes: int) -> None:
 
 
 @contextlib.contextmanager
-def temporary_store(folder: Location | None, is_local: bool) -> Iterator[str]:
+def temporary_store(folder: Location | None, cluster: Cluster) -> Iterator[str]:
     """A new location in `folder`, which is removed afterwards.
 
     The default for a cluster is the current folder, since its nodes seldom share a temporary one.
     """
-    folder = absolute(folder or (tempfile.gettempdir() if is_local else os.getcwd()))
+    folder = absolute(folder or (tempfile.gettempdir() if cluster is None else os.getcwd()))
     location = f"{folder.rstrip('/')}/.gridshift-{secrets.token_hex(8)}.zarr"
     try:
+        if cluster is None and "://" not in folder:
+            with contextlib.suppress(OSError):  # The engine has a better message for any error.
+                os.mkdir(location, 0o700)
         yield location
     except (AccessDenied, StoreFailed) as error:
         error.add_note(f"  The result is passed through {folder}. temp_store= chooses another.")
@@ -44,5 +49,9 @@ def temporary_store(folder: Location | None, is_local: bool) -> Iterator[str]:
             stores.remove(location)
         except FileNotFoundError:
             pass
-        except OSError as error:
-            warnings.warn(f"cannot remove {location}: {error}", stacklevel=2)
+        except OSError:
+            # The files may be the nodes', and not this account's.
+            try:
+                delete(location, cluster=cluster)
+            except GridshiftError as error:
+                warnings.warn(f"cannot remove {location}: {error}", stacklevel=2)

@@ -31,7 +31,9 @@ def faults_cost_only_time(record: Record) -> Cases:
             )
             allowed = {"queued", "running", "committed"}
             allowed |= {"cancelled"} if asked else set()
-            allowed |= {"failed"} if met_an_outage(record, call) else set()
+            if met_an_outage(record, call):
+                is_unanswered = call["verb"] in ("status", "wait") and "id" not in call["report"]
+                allowed |= {"unknown" if is_unanswered else "failed"}
             redefined = record.all("redefined", dest=call["dest"])
             allowed |= {"failed"} if redefined and blames_a_change(call) else set()
             allowed |= {"failed"} if blames_a_bad_chunk(record, call) else set()
@@ -102,7 +104,7 @@ def the_exit_status_gives_the_final_state(record: Record) -> Cases:
     """11. The exit status is 1 for a job that failed or was cancelled, and 2 only for a refusal."""
     for call in record.all("call"):
         yield (call["status"] == 2) == (state(call) == "refused"), told(call)
-        if call["verb"] in ("run", "wait") and state(call) in STOPS:
+        if call["verb"] in ("run", "wait") and state(call) in (*STOPS, "unknown"):
             yield call["status"] == 1, told(call)
 
 

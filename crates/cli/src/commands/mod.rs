@@ -7,6 +7,7 @@ pub mod job;
 pub mod node;
 pub mod precompute;
 pub mod reductions;
+pub mod results;
 pub mod schema;
 pub mod status;
 pub mod synth;

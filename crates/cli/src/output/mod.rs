@@ -82,15 +82,18 @@ impl Output {
         }
     }
 
-    /// Prints the error with which a command ends, and returns its exit status.
-    pub fn error(self, error: &anyhow::Error) -> ExitState {
+    /// Prints the error with which a command ends, and returns its exit status. If a command
+    /// `only_asks` about jobs, its failure does not say that one has failed.
+    pub fn error(self, error: &anyhow::Error, only_asks: bool) -> ExitState {
         let outcome =
             if error.chain().any(is_refusal) { ExitState::Refused } else { ExitState::Failed };
         let message = explain(error);
         print_stderr(format_args!("{ERROR_PREFIX}{message}"));
         if self.json {
             let failure = failure_of(error, &message);
-            self.answer(&json!({ "state": outcome, "error": message, "failure": failure }), "");
+            let is_unknown = only_asks && outcome == ExitState::Failed;
+            let state = if is_unknown { json!("unknown") } else { json!(outcome) };
+            self.answer(&json!({ "state": state, "error": message, "failure": failure }), "");
         }
         outcome
     }

@@ -170,22 +170,38 @@ impl Policy {
         dest: &Location,
         stores: &dyn StoreProvider,
     ) -> Result<Permitted, Error> {
-        let real_dest = self.resolve_outside_cluster(dest, stores).await?;
         let source = self.permit_read(caller, source, stores).await?;
-        let Caller::User(user) = caller else {
-            return Ok(Permitted { source, dest: dest.clone(), real_dest });
-        };
-        let mut own = self.grants.write.get(user).into_iter().flatten();
+        let real_dest = self.permit_write(caller, dest, stores).await?;
+        let dest =
+            if *caller == Caller::Operator { dest.clone() } else { real_dest.clone().confined() };
+        Ok(Permitted { source, dest, real_dest })
+    }
+
+    /// Decides whether `caller` may write `dest`, and returns it with its links resolved.
+    pub(crate) async fn permit_write(
+        &self,
+        caller: &Caller,
+        dest: &Location,
+        stores: &dyn StoreProvider,
+    ) -> Result<Location, Error> {
+        let real_dest = self.resolve_outside_cluster(dest, stores).await?;
+        let Caller::User(user) = caller else { return Ok(real_dest) };
         // `status` prints it on the operator's terminal, which would act on a control character.
         let is_printable = !real_dest.to_string().contains(char::is_control);
-        if !is_printable || !own.any(|folder| real_dest.is_within(folder)) {
+        if !is_printable || self.grant_for(caller, &real_dest).is_none() {
             return Err(Error::Forbidden {
                 user: user.clone(),
                 action: "write to",
                 location: dest.clone(),
             });
         }
-        Ok(Permitted { source, dest: real_dest.clone().confined(), real_dest })
+        Ok(real_dest)
+    }
+
+    /// The granted folder in which a user may write `real_dest`. The operator needs none.
+    pub(crate) fn grant_for(&self, caller: &Caller, real_dest: &Location) -> Option<&Location> {
+        let Caller::User(user) = caller else { return None };
+        self.grants.write.get(user)?.iter().find(|folder| real_dest.is_within(folder))
     }
 
     /// Decides whether `caller` may read `source`, and returns the location that a job must read.

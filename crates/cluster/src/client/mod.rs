@@ -7,7 +7,7 @@ use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::{Host, Rpc};
-use gridshift_storage::Location;
+use gridshift_storage::{Deletion, Location, Reader};
 use gridshift_timing::TracePage;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,7 +19,7 @@ use crate::{
     coordinator::jobs::records::{self, StoredJob},
     election::{Lease, LeaseState, UnusableLeaseWatcher},
     meta_store::MetaStore,
-    protocol::{ClientRequest, ClientResponse, FetchTrace},
+    protocol::{ClientRequest, ClientResponse, FetchTrace, ResultChange},
     transport::MAX_USER_MESSAGE_BYTES,
 };
 
@@ -82,7 +82,8 @@ impl Client {
     /// same request is running into the same DEST, that job is returned instead.
     pub async fn submit(&self, submission: Submission) -> Result<Submitted, Error> {
         let id = JobId(self.host.random());
-        let request = ClientRequest::Submit(id, submission.into());
+        let uid = self.has_token.then(|| rustix::process::geteuid().as_raw());
+        let request = ClientRequest::Submit(id, submission.into(), uid);
         let bytes = request.encode().map_or(0, |message| message.len());
         if self.has_token && bytes > MAX_USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
@@ -91,6 +92,23 @@ impl Client {
             ClientResponse::Accepted(job) => Ok(Submitted { job, submission: id }),
             _ => Err(Error::UnexpectedResponse),
         }
+    }
+
+    /// Has the cluster delete the result at `dest`, unless one of its jobs is using it.
+    pub async fn delete(&self, dest: &Location) -> Result<Deletion, Error> {
+        match self.change(dest, ResultChange::Delete).await? {
+            ClientResponse::Deleted(deletion) => Ok(deletion),
+            _ => Err(Error::UnexpectedResponse),
+        }
+    }
+
+    /// Makes `readers` the only other accounts that may read the result at `dest`.
+    pub async fn share(&self, dest: &Location, readers: Vec<Reader>) -> Result<(), Error> {
+        self.change(dest, ResultChange::Share(readers)).await.map(drop)
+    }
+
+    async fn change(&self, dest: &Location, change: ResultChange) -> Result<ClientResponse, Error> {
+        self.call(ClientRequest::Change(JobId(self.host.random()), dest.clone(), change)).await
     }
 
     /// The status of `job`, when it ends or after a quarter of a second (a long poll).
@@ -245,8 +263,10 @@ impl Client {
             let left = self.patience.saturating_sub(since.elapsed()).max(CLIENT_RPC_TIMEOUT);
             let error = match timeout(left, self.call_once(&request, &mut watcher)).await {
                 // Giving up on a submission that is being planned would leave a job that nobody
-                // watches.
-                Ok(Ok(ClientResponse::Pending)) if matches!(request, ClientRequest::Submit(..)) => {
+                // watches. A deletion takes as long as its files do.
+                Ok(Ok(ClientResponse::Pending))
+                    if matches!(request, ClientRequest::Submit(..) | ClientRequest::Change(..)) =>
+                {
                     since = Instant::now();
                     continue;
                 }

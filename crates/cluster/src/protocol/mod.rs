@@ -10,7 +10,7 @@ pub(crate) mod versions;
 use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Rpc};
-use gridshift_storage::{DeclarationId, Location};
+use gridshift_storage::{DeclarationId, Deletion, Location, Reader};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,9 @@ impl Rpc for FetchTrace {
 /// What a client asks of the coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClientRequest {
-    /// Starts a job. The client chooses its id, which serves as the idempotency key.
-    Submit(JobId, Box<Submission>),
+    /// Starts a job. The client chooses its id, which serves as the idempotency key. The number
+    /// is the user id of the account that a token's holder wants to be let into DEST.
+    Submit(JobId, Box<Submission>, Option<u32>),
     /// Returns a job's status, when the job ends or after a short wait.
     Watch(JobId),
     /// Ends a job, and returns its final status.
@@ -67,6 +68,16 @@ pub(crate) enum ClientRequest {
     Withdraw { job: JobId, submission: JobId },
     /// Changes or lists the declarations of precomputed statistics.
     Precompute(PrecomputeRequest),
+    /// Changes the result at a location. The id is the idempotency key.
+    Change(JobId, Location, ResultChange),
+}
+
+/// What a user can do to a result of theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ResultChange {
+    Delete,
+    /// Replaces the accounts that may read the result.
+    Share(Vec<Reader>),
 }
 
 /// A request about precomputed statistics. All but `Find` are for the operator only.
@@ -101,6 +112,7 @@ pub(crate) enum ClientResponse {
     /// Declarations and their statistics. If the declarations are those of one source, also the
     /// location by which the caller's job would read it.
     Precomputed(Option<Location>, Vec<Precomputed>),
+    Deleted(Deletion),
 }
 
 impl Rpc for ClientRequest {

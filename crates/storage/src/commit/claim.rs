@@ -21,7 +21,7 @@ use crate::{
 /// A claim keeps at most this much of a job's description.
 const MAX_DESCRIPTION_CHARS: usize = 2048;
 /// The largest claim record that is read. It has room for the longest description.
-const MAX_CLAIM_BYTES: u64 = 16 << 10;
+pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
 
 /// The largest generation record that is read. A true one holds only a job's id.
 const MAX_GENERATION_BYTES: u64 = 256;
@@ -66,8 +66,21 @@ pub(super) struct ClaimRecord {
     pub id: u64,
     /// The [`RESULT_FORMAT`] of the engine that began the result.
     pub result_format: u32,
-    request_hash: u128,
+    pub request_hash: u128,
     pub description: String,
+    /// The user whose job began the result. Gridshift 0.4.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
+    /// Whether this is a tombstone: the result is being deleted, and no job may add to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_deleted: bool,
+}
+
+impl ClaimRecord {
+    /// Whether this is the claim `id`, and its result is not being deleted.
+    pub fn is_live(&self, id: u64) -> bool {
+        self.id == id && !self.is_deleted
+    }
 }
 
 impl Destination {
@@ -136,6 +149,16 @@ impl Destination {
         Ok(claim)
     }
 
+    /// Whether a job has claimed DEST.
+    pub async fn is_claimed(&self) -> Result<bool> {
+        Ok(self.claim_record().await?.is_some())
+    }
+
+    /// The user whose job began the result, if that is recorded.
+    pub async fn owner(&self) -> Result<Option<String>> {
+        Ok(self.claim_record().await?.and_then(|claim_record| claim_record.user))
+    }
+
     pub(super) async fn claim_record(&self) -> Result<Option<ClaimRecord>> {
         let held = self.client.read(&layout::claim(), MAX_CLAIM_BYTES).await?;
         held.map(|held| self.decode_claim_record(&held)).transpose()
@@ -155,7 +178,7 @@ impl Destination {
     /// Fails if DEST has been deleted since the claim `id` was made.
     pub(super) async fn check_claim(&self, id: u64) -> Result<()> {
         match self.claim_record().await? {
-            Some(claim_record) if claim_record.id == id => Ok(()),
+            Some(claim_record) if claim_record.is_live(id) => Ok(()),
             _ => Err(self.fenced(Fence::Wiped)),
         }
     }
@@ -197,6 +220,11 @@ impl Destination {
         self.client.list(folder, 1, |child| Some(child).filter(is_data)).await
     }
 
+    /// Any object in DEST that is not bookkeeping.
+    pub(super) async fn first_data(&self) -> Result<Option<Path>> {
+        self.any_data(self.list_data(&Path::default()).await?).await
+    }
+
     /// Finds any object among `children` or below them. Empty folders are not data.
     async fn any_data(&self, mut children: Vec<ListedChild>) -> Result<Option<Path>> {
         while let Some(child) = children.pop() {
@@ -220,12 +248,17 @@ impl Destination {
             result_format: RESULT_FORMAT,
             request_hash,
             description: format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description),
+            user: self.user.clone(),
+            is_deleted: false,
         };
         let held = self.client.create(&key, envelope::encode(&ours), MAX_CLAIM_BYTES).await?;
         self.join(&self.decode_claim_record(&held)?, request_hash)
     }
 
     fn join(&self, claim_record: &ClaimRecord, request_hash: u128) -> Result<u64> {
+        if claim_record.is_deleted {
+            return Err(Error::PartlyDeleted { dest: self.location().clone() });
+        }
         if claim_record.result_format != RESULT_FORMAT {
             let theirs = claim_record.result_format;
             let difference =
@@ -242,7 +275,7 @@ impl Destination {
         )))
     }
 
-    fn occupied(&self, problem: String) -> Error {
+    pub(super) fn occupied(&self, problem: String) -> Error {
         Error::Occupied { dest: self.location().clone(), problem }
     }
 

@@ -27,10 +27,13 @@
 mod claim;
 mod client;
 mod close;
+mod delete;
 mod metadata_format;
 pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;
+mod repair;
+mod replace;
 mod slot;
 mod verify;
 
@@ -42,6 +45,7 @@ use self::client::DestClient;
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
+    delete::Deletion,
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
@@ -60,6 +64,8 @@ pub struct Destination {
     client: DestClient,
     /// Limits the manifests that [`Self::close`] holds in memory while it publishes their files.
     closing: Arc<RecordBudget>,
+    /// Whom a new claim names as the result's owner.
+    user: Option<String>,
 }
 
 impl Destination {
@@ -67,7 +73,13 @@ impl Destination {
     pub fn new(store: Arc<dyn ObjectStore>, location: Location) -> Self {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
-        Self { client: DestClient::new(store, location, budget()), closing: budget() }
+        Self { client: DestClient::new(store, location, budget()), closing: budget(), user: None }
+    }
+
+    /// Makes a new claim name `user` as the result's [owner](Self::owner).
+    #[must_use]
+    pub fn claiming_for(self, user: &str) -> Self {
+        Self { user: Some(format!("{user:.256}")), ..self }
     }
 
     /// Makes [`Self::close`] share the memory `budget` with other jobs that are closing.

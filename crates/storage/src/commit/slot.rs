@@ -21,7 +21,7 @@ const EXCEEDS_PLAN: &str = "it holds more than the request's plan allows";
 /// What a leader finds when it starts on a sub-shuffle.
 #[derive(Clone, Debug)]
 pub enum Slot {
-    /// There is no manifest yet, so the sub-shuffle must be computed.
+    /// The sub-shuffle must be computed: it has no manifest yet, or has lost an intermediate file.
     Open,
     /// There is a manifest, so the sub-shuffle only needs publishing.
     Committed(Committed),
@@ -62,7 +62,10 @@ impl Destination {
     /// one. Every leader must call this before anything is staged or committed.
     pub async fn open(&self, claim: Claim, sub_shuffle: u64) -> Result<Slot> {
         let (slot, limits) = (SlotId::new(claim, sub_shuffle), &claim.limits);
-        if let Some(committed) = self.abort_earlier_slots(slot, limits).await? {
+        if let Some(committed) = self.abort_earlier_slots(slot, limits).await?
+            && !(self.needs_repair(&committed, limits).await?
+                && self.client.len(&slot.record()).await?.is_none())
+        {
             return Ok(Slot::Committed(committed));
         }
         self.client.write(&slot.intent(), Bytes::new()).await?;
@@ -84,7 +87,7 @@ impl Destination {
     /// been deleted.
     pub async fn is_open_to(&self, claim: Claim) -> Result<bool> {
         let (claim_record, fence) = try_join!(self.claim_record(), self.fence(claim))?;
-        Ok(claim_record.is_some_and(|claim_record| claim_record.id == claim.id) && fence.is_none())
+        Ok(claim_record.is_some_and(|record| record.is_live(claim.id)) && fence.is_none())
     }
 
     /// Writes `file` durably, under a name that readers of the result do not look at.
@@ -152,13 +155,18 @@ impl Destination {
     async fn was_deleted(&self, claim: Claim) -> Result<bool> {
         let generation = layout::generation(claim.id, claim.generation);
         Ok(self.client.len(&generation).await?.is_none()
-            && self.claim_record().await?.is_none_or(|record| record.id != claim.id))
+            && self.claim_record().await?.is_none_or(|record| !record.is_live(claim.id)))
     }
 
     /// Commits the sub-shuffle. If another leader was first, its manifest is returned instead.
     pub async fn commit(&self, claim: Claim, manifest: Manifest) -> Result<Committed> {
         let slot = SlotId::new(claim, manifest.sub_shuffle);
         self.check_claim(claim.id).await?;
+        if manifest.files.iter().any(Staged::is_intermediate)
+            && let Some(earlier) = self.abort_earlier_slots(slot, &claim.limits).await?
+        {
+            return self.repair(slot, &manifest, &earlier).await.map(|()| earlier);
+        }
         let ours = manifest.encode();
         let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
         if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {

@@ -106,6 +106,9 @@ impl Destination {
     pub async fn verify(&self, deep: bool, format: &dyn MetadataFormat) -> Result<VerifyReport> {
         let unclaimed = || Error::NoResult { dest: self.location().clone() };
         let claim_record = self.claim_record().await?.ok_or_else(unclaimed)?;
+        if claim_record.is_deleted {
+            return Err(Error::PartlyDeleted { dest: self.location().clone() });
+        }
         let (ResultContents { labels, limits, .. }, mut problems) =
             self.verify_contents(claim_record.id, deep, format).await?;
         let FilledSlots { slots, surplus } = self.filled_slots(claim_record.id, &limits).await?;
@@ -201,7 +204,7 @@ impl Destination {
         Ok(ManifestCheck { files: manifest.files.len() as u64, counts: manifest.counts, problems })
     }
 
-    async fn verify_file(
+    pub(super) async fn verify_file(
         &self,
         slot: SlotId,
         file: &Staged,

@@ -31,31 +31,44 @@ pub(crate) struct PathHandle {
 impl PathHandle {
     /// Opens each folder on the way to `key` under `root`.
     pub(crate) fn find(root: &Path, key: &str) -> io::Result<Self> {
-        Self::walk(root, key, Self::enter)
+        Self::walk(root, key, |entry, _| entry.enter())
     }
 
-    /// Like [`Self::find`], but creates and syncs the folders that are missing.
+    /// Like [`Self::find`], but creates and syncs the folders that are missing. A missing `root` is
+    /// closed to other accounts: a late writer must not publish the data of a deleted result.
     pub(super) fn prepare(root: &Path, key: &str) -> io::Result<Self> {
-        Self::walk(root, key, |entry| match entry.enter() {
+        Self::walk(root, key, |entry, is_root| match entry.enter() {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                match fs::mkdirat(&entry.folder, &entry.name, Mode::from(0o777)) {
-                    Ok(()) | Err(Errno::EXIST) => entry.sync_name()?,
-                    Err(error) => return Err(error.into()),
-                }
+                entry.create_folder(if is_root { 0o700 } else { 0o777 })?;
                 entry.enter()
             }
             entered => entered,
         })
     }
 
-    fn walk(root: &Path, key: &str, enter: fn(&Self) -> io::Result<OwnedFd>) -> io::Result<Self> {
+    /// Durably creates this folder. Returns false if the name was taken.
+    pub(super) fn create_folder(&self, mode: u32) -> io::Result<bool> {
+        match fs::mkdirat(&self.folder, &self.name, Mode::from(mode)) {
+            created @ (Ok(()) | Err(Errno::EXIST)) => self.sync_name().map(|()| created.is_ok()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// `enter` opens a folder, and is told whether that is `root`.
+    fn walk(
+        root: &Path,
+        key: &str,
+        enter: fn(&Self, bool) -> io::Result<OwnedFd>,
+    ) -> io::Result<Self> {
         let folder = fs::openat(CWD, "/", OFlags::PATH | NO_LINKS, Mode::empty())?;
         let mut entry = Self { folder, name: ".".into() };
-        for step in root.components().skip(1).chain(Path::new(key).components()) {
+        let root_depth = root.components().count() - 1;
+        let steps = root.components().skip(1).chain(Path::new(key).components());
+        for (depth, step) in steps.enumerate() {
             let Component::Normal(name) = step else {
                 return Err(forbidden(&format!("the name {key:?} may lead out of its store")));
             };
-            entry = Self { folder: enter(&entry)?, name: name.to_owned() };
+            entry = Self { folder: enter(&entry, depth == root_depth)?, name: name.to_owned() };
         }
         Ok(entry)
     }
@@ -68,6 +81,19 @@ impl PathHandle {
             kind if kind.is_dir() => Err(ErrorKind::NotFound.into()),
             _ => Err(forbidden(&format!("{} is not a plain file", self.name.display()))),
         }
+    }
+
+    pub(super) fn open_folder(&self) -> io::Result<File> {
+        self.open_as(OFlags::RDONLY | OFlags::DIRECTORY).map(File::from)
+    }
+
+    pub(super) fn open_parent(&self) -> io::Result<File> {
+        Ok(fs::openat(&self.folder, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?.into())
+    }
+
+    /// Whether this folder holds nothing at all.
+    pub(crate) fn is_empty(&self) -> io::Result<bool> {
+        Ok(names_in(&self.open_folder()?.into(), |_| true)?.next().is_none())
     }
 
     /// The files and folders directly in this folder, without links and temporary files.
@@ -125,7 +151,7 @@ impl PathHandle {
         let rename = || fs::renameat(&self.folder, &self.name, &target.folder, &target.name);
         match rename() {
             Err(Errno::ISDIR) => {
-                target.remove_empty_folders(MAX_KEY_DEPTH).ok();
+                target.remove_unused(MAX_KEY_DEPTH, false).ok();
                 rename()
             }
             renamed => renamed,
@@ -150,19 +176,23 @@ impl PathHandle {
         }
     }
 
-    /// Removes this folder if it holds only folders, down to `depth`. It cannot remove a file, so
-    /// it is safe beside others who publish.
-    pub(super) fn remove_empty_folders(&self, depth: u32) -> io::Result<()> {
+    /// Removes this folder if it holds only folders, down to `depth`. Unless `with_temporary_files`
+    /// it cannot remove a file, and so is safe beside others who publish.
+    pub(crate) fn remove_unused(&self, depth: u32, with_temporary_files: bool) -> io::Result<()> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
         for name in names_in(&folder, |_| true)?.take_while(|_| depth > 0) {
-            let child = Self { folder: folder.try_clone()?, name: name?.into() };
-            child.remove_empty_folders(depth - 1).ok();
+            let name = name?;
+            if with_temporary_files && is_unfinished(&name) {
+                fs::unlinkat(&folder, &name, AtFlags::empty()).ok();
+            }
+            let child = Self { folder: folder.try_clone()?, name: name.into() };
+            child.remove_unused(depth - 1, with_temporary_files).ok();
         }
         Ok(fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR)?)
     }
 
     pub(super) fn sync_name(&self) -> io::Result<()> {
-        Ok(fs::fsync(fs::openat(&self.folder, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?)?)
+        self.open_parent()?.sync_all()
     }
 
     /// Opens this folder for further lookups. Like a path, that needs only the search permission.

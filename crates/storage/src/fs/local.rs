@@ -150,7 +150,7 @@ impl ObjectStore for LocalFolder {
         match self.files.rename_opts(from, to, options.clone()).await {
             Err(error) if io_kind(&error) == Some(io::ErrorKind::IsADirectory) => {
                 let clear = |path: &std::path::Path| {
-                    PathHandle::find(&path.canonicalize()?, "")?.remove_empty_folders(MAX_KEY_DEPTH)
+                    PathHandle::find(&path.canonicalize()?, "")?.remove_unused(MAX_KEY_DEPTH, false)
                 };
                 self.on_path(to, clear).await.ok();
                 self.files.rename_opts(from, to, options).await

@@ -9,6 +9,7 @@
 //! - Permissions follow the umask, and syncing takes time. A write to a [`LocalFolder`] with
 //!   [`NoSync`] is private, and is not synced.
 
+pub mod acl;
 mod confined;
 mod handle;
 mod local;
@@ -25,7 +26,7 @@ pub(crate) use self::{confined::ConfinedFolder, handle::PathHandle, local::Local
 const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 /// The most folders in a key. A chunk's key has one for each dimension, and NumPy allows this many.
-const MAX_KEY_DEPTH: u32 = 64;
+pub(crate) const MAX_KEY_DEPTH: u32 = 64;
 
 /// A request extension for a read: sync the object's folder first, so that the name which is seen
 /// is durable.

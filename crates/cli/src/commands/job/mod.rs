@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submitted};
-use gridshift_storage::{Destination, Location};
+use gridshift_storage::Location;
 use tokio_util::sync::CancellationToken;
 
-use self::progress::ProgressDisplay;
+use self::{overwrite::destination, progress::ProgressDisplay};
 pub use self::{
     progress::{bytes_bar, progress_text},
     run::RunCommand,
@@ -115,11 +115,8 @@ fn conclude(status: &JobStatus, output: Output) -> ExitState {
 /// Adds to an error what DEST says is committed, for when the cluster can no longer be asked.
 async fn explain_lost_job(ending: Result<JobStatus>, dest: &Location) -> Result<JobStatus> {
     let Err(error) = ending else { return ending };
-    let report = async {
-        Destination::new(dest.open()?, dest.clone())
-            .verify(false, gridshift_formats::metadata_format())
-            .await
-    };
+    let format = gridshift_formats::metadata_format();
+    let report = async { anyhow::Ok(destination(dest)?.verify(false, format).await?) };
     let committed = match tokio::time::timeout(VERIFY_TIMEOUT, report).await {
         Ok(Ok(report)) => report.to_string().trim_end().replace('\n', "\n  "),
         _ => format!("`gridshift verify {dest}` says what is committed."),

@@ -1,15 +1,16 @@
-//! `run --overwrite`: replaces a result so that readers find either all of the old one or all of the
-//! new one, whenever this process is killed (journal 146).
+//! `run --overwrite`: replaces a result so that readers never find a mixture of the old one and the
+//! new one, whenever this process is killed (journals 146 and 171).
 //!
 //! ```text
-//!   the job writes .DEST.gridshift-new ──► it is exchanged with DEST ──► the old result is deleted
+//!   the job writes .DEST.gridshift-new ─┬► it is exchanged with DEST ► the old result is deleted
+//!                          in a bucket: └► DEST is deleted ► the new result is copied there
 //! ```
 //!
-//! The client does this, with its user's rights, so no node can be made to delete anything.
+//! The client does this, with its user's rights.
 
 use std::{
     collections::BTreeSet,
-    ffi::{OsStr, OsString},
+    ffi::OsString,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -17,79 +18,88 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use gridshift_storage::{Destination, Error, Location, is_bookkeeping};
+use gridshift_storage::{Destination, Error, Location, OsStores, StoreProvider, is_bookkeeping};
 use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
     io::Errno,
 };
 
-use crate::output::UsageError;
+use crate::{commands::results::delete, output::UsageError};
 
-/// The name under which each array of a result keeps its chunks.
-const CHUNKS: &str = "c";
-
-/// The sole right to replace one DEST.
+/// A replacement of one DEST that has begun.
 pub struct Overwrite {
-    dest: PathBuf,
-    _lock: File,
+    dest: Location,
+    /// Where the job writes. It stays if the job fails, so that the same request resumes it.
+    pub staging: Location,
+    /// Keeps other overwrites out. A bucket has no locks.
+    _lock: Option<File>,
 }
 
 impl Overwrite {
     /// Refuses a `dest` that holds anything but a Gridshift result, and tidies up after an earlier
     /// overwrite that was killed.
     pub async fn begin(dest: &Location) -> Result<Self> {
-        let Some(path) = dest.as_path() else {
-            bail!(UsageError(format!(
-                "cannot overwrite {dest}: an object store cannot replace a folder in one step\n  \
-                 Write to a new location, and then remove this one."
-            )));
-        };
         // A link to a result stays a link.
-        let dest = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
-        let this = Self { _lock: lock(&dest)?, dest };
-        let previous = beside(&this.dest, "previous");
-        if previous.exists() && !this.dest.exists() {
-            fs::rename(&previous, &this.dest)?;
+        let dest = OsStores.resolve_links(dest).await?;
+        let Some((parent, name)) = dest.split_name() else {
+            bail!(UsageError(format!("cannot overwrite {dest}: there is no place beside it")));
+        };
+        let staging = parent.join(&format!(".{name}.gridshift-new"));
+        let this = Self { _lock: dest.as_path().map(lock).transpose()?, staging, dest };
+        if let Some(dest) = this.dest.as_path() {
+            let previous = beside(dest, "previous");
+            if previous.exists() && !dest.exists() {
+                fs::rename(&previous, dest)?;
+            }
+            discard(&location_of(&previous)?).await?;
+        } else {
+            // The nodes may have credentials that this process lacks.
+            OsStores.check_writable(&this.staging).await?;
         }
         check_is_only_a_result(&this.dest).await?;
-        discard(&previous).await?;
         Ok(this)
-    }
-
-    /// Where the job writes. It stays if the job fails, so that the same request resumes it.
-    pub fn staging(&self) -> PathBuf {
-        beside(&self.dest, "new")
     }
 
     /// Puts the complete result in staging in the place of DEST, and deletes the old one.
     pub async fn finish(self) -> Result<()> {
-        let (new, dest) = (self.staging(), &self.dest);
+        let Self { dest, staging, .. } = &self;
         check_is_only_a_result(dest).await?;
-        let old = exchange(&new, dest).with_context(|| {
-            format!("cannot move the new result, {}, to {}", new.display(), dest.display())
-        })?;
-        if let Some(parent) = dest.parent() {
-            File::open(parent)?.sync_all()?;
+        let cannot = || format!("cannot move the new result, {staging}, to {dest}");
+        if let (Some(new), Some(dest)) = (staging.as_path(), dest.as_path()) {
+            let old = exchange(new, dest).with_context(cannot)?;
+            if let Some(parent) = dest.parent() {
+                File::open(parent)?.sync_all()?;
+            }
+            return discard(&location_of(&old)?).await;
         }
-        discard(&old).await
+        let names = dest.split_name().zip(staging.split_name());
+        let ((parent, name), (_, new_name)) = names.expect("`begin` has split them");
+        destination(&parent)?.replace_result(name, new_name).await.with_context(cannot)?;
+        discard(staging).await
     }
 }
 
 impl Drop for Overwrite {
     fn drop(&mut self) {
-        let _ = fs::remove_file(beside(&self.dest, "lock"));
+        if let Some(dest) = self.dest.as_path() {
+            let _ = fs::remove_file(beside(dest, "lock"));
+        }
     }
 }
 
-/// Deletes any result at the hidden `path`. It is first renamed, so that no half-deleted result is
-/// ever resumed.
-pub async fn discard(path: &Path) -> Result<()> {
+/// Deletes any result at a `hidden` location, so that no half-deleted result is ever resumed.
+pub async fn discard(hidden: &Location) -> Result<()> {
+    let Some(path) = hidden.as_path() else { return delete(hidden).await.map(drop) };
     let trash = path.with_extension("gridshift-deleted");
     let cannot = || format!("cannot delete {}", trash.display());
     unless_absent(fs::remove_dir_all(&trash)).with_context(cannot)?;
-    check_is_only_a_result(path).await?;
+    check_is_only_a_result(hidden).await?;
     unless_absent(fs::rename(path, &trash)).with_context(cannot)?;
     unless_absent(fs::remove_dir_all(&trash)).with_context(cannot)
+}
+
+pub fn destination(location: &Location) -> Result<Destination> {
+    Ok(Destination::new(location.open()?, location.clone()))
 }
 
 /// A hidden name in the folder of `dest`.
@@ -113,7 +123,8 @@ fn lock(dest: &Path) -> Result<File> {
         Ok(()) => fs::metadata(&path).ok().map(|named| named.ino()) != Some(file.metadata()?.ino()),
     };
     if is_taken {
-        bail!(occupied(dest, "is being overwritten by another command".into())?);
+        let problem = "is being overwritten by another command".into();
+        bail!(Error::Occupied { dest: location_of(dest)?, problem });
     }
     Ok(file)
 }
@@ -137,77 +148,66 @@ fn exchange(new: &Path, dest: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Refuses `folder` if deleting it would lose anything that a Gridshift job did not write.
-async fn check_is_only_a_result(folder: &Path) -> Result<()> {
-    if !folder.exists() {
-        return Ok(());
-    }
-    let foreign = if folder.is_dir() {
-        let location = location_of(folder)?;
-        let keys = Destination::new(location.open()?, location).metadata_keys().await?;
-        let written = keys.iter().flat_map(|key| Path::new(key).ancestors());
-        first_foreign(folder, Path::new(""), &written.collect())?
-    } else {
-        Some(folder.to_owned())
+/// Refuses `dest` if deleting it would lose anything that no Gridshift job has recorded.
+async fn check_is_only_a_result(dest: &Location) -> Result<()> {
+    let result = destination(dest)?;
+    let refusal = |entry: &Location| {
+        let problem = format!("is not overwritten: no Gridshift job wrote {entry}");
+        Error::Occupied { dest: dest.clone(), problem }
     };
-    let Some(foreign) = foreign else { return Ok(()) };
-    let problem = format!("is not overwritten: no Gridshift job wrote {}", foreign.display());
-    bail!(occupied(folder, problem)?)
+    let mut entries = Vec::new();
+    match dest.as_path() {
+        Some(path) if !path.exists() => return Ok(()),
+        Some(path) if !path.is_dir() => bail!(refusal(dest)),
+        Some(path) => list_entries(path, Path::new(""), &mut entries)?,
+        None => {
+            // S3 consoles create a folder as an empty object with the folder's own key.
+            let objects = result.objects().await?.into_iter().filter(|(key, _)| !key.is_root());
+            entries.extend(objects.map(|(key, _)| key.as_ref().into()));
+        }
+    }
+    // A job that still runs records each file before it appears, so the records are read last.
+    let keys = result.recorded_keys().await?;
+    let recorded: BTreeSet<_> = keys.iter().flat_map(|key| Path::new(key).ancestors()).collect();
+    let is_own = |entry: &&PathBuf| {
+        let key =
+            entry.to_str().map_or(entry.as_path(), |key| without_temporary_suffix(key).as_ref());
+        let is_recorded = entry.to_str().is_some_and(|entry| keys.contains(entry));
+        is_recorded || is_bookkeeping(key) || (key != *entry && recorded.contains(key))
+    };
+    match entries.iter().find(|entry| !is_own(entry)) {
+        Some(foreign) => bail!(refusal(&dest.join(&foreign.to_string_lossy()))),
+        None => Ok(()),
+    }
 }
 
-/// The first entry under `root/folder` that is neither `written`, nor a chunk, nor bookkeeping.
-fn first_foreign(
-    root: &Path,
-    folder: &Path,
-    written: &BTreeSet<&Path>,
-) -> io::Result<Option<PathBuf>> {
-    let entries = match fs::read_dir(root.join(folder)) {
+/// Adds all that is under `root/folder` to `entries`, but for folders. No link is followed.
+fn list_entries(root: &Path, folder: &Path, entries: &mut Vec<PathBuf>) -> io::Result<()> {
+    let children = match fs::read_dir(root.join(folder)) {
         // The job of a client that was killed may still be removing its own folders.
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        entries => entries?,
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        children => children?,
     };
-    for entry in entries {
-        let entry = entry?;
-        let path = folder.join(entry.file_name());
-        let is_own = |key: &str| {
-            let key = Path::new(without_temporary_suffix(key));
-            written.contains(key) || is_chunk(key, written) || is_bookkeeping(key)
-        };
-        if !written.contains(path.as_path()) && !path.to_str().is_some_and(is_own) {
-            return Ok(Some(entry.path()));
-        }
-        if entry.file_type()?.is_dir()
-            && let Some(foreign) = first_foreign(root, &path, written)?
-        {
-            return Ok(Some(foreign));
+    for child in children {
+        let child = child?;
+        let path = folder.join(child.file_name());
+        if child.file_type()?.is_dir() {
+            list_entries(root, &path, entries)?;
+        } else {
+            entries.push(path);
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 /// A file is called `KEY#NUMBER` while it is being written.
 fn without_temporary_suffix(path: &str) -> &str {
-    path.rsplit_once('#').filter(|(_, suffix)| is_number(suffix)).map_or(path, |(key, _)| key)
+    let temporary = path.rsplit_once('#').filter(|(_, suffix)| suffix.parse::<u64>().is_ok());
+    temporary.map_or(path, |(key, _)| key)
 }
 
-/// Whether `key` is `ARRAY/c`, followed by any number of indices, for an array that is `written`.
-fn is_chunk(key: &Path, written: &BTreeSet<&Path>) -> bool {
-    let is_index = |path: &Path| path.file_name().and_then(OsStr::to_str).is_some_and(is_number);
-    let chunks = key.ancestors().find(|path| !is_index(path)).filter(|path| path.ends_with(CHUNKS));
-    let array = chunks.and_then(Path::parent);
-    array.is_some_and(|array| !array.as_os_str().is_empty() && written.contains(array))
-}
-
-fn is_number(text: &str) -> bool {
-    text.parse::<u64>().is_ok()
-}
-
-pub fn location_of(path: &Path) -> Result<Location> {
+fn location_of(path: &Path) -> Result<Location> {
     Ok(path.to_str().context("the path is not valid UTF-8")?.parse()?)
-}
-
-fn occupied(dest: &Path, problem: String) -> Result<Error> {
-    Ok(Error::Occupied { dest: location_of(dest)?, problem })
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {

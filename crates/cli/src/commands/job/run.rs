@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     conclude, explain_lost_job, follow,
     netcdf::{NetCdfWriter, is_netcdf},
-    overwrite::{Overwrite, discard, location_of},
+    overwrite::{Overwrite, destination, discard},
     summary::{JobOutput, print_files},
     trace::{self, TraceFile},
 };
@@ -155,7 +155,7 @@ impl Runner {
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
         let dest = submission.dest.to_string();
         let overwrite = Overwrite::begin(&submission.dest).await?;
-        let staged = Submission { dest: location_of(&overwrite.staging())?, ..submission };
+        let staged = Submission { dest: overwrite.staging.clone(), ..submission };
         let status = self.run_in_staging(staged).await?;
         if status.state == JobState::Committed {
             overwrite.finish().await?;
@@ -187,7 +187,12 @@ impl Runner {
     /// is otherwise deleted.
     async fn run_in_staging(&self, submission: Submission) -> Result<JobStatus> {
         use FailureKind::{DamagedResult, DestConflict, SourceChanged};
-        if let Some(left) = submission.dest.as_path().filter(|folder| folder.exists()) {
+        let left = &submission.dest;
+        let is_left = match left.as_path() {
+            Some(folder) => folder.exists(),
+            None => destination(left)?.is_claimed().await?,
+        };
+        if is_left {
             let ending = self.run(submission.clone()).await;
             let kind = match &ending {
                 Ok(status) => status.failure.as_ref().map(|failure| failure.kind),

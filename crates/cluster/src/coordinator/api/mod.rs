@@ -8,6 +8,7 @@ mod dedup;
 mod keyed_mutex;
 mod open_job_limits;
 mod precompute;
+mod results;
 mod submit;
 
 use std::{sync::Arc, time::Duration};
@@ -84,8 +85,11 @@ impl ClientApi {
         let handling = async {
             scheduler.ready().await;
             match request {
-                ClientRequest::Submit(id, submission) => {
-                    Ok(self.submissions.submit(caller, id, *submission).await)
+                ClientRequest::Submit(id, submission, uid) => {
+                    Ok(self.submissions.submit(caller, id, *submission, uid).await)
+                }
+                ClientRequest::Change(id, dest, change) => {
+                    Ok(self.submissions.change_result(caller, id, dest, change).await)
                 }
                 ClientRequest::Watch(id) => self.watch(&caller, id).await,
                 ClientRequest::Cancel(id) => self.cancel(&caller, id).await,

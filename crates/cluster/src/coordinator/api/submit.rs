@@ -23,7 +23,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     capacity_check::check_capacity, dedup::SubmissionDeduplicator, keyed_mutex::KeyedMutex,
-    open_job_limits::OpenJobLimits,
+    open_job_limits::OpenJobLimits, results,
 };
 use crate::{
     Caller, Error, JobId, Permitted, Policy, Submission,
@@ -33,7 +33,7 @@ use crate::{
         context::CoordinatorContext,
         jobs::{JobDirectory, PlannedJob, Planner, records::decode_plan, reference_tables},
     },
-    protocol::ClientResponse,
+    protocol::{ClientResponse, ResultChange},
 };
 
 /// How many of the users' submissions are planned at once, and how many of the operator's.
@@ -51,6 +51,8 @@ struct AuthorizedSubmission {
     real_dest: Location,
     /// All users who may write somewhere, and so share the limits on open jobs.
     users: BTreeSet<String>,
+    /// For a user's job: the granted folder that holds DEST, and the user's account.
+    account: Option<(Location, Option<u32>)>,
 }
 
 /// What a submission that is not refused turns out to be.
@@ -70,6 +72,8 @@ pub(super) struct SubmissionPipeline {
     dest_locks: KeyedMutex<Location>,
     /// One user's submissions go one at a time, so that no user takes all the planning permits.
     user_locks: KeyedMutex<String>,
+    /// One caller's deletions go one at a time, since each holds a manifest in memory.
+    change_locks: KeyedMutex<Caller>,
     user_permits: Semaphore,
     operator_permits: Semaphore,
     /// The user and the bytes of each job that has passed the limits, and is still being recorded.
@@ -91,6 +95,7 @@ impl SubmissionPipeline {
             dedup: SubmissionDeduplicator::default(),
             dest_locks: KeyedMutex::new(),
             user_locks: KeyedMutex::new(),
+            change_locks: KeyedMutex::new(),
             user_permits: Semaphore::new(CONCURRENT_SUBMISSIONS),
             operator_permits: Semaphore::new(CONCURRENT_SUBMISSIONS),
             reserved: Mutex::default(),
@@ -98,21 +103,52 @@ impl SubmissionPipeline {
         }
     }
 
-    /// Waits for the response to a submission. The work is done once, in a task of its own, so a
-    /// client that disconnects or asks again cannot stop it halfway.
+    /// Waits for the response to a submission.
     pub async fn submit(
         self: &Arc<Self>,
         caller: Caller,
         id: JobId,
         submission: Submission,
+        uid: Option<u32>,
     ) -> ClientResponse {
-        let (mut response, ticket) = self.dedup.begin(&caller, id).await;
+        let (this, user) = (self.clone(), caller.clone());
+        let work = async move { this.process(user, id, submission, uid).await };
+        self.once(&caller, id, Box::pin(work).map_ok(ClientResponse::Accepted)).await
+    }
+
+    /// Waits until the result at `dest` is deleted or shared. Submissions for it wait meanwhile.
+    pub async fn change_result(
+        self: &Arc<Self>,
+        caller: Caller,
+        id: JobId,
+        dest: Location,
+        change: ResultChange,
+    ) -> ClientResponse {
+        let (this, user) = (self.clone(), caller.clone());
+        let work = async move {
+            let (context, policy) = (&this.context, this.load_policy(&user).await?);
+            let dest = policy.permit_write(&user, &dest, context.scope.host().stores()).await?;
+            let _user_lock = this.change_locks.lock(&user).await;
+            let _dest_lock = this.dest_locks.lock(&dest).await;
+            let changing = results::change(context, &user, dest, change, this.planner.quota());
+            panics::as_error(Box::pin(changing), || "changing a result".into()).await
+        };
+        self.once(&caller, id, Box::pin(work)).await
+    }
+
+    /// Waits for the response to the request `id`. Its `work` is done once, in a task of its own, so
+    /// a client that disconnects or asks again cannot stop it halfway.
+    async fn once(
+        self: &Arc<Self>,
+        caller: &Caller,
+        id: JobId,
+        work: impl Future<Output = Result<ClientResponse, Error>> + Send + 'static,
+    ) -> ClientResponse {
+        let (mut response, ticket) = self.dedup.begin(caller, id).await;
         if let Some(ticket) = ticket {
             let this = self.clone();
             self.context.scope.spawn(async move {
-                let job = this.process(caller, id, submission).await;
-                let response = job.map_or_else(ClientResponse::from, ClientResponse::Accepted);
-                this.dedup.finish(ticket, response);
+                this.dedup.finish(ticket, work.await.unwrap_or_else(ClientResponse::from));
             });
         }
         let response =
@@ -127,6 +163,7 @@ impl SubmissionPipeline {
         caller: Caller,
         id: JobId,
         mut submission: Submission,
+        uid: Option<u32>,
     ) -> Result<JobId, Error> {
         let received_at = Instant::now();
         if submission.fill && (caller != Caller::Operator || !submission.sink) {
@@ -164,8 +201,17 @@ impl SubmissionPipeline {
         let submission = Submission { source, dest, ..submission };
         let users = policy.writable().keys().cloned().collect();
         let access = policy.read_access(&caller, self.context.scope.host().stores()).await?;
-        let authorized =
-            AuthorizedSubmission { id, caller, access, submission, received_at, real_dest, users };
+        let account = policy.grant_for(&caller, &real_dest).map(|granted| (granted.clone(), uid));
+        let authorized = AuthorizedSubmission {
+            id,
+            caller,
+            access,
+            submission,
+            received_at,
+            real_dest,
+            users,
+            account,
+        };
         // Boxed, so that a waiting submission does not hold this future's many kilobytes.
         let accepting = Box::pin(self.accept(authorized));
         let job = panics::as_error(accepting, || "accepting the job".into()).await;
@@ -205,8 +251,16 @@ impl SubmissionPipeline {
 
     /// Plans the submission. Then joins an identical job, or claims DEST for a new one.
     async fn prepare(&self, authorized: AuthorizedSubmission) -> Result<Prepared, Error> {
-        let AuthorizedSubmission { id, caller, access, submission, received_at, real_dest, users } =
-            authorized;
+        let AuthorizedSubmission {
+            id,
+            caller,
+            access,
+            submission,
+            received_at,
+            real_dest,
+            users,
+            account,
+        } = authorized;
         let context = &self.context;
         let PlannedJob { plan, metadata, request_hash: hash } =
             self.planner.plan(context, id, (&caller, access), &submission).await?;
@@ -225,10 +279,12 @@ impl SubmissionPipeline {
         if !submission.sink {
             check_outside_sources(&submission, &real_dest, context.scope.host().stores()).await?;
         }
-        let dest = context.destination(&submission.dest)?;
+        let dest = context.destination(&submission.dest)?.claiming_for(&user);
+        let admit_user = || results::admit_user(context, &dest, hash, account.as_ref());
         if !submission.sink
             && let Some(job) = self.join(&dest, &real_dest, &request_hash, id, &user).await?
         {
+            admit_user().await?;
             return Ok(Prepared::Joined(job));
         }
         let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
@@ -239,6 +295,7 @@ impl SubmissionPipeline {
             None
         } else {
             context.scope.host().stores().check_writable(&real_dest).await?;
+            admit_user().await?;
             let format = gridshift_formats::metadata_format();
             Some(dest.claim_if(hash, &metadata, id.0, format, context.lease.confirm()).await?)
         };

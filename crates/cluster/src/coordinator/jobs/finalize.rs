@@ -49,17 +49,14 @@ impl Finalizer {
 
         // A new snapshot, since the job's clock has run on.
         let Some(job) = self.snapshot(id) else { return };
-        let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
-        if reason.state == JobState::Committed {
-            match self.remove_intermediates(&job).await {
-                Ok(()) => {}
-                // As with staged files, only a failure makes the user run the request again.
-                Err(error) if error.is_transient() => reason = EndReason::failed(&error),
-                Err(error) => tracing::warn!(%error, "intermediate results are left in DEST"),
-            }
-        }
+        let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
+        let is_complete = reason.state == JobState::Committed;
+        let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };
         let job = self.add_manifests(job, fence).await;
-        let status = job.final_status(Instant::now(), &reason);
+        let mut status = job.final_status(Instant::now(), &reason);
+        status.warnings.extend(removal.err().map(|error| {
+            format!("the result is complete, but its intermediate files are left in DEST: {error}")
+        }));
         (self.on_job_end)(&job.output());
         // A save that is still under way would bring the record back after its removal.
         let _no_save = job.save_lock().lock_owned().await;

@@ -13,7 +13,7 @@ use super::{DELETE_BATCH, DestClient};
 use crate::Result;
 
 /// The size that a listing's timeout assumes: S3's response for about 200,000 objects.
-const LISTING_BYTES: u64 = 64 << 20;
+pub(crate) const LISTING_BYTES: u64 = 64 << 20;
 
 /// Gridshift's own folders lie at most this deep below one that it removes.
 const MAX_FOLDER_DEPTH: usize = 2;

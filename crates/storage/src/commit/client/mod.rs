@@ -185,7 +185,7 @@ impl DestClient {
         Ok(())
     }
 
-    async fn delete(&self, keys: Vec<Path>) -> object_store::Result<()> {
+    pub async fn delete(&self, keys: Vec<Path>) -> object_store::Result<()> {
         let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
         while let Some(outcome) = outcomes.next().await {
             found(outcome)?;

@@ -35,7 +35,7 @@ pub(crate) struct ResultContents {
 /// The part of an earlier job's [`ResultContents`] that a resume compares with its own.
 #[derive(Deserialize)]
 pub(crate) struct RecordedContents {
-    objects: BTreeMap<String, ExpectedObject>,
+    pub objects: BTreeMap<String, ExpectedObject>,
 }
 
 /// What one object of the result's metadata must hold.
@@ -87,12 +87,6 @@ impl ResultContents {
 }
 
 impl Destination {
-    /// The keys of the metadata and coordinates that DEST's job writes. Empty if DEST is unclaimed.
-    pub async fn metadata_keys(&self) -> Result<Vec<String>> {
-        let Some(claim_record) = self.claim_record().await? else { return Ok(Vec::new()) };
-        Ok(self.contents(claim_record.id).await?.unwrap_or_default().objects.into_keys().collect())
-    }
-
     /// The contents of the result of the claim `id`, unless they have yet to be recorded.
     pub(crate) async fn contents(&self, id: u64) -> Result<Option<ResultContents>> {
         let key = layout::contents(id);

@@ -1,0 +1,91 @@
+//! `gridshift delete` and `share`
+
+use std::process::Command;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use gridshift_storage::{Deletion, Destination, Location, OsStores, Reader, StoreProvider};
+use serde_json::json;
+
+use crate::{
+    options::ClientArgs,
+    output::{ExitState, Output, UsageError},
+};
+
+#[derive(Args)]
+pub struct DeleteCommand {
+    /// The DEST of a `run`. Files in it that no job wrote are kept
+    dest: Location,
+    /// Have this cluster delete it, unless one of its jobs is using it [default: delete it with
+    /// your own rights, and make any job that still writes it fail]
+    #[arg(long)]
+    cluster: Option<Location>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl DeleteCommand {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
+        let dest = &self.dest;
+        if dest.as_path().is_some_and(std::path::Path::is_symlink) {
+            bail!(UsageError(format!("{dest} is a symbolic link\n  Name the result itself.")));
+        }
+        let deletion = match &self.cluster {
+            Some(cluster) => self.client.connect_for_job(cluster).await?.delete(dest).await?,
+            None => delete(dest).await?,
+        };
+        let text = match deletion {
+            Deletion { deleted: false, .. } => format!("there is no result at {dest}"),
+            Deletion { other_files_kept: false, .. } => format!("deleted {dest}"),
+            _ => format!("deleted the result in {dest}, and kept the other files there"),
+        };
+        output.answer(&deletion, text);
+        Ok(ExitState::Done)
+    }
+}
+
+/// Deletes the result at `dest` with this process's rights, and follows no link inside it.
+pub async fn delete(dest: &Location) -> Result<Deletion> {
+    let dest = OsStores.resolve_links(dest).await?.confined();
+    Ok(Destination::new(dest.open()?, dest).delete(u64::MAX).await?)
+}
+
+#[derive(Args)]
+pub struct ShareCommand {
+    /// A result of yours, on a file system
+    dest: Location,
+    /// Who may read it from now on: accounts, group:NAME, or everyone. With none, only you may
+    #[arg(value_name = "READER")]
+    readers: Vec<String>,
+    /// The cluster that wrote it
+    #[arg(long)]
+    cluster: Location,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl ShareCommand {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
+        let Self { dest, readers, cluster, client } = self;
+        let found = readers.iter().map(|name| find_reader(name)).collect::<Result<_>>()?;
+        client.connect_for_query(&cluster).await?.share(&dest, found).await?;
+        let names = if readers.is_empty() { "nobody else".to_owned() } else { readers.join(", ") };
+        output.answer(&json!({ "readers": readers }), format!("{dest} is shared with {names}"));
+        Ok(ExitState::Done)
+    }
+}
+
+/// Looks `name` up in this machine's accounts or groups, unless it is an id.
+fn find_reader(name: &str) -> Result<Reader> {
+    let (database, name, reader): (_, _, fn(u32) -> Reader) = match name.strip_prefix("group:") {
+        Some(group) => ("group", group, Reader::Group),
+        None if name == "everyone" => return Ok(Reader::Everyone),
+        None => ("passwd", name, Reader::User),
+    };
+    let look_up = || {
+        let entry = Command::new("getent").args([database, "--", name]).output().ok()?.stdout;
+        String::from_utf8_lossy(&entry).split(':').nth(2)?.parse().ok()
+    };
+    let unknown = || UsageError(format!("this machine has no account or group named {name}"));
+    Ok(reader(name.parse().ok().or_else(look_up).ok_or_else(unknown)?))
+}

@@ -1,0 +1,113 @@
+//! Deletes and shares results for their users, who do not own the files that nodes write (journal 170).
+
+use std::{io, path::Path};
+
+use gridshift_events::Event;
+use gridshift_failure::FailureKind;
+use gridshift_scheduler::Job;
+use gridshift_storage::{Destination, Error as StoreError, Location, Reader, acl, panics};
+
+use crate::{
+    Caller, Error,
+    coordinator::{context::CoordinatorContext, jobs::Quota},
+    protocol::{ClientResponse, ResultChange},
+};
+
+/// Makes `change` to the result at `dest`, whose links are resolved. The caller may write there, and
+/// no submission for it is being accepted.
+pub(super) async fn change(
+    context: &CoordinatorContext,
+    caller: &Caller,
+    dest: Location,
+    change: ResultChange,
+    quota: Quota,
+) -> Result<ClientResponse, Error> {
+    let result = context.destination(&dest.clone().confined())?;
+    let owner = result.owner().await?;
+    if let Some(owner) = owner.as_deref().filter(|owner| !caller.may_act_for(owner)) {
+        let refusal = format!("{dest} is {owner}'s, and only they may delete or share it");
+        return Err(Error::refused(FailureKind::AccessDenied, refusal));
+    }
+    match change {
+        ResultChange::Share(readers) => share(&result, readers).await,
+        ResultChange::Delete => {
+            check_is_unused(context, &dest)?;
+            let deletion = result.delete(quota.share_of(caller).bytes).await?;
+            let user = match caller {
+                Caller::User(user) => user.clone(),
+                Caller::Operator => crate::auth::OPERATOR.to_owned(),
+            };
+            Event::ResultDeleted { user, dest: dest.to_string() }.emit();
+            Ok(ClientResponse::Deleted(deletion))
+        }
+    }
+}
+
+/// Refuses to delete what an open job writes or reads.
+fn check_is_unused(context: &CoordinatorContext, dest: &Location) -> Result<(), Error> {
+    let uses_dest = |job: &&Job| {
+        let record = job.record();
+        let others = record.submission.request.other_sources().into_iter().flat_map(str::parse);
+        let mut places =
+            others.chain([record.submission.source.clone()]).chain(record.real_dest.clone());
+        !job.is_ending() && places.any(|place: Location| place.is_within(dest))
+    };
+    let user =
+        context.scheduler.read(|scheduler| scheduler.jobs().iter().find(uses_dest).map(Job::id));
+    user.flatten().map_or(Ok(()), |job| {
+        let refusal = format!("job {job} is using {dest}\n  Wait for it, or cancel it first.");
+        Err(Error::refused(FailureKind::DestConflict, refusal))
+    })
+}
+
+async fn share(result: &Destination, readers: Vec<Reader>) -> Result<ClientResponse, Error> {
+    let dest = result.location();
+    if dest.as_path().is_none() {
+        let refusal = format!("only the policy of its bucket decides who may read {dest}");
+        return Err(Error::refused(FailureKind::InvalidRequest, refusal));
+    }
+    if !result.is_claimed().await? {
+        return Err(StoreError::NoResult { dest: dest.clone() }.into());
+    }
+    on_folder(dest, move |folder| acl::set_readers(folder, &readers)).await?;
+    Ok(ClientResponse::Done)
+}
+
+/// Lets a user into a `dest` that is free for the request, and closes a new one to others. `account`
+/// is the granted folder that holds it, and the user's id.
+pub(super) async fn admit_user(
+    context: &CoordinatorContext,
+    dest: &Destination,
+    request_hash: u128,
+    account: Option<&(Location, Option<u32>)>,
+) -> Result<(), Error> {
+    let on_file_system =
+        account.and_then(|(granted, uid)| Some((granted.as_path()?.to_owned(), *uid)));
+    let Some((granted, uid)) = on_file_system else { return Ok(()) };
+    let location = dest.location();
+    dest.check(request_hash).await?;
+    if dest.is_claimed().await? {
+        let add = move |folder: &Path| uid.map_or(Ok(()), |uid| acl::add_reader(folder, uid));
+        return on_folder(location, add).await;
+    }
+    if !on_folder(location, move |folder| acl::create_private(folder, &granted, uid)).await? {
+        context.store.report_fault(format!(
+            "every account can read {location}, because its file system has no POSIX ACLs; \
+             close the folder that holds it to others"
+        ));
+    }
+    Ok(())
+}
+
+/// Runs `work` on the folder of `dest`, off the async threads.
+async fn on_folder<T: Send + 'static>(
+    dest: &Location,
+    work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Result<T, Error> {
+    let folder = dest.as_path().map(Path::to_owned).unwrap_or_default();
+    let outcome = async { panics::spawn_blocking(move || work(&folder)).await? }.await;
+    outcome.map_err(|error: io::Error| {
+        let cause = object_store::Error::Generic { store: "file system", source: error.into() };
+        StoreError::store("set the permissions of", dest, cause).into()
+    })
+}

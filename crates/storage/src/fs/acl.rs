@@ -1,0 +1,200 @@
+//! Who may enter a user's DEST, as a POSIX access control list (ACL) on its top folder (journal 170).
+//!
+//! ```text
+//!   the top folder    the nodes' account and the user may do anything; readers may read; others nothing
+//!   all inside it     inherits the same, but lets anybody read who can enter the top folder
+//! ```
+//!
+//! So one list decides who reads a result, however many files it has. The lists are read and written
+//! in the kernel's own format, since libacl cannot be part of a wheel and follows links.
+
+use std::{
+    collections::BTreeMap,
+    fs::{File, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+};
+
+use rustix::{
+    fs::{XattrFlags, fgetxattr, fsetxattr},
+    io::Errno,
+};
+use serde::{Deserialize, Serialize};
+
+use super::PathHandle;
+
+/// The extended attribute that says who may use a file or folder.
+const ACCESS: &str = "system.posix_acl_access";
+/// The extended attribute that new files in a folder inherit, in place of the umask.
+const DEFAULT: &str = "system.posix_acl_default";
+const FORMAT_VERSION: [u8; 4] = 2_u32.to_le_bytes();
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+
+/// An entry's tag and its user or group id, as in `<linux/posix_acl.h>`.
+type Subject = (u16, u32);
+const OWNER: Subject = (0x01, u32::MAX);
+const NAMED_USER: u16 = 0x02;
+const OWNING_GROUP: Subject = (0x04, u32::MAX);
+const NAMED_GROUP: u16 = 0x08;
+const MASK: Subject = (0x10, u32::MAX);
+const OTHERS: Subject = (0x20, u32::MAX);
+
+const ALL: u16 = 0o7;
+const READ: u16 = 0o5;
+const WRITE: u16 = 0o2;
+const SETGID: u32 = 0o2000;
+
+/// Accounts that may read a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reader {
+    /// The account with this user id.
+    User(u32),
+    /// The members of the group with this id.
+    Group(u32),
+    /// All accounts.
+    Everyone,
+}
+
+/// The permissions of each subject, with the mask applied.
+#[derive(Clone)]
+struct Acl(BTreeMap<Subject, u16>);
+
+impl Acl {
+    fn of_mode(mode: u32) -> Self {
+        let bits = |shift: u32| (mode >> shift) as u16 & ALL;
+        Self([(OWNER, bits(6)), (OWNING_GROUP, bits(3)), (OTHERS, bits(0))].into())
+    }
+
+    /// The list in the `attribute` of `folder`. If there is none, that of `mode`.
+    fn read(folder: &File, attribute: &str, mode: u32) -> io::Result<Self> {
+        let mut bytes = vec![0; MAX_ATTRIBUTE_BYTES];
+        let len = match fgetxattr(folder, attribute, &mut bytes[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => return Ok(Self::of_mode(mode)),
+            len => len?,
+        };
+        let stored = bytes[..len].strip_prefix(&FORMAT_VERSION).ok_or(ErrorKind::InvalidData)?;
+        let entry = |&bytes: &[u8; 8]| {
+            let entry = u64::from_le_bytes(bytes);
+            ((entry as u16, (entry >> 32) as u32), (entry >> 16) as u16)
+        };
+        let mut acl = Self(stored.as_chunks().0.iter().map(entry).collect());
+        let mask = acl.0.remove(&MASK).unwrap_or(ALL);
+        let masked = acl.0.iter_mut().filter(|(subject, _)| ![OWNER, OTHERS].contains(subject));
+        masked.for_each(|(_, permissions)| *permissions &= mask);
+        Ok(acl)
+    }
+
+    fn of(folder: &File) -> io::Result<Self> {
+        Self::read(folder, ACCESS, folder.metadata()?.mode())
+    }
+
+    fn allow(&mut self, subject: Subject, permissions: u16) {
+        *self.0.entry(subject).or_default() |= permissions;
+    }
+
+    fn write(mut self, folder: &File, attribute: &str) -> io::Result<()> {
+        if self.0.keys().any(|(tag, _)| [NAMED_USER, NAMED_GROUP].contains(tag)) {
+            self.0.insert(MASK, ALL);
+        }
+        let entries = self.0.into_iter().flat_map(|((tag, id), permissions)| {
+            (u64::from(tag) | u64::from(permissions) << 16 | u64::from(id) << 32).to_le_bytes()
+        });
+        let bytes: Vec<u8> = FORMAT_VERSION.into_iter().chain(entries).collect();
+        fsetxattr(folder, attribute, &bytes, XattrFlags::empty())?;
+        folder.sync_all()
+    }
+}
+
+/// Creates the folder `dest` for a new result of the user whose account is `uid`, and closes it to
+/// others. Missing folders on the way, from `granted` down, are made writable for that account.
+///
+/// Returns false if every account may read `dest`, because its file system has no ACLs.
+pub fn create_private(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<bool> {
+    let user = uid.filter(|&uid| uid != own_uid()).map(|uid| (NAMED_USER, uid));
+    let parents = dest.ancestors().skip(1).take_while(|parent| parent.starts_with(granted));
+    for parent in parents.collect::<Vec<_>>().into_iter().rev() {
+        let handle = PathHandle::prepare(parent, "")?;
+        if let (true, Some(user)) = (handle.create_folder(0o777)?, user) {
+            let folder = handle.open_folder()?;
+            let mut acl = Acl::of(&folder)?;
+            acl.allow(user, ALL);
+            is_supported(acl.write(&folder, ACCESS))?;
+        }
+    }
+    let handle = PathHandle::prepare(dest, "")?;
+    handle.create_folder(0o700)?;
+    let (folder, parent) = (handle.open_folder()?, handle.open_parent()?);
+    let (found, parent_mode) = (folder.metadata()?, parent.metadata()?.mode());
+    if found.uid() != own_uid() {
+        // Whoever made the folder has chosen its permissions.
+        return Ok(true);
+    }
+    // A parent shares what is made in it by naming others in its default list, or by being setgid.
+    let mut inside = Acl::read(&parent, DEFAULT, 0o755)?;
+    inside.0.extend(user.map(|user| (user, ALL)));
+    inside.0.extend([(OWNER, ALL), (OTHERS, READ)]);
+    let group_mode = if parent_mode & SETGID == 0 { 0 } else { parent_mode & 0o050 };
+    let mut top = inside.clone();
+    top.0.extend([(OWNING_GROUP, group_mode as u16 >> 3), (OTHERS, 0)]);
+    inside.allow(OWNING_GROUP, READ);
+    if is_supported(top.write(&folder, ACCESS).and_then(|()| inside.write(&folder, DEFAULT)))? {
+        return Ok(true);
+    }
+    // Without a list, the user can be let in only together with others.
+    let shared_mode = if user.is_some() { parent_mode & 0o055 } else { group_mode };
+    let mode = found.mode() & SETGID | 0o700 | shared_mode;
+    if let Err(error) = folder.set_permissions(Permissions::from_mode(mode)) {
+        tracing::debug!(%error, "the file system has no permissions");
+    }
+    Ok(mode & 0o005 == 0 || dest.ancestors().skip(1).any(is_closed_to_others))
+}
+
+/// Lets the account `uid` read the result at `dest`, if a list can say so.
+pub fn add_reader(dest: &Path, uid: u32) -> io::Result<()> {
+    let folder = PathHandle::find(dest, "")?.open_folder()?;
+    if uid == own_uid() || folder.metadata()?.uid() != own_uid() {
+        return Ok(());
+    }
+    let mut acl = Acl::of(&folder)?;
+    acl.allow((NAMED_USER, uid), READ);
+    is_supported(acl.write(&folder, ACCESS)).map(drop)
+}
+
+/// Makes `readers` the only accounts that may read the result at `dest`, apart from those that may
+/// write it.
+pub fn set_readers(dest: &Path, readers: &[Reader]) -> io::Result<()> {
+    let folder = PathHandle::find(dest, "")?.open_folder()?;
+    let mut acl = Acl::of(&folder)?;
+    acl.0.retain(|_, permissions| *permissions & WRITE != 0);
+    acl.allow(OWNER, ALL);
+    acl.allow(OWNING_GROUP, 0);
+    acl.allow(OTHERS, 0);
+    for reader in readers {
+        match *reader {
+            Reader::User(uid) => acl.allow((NAMED_USER, uid), READ),
+            Reader::Group(gid) => acl.allow((NAMED_GROUP, gid), READ),
+            Reader::Everyone => {
+                acl.allow(OWNING_GROUP, READ);
+                acl.allow(OTHERS, READ);
+            }
+        }
+    }
+    acl.write(&folder, ACCESS)
+}
+
+fn own_uid() -> u32 {
+    rustix::process::geteuid().as_raw()
+}
+
+fn is_closed_to_others(folder: &Path) -> bool {
+    folder.metadata().is_ok_and(|found| found.mode() & 0o001 == 0)
+}
+
+/// Turns the error of a file system without ACLs into false.
+fn is_supported(written: io::Result<()>) -> io::Result<bool> {
+    match written {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::NOTSUP) => Ok(false),
+        written => written.map(|()| true),
+    }
+}

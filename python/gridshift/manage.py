@@ -1,0 +1,51 @@
+"""Deleting and sharing results."""
+
+from __future__ import annotations
+
+import warnings
+
+from gridshift import engine
+from gridshift.engine.clusters import Cluster, cluster_folder
+from gridshift.locations import Location
+from gridshift.stores import StorageOptions, register
+
+
+def delete(
+    store: Location, *, cluster: Cluster = None, storage_options: StorageOptions = None
+) -> bool:
+    """Deletes a result, complete or not, and returns whether there was one.
+
+    Files that no job wrote are kept, with a warning, and no link is followed. Calling it again
+    finishes a deletion that was interrupted.
+
+    Parameters
+    ----------
+    cluster
+        The cluster that is to delete it, which refuses while one of its jobs uses the result.
+        None uses the latest `gridshift.Client`. Without one this process deletes it, and a job
+        that still writes the result fails.
+    """
+    location = register(store, storage_options)
+    report = engine.call("delete", location, *_cluster_flags(cluster, location))
+    if report["other_files_kept"]:
+        warnings.warn(f"{location} holds other files, which are kept", stacklevel=2)
+    return bool(report["deleted"])
+
+
+def share(store: Location, *readers: str, cluster: Cluster = None) -> None:
+    """Says which other accounts may read a result that a shared cluster wrote for you.
+
+    Parameters
+    ----------
+    readers
+        Accounts, "group:NAME" or "everyone". They replace any earlier ones, so with none the
+        result is private again.
+    cluster
+        The cluster that wrote it. None uses the latest `gridshift.Client`.
+    """
+    location = register(store)
+    engine.call("share", location, *readers, *_cluster_flags(cluster, location))
+
+
+def _cluster_flags(cluster: Cluster, location: str) -> list[str]:
+    return engine.flags({"cluster": cluster_folder(cluster, location)})

@@ -1,0 +1,138 @@
+"""`delete` removes a result and nothing else, beside running jobs, and wherever it is interrupted."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xarray as xr
+
+import gridshift as package
+from support import BINARY, files, gridshift, tree_hashes
+from support.data.archives import chunk_path, weather, write
+from support.faults import Gate, Held
+
+MONTHLY = ("--by=month", "--reduce=max")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def dest(tmp_path, source, cluster):
+    cluster.run(source, tmp_path / "out.zarr", *MONTHLY)
+    return tmp_path / "out.zarr"
+
+
+def assert_no_reader_sees_holes(dest, whole):
+    left = tree_hashes(dest, lambda key: key.parts[0] != "__gridshift")
+    if any(key.endswith("zarr.json") for key in left):
+        assert {key for key in whole if "/c/" in key} <= left.keys()
+
+
+def test_only_recorded_files_are_deleted(dest, tmp_path):
+    foreign = ["notes#1", "t2m/c/999", "t2m/c/0/0/7", "mine/zarr.json", "__gridshift/notes.txt"]
+    for name in foreign:
+        (dest / name).parent.mkdir(exist_ok=True)
+        (dest / name).write_text("the only copy")
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "0").write_text("the only copy")
+    (dest / "__gridshift/intermediate").symlink_to(outside)
+    (dest / "t2m/c/0/0/0").unlink()
+    (dest / "t2m/c/0/0/0").symlink_to(outside / "0")
+
+    with pytest.warns(match="other files"):
+        assert package.delete(dest)
+
+    assert set(tree_hashes(dest)) == set(foreign)
+    assert os.listdir(outside) == ["0"]
+    assert "no Gridshift result" in gridshift("delete", dest, status=2)["error"]
+
+
+def test_no_link_is_followed(dest, tmp_path, source):
+    (link := tmp_path / "link").symlink_to(dest)
+    assert "symbolic link" in gridshift("delete", link, status=2)["error"]
+    before = tree_hashes(source)
+    shutil.rmtree(dest / "t2m/c")
+    (dest / "t2m/c").symlink_to(source / "t2m/c")
+
+    assert "symbolic link" in gridshift("delete", dest, status=1)["error"]
+    gridshift("delete", source, status=2)
+
+    assert tree_hashes(source) == before
+    (dest / "t2m/c").unlink()
+    assert package.delete(dest)
+    assert not dest.exists()
+    assert not package.delete(dest)
+
+
+def test_the_same_command_finishes_after_a_kill(cluster, source, dest, tmp_path):
+    if not shutil.which("strace"):
+        pytest.skip("strace is not installed: run `make strace` as root")
+    whole, kills = tree_hashes(dest), 0
+    for nth in (2**power for power in itertools.count()):
+        copy = shutil.copytree(dest, tmp_path / f"copy{nth}")
+        strace = ["strace", "-f", "-o/dev/null", f"--inject=unlinkat:signal=KILL:when={nth}"]
+        ended = subprocess.run([*strace, BINARY, "delete", copy], capture_output=True)
+        if ended.returncode == 0:
+            break
+        assert ended.returncode == -signal.SIGKILL
+        kills += 1
+        assert_no_reader_sees_holes(copy, whole)
+        if (copy / "__gridshift/claim.json").exists():
+            assert "partly deleted" in cluster.run(source, copy, *MONTHLY, status=2)["error"]
+            assert "partly deleted" in gridshift("verify", copy, status=2)["error"]
+        gridshift("delete", copy)
+        assert not copy.exists()
+    assert kills > 1
+
+
+@pytest.mark.parametrize("deletes", [0, 1, 3])
+def test_a_new_coordinator_finishes_a_deletion_in_a_bucket(s3, new_cluster, source, deletes):
+    dest, nodes = s3.path(url := f"{s3.bucket()}/out.zarr"), new_cluster(0)
+    gridshift("run", source, url, *MONTHLY, env=s3.env)
+    whole = tree_hashes(dest)
+    with Gate(s3, rb"POST \S*delete", letting=deletes) as gate, ThreadPoolExecutor() as pool:
+        (coordinator,) = nodes.add(1, env=gate.node_env())
+        nodes.add(1, env=s3.env)
+        deleting = pool.submit(gridshift, "delete", url, f"--cluster={nodes.location}")
+        gate.wait_for_sender()
+        assert_no_reader_sees_holes(dest, whole)
+        coordinator.kill()
+        assert deleting.result()["deleted"]
+    assert not files(dest)
+
+
+def test_a_running_job_is_protected_by_its_cluster_and_otherwise_fenced(new_cluster, source, dest):
+    nodes, second = new_cluster(2), dest.with_name("second.zarr")
+    request = ("--var=t2m", "--reduce=mean")
+    with Held(chunk_path(dest, 1)) as held:
+        job = nodes.submit(dest, second, *request)
+        held.wait_for_reader()
+        for used in (dest, second):
+            refusal = gridshift("delete", used, f"--cluster={nodes.location}", status=2)
+            assert f"job {job} is using" in refusal["error"]
+        assert gridshift("delete", second)["deleted"]
+    assert "removed while the job ran" in nodes.wait(job, status=1)["error"]
+    assert not [file for file in files(second) if "__gridshift" not in file.parts]
+
+    nodes.run(dest, second, *request)
+    opened = package.open(second)
+    xr.testing.assert_allclose(opened.t2m, xr.open_zarr(dest).t2m.mean("time"))
+    assert package.delete(second, cluster=nodes.location)
+    with pytest.raises(package.ResultReplaced):
+        opened.t2m.compute()
+
+
+def test_a_job_that_reads_a_deleted_result_takes_no_chunk_for_absent(cluster, dest):
+    second, request = dest.with_name("second.zarr"), ("--var=t2m", "--reduce=count")
+    with Held(chunk_path(dest, 0)) as held:
+        job = cluster.submit(dest, second, *request, "--absent-chunks=fill")
+        held.wait_for_reader()
+        gridshift("delete", dest)
+    cluster.wait(job, status=1)

@@ -1,0 +1,196 @@
+"""Users with accounts of their own can delete their results, and others cannot read them."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
+from support.data.archives import synthetic
+from support.multi_user import MEAN, MultiUserCluster
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other accounts")
+
+UIDS = {"nodes": 61000, "ada": 61001, "bo": 61002, "nobody": 65534}
+TEAM_GID = 61100
+ENDLESS = synthetic("1700..2200", "300x600")
+
+
+def as_account(name: str, groups="--clear-groups") -> tuple[str, ...]:
+    return "setpriv", f"--reuid={UIDS[name]}", f"--regid={UIDS[name]}", groups
+
+
+class Site(MultiUserCluster):
+    """The nodes have an unprivileged account, and any account can write the users' folders."""
+
+    def __init__(self, cluster: Cluster, home: Path):
+        home.chmod(0o755)
+        self.binary = shutil.copy(BINARY, home / "gridshift")
+        for folder in (cluster.home, cluster.scratch):
+            os.chown(folder, UIDS["nodes"], UIDS["nodes"])
+        # The wrapper replaces the path of the binary, which this account may be unable to reach.
+        run_copy = ("sh", "-c", f'shift; exec {self.binary} "$@"', "sh")
+        environment = {"XDG_CACHE_HOME": str(cluster.home)}
+        cluster.add(2, wrapper=(*as_account("nodes"), *run_copy), env=environment)
+        super().__init__(cluster, home)
+        self.ada.chmod(0o777)
+        self.bo.chmod(0o777)
+
+    def shell(self, name: str, *command, options=()) -> subprocess.CompletedProcess:
+        env = {"GRIDSHIFT_TOKEN": self.tokens.get(name, ""), "PATH": f"{self.home}:{os.defpath}"}
+        env["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
+        words = [str(word) for word in (*as_account(name, *options[:1]), *options[1:], *command)]
+        return subprocess.run(words, capture_output=True, text=True, env=env, cwd=self.home)
+
+    def do(self, name: str, *words, status=0) -> str:
+        done = self.shell(name, self.binary, *words, f"--cluster={self.folder}")
+        assert done.returncode == status, done.stderr
+        return done.stdout + done.stderr
+
+    def readers(self, dest: Path) -> set[str]:
+        """The accounts that can read any file under `dest`. Only `nobody` is in the team."""
+        groups = {"ada": (), "bo": (), "nobody": (f"--groups={TEAM_GID}",)}
+        command = ("grep", "-ls", "", *files(dest))
+        return {name for name in groups if self.shell(name, *command, options=groups[name]).stdout}
+
+
+@pytest.fixture(scope="module")
+def site():
+    with tempfile.TemporaryDirectory() as home, Cluster(Path(home, "service")) as cluster:
+        yield Site(cluster, Path(home))
+
+
+def test_a_result_is_private_until_it_is_shared(site):
+    site.do("ada", "run", site.era, dest := site.ada / "new/private.zarr", *MEAN)
+    assert site.readers(dest) == {"ada"}
+    assert site.shell("ada", site.binary, "verify", dest).returncode == 0
+    assert "may not read" in site.do("bo", "run", dest, site.bo / "stolen", *MEAN, status=2)
+
+    for readers, expected in [
+        (["nobody", UIDS["bo"]], {"ada", "bo", "nobody"}),
+        ([f"group:{TEAM_GID}"], {"ada", "nobody"}),
+        ([], {"ada"}),
+        (["everyone"], {"ada", "bo", "nobody"}),
+    ]:
+        site.do("ada", "share", dest, *readers)
+        assert site.readers(dest) == expected
+    site.do("ada", "run", site.era, dest, *MEAN)
+    assert site.readers(dest) == {"ada", "bo", "nobody"}
+
+    before = tree_hashes(dest)
+    site.do("bo", "share", dest, status=2)
+    site.do("bo", "delete", dest, status=2)
+    assert site.shell("bo", site.binary, "delete", dest).returncode == 1
+    site.shell("bo", "rm", "-rf", dest)
+    assert site.shell("bo", "find", dest, "-writable").stdout == ""
+    assert tree_hashes(dest) == before
+    assert site.shell("ada", "rm", "-r", dest.parent).returncode == 0
+
+
+def test_a_running_job_is_private_and_its_result_is_deleted_after_a_cancel(site):
+    dest = site.ada / "running.zarr"
+    job = site.do("ada", "run", ENDLESS, dest, *MAIN_JOB, "--detach").split("job ")[1].split()[0]
+    wait_until(lambda: list(dest.glob("__gridshift/*/staging/*")), "staging")
+    assert site.readers(dest) == {"ada"}
+    assert "is using" in site.do("ada", "delete", dest, status=2)
+
+    site.command("ada", "cancel", site.folder, job)
+    site.do("ada", "delete", dest)
+    assert not files(dest) or not site.readers(dest)
+
+
+def test_in_a_common_folder_only_its_owner_deletes_a_result(site):
+    (common := site.home / "common").mkdir()
+    os.chown(common, UIDS["nodes"], UIDS["nodes"])
+    for user in ("ada", "bo"):
+        gridshift("allow", site.folder, f"--user={user}", f"--write={common}")
+    site.do("ada", "run", site.era, dest := common / "out.zarr", *MEAN)
+    site.do("bo", "run", site.era, dest, "--reduce=max", status=2)
+    assert site.readers(dest) == {"ada"}
+    site.do("bo", "run", site.era, dest, *MEAN)
+    assert site.readers(dest) == {"ada", "bo"}
+
+    assert "is ada's" in site.do("bo", "delete", dest, status=2)
+    site.do("ada", "delete", dest)
+    assert os.listdir(common) == []
+
+
+def test_a_setgid_folder_shares_with_its_group(site):
+    (team := site.ada / "team").mkdir()
+    os.chown(team, UIDS["nodes"], TEAM_GID)
+    team.chmod(0o2755)
+    site.do("ada", "run", site.era, team / "out.zarr", *MEAN)
+    assert site.readers(team / "out.zarr") == {"ada", "nobody"}
+
+
+def test_links_make_the_nodes_delete_and_share_nothing_of_anothers(site):
+    site.do("bo", "run", site.era, theirs := site.bo / "theirs.zarr", *MEAN)
+    site.do("ada", "run", site.era, own := site.ada / "linked.zarr", *MEAN)
+    before = tree_hashes(theirs)
+    links = f"ln -s {site.bo} {site.ada}/door && rm -r {own}/t2m && ln -s {theirs}/t2m {own}/t2m"
+    assert site.shell("ada", "sh", "-c", links).returncode == 0
+
+    site.do("ada", "delete", site.ada / "door/theirs.zarr", status=2)
+    site.do("ada", "share", site.ada / "door/theirs.zarr", "everyone", status=2)
+    assert "symbolic link" in site.do("ada", "delete", own, status=1)
+
+    assert (tree_hashes(theirs), site.readers(theirs)) == (before, {"bo"})
+
+
+def test_python_computes_overwrites_exports_shares_and_deletes(site):
+    (home := site.ada / "notebook").mkdir(mode=0o777)
+    home.chmod(0o777)
+    script = f"""
+import os, warnings, gridshift
+os.chdir("{home}")
+warnings.filterwarnings("error", "cannot remove")
+t2m = gridshift.source("{site.era}").t2m
+with gridshift.Client("{site.folder}"):
+    mean = t2m.mean("time").compute()
+    t2m.max("time").to_zarr("out.zarr")
+    assert t2m.mean("time").to_zarr("out.zarr", mode="w").t2m.equals(mean)
+    t2m.mean("time").to_netcdf("out.nc")
+    gridshift.share("out.zarr", "nobody")
+    t2m.min("time").to_zarr("gone.zarr")
+    assert gridshift.delete("gone.zarr")
+"""
+    # This Python may lie where only root can read. The capability allows no writing.
+    read_all = ("--clear-groups", "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search")
+    done = site.shell("ada", sys.executable, "-Bc", script, options=read_all)
+    assert done.returncode == 0, done.stderr
+    assert sorted(os.listdir(home)) == ["out.nc", "out.zarr"]
+    assert site.readers(home / "out.zarr") == {"ada", "nobody"}
+
+
+def test_without_acls_the_operator_is_told_and_the_cluster_deletes(site):
+    subprocess.run(["mount", "-t", "ramfs", "none", site.bo], check=True)
+    try:
+        os.chown(site.bo, UIDS["nodes"], UIDS["nodes"])
+        site.do("bo", "run", site.era, dest := site.bo / "out.zarr", *MEAN)
+        assert site.readers(dest) == {"ada", "bo", "nobody"}
+        wait_until(lambda: "no POSIX ACLs" in str(site.cluster.status()["faults"]), "the warning")
+        assert site.shell("bo", "rm", "-r", dest).returncode != 0
+        site.do("bo", "delete", dest)
+        assert os.listdir(site.bo) == []
+    finally:
+        subprocess.run(["umount", "--lazy", site.bo], check=True)
+
+
+def test_in_a_bucket_a_user_needs_no_credentials_to_delete(s3, new_cluster, tmp_path):
+    shared, bucket = MultiUserCluster(new_cluster(0), tmp_path), s3.bucket()
+    shared.cluster.add(1, env=s3.env)
+    gridshift("allow", shared.folder, "--user=ada", f"--write={bucket}/ada")
+    for name in ("out", "out2"):
+        shared.run("ada", shared.era, f"{bucket}/ada/{name}")
+    words = (f"{bucket}/ada/out", f"--cluster={shared.folder}")
+
+    shared.command("bo", "delete", *words, status=2)
+    assert "policy of its bucket" in shared.command("ada", "share", *words, status=2)["error"]
+    assert shared.command("ada", "delete", *words)["deleted"]
+
+    assert not files(s3.path(f"{bucket}/ada/out"))
+    gridshift("verify", f"{bucket}/ada/out2", env=s3.env)
