@@ -1,4 +1,4 @@
-"""`delete` removes a result and nothing else, beside running jobs, and wherever it is interrupted."""
+"""`delete` removes a result and nothing else, beside running jobs, and after any kill."""
 
 import itertools
 import os
