@@ -82,7 +82,7 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
             chunks.append(max(1, min(length, room)))
             room //= chunks[-1]
         encoding[name] = {"chunks": chunks[::-1]}
-    location = _copies.enter_context(temporary_store(folder, is_local=True))
+    location = _copies.enter_context(temporary_store(folder, cluster=None))
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # Zarr warns of types outside its specification.
         store = stores.zarr_store(location, read_only=False)

@@ -4,16 +4,24 @@ from __future__ import annotations
 
 import importlib.util
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from gridshift.engine.units import size
 from gridshift.errors import RequestRefused
 
-if TYPE_CHECKING:
-    from gridshift.api.computation import Computation
-
 _MAX_PLOT_BYTES = 1 << 30
 """No screen shows more. A larger result most likely lacks a selection or a reduction."""
+
+
+class Computable(Protocol):
+    """What a plot needs of a lazy array or dataset."""
+
+    @property
+    def nbytes(self) -> int: ...
+
+    def compute(self, *, cluster: Any = None) -> Any: ...
+
+    def _template(self) -> Any: ...
 
 
 class Plot:
@@ -22,7 +30,7 @@ class Plot:
     The calls also take `cluster=`. To draw one result several times, `compute` it first.
     """
 
-    def __init__(self, lazy: Computation) -> None:
+    def __init__(self, lazy: Computable) -> None:
         self._lazy = lazy
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Generic, NoReturn, TypeVar
+from typing import Any, Generic, NoReturn, TypeVar
 
 import xarray as xr
 
@@ -11,17 +11,14 @@ from gridshift.api.grouping import Windows
 from gridshift.api.reductions import missing_attribute
 from gridshift.errors import RequestRefused
 
-if TYPE_CHECKING:
-    from gridshift.api.dataset import Lazy
-
-LazyT = TypeVar("LazyT", bound="Lazy")
+LazyT = TypeVar("LazyT")
 
 
 @dataclass(frozen=True)
 class Rolling(Generic[LazyT]):
     """A window around each element of an array, which a reduction turns into one value each."""
 
-    _array: LazyT = field(repr=False)
+    _array: Any = field(repr=False)
     _dim: str
     _window: int
     _center: bool
@@ -56,4 +53,7 @@ class Rolling(Generic[LazyT]):
 
     def _reduce(self, reduction: str) -> LazyT:
         window = {"window": self._window, "center": self._center, "min_periods": self._min_periods}
-        return self._array._along(self._dim, {"rolling": {"reduction": reduction, **window}})
+        rolled: LazyT = self._array._along(
+            self._dim, {"rolling": {"reduction": reduction, **window}}
+        )
+        return rolled

@@ -34,12 +34,12 @@ def temporary_store(folder: Location | None, cluster: Cluster) -> Iterator[str]:
 
     The default for a cluster is the current folder, since its nodes seldom share a temporary one.
     """
-    folder = absolute(folder or (tempfile.gettempdir() if cluster is None else os.getcwd()))
+    is_private = folder is None and cluster is None
+    folder = absolute(folder or (tempfile.gettempdir() if is_private else os.getcwd()))
     location = f"{folder.rstrip('/')}/.gridshift-{secrets.token_hex(8)}.zarr"
     try:
-        if cluster is None and "://" not in folder:
-            with contextlib.suppress(OSError):  # The engine has a better message for any error.
-                os.mkdir(location, 0o700)
+        if is_private:
+            os.mkdir(location, 0o700)
         yield location
     except (AccessDenied, StoreFailed) as error:
         error.add_note(f"  The result is passed through {folder}. temp_store= chooses another.")
