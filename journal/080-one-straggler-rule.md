@@ -30,7 +30,7 @@ The test of that case failed in 12 of 24 runs side by side. The clock now has bo
 | And at 1.25 times it gets no batches | 8 of 48, and three starved a healthy node | not run |
 | **Both counts** | **2 of 48** | 0 of 24 |
 
-So `test_node_slowed_tenfold_while_reading_has_its_work_moved` can still fail, when the slow link is noticed a year late.
+So `test_node_slowed_tenfold_while_reading_has_its_work_moved` could still fail. [Journal 185](185-whose-link-is-slow.md) replaces these counts.
 
 ## When to move shards
 

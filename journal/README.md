@@ -84,6 +84,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks
 - [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
 - [080](080-one-straggler-rule.md) One rule for stragglers, in place of six
+- [185](185-whose-link-is-slow.md) A slow frame counts for one end of its link
 - [081](081-planted-bugs-and-a-deadlock.md) Planted bugs, and a deadlock that no test held
 - [082](082-tests-under-load.md) Tests on a busy machine
 - [083](083-sharing-the-store.md) The first job gets the store: spreading its gangs, or holding the others

@@ -59,14 +59,16 @@ pub(crate) struct Pace {
     pub load: u64,
     /// The member's busy time with any work of the attempt.
     pub busy: Duration,
-    /// The time in which the member's only work was to receive one frame of its slowest reader.
-    pub receiving_alone: Duration,
     /// The member's busy time with its shards, since the last tick.
     pub owning_since_tick: Duration,
     /// Whether the member [was behind](Self::is_behind) at the last tick, and so gets no batches.
     pub was_behind: bool,
     /// The member's busy time with its shards up to the last tick, as if it had at most the median load.
     owning: Duration,
+    /// How long the median owner has waited for the member's slow frames, in the whole attempt.
+    pub sending: Duration,
+    /// The part of `sending` from before the leader last assigned shards.
+    sending_before: Duration,
     /// The time that the gang has lost to the member's shards.
     delay: Delay,
     /// The throughput by which the member's shards were assigned.
@@ -78,7 +80,8 @@ impl Pace {
     /// shards keeps their delay too.
     pub fn restarted(&self, load: u64, throughput: RelativeThroughput, keeps_shards: bool) -> Self {
         let delay = if keeps_shards { self.delay } else { Delay::default() };
-        Self { load, delay, throughput, ..Self::default() }
+        let sending = self.sending;
+        Self { load, delay, throughput, sending, sending_before: sending, ..Self::default() }
     }
 
     /// Accounts for a tick in which the median owner, which has `median_load`, worked for `usual`.
@@ -89,10 +92,15 @@ impl Pace {
         self.delay.add(took, usual);
     }
 
-    /// Whether the member's shards alone have kept it busier than the median owner's `usual` time.
+    /// The time for which the member's shards and its slow frames have held it up.
+    fn held_up(&self) -> Duration {
+        self.owning + self.sending.saturating_sub(self.sending_before)
+    }
+
+    /// Whether the member has been [held up](Self::held_up) for longer than the median owner's `usual` time.
     /// That time comes from reports, which may be out of date by up to `report_interval`.
     pub fn is_behind(&self, usual: Duration, report_interval: Duration) -> bool {
-        self.owning > usual.mul_f64(BEHIND_FACTOR).max(usual + report_interval)
+        self.held_up() > usual.mul_f64(BEHIND_FACTOR).max(usual + report_interval)
     }
 
     /// Whether to move the member's shards, which have `received` this share of their input. Past
@@ -102,16 +110,17 @@ impl Pace {
         self.delay.justifies_repeat(repeat_time.mul_f64(patience), peer_timeout)
     }
 
-    /// The throughput at which the member's shards would have taken the `usual` time. `None` if
-    /// this pass shows nothing new, so that it does not overwrite what another leader has found.
+    /// The throughput at which the member's shards would have taken the `usual` time. `None` for an
+    /// average member that keeps up, so that this pass does not overwrite what another leader has found.
     pub fn estimate(
         &self,
         usual: Duration,
         report_interval: Duration,
     ) -> Option<RelativeThroughput> {
-        let has_recovered = self.throughput != RelativeThroughput::AVERAGE && self.owning < usual;
-        (self.load > 0 && (has_recovered || self.is_behind(usual, report_interval)))
-            .then(|| self.throughput.times(usual.div_duration_f64(self.owning).min(MAX_RECOVERY)))
+        let was_slow = self.throughput != RelativeThroughput::AVERAGE && !usual.is_zero();
+        (self.load > 0 && (was_slow || self.is_behind(usual, report_interval))).then(|| {
+            self.throughput.times(usual.div_duration_f64(self.held_up()).min(MAX_RECOVERY))
+        })
     }
 }
 
@@ -173,7 +182,7 @@ mod tests {
         assert_eq!([5, 12, 40].map(|owning_s| estimate(average, owning_s)), [None, None, Some(25)]);
         assert_eq!(
             [1, 5, 12].map(|owning_s| estimate(quarter, owning_s)),
-            [Some(50), Some(50), None]
+            [Some(50), Some(50), Some(21)]
         );
     }
 }

@@ -39,7 +39,8 @@ impl Owner {
         if !(HEADER_LEN as u64..=context.sizing().frames.max_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let _arriving = context.report_state.begin_owning(Work::Arrival(incoming.header.reader));
+        let arrival = Work::Arrival { reader: incoming.header.reader, bytes: len };
+        let arriving = context.report_state.begin_owning(arrival);
         let credit = async {
             self.wait_for_feedback().await;
             context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await
@@ -49,6 +50,7 @@ impl Owner {
         };
         let mut buffer = context.frame_buffer(reservation);
         context.timer.wait(Activity::Network, incoming.read(&mut buffer[..len as usize])).await?;
+        drop(arriving);
         let frame = Frame::check(buffer, len as usize, context.exchange.codec())
             .map_err(io::Error::other)?;
         Ok(context.scope.within(self.accept(frame)).await.unwrap_or_default())

@@ -177,8 +177,8 @@ pub(crate) struct Report {
     pub busy: Duration,
     /// The part of `busy` in which the member worked on its shards.
     pub owning: Duration,
-    /// For how long the member's only work was to receive one frame of its slowest reader. That is no part of `busy`.
-    pub receiving_alone: Duration,
+    /// The reader whose slow frames have kept the member waiting longest, and for how long in all.
+    pub slowest_reader: Option<(NodeId, Duration)>,
     pub costs: Costs,
     pub cache_hits: CacheHits,
     /// What the member's cores have done, or waited for, so far.

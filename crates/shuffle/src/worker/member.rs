@@ -299,7 +299,7 @@ impl Member {
             held_elements,
             busy: self.report_state.busy.elapsed(),
             owning: self.report_state.owning.elapsed(),
-            receiving_alone: self.report_state.busy.receiving_alone(),
+            slowest_reader: self.report_state.busy.slowest_reader(),
             costs: pending.costs,
             cache_hits: pending.cache_hits,
             core_s: pending.core_s,

@@ -180,7 +180,6 @@ impl Members {
             let since =
                 |now: Duration, last| now.saturating_sub(last).min(self.timeouts.own_pause());
             member.pace.busy += since(report.busy, last.busy);
-            member.pace.receiving_alone += since(report.receiving_alone, last.receiving_alone);
             // An owner that gives its cores to a job of higher priority is not slow.
             if !report.is_behind_another_job && !last.is_behind_another_job {
                 member.pace.owning_since_tick += since(report.owning, last.owning);

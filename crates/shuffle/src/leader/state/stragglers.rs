@@ -1,12 +1,15 @@
 //! Applies the [rule for stragglers](crate::health::Delay) to a gang's shards and batches.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
-use super::{Leader, LeaderPhase, members::ExclusionReason};
+use super::{
+    Leader, LeaderPhase,
+    members::{ExclusionReason, MemberState},
+};
 use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
 
 /// One of only two owners keeps its shards through a delay of this many peer timeouts.
@@ -16,8 +19,6 @@ const PAIR_PATIENCE: u32 = 4;
 pub(super) struct Baseline {
     /// The median owner's busy time since shards were last assigned.
     usual: Duration,
-    /// The same, but with the time in which an owner only received one frame of its slowest reader.
-    occupied: Duration,
     /// The median owner's busy time before shards were last assigned, on shards that the owners
     /// still hold.
     earlier: Duration,
@@ -26,8 +27,7 @@ pub(super) struct Baseline {
 
 impl Baseline {
     pub fn new(now: Instant) -> Self {
-        let zero = Duration::ZERO;
-        Self { usual: zero, occupied: zero, earlier: zero, last_tick: now }
+        Self { usual: Duration::ZERO, earlier: Duration::ZERO, last_tick: now }
     }
 }
 
@@ -35,8 +35,7 @@ impl Leader {
     /// Starts to compare the members afresh, because they have been given shards. Unless that
     /// `begins_pass`, the owners keep what they have received.
     pub(super) fn reset_paces(&mut self, begins_pass: bool) {
-        let Baseline { usual, occupied, earlier, .. } = &mut self.baseline;
-        *occupied = Duration::ZERO;
+        let Baseline { usual, earlier, .. } = &mut self.baseline;
         let worked = *earlier + std::mem::take(usual);
         *earlier = if begins_pass { Duration::ZERO } else { worked };
         let paces = self.members.all().iter().map(|member| {
@@ -57,16 +56,15 @@ impl Leader {
             || self.members.active().map(|member| &member.pace).filter(|pace| pace.load > 0);
         let median_load = lower_median(paces().map(|pace| pace.load));
         let usual = lower_median(paces().map(|pace| pace.busy));
-        let occupied = lower_median(paces().map(|pace| pace.busy + pace.receiving_alone));
-        let was_occupied =
-            occupied.saturating_sub(std::mem::replace(&mut self.baseline.occupied, occupied));
         let worked = usual.saturating_sub(std::mem::replace(&mut self.baseline.usual, usual));
         let report_interval = self.timeouts.report_interval();
+        if let Some((reader, waited)) = self.slow_reader()
+            && let Some(member) = self.members.get_mut(reader)
+        {
+            member.pace.sending = waited;
+        }
         for member in self.members.all_mut() {
-            // A member with a slow link keeps the others receiving, so that does not count as their
-            // work while it has batches. Without any, it cannot be the sender (journal 080).
-            let others_worked = if member.reading.is_empty() { was_occupied } else { worked };
-            member.pace.tick(median_load, others_worked);
+            member.pace.tick(median_load, worked);
             let is_behind = member.pace.is_behind(usual, report_interval);
             if is_behind && !member.pace.was_behind {
                 Event::OwnerBehind { owner: member.peer.address.to_string() }.emit();
@@ -75,6 +73,21 @@ impl Leader {
         }
         self.move_late_shards();
         self.repeat_late_reads(passed.min(self.timeouts.own_pause()), worked);
+    }
+
+    /// The reader whose frames are the slowest at most other owners, if there is one, and how long
+    /// the median of those owners has waited for them. One owner's word is not enough, since its own
+    /// link may be the slow one.
+    fn slow_reader(&self) -> Option<(NodeId, Duration)> {
+        let owners = || self.members.active().filter(|member| member.pace.load > 0);
+        let slowest = |member: &MemberState| member.report.as_ref()?.slowest_reader;
+        let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
+        owners().filter_map(slowest).for_each(|(reader, _)| *votes.entry(reader).or_default() += 1);
+        let (suspect, _) = votes.into_iter().max_by_key(|&(_, votes)| votes)?;
+        let waits = owners().filter(|owner| owner.peer.id != suspect).map(|owner| {
+            slowest(owner).filter(|&(reader, _)| reader == suspect).map(|(_, waited)| waited)
+        });
+        Some((suspect, lower_median(waits)?))
     }
 
     /// Excludes the owner of late shards, so that they are recovered like those of a lost owner.
