@@ -129,6 +129,16 @@ def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, com
     assert "still reading" in outcome["error"]
 
 
+@pytest.mark.parametrize("command", ["status", "wait"])
+def test_a_job_that_cannot_be_asked_about_is_not_reported_as_failed(new_cluster, command):
+    cluster = new_cluster(1)
+    job = cluster.submit("synth://?years=1700..2200&grid=300x600", cluster.home / "out", *YEARLY)
+    cluster.kill()
+    assert (
+        gridshift(command, cluster.location, job, "--patience=1s", status=1)["state"] == "unknown"
+    )
+
+
 def test_a_damaged_lease_is_succeeded_by_one_coordinator(new_cluster):
     cluster = new_cluster(1, QUICK)
     cluster.kill()

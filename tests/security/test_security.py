@@ -160,9 +160,9 @@ def test_a_second_account_has_only_what_its_token_gives(umask):
 
 
 def test_users_cancel_only_their_own_jobs_and_never_the_cluster(shared):
-    theirs = shared.run("ada", ENDLESS, shared.ada / "out", *MAIN_JOB, "--detach", "--user=bo")[
-        "job"
-    ]
+    submitted = shared.run("ada", ENDLESS, shared.ada / "out", *MAIN_JOB, "--detach", "--user=bo")
+    assert "--user is ignored" in submitted.stderr
+    theirs = submitted["job"]
     operators = shared.cluster.submit(ENDLESS, shared.vault / "out", *MAIN_JOB)
     for job in (theirs, operators):
         assert "only they" in shared.command("bo", "cancel", shared.folder, job, status=2)["error"]

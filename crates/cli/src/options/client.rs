@@ -63,7 +63,7 @@ impl ClientArgs {
         within(self.patience_or(DEFAULT_QUERY_TIMEOUT), cluster, work).await?
     }
 
-    fn token(&self) -> Result<Option<String>, UsageError> {
+    pub fn token(&self) -> Result<Option<String>, UsageError> {
         let Some(path) = &self.token_file else {
             return Ok(std::env::var("GRIDSHIFT_TOKEN").ok().filter(|token| !token.is_empty()));
         };

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     launch::PrivateCluster,
     options::{ClientArgs, NodeArgs, RequestArgs},
-    output::{ExitState, Output, UsageError, failure_of},
+    output::{ExitState, Output, UsageError, failure_of, print_stderr},
     signals::stop_requested,
 };
 
@@ -108,6 +108,9 @@ impl RunCommand {
                 "the nodes of --cluster have their options already; give them to `up` or `node`"
                     .into()
             ));
+        }
+        if args.user.is_some() && args.cluster.is_some() && args.client.token()?.is_some() {
+            print_stderr("warning: --user is ignored, since your token says whose job this is");
         }
         let submission = Submission {
             source,

@@ -1,0 +1,90 @@
+"""Jobs that a released version left open go on under this one, or fail and say why.
+
+Each archive in `releases/` is a bucket as that version's killed node left it. To add one:
+
+    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests python tests/faults/test_upgrade.py
+"""
+
+import json
+import shutil
+import subprocess
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support import BINARY, Cluster, files, gridshift, tree_hashes, wait_until
+from support.faults import Gate
+from support.servers.s3 import S3Server
+
+RELEASES = Path(__file__).with_name("releases")
+BUCKET = "s3://upgrade"
+SOURCE = "synth://?years=2000..2001&grid=2x3&seed=7"
+REQUESTS = {
+    "p90": ("--sel=time=2000-12-20..2001-01-10", "--by=year", "--reduce=quantile:0.9"),
+    "means": ("--by=year", "--reduce=mean", "--reduce=var", "--no-reuse"),
+    "stages": (f"--plan={RELEASES}/anomalies.json", "--no-reuse"),
+}
+"""The first must outlive every upgrade."""
+
+
+def new_server(home: Path) -> S3Server:
+    server = S3Server(home)
+    server.client().create_bucket(Bucket=BUCKET.removeprefix("s3://"))
+    return server
+
+
+def record(home: Path):
+    """Kills a node when each job has committed its first sub-shuffle, and can commit no other."""
+    with (
+        new_server(home) as s3,
+        Gate(s3, rb"PUT \S*/slots/[1-9]") as gate,
+        Cluster(home / "old", location=f"{BUCKET}/cluster", env=s3.env) as cluster,
+    ):
+        for name, request in REQUESTS.items():
+            cluster.add(1, "--cache=1GiB", env=gate.node_env())
+            job = cluster.submit(SOURCE, f"{BUCKET}/{name}", *request)
+            wait_until(lambda job=job: cluster.status(job)["sub_shuffles_committed"], "a commit")
+        cluster.kill()
+        version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
+        with tarfile.open(RELEASES / f"{version}.tar.xz", "w:xz") as archive:
+            for file in sorted(files(s3.path(BUCKET))):
+                if file.suffix != ".pem" and ".sgwtmp" not in file.parts:
+                    archive.add(file, file.relative_to(s3.path(BUCKET)))
+
+
+def result_bytes(dest: Path) -> dict[str, str]:
+    return tree_hashes(dest, lambda key: "c" in key.parts and key.parts[0] != "__gridshift")
+
+
+@pytest.mark.parametrize("archive", sorted(RELEASES.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_open_jobs_of_a_released_version(archive, new_cluster, tmp_path):
+    shutil.unpack_archive(archive, left := tmp_path / "left", filter="data")
+    with new_server(tmp_path / "s3") as s3:
+        for folder in left.iterdir():
+            s3.upload(folder, f"{BUCKET}/{folder.name}")
+        cluster = new_cluster(2, "--cache=1GiB", location=f"{BUCKET}/cluster", env=s3.env)
+        jobs = {}
+        for file in (left / "cluster/jobs").iterdir():
+            dest = json.loads(file.read_text())["record"]["submission"]["dest"]
+            jobs[dest.rpartition("/")[2]] = file.name
+        assert jobs.keys() == REQUESTS.keys()
+
+        for name, request in REQUESTS.items():
+            assert list((left / name).glob("__gridshift/*/slots/0.0"))
+            ending = cluster.wait(jobs[name], status=None)
+            if ending["state"] != "committed" and name != next(iter(REQUESTS)):
+                assert ending["failure"]["kind"] == "incompatible"
+                gridshift("delete", f"{BUCKET}/{name}", env=s3.env)
+                cluster.run(SOURCE, f"{BUCKET}/{name}", *request)
+            gridshift("verify", f"{BUCKET}/{name}", env=s3.env)
+            gridshift("run", SOURCE, tmp_path / name, *request)
+            assert result_bytes(s3.path(f"{BUCKET}/{name}")) == result_bytes(tmp_path / name)
+            assert gridshift("delete", f"{BUCKET}/{name}", env=s3.env)["deleted"]
+            assert not files(s3.path(f"{BUCKET}/{name}"))
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        record(Path(folder))
