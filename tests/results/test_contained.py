@@ -103,6 +103,15 @@ def test_other_values_are_not_taken_from_it(caching, source, tmp_path):
         assert run_and_compare(caching, source, *request)["sub_shuffles_reused"] == 0, request
 
 
+@pytest.mark.parametrize("frequencies", [("year", "YE"), ("YE", "year")], ids="-then-".join)
+def test_the_same_years_under_other_labels(caching, tmp_path, frequencies):
+    # Chunks that cross the new year put several years into one sub-shuffle.
+    source = archives.write(archives.weather(1096), tmp_path / "source.zarr", {"time": 100})
+    first, second = [("--var=t2m", f"--by={by}", "--reduce=quantile:0.9") for by in frequencies]
+    caching.run(source, tmp_path / "first", *first)
+    assert run_and_compare(caching, source, *second)["input_chunks"] == 0
+
+
 def test_a_rechunk_serves_only_its_repeats(caching, source, tmp_path):
     rechunk = ("--var=t2m", "--chunks=time=year")
     caching.run(source, tmp_path / "all", *rechunk)

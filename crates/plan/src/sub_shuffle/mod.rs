@@ -74,6 +74,8 @@ impl SubShuffle {
                 hash.update(&number.to_le_bytes());
             }
         };
+        // A cached result keeps its counts of valid values by period.
+        add(self.period_axis.map(|axis| axis as u64).as_slice());
         for slice in &self.slices {
             add(&[slice.indices.start, slice.tiles.count(), slice.tiles_per_shard]);
             for tile in 0..slice.tiles.count() {
