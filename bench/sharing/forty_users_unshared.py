@@ -1,7 +1,7 @@
 """Forty users whose cold requests share no input: their waits, with a node killed at the peak.
 
-Without --cluster it starts local nodes, once for each way of queueing. With it, it measures the
-cluster as it was started; --compare then sets the saved runs side by side.
+Without --cluster it starts local nodes, once for each build and way of queueing. With it, it
+measures the cluster as it was started; --compare then sets the saved runs side by side.
 """
 
 import argparse
@@ -9,7 +9,6 @@ import contextlib
 import dataclasses
 import itertools
 import json
-import math
 import multiprocessing
 import os
 import random
@@ -17,16 +16,18 @@ import statistics
 import subprocess
 import tempfile
 import time
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
+import psutil
 import xarray as xr
 
 from bench.common.check_cells import check_cells, check_counts
 from bench.sharing import workload
+from bench.sharing.forty_users import choose_victim
 from bench.sharing.workload import KINDS, YEARS, Request
-from support import Cluster, gridshift
+from support import Cluster, binary, gridshift
 from support.data.synthetic_reference import hours_of
 from support.servers.s3 import S3Server
 
@@ -168,23 +169,21 @@ def beside_a_long_job(shared: SharedCluster, unit_s: float) -> dict:
     }
 
 
-def simulate_day(shared: SharedCluster, requests: list[Request], alone_s: dict, kill) -> dict:
-    unit_s, start, before = alone_s[KINDS[0].name], time.time(), shared.status()
+def simulate_day(shared: SharedCluster, requests, alone_s: dict, unit_s: float, kill) -> dict:
+    """Submits each request at its time, but skips the time in which no request is open."""
+    before, asked, start = shared.status(), [], time.time()
     nodes = len(before["nodes"])
-    peak, end = (start + at * unit_s for at in (workload.peak(requests), requests[-1].at))
-    # A whole second, so that `date` can name it.
-    start, peak = (
-        start + math.ceil(peak) - peak,
-        math.ceil(peak),
-    )
-    say(f"{len(requests)} requests on {nodes} nodes until {end:.0f}; the peak is at {peak:.0f}")
-    with ThreadPoolExecutor(len(requests) + 1) as users:
-        killing = users.submit(lambda: (sleep_until(peak), kill()))
-        asked = []
-        for request in requests:
-            sleep_until(start + request.at * unit_s)
-            asked.append(users.submit(shared.ask, request, unit_s))
-    killing.result()
+    schedule = [(request.at, request) for request in requests] + [(workload.peak(requests), None)]
+    say(f"{len(requests)} requests on {nodes} nodes")
+    with ThreadPoolExecutor(len(requests)) as users:
+        for at, request in sorted(schedule, key=lambda event: event[0]):
+            wait(asked, timeout=max(0, start + at * unit_s - time.time()))
+            start = min(start, time.time() - at * unit_s)
+            if request:
+                asked.append(users.submit(shared.ask, request, unit_s))
+            else:
+                peak = time.time()
+                kill()
     answers, after = [answer.result() for answer in asked], shared.status()
     return summarise(answers, alone_s, peak) | {
         "nodes lost": nodes - len(after["nodes"]),
@@ -244,14 +243,16 @@ def summarise(answers: list[Answer], alone_s: dict, peak: float) -> dict:
 def measure(shared: SharedCluster, options, kill) -> dict:
     shared.columns = options.columns
     alone_s = time_alone(shared, options.alone_s)
-    options.columns = shared.columns
+    # Later runs get the same grid and the same times of arrival, so their waits can be compared.
+    options.columns, options.alone_s = shared.columns, 0
+    options.unit_s = options.unit_s or alone_s[KINDS[0].name]
     figures = {"columns": shared.columns} | {f"{k} alone, s": s for k, s in alone_s.items()}
     if "beside" in options.parts:
         figures |= beside_a_long_job(shared, alone_s[KINDS[0].name])
         show({"not yet checked": figures})
     if "day" in options.parts:
         requests = workload.draw(options.seed, options.cold, options.burst)
-        figures |= simulate_day(shared, requests, alone_s, kill)
+        figures |= simulate_day(shared, requests, alone_s, options.unit_s, kill)
         show({"not yet checked": figures})
     with shared.checkers:
         checked = [check.result() for check in shared.checks]
@@ -272,7 +273,8 @@ def measure_locally(options, node_options) -> dict:
             store = server.bucket()
         cluster = stack.enter_context(Cluster(home, f"{store}/cluster"))
         budgets = ("--threads=1", "--memory=2GiB", "--scratch-budget=4GiB", "--cache=32GiB")
-        victim = random.choice(cluster.add(options.nodes, *budgets, *node_options))
+        cluster.add(options.nodes, *budgets, *node_options)
+        victim = psutil.Process(choose_victim(cluster.status(), options.seed)["pid"])
         return measure(SharedCluster(cluster.location, f"{store}/results"), options, victim.kill)
 
 
@@ -296,10 +298,12 @@ def parse():
     add("--cold", type=int, help="cold requests; there are as many popular ones")
     add("--alone-s", type=float, help="the grid is widened until a request takes this long")
     add("--columns", type=int, default=2 * TILE, help="the grid's width to begin with")
+    add("--unit-s", type=float, help="scales the day; by default the first run's time alone")
     add("--burst", type=float, default=2, help="a user's requests in one sitting, on average")
     add("--seed", type=int, default=1, help="of who asks what, and when")
     add("--parts", nargs="+", choices=("beside", "day"), default=("beside", "day"))
     add("--queueing", nargs="+", choices=QUEUEING, default=QUEUEING, help="for local nodes")
+    add("--builds", nargs="+", type=Path, default=[binary.BINARY], help="for local nodes")
     add("--work", help="where local nodes keep their files")
     add("--s3", action="store_true", help="local nodes keep CLUSTER and results on a local S3")
     add("--cluster", help="a running cluster, to which this user is the operator")
@@ -327,7 +331,9 @@ def main():
         shared = SharedCluster(options.cluster, options.results)
         runs = {options.cluster: measure(shared, options, kill)}
     else:
-        runs = {name: measure_locally(options, QUEUEING[name]) for name in options.queueing}
+        runs = {}
+        for binary.BINARY, name in itertools.product(options.builds, options.queueing):
+            runs[f"{name}, {binary.BINARY.name}"] = measure_locally(options, QUEUEING[name])
     if options.json:
         options.json.write_text(json.dumps(runs))
     show(runs)
