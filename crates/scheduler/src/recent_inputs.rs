@@ -33,8 +33,8 @@ type InputKey = [ChunkKey; 2];
 pub(crate) struct RecentInputs {
     /// The size of all nodes' local caches together.
     budget_bytes: u64,
-    /// The inputs of each active, short job.
-    of_job: BTreeMap<JobId, Vec<InputKey>>,
+    /// The inputs of each active, short job, by the indices of their sub-shuffles.
+    of_job: BTreeMap<JobId, BTreeMap<u64, InputKey>>,
     /// For each input, its sequence number when it was last read, and its size as stored.
     recent: BTreeMap<InputKey, (u64, u64)>,
     last_sequence: u64,
@@ -45,22 +45,24 @@ impl RecentInputs {
         self.budget_bytes = budget_bytes;
     }
 
-    /// The work of `job` as a share of its work if nothing were cached.
+    /// The work that `job` has left, as a share of that work if nothing were cached. Committed
+    /// sub-shuffles earn no discount, since they are no longer part of the work (journal 180).
     pub fn work_share(&mut self, job: &Job) -> f64 {
         let sub_shuffles = job.plan().physical.sub_shuffles();
         if is_long_scan(job, self.budget_bytes) || sub_shuffles > MAX_INPUTS_PER_JOB {
             return 1.0;
         }
-        let keys = || (0..sub_shuffles).filter_map(|index| job.plan().first_and_last_chunk(index));
-        let inputs = self.of_job.entry(job.id()).or_insert_with(|| keys().collect());
-        let cached = inputs.iter().filter(|&key| self.recent.contains_key(key)).count();
-        1.0 - (1.0 - CACHED_WORK_SHARE) * cached as f64 / sub_shuffles.max(1) as f64
+        let key = |index| Some((index, job.plan().first_and_last_chunk(index)?));
+        let keys = || (0..sub_shuffles).filter_map(key).collect();
+        let cached = (self.of_job.entry(job.id()).or_insert_with(keys).iter())
+            .filter(|&(&index, key)| !job.is_committed(index) && self.recent.contains_key(key));
+        1.0 - (1.0 - CACHED_WORK_SHARE) * cached.count() as f64 / job.uncommitted().max(1) as f64
     }
 
     /// Whether all the input of the job `id` was read lately.
     pub fn holds_all_of(&self, id: JobId) -> bool {
         let is_recent = |key| self.recent.contains_key(key);
-        self.of_job.get(&id).is_some_and(|inputs| inputs.iter().all(is_recent))
+        self.of_job.get(&id).is_some_and(|inputs| inputs.values().all(is_recent))
     }
 
     /// Forgets `job`. If it has read and committed everything, its inputs become the most recent.
@@ -68,7 +70,7 @@ impl RecentInputs {
         let inputs =
             self.of_job.remove(&job.id()).filter(|_| job.uncommitted() == 0 && job.computed() > 0);
         let stored_bytes = job.stored_input_bytes() / job.computed().max(1);
-        for key in inputs.into_iter().flatten() {
+        for key in inputs.into_iter().flat_map(BTreeMap::into_values) {
             self.last_sequence += 1;
             self.recent.insert(key, (self.last_sequence, stored_bytes));
         }

@@ -229,6 +229,10 @@ impl Job {
         self.plan.physical.sub_shuffles() - self.tally.len()
     }
 
+    pub(crate) fn is_committed(&self, index: u64) -> bool {
+        self.tally.contains(index)
+    }
+
     pub(crate) fn has_begun(&self) -> bool {
         self.backlog.has_begun()
     }

@@ -4,9 +4,9 @@ use gridshift_shuffle::CacheHits;
 
 use super::*;
 
-/// Runs two years each of variables 1, 2 and 5. Returns the job that goes first of one on
-/// variable 3, and a later one on variable 1. The input is stored in half of its decoded size.
-async fn first_job(local_cache_years: f64) -> JobId {
+/// A cluster that has run two years each of variables 1, 2 and 5. The input is stored in half of its
+/// decoded size.
+async fn after_three_jobs(local_cache_years: f64) -> TestCluster {
     let mut cluster = TestCluster::new(Queueing::Fair);
     let year_bytes = job(0, "ada", 1, "2019..2020").await.plan().mean_input_bytes();
     cluster.local_cache_bytes = (local_cache_years * year_bytes) as u64 / NODES;
@@ -21,6 +21,12 @@ async fn first_job(local_cache_years: f64) -> JobId {
             cluster.commit(attempt);
         }
     }
+    cluster
+}
+
+/// The job that goes first of one on variable 3, and a later one on variable 1.
+async fn first_job(local_cache_years: f64) -> JobId {
+    let mut cluster = after_three_jobs(local_cache_years).await;
     cluster.submit(3, "bo", 3, "2019..2020").await;
     cluster.submit(4, "cy", 1, "2019..2020").await;
     cluster.scheduler.jobs().order()[0]
@@ -35,4 +41,17 @@ async fn a_job_whose_input_was_read_lately_passes_an_earlier_cold_one() {
 async fn it_does_not_if_later_input_has_filled_the_caches_or_there_are_none() {
     assert_eq!(first_job(2.2).await, JobId(3));
     assert_eq!(first_job(0.0).await, JobId(3));
+}
+
+#[tokio::test]
+async fn cached_years_that_are_committed_do_not_make_the_cold_ones_cheaper() {
+    let mut cluster = after_three_jobs(10.0).await;
+    cluster.submit(3, "bo", 3, "2021..2022").await;
+    cluster.submit(4, "cy", 1, "2019..2022").await;
+    while cluster.job(4).uncommitted() > 2 {
+        let attempts = cluster.scheduler.state.attempts.of_job(JobId(4));
+        let first = attempts.min_by_key(|running| running.index()).unwrap();
+        cluster.commit(first.attempt.id);
+    }
+    assert_eq!(cluster.scheduler.jobs().order(), [3, 4].map(JobId));
 }
