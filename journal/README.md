@@ -100,6 +100,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join
 - [100](100-few-settings.md) A few settings, passed in
 - [101](101-two-days-on-one-archive.md) Two days on one archive, and three faults that they found
+- [180](180-the-slowest-waits-again.md) The slowest waits again
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
 - [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
 - [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
