@@ -36,6 +36,8 @@ default_role = "code"
 autodoc_default_options = {"members": True, "inherited-members": "BaseException, dict"}
 autodoc_typehints = "none"
 html_theme = "furo"
+html_static_path = ["site.css"]
+html_css_files = ["site.css"]
 html_show_copyright = False
 html_favicon = "../crates/cluster/src/dashboard/assets/icon.svg"
 

@@ -138,6 +138,15 @@ def test_a_file_that_cannot_be_written_is_refused_before_the_job(tmp_path):
     assert not (tmp_path / "out").exists()
 
 
+def test_only_a_timeline_is_replaced(tmp_path):
+    run = ("run", "synth://?years=2019&grid=2x2", tmp_path / "out", f"--trace={tmp_path / 'file'}")
+    (tmp_path / "file").write_text("the only copy")
+    gridshift(*run, status=2)
+    assert (tmp_path / "file").read_text() == "the only copy"
+    (tmp_path / "file").write_text('{"traceEvents":[]}')
+    gridshift(*run)
+
+
 @pytest.mark.parametrize("method", ["to_zarr", "submit"])
 def test_from_python(cluster, tmp_path, method):
     run = getattr(api.source(synthetic("2019..2019", "4x4"))["t2m"].max("time"), method)

@@ -167,6 +167,19 @@ def test_a_result_is_a_source_and_is_still_replaced_after_it_was_read(source, cl
     cluster.run(source, out / "a.nc", *MAXIMA)
 
 
+def test_a_file_that_the_request_reads_is_not_replaced(source, cluster, out, tmp_path):
+    cluster.run(source, file := out / "a.nc", *MAXIMA)
+    (link := tmp_path / "link.nc").symlink_to(file)
+    cluster.run(source, other := out / "b.nc", *MAXIMA)
+    before = file.read_bytes()
+    requests = [package.source(name).t2m for name in (file, link, f"{out}/a*.nc", [file])]
+    for request in (*requests, package.source(other).t2m - package.source(file).t2m):
+        with pytest.raises(package.DestinationInUse, match="reads it"):
+            request.mean("time").to_netcdf(file)
+    cluster.run(out, file, "--reduce=mean", "--overwrite", status=2)
+    assert file.read_bytes() == before
+
+
 @pytest.mark.parametrize(
     ("name", "options", "words"),
     [

@@ -17,6 +17,7 @@ from typing import Any, Self
 
 import xarray as xr
 
+from gridshift import engine
 from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.netcdf import trailer, writer
@@ -60,7 +61,9 @@ class NetCdfExport:
 
     def __enter__(self) -> Self:
         planned = planned_objects(self._source, self._plan)
-        for file in self._files(self._open(planned)):
+        files = self._files(self._open(planned))
+        self._check_are_not_read({str(file) for file in files if file.exists()})
+        for file in files:
             self._check_may_replace(file)
         self._exits.enter_context(self._locked())
         return self
@@ -139,6 +142,15 @@ class NetCdfExport:
                 {time: slice(own[0], own[-1] + 1) if is_run else own}
             )
         return files
+
+    def _check_are_not_read(self, files: set[str]) -> None:
+        if not files:
+            return
+        read = engine.call("schema", self._source, "--files", plan=self._plan)["files"]
+        if both := files.intersection(map(os.path.realpath, read)):
+            raise DestinationInUse(
+                f"{min(both)} is not overwritten: the request reads it\n  Choose another name."
+            )
 
     def _check_may_replace(self, file: Path) -> None:
         if not os.path.lexists(file):

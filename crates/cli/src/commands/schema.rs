@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use gridshift_formats::{ResultSink, ZarrSink, open_catalog};
+use gridshift_formats::{ResultSink, ZarrSink, local_files, open_catalog};
 use gridshift_plan::PhysicalPlan;
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
@@ -21,6 +21,9 @@ use crate::{
 #[derive(Args)]
 pub struct SchemaCommand {
     source: Location,
+    /// List the local files that the request reads, and nothing else
+    #[arg(long)]
+    files: bool,
     #[command(flatten)]
     request: RequestArgs,
 }
@@ -28,6 +31,14 @@ pub struct SchemaCommand {
 impl SchemaCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let request = self.request.into_plan()?;
+        if self.files {
+            let mut files = local_files(&OsStores, &self.source).await?;
+            for other in request.other_sources() {
+                files.extend(local_files(&OsStores, &other.parse()?).await?);
+            }
+            output.answer(&json!({ "files": files }), files.join("\n"));
+            return Ok(ExitState::Done);
+        }
         let catalog = open_catalog(&OsStores, &self.source, &(&request).into()).await?;
         let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
         let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())

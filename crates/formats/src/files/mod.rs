@@ -4,13 +4,23 @@ mod index;
 mod index_cache;
 mod listing;
 
-use gridshift_storage::{ByteSpan, ObjectReader, Version, with_retries};
+use gridshift_storage::{ByteSpan, Location, ObjectReader, StoreProvider, Version, with_retries};
 
 pub(crate) use self::{
     index::{FileIndex, Indexer, Part, index_files},
     listing::{FileFormat, FileList, FileSource, files_in_folder, named_files, one_file},
 };
 use crate::{Result, SourceError};
+
+/// The paths of the local files that `source` names, by itself or as a glob. A folder names none.
+pub async fn local_files(stores: &dyn StoreProvider, source: &Location) -> Result<Vec<String>> {
+    if source.as_path().is_none() {
+        return Ok(Vec::new());
+    }
+    let Some(files) = named_files(stores, source).await? else { return Ok(Vec::new()) };
+    let objects = files.source.reader(stores)?;
+    Ok(files.keys.iter().map(|key| objects.address(key).to_string()).collect())
+}
 
 /// The version and the size of the file `key`, which must exist.
 pub(crate) async fn stat(objects: &ObjectReader, key: &str) -> Result<(Version, u64)> {

@@ -68,46 +68,6 @@ impl ReferenceReader {
         let (variable, index) = (variable.to_owned(), BTreeCache::default());
         Ok(Self { array, variable, absent, index, memory, max_range_bytes })
     }
-
-    /// Reads the stored chunks of `input` into `into`, or without that only learns their version.
-    async fn read_stored(
-        &self,
-        objects: &ObjectReader,
-        input: &Input,
-        mut into: Option<&mut [u8]>,
-    ) -> Result<FetchedChunk> {
-        let (number, region) = self.array.locate(&input.region);
-        let segment = &self.array.segments[number];
-        let file =
-            IndexedFile { objects, key: &segment.key, number, bytes: segment.stored.file_bytes };
-        let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
-        for chunk in segment.stored.chunks_in(&region) {
-            let (version, body) = open(&self.index, file, &segment.stored, &chunk).await?;
-            if *listed.get_or_insert(version) != version {
-                return Err(StorageError::Changing(objects.address(&segment.key)).into());
-            }
-            let (len, skipped_filters) =
-                body.as_ref().map_or((0, 0), |(body, skipped)| (body.len as usize, *skipped));
-            let read = match (body, &mut into) {
-                (Some((body, _)), Some(into)) => body.read_into(&mut into[filled..][..len]).await?,
-                (Some((body, _)), None) => body.content_version().await?,
-                (None, Some(_)) if self.absent != AbsentChunks::Fill => {
-                    let name = objects.address(&self.name(input));
-                    return Err(SourceError::Absent(name.to_string()).into());
-                }
-                (None, _) => version,
-            };
-            contents = contents.with_content(read.0).with_content(skipped_filters.into());
-            if let Some(into) = &mut into {
-                let trailer = [len as u32, skipped_filters].map(u32::to_le_bytes);
-                into[filled + len..][..TRAILER_BYTES].copy_from_slice(trailer.as_flattened());
-                filled += len + TRAILER_BYTES;
-            }
-        }
-        let listed = listed.expect("an input chunk overlaps its file");
-        let version = segment.input_version(if listed.is_recent() { contents } else { listed });
-        Ok(FetchedChunk { version, len: Some(filled) })
-    }
 }
 
 impl ChunkReader for ReferenceReader {
@@ -148,13 +108,39 @@ impl ChunkReader for ReferenceReader {
         &self,
         objects: &ObjectReader,
         input: &Input,
-        into: &mut [u8],
+        mut into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
-        self.read_stored(objects, input, Some(into)).await
-    }
-
-    async fn content_version(&self, objects: &ObjectReader, input: &Input) -> Result<Version> {
-        Ok(self.read_stored(objects, input, None).await?.version)
+        let (number, region) = self.array.locate(&input.region);
+        let segment = &self.array.segments[number];
+        let file =
+            IndexedFile { objects, key: &segment.key, number, bytes: segment.stored.file_bytes };
+        let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
+        for chunk in segment.stored.chunks_in(&region) {
+            let (version, body) = open(&self.index, file, &segment.stored, &chunk).await?;
+            if *listed.get_or_insert(version) != version {
+                return Err(StorageError::Changing(objects.address(&segment.key)).into());
+            }
+            let (len, skipped_filters) =
+                body.as_ref().map_or((0, 0), |(body, skipped)| (body.len as usize, *skipped));
+            let read = match (body, &mut into) {
+                (Some((body, _)), Some(into)) => body.read_into(&mut into[filled..][..len]).await?,
+                (Some((body, _)), None) => body.content_version().await?,
+                (None, Some(_)) if self.absent != AbsentChunks::Fill => {
+                    let name = objects.address(&self.name(input));
+                    return Err(SourceError::Absent(name.to_string()).into());
+                }
+                (None, _) => version,
+            };
+            contents = contents.with_content(read.0).with_content(skipped_filters.into());
+            if let Some(into) = &mut into {
+                let trailer = [len as u32, skipped_filters].map(u32::to_le_bytes);
+                into[filled + len..][..TRAILER_BYTES].copy_from_slice(trailer.as_flattened());
+                filled += len + TRAILER_BYTES;
+            }
+        }
+        let listed = listed.expect("an input chunk overlaps its file");
+        let version = segment.input_version(if listed.is_recent() { contents } else { listed });
+        Ok(FetchedChunk { version, len: Some(filled) })
     }
 
     fn decode(

@@ -65,20 +65,13 @@ pub(crate) trait ChunkReader: Send + Sync {
         inputs: &[Input],
     ) -> impl Future<Output = Result<Vec<Version>>> + Send;
 
-    /// Puts the stored bytes of `input` at the start of `into`.
+    /// Puts the stored bytes of `input` at the start of `into`, or without that only learns their version.
     fn fetch(
         &self,
         objects: &ObjectReader,
         input: &Input,
-        into: &mut [u8],
+        into: Option<&mut [u8]>,
     ) -> impl Future<Output = Result<FetchedChunk>> + Send;
-
-    /// The version that [`fetch`](Self::fetch) would return.
-    fn content_version(
-        &self,
-        objects: &ObjectReader,
-        input: &Input,
-    ) -> impl Future<Output = Result<Version>> + Send;
 
     /// Decodes `chunk` into `into`. The error says what is wrong with the stored bytes.
     fn decode(
@@ -177,7 +170,7 @@ impl<R: ChunkReader> ChunkSource<R> {
         let fetching = async {
             let mut backoff = Backoff::for_transfers();
             loop {
-                match self.resolver.fetch(objects, input, into).await {
+                match self.resolver.fetch(objects, input, Some(into)).await {
                     Ok(FetchedChunk { len: None, .. }) if self.fill.is_none() => {
                         return Err(SourceError::Absent(self.address(input)).into());
                     }
@@ -301,8 +294,8 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
 
     fn content_version(&self, input: &Input) -> Result<Version> {
         let _inside = self.runtime.as_ref().map(Handle::enter);
-        let hashing = with_retries(|| self.resolver.content_version(&self.objects, input));
-        futures::executor::block_on(hashing)
+        let hashing = with_retries(|| self.resolver.fetch(&self.objects, input, None));
+        Ok(futures::executor::block_on(hashing)?.version)
     }
 
     fn lists_versions(&self) -> bool {

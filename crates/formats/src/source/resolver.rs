@@ -89,24 +89,20 @@ impl<R: ChunkResolver> ChunkReader for R {
         &self,
         objects: &ObjectReader,
         input: &Input,
-        into: &mut [u8],
+        into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let key = self.key(input);
         let (version, body) = self.open(objects, &key, input).await?;
         let Some(body) = body else { return Ok(FetchedChunk { version, len: None }) };
+        let Some(into) = into else {
+            return Ok(FetchedChunk { version: body.content_version().await?, len: None });
+        };
         let chunk_bytes = input.region.elements() * self.element_bytes() as u64;
         (self.codecs().check_stored_len(body.len, chunk_bytes))
             .map_err(|problem| SourceError::corrupt(objects.address(&self.name(input)), problem))?;
         let len = body.len as usize;
         let version = body.read_into(&mut into[..len]).await?;
         Ok(FetchedChunk { version, len: Some(len) })
-    }
-
-    async fn content_version(&self, objects: &ObjectReader, input: &Input) -> Result<Version> {
-        match self.open(objects, &self.key(input), input).await? {
-            (_, Some(body)) => Ok(body.content_version().await?),
-            (version, None) => Ok(version),
-        }
     }
 
     fn decode(

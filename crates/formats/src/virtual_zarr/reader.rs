@@ -140,33 +140,6 @@ impl TableReader {
         Some(Some(Place { store, key, range, pinned, identity }))
     }
 
-    /// Reads the stored bytes of `input` into `into`, or without that only learns their version.
-    /// Requests have the limits of `limited`.
-    async fn read_stored(
-        &self,
-        limited: &ObjectReader,
-        input: &Input,
-        into: Option<&mut [u8]>,
-    ) -> Result<FetchedChunk> {
-        let Some(place) = self.find(input).await? else {
-            return Ok(FetchedChunk { version: Version::ABSENT, len: None });
-        };
-        let objects = &self.stores[place.store].limited_as(limited);
-        let (version, body) = self.open(objects, &place, input).await?;
-        check_version(objects, &place.key, Some(version), place.pinned)?;
-        let Some(body) = body else {
-            return Ok(FetchedChunk { version: place.chunk_version(version), len: None });
-        };
-        let (len, chunk_bytes) = (body.len, input.region.elements() * self.element_bytes() as u64);
-        let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
-        self.chunks.codecs().check_stored_len(len, chunk_bytes).map_err(corrupt)?;
-        let version = match into {
-            Some(into) => body.read_into(&mut into[..len as usize]).await?,
-            None => body.content_version().await?,
-        };
-        Ok(FetchedChunk { version: place.chunk_version(version), len: Some(len as usize) })
-    }
-
     async fn open<'a>(
         &self,
         objects: &'a ObjectReader,
@@ -253,17 +226,30 @@ impl ChunkReader for TableReader {
         Ok(places.into_iter().map(|place| place.map_or(Version::ABSENT, version)).collect())
     }
 
+    /// Requests have the limits of `limited`.
     async fn fetch(
         &self,
-        objects: &ObjectReader,
+        limited: &ObjectReader,
         input: &Input,
-        into: &mut [u8],
+        into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
-        self.read_stored(objects, input, Some(into)).await
-    }
-
-    async fn content_version(&self, objects: &ObjectReader, input: &Input) -> Result<Version> {
-        Ok(self.read_stored(objects, input, None).await?.version)
+        let Some(place) = self.find(input).await? else {
+            return Ok(FetchedChunk { version: Version::ABSENT, len: None });
+        };
+        let objects = &self.stores[place.store].limited_as(limited);
+        let (version, body) = self.open(objects, &place, input).await?;
+        check_version(objects, &place.key, Some(version), place.pinned)?;
+        let Some(body) = body else {
+            return Ok(FetchedChunk { version: place.chunk_version(version), len: None });
+        };
+        let (len, chunk_bytes) = (body.len, input.region.elements() * self.element_bytes() as u64);
+        let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
+        self.chunks.codecs().check_stored_len(len, chunk_bytes).map_err(corrupt)?;
+        let version = match into {
+            Some(into) => body.read_into(&mut into[..len as usize]).await?,
+            None => body.content_version().await?,
+        };
+        Ok(FetchedChunk { version: place.chunk_version(version), len: Some(len as usize) })
     }
 
     fn decode(

@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, BufWriter, Write},
+    io::{self, BufWriter, Read, Write},
     path::Path,
 };
 
@@ -17,6 +17,8 @@ use crate::output::units::count;
 
 /// Perfetto takes process and thread ids for the kernel's, so each process has a range of its own.
 const IDS_PER_PROCESS: u32 = 1000;
+
+const OPENING: &[u8] = br#"{"traceEvents":["#;
 
 /// A timeline that is being written. Events are streamed to the file, so its memory grows only with
 /// the number of tracks.
@@ -32,9 +34,17 @@ pub struct TraceFile {
 }
 
 impl TraceFile {
+    /// Replaces only an earlier timeline, so that a mistaken name costs no data.
     pub fn create(path: &Path) -> io::Result<Self> {
+        let mut start = Vec::new();
+        if path.is_file() {
+            File::open(path)?.take(OPENING.len() as u64).read_to_end(&mut start)?;
+        }
+        if !OPENING.starts_with(&start) {
+            return Err(io::Error::other("it holds something other than a timeline"));
+        }
         let mut out = BufWriter::new(File::create(path)?);
-        out.write_all(br#"{"traceEvents":["#)?;
+        out.write_all(OPENING)?;
         Ok(Self {
             out: Ok(out),
             is_empty: true,
