@@ -1,6 +1,7 @@
 """A stage that reads an earlier stage's output: what survives a failure, and what is trusted."""
 
 import json
+import re
 
 import numcodecs
 import numpy as np
@@ -10,6 +11,7 @@ import xarray as xr
 import zarr
 
 import support
+from support.faults import Proxy
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -85,6 +87,23 @@ def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
     assert support.gridshift("verify", job.dest)["complete"]
     again = job.run()
     assert (again["sub_shuffles_reused"], again["input_chunks"]) == (3, 0)
+
+
+def test_a_complete_job_commits_though_its_intermediate_files_cannot_be_listed(job, s3):
+    def deny_listing(request: bytes) -> bytes | None:
+        if re.match(rb"GET \S*prefix=\S*intermediate", request):
+            return b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n"
+
+    job.dest = s3.path(url := f"{s3.bucket()}/out")
+    run = ("run", job.source, url, "--plan", job.plan)
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), deny_listing) as proxy:
+        endpoint = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        (warning,) = support.gridshift(*run, env=s3.env | endpoint)["warnings"]
+    assert "are left in DEST" in warning
+    assert job.intermediates()
+
+    assert not support.gridshift(*run, env=s3.env)["warnings"]
+    assert not job.intermediates()
 
 
 def reverse_values(file):

@@ -100,7 +100,7 @@ def test_a_running_job_is_private_and_its_result_is_deleted_after_a_cancel(site)
 
     site.command("ada", "cancel", site.folder, job)
     site.do("ada", "delete", dest)
-    assert not files(dest) or not site.readers(dest)
+    assert not (dest / "zarr.json").exists()
 
 
 def test_in_a_common_folder_only_its_owner_deletes_a_result(site):
@@ -176,6 +176,9 @@ def test_without_acls_the_operator_is_told_and_the_cluster_deletes(site):
         assert site.shell("bo", "rm", "-r", dest).returncode != 0
         site.do("bo", "delete", dest)
         assert os.listdir(site.bo) == []
+        for folder in (site.ada, site.bo):
+            checks = gridshift("doctor", f"--dest={folder}/new", "--scratch-budget=16MiB")["checks"]
+            assert ("without POSIX ACLs" in str(checks)) == (folder == site.bo)
     finally:
         subprocess.run(["umount", "--lazy", site.bo], check=True)
 

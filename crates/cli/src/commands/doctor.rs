@@ -173,7 +173,11 @@ async fn store(location: &Location) -> Result<String> {
     let start = Instant::now();
     Destination::new(location.open()?, location.clone()).probe().await?;
     let took = time(start.elapsed().as_secs_f64());
-    Ok(format!("{location} has put-if-absent, and lists, moves and deletes; tried in {took}"))
+    let has_no_acls = location.as_path().is_some_and(gridshift_storage::acl::are_missing);
+    let caveat = if has_no_acls { "; without POSIX ACLs, it keeps no result private" } else { "" };
+    Ok(format!(
+        "{location} has put-if-absent, and lists, moves and deletes; tried in {took}{caveat}"
+    ))
 }
 
 /// Reads and decodes chunks of the largest variable on all of the node's threads.

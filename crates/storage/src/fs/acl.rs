@@ -183,6 +183,13 @@ pub fn set_readers(dest: &Path, readers: &[Reader]) -> io::Result<()> {
     acl.write(&folder, ACCESS)
 }
 
+/// Whether the file system that holds `path` is known to have no POSIX ACLs.
+pub fn are_missing(path: &Path) -> bool {
+    let look = |folder| rustix::fs::getxattr(folder, ACCESS, &mut [0_u8; 0][..]).err();
+    path.ancestors().map(look).find(|&error| error != Some(Errno::NOENT))
+        == Some(Some(Errno::NOTSUP))
+}
+
 fn own_uid() -> u32 {
     rustix::process::geteuid().as_raw()
 }
@@ -191,10 +198,10 @@ fn is_closed_to_others(folder: &Path) -> bool {
     folder.metadata().is_ok_and(|found| found.mode() & 0o001 == 0)
 }
 
-/// Turns the error of a file system without ACLs into false.
+/// Turns the error of a file system without ACLs into false. SMB and FUSE mounts report it in several ways.
 fn is_supported(written: io::Result<()>) -> io::Result<bool> {
-    match written {
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::NOTSUP) => Ok(false),
-        written => written.map(|()| true),
+    match written.as_ref().err().and_then(Errno::from_io_error) {
+        Some(Errno::NOTSUP | Errno::NOSYS | Errno::PERM | Errno::INVAL) => Ok(false),
+        _ => written.map(|()| true),
     }
 }

@@ -150,3 +150,13 @@ async fn a_folder_swapped_for_a_link_in_mid_operation_is_not_followed() {
     assert!(!seen.contains("theirs"));
     assert_untouched(&theirs);
 }
+
+#[tokio::test]
+async fn a_root_that_a_late_writer_makes_is_closed_to_others() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().canonicalize().unwrap().join("deleted");
+    ConfinedFolder::new(&root).put(&"staging/file".into(), "data".into()).await.unwrap();
+    assert_eq!(root.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
