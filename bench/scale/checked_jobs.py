@@ -28,6 +28,7 @@ JOBS = {
 }
 CHECKED_CELLS = 250
 COSTS = ("wall_s", "bytes_planned", "bytes_read", "bytes_sent", "bytes_spilled", "time_s")
+COSTS += ("feedback_bytes",)
 
 
 def grid_of(job: str, input_bytes: float) -> tuple[int, int]:

@@ -48,7 +48,7 @@ class Store(ThreadingHTTPServer):
         with self._lock:
             self.counts[name].update(amounts)
 
-    def wait_for_link(self, size: int):
+    def wait_for_link(self, size: int, _key: str):
         with self._lock:
             now = time.monotonic()
             sent_at = self._link_free_at = max(self._link_free_at, now) + size / self.bytes_per_s
@@ -96,7 +96,7 @@ class Handler(BaseHTTPRequestHandler):
             headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size}"
         if self.command == "GET" and CHUNK_KEY.fullmatch(key):
             self.server.count(name, chunk_bytes=len(span))
-            self.server.wait_for_link(len(span))
+            self.server.wait_for_link(len(span), key)
         self.reply(206 if wanted else 200, headers=headers | {"Content-Length": len(span)})
         if self.command == "GET":
             with open(self.server.folder / key, "rb", buffering=0) as file:

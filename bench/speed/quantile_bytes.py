@@ -8,6 +8,7 @@ Name several builds of that example to compare them.
 """
 
 import argparse
+import itertools
 import json
 import subprocess
 import tempfile
@@ -63,14 +64,15 @@ FIELDS = {
 }
 
 
-def measure(binary: Path, path: Path, level: float) -> str:
+def measure(binary: Path, path: Path, level: float, readers: int) -> str:
     dtype = "int16" if path.name == "int16" else "float32"
     # A full-size chunk is a whole batch.
     hours_per_block = 1 if path.name == "synthetic-full-size" else 6
-    command = [binary, dtype, str(level), str(hours_per_block), path]
+    command = [binary, dtype, str(level), str(hours_per_block), str(readers), path]
     found = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
     return (
-        f"sent {found['sent']:6.2%}, held {found['held']:6.2%}, {found['versions']:.0f} bounds, "
+        f"sent {found['sent'] + found['feedback']:6.2%}, with feedback {found['feedback']:.2%}, "
+        f"held {found['held']:6.2%}, {found['versions']:.0f} bounds, "
         f"reader {1e3 * found['reader_s']:4.0f} ms, owner {1e3 * found['owner_s']:4.0f} ms"
     )
 
@@ -80,6 +82,7 @@ def main():
     add = parser.add_argument
     add("binaries", nargs="*", type=Path, default=[Path("target/release/examples/quantile")])
     add("--fields", nargs="+", choices=FIELDS, default=FIELDS)
+    add("--readers", nargs="+", type=int, default=[8, 126], help="each is sent the bounds")
     add("--folder", type=Path, help="where the fields are kept between runs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary:
@@ -87,10 +90,10 @@ def main():
             path = (options.folder or Path(temporary)) / name
             if not path.exists():
                 FIELDS[name]().tofile(path)
-            for level in (0.9, 0.5):
-                for binary in options.binaries:
-                    figures = measure(binary, path, level)
-                    print(f"{name:20} {level} {binary.name:12} {figures}", flush=True)
+            cases = itertools.product((0.9, 0.5), options.readers, options.binaries)
+            for level, readers, binary in cases:
+                figures = measure(binary, path, level, readers)
+                print(f"{name:20} {level} {readers:3} {binary.name:12} {figures}", flush=True)
 
 
 if __name__ == "__main__":

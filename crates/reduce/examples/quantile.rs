@@ -1,4 +1,4 @@
-//! What one tile's quantile sends, holds and costs: `quantile float32 0.9 HOURS_PER_BLOCK FILE`.
+//! What one tile's quantile sends, holds and costs: `quantile float32 0.9 HOURS_PER_BLOCK READERS FILE`.
 //!
 //! The file has the hours of a tile of 75 x 75. Bounds take effect as soon as they are due, so a
 //! cluster sends a little more. `bench/speed/quantile_bytes.py` makes the files.
@@ -16,13 +16,14 @@ use rustix::time::{ClockId, clock_gettime};
 const SIDE: u64 = 75;
 /// The shuffle adds a header of this length to each block.
 const BLOCK_HEADER_BYTES: usize = 48;
-const READERS: u32 = 8;
 const REPEATS: u64 = 5;
 
 /// The bytes that were sent and held, and the CPU seconds of each side.
 #[derive(Default)]
 struct Costs {
     sent_bytes: usize,
+    /// What one reader is sent.
+    feedback_bytes: usize,
     /// The most that the owner had, as it is stored.
     held_bytes: usize,
     versions: usize,
@@ -40,12 +41,12 @@ struct Owner<'a> {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [dtype, level, hours_per_block, path] =
-        std::env::args().skip(1).collect::<Vec<_>>().try_into().map_err(|_| "give 4 arguments")?;
+    let [dtype, level, hours_per_block, readers, path] =
+        std::env::args().skip(1).collect::<Vec<_>>().try_into().map_err(|_| "give 5 arguments")?;
     let (dtype, values): (Dtype, _) = (dtype.parse()?, std::fs::read(path)?);
     let hours: Vec<_> = values.chunks((SIDE * SIDE) as usize * dtype.bytes()).collect();
-    let options =
-        ExchangeOptions { uses_feedback: true, readers: READERS, ..ExchangeOptions::default() };
+    let readers = readers.parse()?;
+    let options = ExchangeOptions { uses_feedback: true, readers, ..ExchangeOptions::default() };
     let reductions = [Reduction::quantile([level.parse()?])];
     let exchange = Computation::new(&Encoding::plain(dtype), &reductions).exchange(options);
     let (hours_per_block, mut workspace) = (hours_per_block.parse()?, vec![1; 3 * values.len()]);
@@ -57,8 +58,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let least = |figure: fn(&Costs) -> f64| runs.iter().map(figure).fold(f64::MAX, f64::min);
     println!(
-        r#"{{"sent": {}, "held": {}, "versions": {}, "reader_s": {}, "owner_s": {}}}"#,
+        r#"{{"sent": {}, "feedback": {}, "held": {}, "versions": {}, "reader_s": {}, "owner_s": {}}}"#,
         mean(|costs| costs.sent_bytes) / values.len() as f64,
+        mean(|costs| costs.feedback_bytes) * f64::from(readers) / values.len() as f64,
         mean(|costs| costs.held_bytes) / values.len() as f64,
         mean(|costs| costs.versions),
         least(|costs| costs.reader_s),
@@ -103,6 +105,9 @@ fn run(
             costs.held_bytes = costs.held_bytes.max(owner.held_bytes());
             costs.versions += 1;
             timed(&mut costs.owner_s, || owner.update_feedback(len))?;
+            // The shuffle compresses messages in the same way.
+            let message = &owner.feedback.as_ref().expect("it has just been made").message;
+            costs.feedback_bytes += zstd::bulk::compress(message, 1).map_or(0, |sent| sent.len());
         }
     }
     costs.held_bytes = costs.held_bytes.max(owner.held_bytes());

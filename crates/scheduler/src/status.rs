@@ -120,8 +120,11 @@ pub struct JobStatus {
     /// The size of the chunks that came from local caches, as stored.
     #[serde(default)]
     pub local_cache_hit_bytes: u64,
-    /// The size of all frames from readers to owners, even where the two are one node.
+    /// The size of all frames from readers to owners and of their feedback, even where the two are one node.
     pub bytes_sent: u64,
+    /// The part of `bytes_sent` that went back from owners to readers: the bounds of quantiles.
+    #[serde(default)]
+    pub feedback_bytes: u64,
     /// The bytes written to scratch disks.
     pub bytes_spilled: u64,
     /// The bytes written to DEST.

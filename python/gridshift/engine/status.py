@@ -52,6 +52,8 @@ class JobStatus:
     """How many of the input chunks came from the nodes' local caches."""
     local_cache_hit_bytes: int
     bytes_sent: int
+    feedback_bytes: int
+    """How much of `bytes_sent` went back from owners to readers: the bounds of quantiles."""
     bytes_spilled: int
     bytes_written: int
     elements: int

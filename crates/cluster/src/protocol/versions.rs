@@ -21,7 +21,7 @@ pub(crate) const LEASE_FORMAT: u32 = 2;
 pub(crate) const CLOSING_FORMAT: u32 = 4;
 
 /// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
-pub(crate) const ENDING_FORMAT: u32 = 6;
+pub(crate) const ENDING_FORMAT: u32 = 7;
 
 /// Covers `declarations/NUMBER`.
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;

@@ -362,6 +362,9 @@ pub struct Feedback {
     pub state: Vec<u8>,
     /// The bytes that are sent to the readers.
     pub message: Bytes,
+    /// Whether the larger sample shows that earlier feedback will probably fail. This means nothing
+    /// if that feedback was inherited, since it may have come from a still larger sample.
+    pub has_missed: bool,
 }
 
 /// What a receiver counted in a tile's blocks.

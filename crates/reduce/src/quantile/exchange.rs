@@ -181,7 +181,10 @@ impl OrderStatistics {
             pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
         }
         let selection = self.selection(cells, previous, work_bytes)?;
-        let (state, quantize): (_, fn(Bounds) -> _) = if self.decoder.has_wide_keys() {
+        let ((state, has_missed), quantize): (_, fn(Bounds, u32) -> _) = if self
+            .decoder
+            .has_wide_keys()
+        {
             (selection.tighten::<i64>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i64>)
         } else {
             (selection.tighten::<i32>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i32>)
@@ -191,14 +194,14 @@ impl OrderStatistics {
         let version = BoundsHistory::of(&state[size_of::<BoundsHistory>()..]);
         let is_recorded = bounds.history.union(version) == Some(bounds.history);
         let history = if is_recorded { version } else { BoundsHistory::default() };
-        let message = quantize(Bounds { history, ..bounds }).into();
+        let message = quantize(Bounds { history, ..bounds }, self.options.readers).into();
         // Pruning is filtering by the new bounds, so the block names their version too.
         let coverage = checked.totals()?.1;
         let pruned_len = pruned.and_then(|writer| {
             let bounds_history = coverage.bounds_history.union(version)?;
             Some(writer.finish()?.seal(BlockKind::Partial, Coverage { bounds_history, ..coverage }))
         });
-        Ok((Feedback { state, message }, pruned_len))
+        Ok((Feedback { state, message, has_missed }, pruned_len))
     }
 
     /// Writes the quantiles and the counts, proved against the tile's last `bounds`. Returns the

@@ -2,13 +2,14 @@
 //!
 //! ```text
 //!   history │ group │ group │ ...        lower bounds, then upper bounds with all bits flipped
-//!             least │ base │ shift │ a code for each of 128 cells
+//!             least │ base │ shift │ a code for each of 256 cells
 //! ```
 //!
 //! Every reader needs the bounds of every cell, which at full precision are twice as large as an
 //! input chunk (journal 063). But a lower bound that is a little too low only lets a few more values
 //! through. So it is rounded down to `base + (code - 1 << shift)`, and only the owner keeps the
-//! exact one.
+//! exact one. The more readers must be sent each bit, the coarser the step, and the better the codes
+//! compress (journal 156).
 //!
 //! A group's least bound is kept exactly, as code 0: that of a dry or a missing cell lies far below
 //! its neighbours', and would coarsen the scale.
@@ -23,9 +24,14 @@ use crate::{
 };
 
 /// The number of cells that share a scale.
-const GROUP_CELLS: usize = 128;
+const GROUP_CELLS: usize = 256;
 /// The number of codes above code 0.
 const STEPS: u64 = u8::MAX as u64;
+/// A step may be the distance between a cell's bounds, times the number of readers, divided by this.
+/// Halving it would then cost more in messages than it saves in values (journal 156).
+const STEP_DIVISOR: u64 = 600;
+/// More readers than this do not coarsen the step further.
+const MAX_COUNTED_READERS: u32 = 150;
 
 const fn head_bytes(key_bytes: usize) -> usize {
     2 * key_bytes + 1
@@ -42,17 +48,33 @@ fn flips<K: SortKey>() -> [K; 2] {
     [K::zeroed(), !K::zeroed()]
 }
 
-/// Rounds `bounds` outwards to a byte each.
-pub(super) fn quantize<K: SortKey>(bounds: Bounds) -> Vec<u8> {
+/// For each group, the shift that is fine enough for so many `readers`. It is 0 unless some cell has
+/// both bounds.
+fn ample_shifts<K: SortKey>(bounds: Bounds, readers: u32) -> impl Iterator<Item = u32> {
+    let [lower, upper] =
+        [bounds.lower, bounds.upper].map(|side| side.chunks(GROUP_CELLS * size_of::<K>()));
+    let shifts = lower.zip(upper).map(move |(lower, upper)| {
+        let pairs = unaligned::<K>(lower).zip(unaligned::<K>(upper));
+        let bounded = pairs.filter(|&(lower, upper)| lower > K::NO_LOWER_BOUND && upper < K::MAX);
+        let widths = bounded.map(|(lower, upper)| upper.max(lower).as_().wrapping_sub(lower.as_()));
+        let unit = widths.min().unwrap_or(0) / STEP_DIVISOR;
+        (unit * u64::from(readers.min(MAX_COUNTED_READERS))).checked_ilog2().unwrap_or(0)
+    });
+    shifts.chain(std::iter::repeat(0))
+}
+
+/// Rounds `bounds` outwards to a byte each, for so many `readers`.
+pub(super) fn quantize<K: SortKey>(bounds: Bounds, readers: u32) -> Vec<u8> {
     let mut out = bytes_of(&bounds.history).to_vec();
     for (side, flip) in [bounds.lower, bounds.upper].into_iter().zip(flips::<K>()) {
-        for group in side.chunks(GROUP_CELLS * size_of::<K>()) {
+        let groups = side.chunks(GROUP_CELLS * size_of::<K>());
+        for (group, ample_shift) in groups.zip(ample_shifts::<K>(bounds, readers)) {
             let lower_bounds = || unaligned::<K>(group).map(|key| key ^ flip);
             let least = lower_bounds().min().expect("no chunk is empty");
             let base = lower_bounds().filter(|&lower| lower > least).min().unwrap_or(least);
             let above_base = |lower: K| lower.as_().wrapping_sub(base.as_());
             let spread = above_base(lower_bounds().fold(base, K::max));
-            let shift = u64::BITS - (spread / STEPS).leading_zeros();
+            let shift = ample_shift.max(u64::BITS - (spread / STEPS).leading_zeros());
             out.extend(bytes_of(&[least, base]));
             out.push(shift as u8);
             let code = |lower| if lower == least { 0 } else { 1 + (above_base(lower) >> shift) };
@@ -99,13 +121,11 @@ mod tests {
 
     use super::*;
 
-    fn round_trip<K: SortKey>(lower_bounds: &[K], upper_bounds: &[K]) -> Vec<K> {
+    fn round_trip<K: SortKey>(lower_bounds: &[K], upper_bounds: &[K], readers: u32) -> Vec<K> {
         let (lower_bounds, upper_bounds) = (cast_slice(lower_bounds), cast_slice(upper_bounds));
-        let quantized = quantize::<K>(Bounds {
-            history: BoundsHistory::of(lower_bounds),
-            lower: lower_bounds,
-            upper: upper_bounds,
-        });
+        let history = BoundsHistory::of(lower_bounds);
+        let quantized =
+            quantize::<K>(Bounds { history, lower: lower_bounds, upper: upper_bounds }, readers);
         assert_eq!(quantized.len(), bytes(lower_bounds.len() / size_of::<K>(), size_of::<K>(), 2));
         let mut out = vec![0xa5; Bounds::bytes(lower_bounds.len(), 2)];
         dequantize::<K>(InstructionSet::best(), &quantized, 2, &mut out);
@@ -114,7 +134,7 @@ mod tests {
     }
 
     fn is_only_loosened<K: SortKey>(keys: &[K]) -> bool {
-        let back = round_trip(keys, keys);
+        let back = round_trip(keys, keys, 100);
         let (lower_bounds, upper_bounds) = back.split_at(keys.len());
         (0..keys.len()).all(|cell| (lower_bounds[cell]..=upper_bounds[cell]).contains(&keys[cell]))
     }
@@ -131,11 +151,29 @@ mod tests {
     }
 
     #[test]
+    fn more_readers_get_coarser_bounds_that_are_still_no_tighter() {
+        const WIDTH: i32 = 600 << 10;
+        let lower: Vec<i32> = (0..2560).map(|cell| cell * 7919 % (WIDTH / 4) - 9000).collect();
+        let upper: Vec<i32> = lower.iter().map(|lower| lower + WIDTH).collect();
+        for (readers, step) in [(1, 1 << 10), (8, 8 << 10), (32, 32 << 10), (1000, 128 << 10)] {
+            let back = round_trip(&lower, &upper, readers);
+            let (lowered, raised) =
+                (lower.iter().zip(&back), back[lower.len()..].iter().zip(&upper));
+            let losses: Vec<_> = lowered.chain(raised).map(|(a, b)| a - b).collect();
+            assert_eq!(losses.iter().min(), Some(&0));
+            assert!((step / 2..step).contains(losses.iter().max().unwrap()), "{readers}");
+        }
+    }
+
+    #[test]
     fn unbounded_cells_do_not_coarsen_their_neighbours() {
         let lower_bounds: Vec<i32> = (0..200)
             .map(|cell| if cell % 3 == 0 { i32::NO_LOWER_BOUND } else { 9000 + cell })
             .collect();
         let upper_bounds: Vec<i32> = lower_bounds.iter().map(|lower| !lower).collect();
-        assert_eq!(round_trip(&lower_bounds, &upper_bounds), [lower_bounds, upper_bounds].concat());
+        assert_eq!(
+            round_trip(&lower_bounds, &upper_bounds, 1),
+            [lower_bounds, upper_bounds].concat()
+        );
     }
 }

@@ -13,9 +13,9 @@ const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 const SELECTION_COST_BYTES: f64 = 100.0;
 /// The same where nodes share a machine, so that bytes cost less.
 const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
-/// The cost of sending one bound to one reader: a byte that cannot be compressed, which takes as long
-/// as two bytes of values.
-const MESSAGE_COST_BYTES: f64 = 2.0;
+/// The cost of sending one bound to one reader: about three bits in a wide gang, where it matters.
+/// A byte of values is packed to half of one (journal 156).
+const MESSAGE_COST_BYTES: f64 = 0.8;
 /// The longest schedule. `BoundsHistory` has room for the bounds of two owners.
 const MAX_BOUNDS: usize = 8;
 /// The number of sample shares to choose from. Their odds grow geometrically, from 0.004 to 7.4.

@@ -270,6 +270,26 @@ fn a_sample_that_is_not_random_misses_and_says_so() {
     }
 }
 
+/// The first 700 hours to arrive are the hottest or the coldest of the year.
+#[test]
+fn a_biased_start_is_noticed_within_a_third_of_the_input_and_a_fair_one_never() {
+    for q in [0.9, 0.5, 0.1] {
+        let case = year(&Encoding::plain(Dtype::F32), q, 1, trend);
+        for fast_hours in [0..0, 0..700, 8060..8760] {
+            let (mut order, mut noticed_at) = (shuffled(&case), None);
+            order.sort_by_key(|hour| !fast_hours.contains(hour));
+            let run = filtered(&case, &order, |run| {
+                if run.feedback.as_ref().is_some_and(|feedback| feedback.has_missed) {
+                    noticed_at.get_or_insert(run.sent.elements / CELLS);
+                }
+            });
+            assert_eq!(run.finish().is_ok(), fast_hours.is_empty(), "{q} {fast_hours:?}");
+            assert_eq!(noticed_at.is_none(), fast_hours.is_empty(), "{q} {fast_hours:?}");
+            assert!(noticed_at < Some(HOURS / 3), "{q} {fast_hours:?}: {noticed_at:?}");
+        }
+    }
+}
+
 #[test]
 fn nothing_is_proved_against_older_bounds_than_were_used() {
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);

@@ -510,6 +510,7 @@ impl Job {
             local_cache_hits: self.cache_hits.chunks,
             local_cache_hit_bytes: self.cache_hits.bytes,
             bytes_sent: costs.bytes_sent,
+            feedback_bytes: costs.feedback_bytes,
             bytes_spilled: costs.bytes_spilled,
             bytes_written: costs.bytes_written,
             elements: counts.planned,

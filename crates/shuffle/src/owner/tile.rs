@@ -10,7 +10,11 @@ use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
 
 use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
-use crate::{config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader};
+use crate::{
+    config::Compaction,
+    receipts::ReadSummary,
+    wire::{frame::BlockHeader, link::compress_feedback},
+};
 
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,7 +47,10 @@ pub(super) struct OwnedTile {
     pub summary: ReadSummary,
     /// The numbers of elements at whose arrival new feedback is still due.
     feedback_due_at: Vec<u64>,
+    /// The newest feedback, with its message compressed.
     feedback: Option<Feedback>,
+    /// Whether `feedback` includes that of an earlier owner.
+    has_inherited: bool,
     /// The readers that have already received the current feedback.
     informed: BTreeSet<NodeId>,
 }
@@ -73,6 +80,7 @@ impl OwnedTile {
             summary: ReadSummary::default(),
             feedback_due_at,
             feedback: None,
+            has_inherited: false,
             informed: BTreeSet::new(),
         }
     }
@@ -116,6 +124,7 @@ impl OwnedTile {
             let own = self.feedback.as_ref().map(|feedback| &feedback.state[..]);
             let state = context.exchange.receiver(&self.tile).inherit(own, message)?;
             self.feedback.get_or_insert_default().state = state;
+            self.has_inherited = true;
         }
         Ok(())
     }
@@ -264,7 +273,11 @@ impl OwnedTile {
                 let sample = Received { blocks, feedback, work_bytes };
                 context.exchange.receiver(&self.tile).feedback(sample, draws, &mut pruned[..len])
             })?;
-        self.feedback = Some(newer);
+        if newer.has_missed && !self.has_inherited {
+            // The sooner the tile starts again, the less must be read twice (journal 155).
+            return Err(gridshift_reduce::Error::FeedbackFailed.into());
+        }
+        self.feedback = Some(Feedback { message: compress_feedback(&newer.message), ..newer });
         self.informed.clear();
         if let Some(len) = pruned_len {
             Event::TilePruned { tile: self.index.into(), bytes: len }.emit();

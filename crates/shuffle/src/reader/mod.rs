@@ -27,8 +27,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
 use gridshift_runtime::Peer;
+use gridshift_storage::Costs;
 use gridshift_timing::Activity;
 use tokio::sync::{RwLock, Semaphore, watch};
+use zstd::bulk::Decompressor;
 
 use self::{
     batch::Batch,
@@ -43,6 +45,7 @@ use crate::{
     wire::{
         Ownership, ReadRequest, RoutingTable,
         frame::{Frame, FrameHeader},
+        link::FeedbackMessage,
     },
 };
 
@@ -336,12 +339,16 @@ impl Reader {
         };
         match delivered {
             Ok(messages) => {
-                let feedback_bytes: usize =
-                    messages.iter().map(|message| message.bytes.len()).sum();
+                let feedback_bytes: u64 =
+                    messages.iter().map(|message| message.bytes.len() as u64).sum();
                 tracing::trace!(len, feedback_bytes, "a frame was acknowledged");
-                context.report_state.pending().costs.bytes_sent += len;
-                if let Some(feedback) = &self.feedback {
-                    feedback.insert(messages);
+                context.report_state.pending().costs +=
+                    Costs { bytes_sent: len + feedback_bytes, feedback_bytes, ..Costs::default() };
+                if let Some(feedback) = self.feedback.as_ref().filter(|_| feedback_bytes > 0) {
+                    let (mut zstd, frames) = (Decompressor::default(), context.sizing().frames);
+                    let decompress =
+                        |message: FeedbackMessage| message.decompress(&mut zstd, frames.max_bytes);
+                    feedback.insert(messages.into_iter().filter_map(decompress).collect());
                 }
                 true
             }

@@ -60,20 +60,25 @@ impl Reader {
     async fn replay(self: &Arc<Self>, entries: &ReplayEntries, routes: &RoutingTable) -> bool {
         let context = &self.context;
         let mut owner_of = vec![None; context.sub_shuffle().shards() as usize];
-        for ownership in routes.ownerships.iter().filter(|&new| accepts_replays(context, new)) {
+        for ownership in &routes.ownerships {
             ownership.shards.iter().for_each(|&shard| owner_of[shard as usize] = Some(ownership));
         }
+        let destination = |block: &BlockHeader| {
+            let owner = owner_of[context.sub_shuffle().shard_of(block.tile) as usize]?;
+            let is_new = owner.number != block.ownership;
+            (is_new && accepts_replays(owner, block.ownership, &entries.filtered)).then_some(owner)
+        };
         // An owner cannot prove a result from blocks whose feedback it does not have.
-        self.send_entries(&entries.feedback, &owner_of).await == Some(true)
-            && self.send_entries(&entries.blocks, &owner_of).await == Some(true)
+        self.send_entries(&entries.feedback, destination).await == Some(true)
+            && self.send_entries(&entries.blocks, destination).await == Some(true)
     }
 
-    /// Sends each block of `entries` to the owner of its shard, if that is a new one, and waits for
+    /// Sends each block of `entries` to its `destination`, if it has one, and waits for
     /// the acknowledgements. Returns whether all arrived, or `None` if there was no memory to begin.
-    async fn send_entries(
+    async fn send_entries<'r>(
         self: &Arc<Self>,
         entries: &[LogEntry],
-        owner_of: &[Option<&Ownership>],
+        destination: impl Fn(&BlockHeader) -> Option<&'r Ownership>,
     ) -> Option<bool> {
         let Some(longest) = entries.iter().map(|entry| entry.len).max() else { return Some(true) };
         let mut buffer = self.replay_buffer(longest).await?;
@@ -85,8 +90,7 @@ impl Reader {
             (buffer, len, is_intact) = self.read_entries(&mut rest, buffer).await;
             are_intact &= is_intact;
             for (header, block) in blocks_in(&buffer[..len]) {
-                let owner = owner_of[self.context.sub_shuffle().shard_of(header.tile) as usize];
-                if let Some(owner) = owner.filter(|owner| owner.number != header.ownership) {
+                if let Some(owner) = destination(&header) {
                     frames.push(owner, header, block).await;
                 }
             }

@@ -72,6 +72,8 @@ struct Index {
     last_ownership: Vec<Option<u64>>,
     /// For each ownership, the earlier ones that had any of its shards.
     predecessors: BTreeMap<u64, BTreeSet<u64>>,
+    /// The ownerships whose blocks may have been written with feedback.
+    filtered: BTreeSet<u64>,
     /// The ownerships that have a successor which can use their blocks.
     superseded: BTreeSet<u64>,
     /// The batches of the entries that are due.
@@ -84,12 +86,18 @@ struct Index {
 pub(super) struct ReplayEntries {
     pub feedback: Vec<LogEntry>,
     pub blocks: Vec<LogEntry>,
+    /// The ownerships whose blocks may have been written with feedback.
+    pub filtered: BTreeSet<u64>,
 }
 
-/// Whether `ownership` can use blocks that were written for an earlier one. If feedback has failed
-/// for its shards, those blocks lack values that it needs.
-pub(super) fn accepts_replays(context: &ReaderContext, ownership: &Ownership) -> bool {
-    ownership.uses_feedback || !context.sizing().exchange.uses_feedback
+/// Whether `ownership` can use the blocks of an `earlier` one. If feedback has failed for its shards,
+/// blocks that were `filtered` lack values that it needs.
+pub(super) fn accepts_replays(
+    ownership: &Ownership,
+    earlier: u64,
+    filtered: &BTreeSet<u64>,
+) -> bool {
+    ownership.uses_feedback || !filtered.contains(&earlier)
 }
 
 /// The core seconds that the job has spent on this node until now.
@@ -185,7 +193,7 @@ impl SentLog {
 
     /// Notes which shards have a new owner in `routes`. The blocks that were kept for them are due.
     pub fn follow(&self, context: &ReaderContext, routes: &RoutingTable) {
-        let Index { entries, last_ownership, predecessors, superseded, due, .. } =
+        let Index { entries, last_ownership, predecessors, filtered, superseded, due, .. } =
             &mut *self.index.lock();
         let mut newly_superseded = BTreeSet::new();
         for ownership in &routes.ownerships {
@@ -196,8 +204,10 @@ impl SentLog {
             let last: BTreeSet<u64> = ownership.shards.iter().filter_map(replace).collect();
             let earlier: BTreeSet<u64> =
                 last.iter().flat_map(|last| &predecessors[last]).chain(&last).copied().collect();
-            if accepts_replays(context, ownership) {
-                newly_superseded.extend(&earlier);
+            let is_usable = |&&earlier: &&u64| accepts_replays(ownership, earlier, filtered);
+            newly_superseded.extend(earlier.iter().filter(is_usable));
+            if ownership.uses_feedback && context.sizing().exchange.uses_feedback {
+                filtered.insert(ownership.number);
             }
             predecessors.insert(ownership.number, earlier);
         }
@@ -218,7 +228,7 @@ impl SentLog {
     /// The entries that are due, with all the feedback of their ownerships. `None` if there are
     /// none, or the last replay has not ended.
     pub fn begin_replay(&self) -> Option<ReplayEntries> {
-        let Index { entries, due, replaying, .. } = &mut *self.index.lock();
+        let Index { entries, filtered, due, replaying, .. } = &mut *self.index.lock();
         if due.is_empty() || !replaying.is_empty() {
             return None;
         }
@@ -231,6 +241,7 @@ impl SentLog {
         Some(ReplayEntries {
             feedback: entries.iter().filter(is_needed).copied().collect(),
             blocks,
+            filtered: filtered.clone(),
         })
     }
 

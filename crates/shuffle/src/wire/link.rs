@@ -21,6 +21,7 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
 };
+use zstd::bulk::Decompressor;
 
 use crate::wire::frame::{
     BlockHeader, CorruptFrame, FEEDBACK_NUMBER, Frame, FrameHeader, HEADER_LEN, checksum,
@@ -39,10 +40,24 @@ const PREFIX_LEN: usize = 1 + size_of::<u64>();
 pub(crate) struct FeedbackMessage {
     pub tile: u32,
     pub ownership: u64,
+    /// Compressed until the reader has them.
     pub bytes: bytes::Bytes,
 }
 
+/// Compresses a message for its way to the readers, each of which is sent a copy (journal 156).
+pub(crate) fn compress_feedback(message: &[u8]) -> bytes::Bytes {
+    let compressed = zstd::bulk::compress(message, 1).expect("zstd takes any bytes");
+    compressed.into_boxed_slice().into()
+}
+
 impl FeedbackMessage {
+    /// Undoes [`compress_feedback`]. `None` if the message is malformed, or longer than `max_bytes`.
+    pub fn decompress(self, zstd: &mut Decompressor, max_bytes: u64) -> Option<Self> {
+        let len = zstd::zstd_safe::get_frame_content_size(&self.bytes).ok()?;
+        let bytes = zstd.decompress(&self.bytes, len.filter(|&len| len <= max_bytes)? as usize);
+        Some(Self { bytes: bytes.ok()?.into(), ..self })
+    }
+
     /// The header under which a reader keeps this message, and passes it on to the tile's next owner.
     pub fn block_header(&self) -> BlockHeader {
         let (ownership, tile, len) = (self.ownership, self.tile, self.bytes.len() as u64);

@@ -16,7 +16,9 @@ pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Res
         && faults.all(|fault| matches!(fault.kind, FaultKind::Terminate | FaultKind::Join));
     // A tile's history has room for the bounds of two owners. A failed proof makes a third.
     let may_miss = report.count(&pattern!(SimEvent::Engine(Event::ShardsAssigned { .. }))) > 3
-        || scenario.workloads.iter().any(|workload| workload.pattern == ValuePattern::Adversarial);
+        || scenario.workloads.iter().any(|workload| {
+            matches!(workload.pattern, ValuePattern::Adversarial | ValuePattern::LateFall)
+        });
     let is_false_alarm = |event: &Event| {
         finds_invalid_blocks(event)
             || fails_a_proof(event) && !may_miss

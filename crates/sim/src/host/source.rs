@@ -108,6 +108,7 @@ impl InputData {
         let read_order = &mut self.state.lock().read_order;
         let read_before = read_order.len() as u64;
         let read_position = *read_order.entry(hour).or_insert(read_before);
+        let is_late = read_position * 100 > self.workload.hours * 55;
         (0..rows * columns).map(move |cell| {
             let mixed = (hour << 20 | cell).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let mixed = (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -120,6 +121,7 @@ impl InputData {
                 ValuePattern::Trend => noise + hour as f32,
                 ValuePattern::Rain => percent.saturating_sub(88).div_ceil(4) as f32,
                 ValuePattern::Adversarial => noise - read_position as f32,
+                ValuePattern::LateFall => noise - if is_late { 100.0 } else { 0.0 },
             }
         })
     }

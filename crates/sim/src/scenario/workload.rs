@@ -96,6 +96,9 @@ pub enum ValuePattern {
     /// The later an hour is first read, the lower its values are. Every sample is then biased, so
     /// the quantile bounds that come from it fail.
     Adversarial,
+    /// Noise, which falls far once 55% of the hours have been read. So the bounds fail, and nothing
+    /// shows that before the last of them are made.
+    LateFall,
 }
 
 /// What is wrong with one input chunk.

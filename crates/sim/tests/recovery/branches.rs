@@ -34,6 +34,17 @@ fn shards_whose_bounds_miss_are_sent_again() {
     check(&scenario, |report| uses_every_branch(report) && report.has(&missed));
 }
 
+/// Every sample is biased, so all bounds miss. That used to cost a second read of every hour.
+#[test]
+fn bounds_that_miss_are_given_up_early() {
+    for level in [0.9, 0.5] {
+        let workload = shaped(quantile(level), 8760, (24, 36), (6, 6), ValuePattern::Adversarial);
+        check(&Scenario::in_short_batches(workload), |report| {
+            report.has(&pattern!(Engine(ShardLost { .. }))) && report.reads < 8760 * 13 / 10
+        });
+    }
+}
+
 /// What is sent depends on how soon bounds arrive, so the limit is checked here, in simulated time,
 /// on fast and on slow cores.
 #[test]

@@ -62,6 +62,17 @@ fn a_new_owner_does_not_trust_bounds_that_missed() {
     check(&scenario, |report| report.has(&pattern!(Engine(BlocksReplayed { .. }))));
 }
 
+/// The lost owner's bounds were wrong, and only the proof at the end can show it.
+#[test]
+fn a_new_owner_does_not_trust_bounds_that_miss_late() {
+    let mut scenario = losing_an_owner(Workload { pattern: ValuePattern::LateFall, ..p90() });
+    scenario.faults[0].trigger.delay = READ_TIME * 3 / 4;
+    check(&scenario, |report| {
+        report.has(&pattern!(Engine(BlocksReplayed { .. })))
+            && report.has(&pattern!(Engine(ShardLost { .. })))
+    });
+}
+
 /// Two nodes keep blocks in all the scratch that is left, and must then hold the third's shards.
 #[test]
 fn kept_blocks_give_their_space_to_spill() {

@@ -96,7 +96,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
         let mut state = Vec::with_capacity(children().map(|child| child.state_bytes(cells)).sum());
         let mut message =
             Vec::with_capacity(children().map(|child| child.message_bytes(cells)).sum());
-        let mut pruned = exchange.format.writer(out);
+        let (mut pruned, mut has_missed) = (exchange.format.writer(out), false);
         for (child, index, previous) in self.quantile_children(sample.feedback) {
             // The child's own feedback exists beside the others' until it is copied.
             let own_bytes = (child.state_bytes(cells) + child.message_bytes(cells)) as u64;
@@ -105,6 +105,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             let (own, len) = exchange.with_parts(&mut sample.blocks, index, |parts| {
                 child.tighten(cells, (parts, previous), work_bytes, draws, out)
             })?;
+            has_missed |= own.has_missed;
             state.extend(own.state);
             message.extend_from_slice(&own.message);
             pruned = pruned.zip(len).map(|(mut container, len)| {
@@ -117,7 +118,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             self.compact_aggregation(blocks, sample.work_bytes, &mut container).ok()?;
             Some(container.len)
         });
-        Ok((Feedback { state, message: message.into() }, pruned_len))
+        Ok((Feedback { state, message: message.into(), has_missed }, pruned_len))
     }
 
     fn inherit(&self, mut state: Option<&[u8]>, mut message: &[u8]) -> Result<Vec<u8>, Error> {

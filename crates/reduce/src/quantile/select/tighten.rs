@@ -32,6 +32,12 @@ struct BoundQueries<'a, 'o> {
     keys: &'a mut [u8],
     /// Where the keys between the new bounds go. `None` once they do not fit.
     pruned: &'a mut Option<TopKWriter<'o>>,
+    /// For each side whose new bound lay outside the cell's old ones, the rank of the sample's own
+    /// quantile.
+    doubtful_ranks: [Option<u64>; 2],
+    /// Whether the sample's own quantile lay outside the old bounds in any cell. For a random sample
+    /// that is less likely than a miss (journal 155).
+    has_missed: bool,
 }
 
 impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
@@ -65,7 +71,12 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
         for side in 0..RankQueries::<K>::count(self) {
             // Only keys between the old bounds are found, so the new bounds are no looser. Values
             // that equal a bound's key are still sent.
-            let found = keys_at(side, RankQueries::<K>::ranks_from_top(self, side, valid));
+            let ranks = RankQueries::<K>::ranks_from_top(self, side, valid);
+            let found = keys_at(side, ranks);
+            let band = self.selection.quantiles.band;
+            let share = band.top.filter(|_| side == UPPER_SIDE).unwrap_or(band.bottom);
+            self.doubtful_ranks[side] =
+                (found.is_none() && ranks[0] < valid).then(|| (share * (valid - 1) as f64) as u64);
             let bound = if side == LOWER_SIDE {
                 found.map_or(self.selection.lower(cell), |[key, _]| key.predecessor())
             } else {
@@ -78,6 +89,9 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
     }
 
     fn keep(&mut self, cell: usize, mut column: Column<K>) {
+        let is_outside = |rank| column.at_ranks_from_top([rank; 2]).is_none();
+        self.has_missed =
+            self.has_missed || self.doubtful_ranks.into_iter().flatten().any(is_outside);
         let Some(pruned) = self.pruned else { return };
         let bound = |side: usize| key_of(self.keys, side * self.selection.cells.count + cell);
         let lower = bound(LOWER_SIDE).expect("every cell has a lower bound");
@@ -89,32 +103,33 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
 }
 
 impl Selection<'_> {
-    /// Returns the bytes of tighter bounds, from the blocks so far. `draws` is the number of the
-    /// tile's input chunks along the reduced axes. The keys between the bounds go to `pruned`, which
+    /// Returns the bytes of tighter bounds, from the blocks so far, and whether the old ones have
+    /// probably missed. `draws` is the number of the tile's
+    /// input chunks along the reduced axes. The keys between the bounds go to `pruned`, which
     /// becomes `None` if they cannot replace the blocks.
     pub(in crate::quantile) fn tighten<K: SortKey>(
         &self,
         draws: u64,
         checked: &mut CheckedBlocks,
         pruned: &mut Option<TopKWriter>,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<(Vec<u8>, bool), Error> {
         let side_bytes = self.cells.count * size_of::<K>();
         let mut bytes = vec![0; Bounds::bytes(side_bytes, self.quantiles.band.sides())];
         let (preamble, keys) = bytes.split_at_mut(size_of::<BoundsHistory>());
         let draws_per_row = (draws as f64 / self.cells.all_rows() as f64).min(1.0);
         let all_draws = self.cells.max_rows() as f64 * draws_per_row;
-        let rank_cache = [(0, [u64::MAX; 2]); 64];
-        self.answer::<K>(
-            checked,
-            &mut BoundQueries {
-                selection: self,
-                draws_per_row,
-                all_draws,
-                rank_cache,
-                keys,
-                pruned,
-            },
-        )?;
+        let mut queries = BoundQueries {
+            selection: self,
+            draws_per_row,
+            all_draws,
+            rank_cache: [(0, [u64::MAX; 2]); 64],
+            keys,
+            pruned,
+            doubtful_ranks: [None; 2],
+            has_missed: false,
+        };
+        self.answer::<K>(checked, &mut queries)?;
+        let has_missed = queries.has_missed;
         let newest = BoundsHistory::of(keys);
         let history = match self.bounds {
             None => newest,
@@ -128,6 +143,6 @@ impl Selection<'_> {
             }),
         };
         preamble.copy_from_slice(bytes_of(&history));
-        Ok(bytes)
+        Ok((bytes, has_missed))
     }
 }

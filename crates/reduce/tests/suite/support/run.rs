@@ -283,7 +283,7 @@ pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
         aggregates_at_readers: rng.random(),
         uses_feedback: rng.random_ratio(3, 4),
         is_on_one_machine: rng.random(),
-        ..ExchangeOptions::default()
+        readers: case.inputs.len() as u32,
     };
     let has_quantiles = run.exchange().name().contains("order statistics");
     let mut inputs: Vec<usize> = (0..case.inputs.len()).collect();

@@ -219,8 +219,7 @@ impl Leader {
             routes_version == 0 && report.inventory.is_some() && self.owners().contains(&node);
         self.needs_inventory |=
             started_over || report.needs_inventory && routes_version == self.routes.version;
-        self.feedback_failed
-            .extend(report.inventory.iter().flat_map(|inventory| &inventory.feedback_failed));
+        self.record_failed_feedback(&report);
         self.costs.insert(report.member, report.costs);
         self.cache_hits.insert(report.member, report.cache_hits);
         self.core_s.insert(report.member, (report.threads, report.core_s));

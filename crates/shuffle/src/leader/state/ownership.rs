@@ -10,11 +10,16 @@ use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::NodeId;
 
 use super::{Leader, LeaderAction, assign::assign_shards};
-use crate::{receipts::Receipt, wire::Ownership};
+use crate::{
+    receipts::Receipt,
+    wire::{Ownership, Report},
+};
 
 /// Once feedback has failed for this many shards, no new ownership of the attempt uses any. One
 /// failure may be chance (journal 064).
 const MAX_FEEDBACK_FAILURES: usize = 2;
+/// Shards whose feedback has not failed start again only if the owners hold less than this share.
+const MAX_DONE_AT_RESTART: f64 = 0.5;
 
 impl Leader {
     pub(super) fn owners(&self) -> BTreeSet<NodeId> {
@@ -98,6 +103,20 @@ impl Leader {
             });
         }
         self.reset_paces(owned.is_empty());
+    }
+
+    /// Records the shards whose feedback has failed. If that shows the sample to be biased while
+    /// most of the input is still to be read, all shards start again: any that failed later would
+    /// cost a whole pass (journal 155).
+    pub(super) fn record_failed_feedback(&mut self, report: &Report) {
+        let was_trusted = self.feedback_failed.len() < MAX_FEEDBACK_FAILURES;
+        self.feedback_failed
+            .extend(report.inventory.iter().flat_map(|inventory| &inventory.feedback_failed));
+        let is_biased = was_trusted && self.feedback_failed.len() >= MAX_FEEDBACK_FAILURES;
+        if is_biased && self.progress().done < MAX_DONE_AT_RESTART && self.receipts.is_empty() {
+            self.ownerships.retain(|ownership| !ownership.uses_feedback);
+            self.needs_inventory = true;
+        }
     }
 
     /// Whether a new ownership of `shard` may use feedback. All tiles get their inputs in one order,

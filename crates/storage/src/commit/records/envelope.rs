@@ -8,7 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The parser's error is cut to this length, because it may quote the record.
 const MAX_PROBLEM_CHARS: usize = 200;
 
-/// The version of every record in DEST and in the cache. Raise it with any change to their fields.
+/// The version of every record in DEST and in the cache. Raise it with any change to their fields,
+/// except a new count of costs, which has a default and decides nothing.
 const FORMAT: u32 = 3;
 
 /// The one field that a record of any version has.

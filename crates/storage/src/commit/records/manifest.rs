@@ -104,8 +104,11 @@ pub struct Costs {
     pub input_chunks: u64,
     /// The decoded bytes of the input chunks that were read.
     pub bytes_read: u64,
-    /// Bytes sent from readers to owners.
+    /// Bytes sent between readers and owners, in both directions.
     pub bytes_sent: u64,
+    /// The part of `bytes_sent` that went back from owners to readers.
+    #[serde(default)]
+    pub feedback_bytes: u64,
     /// Bytes spilled to scratch disks.
     pub bytes_spilled: u64,
     /// Bytes written to DEST.
@@ -118,6 +121,7 @@ impl AddAssign for Costs {
         self.input_chunks = self.input_chunks.saturating_add(other.input_chunks);
         self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
         self.bytes_sent = self.bytes_sent.saturating_add(other.bytes_sent);
+        self.feedback_bytes = self.feedback_bytes.saturating_add(other.feedback_bytes);
         self.bytes_spilled = self.bytes_spilled.saturating_add(other.bytes_spilled);
         self.bytes_written = self.bytes_written.saturating_add(other.bytes_written);
     }
