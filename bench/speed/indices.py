@@ -137,7 +137,7 @@ def main():
     add("--folder", type=Path, default="/dev/shm/climatology", help="for the archives")
     add("--grid", type=int, nargs=2, default=(128, 144), help="of the hourly archives")
     add("--jobs", nargs="+", default=["mean", "bootstrap"], choices=["mean", "bootstrap"])
-    add("--days", type=int, nargs="+", default=(8, 31), help="in a task of Dask")
+    add("--days", type=int, nargs="+", default=(92, 183, 366), help="in a task of Dask")
     add("--cells", type=int, default=32, help="that xclim is given on each core")
     add("--repeats", type=int, default=3, help="of Gridshift's mean")
     options = parser.parse_args()

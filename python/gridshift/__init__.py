@@ -18,7 +18,7 @@ from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.computation import Computation, Options
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
-from gridshift.api.functions import DataTree, corr, cov, merge, where
+from gridshift.api.functions import DataTree, corr, cov, merge, polyval, where
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.api.rolling import Rolling
 from gridshift.api.source import source
@@ -88,6 +88,7 @@ __all__ = [
     "function",
     "merge",
     "open",
+    "polyval",
     "share",
     "source",
     "where",

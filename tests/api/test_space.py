@@ -238,7 +238,7 @@ def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
         ("ds.t * ds.time", "must hold numbers"),
         ("ds.t * xr.DataArray(np.zeros(3 << 20), dims='n')", "gridshift.source"),
         ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
-        ("ds.t.weighted(cos).std()", "not supported"),
+        ("ds.t.weighted(cos).quantile(0.5)", "not supported"),
         ("ds.t.groupby(regions[1:])", "does not have the array's labels"),
         ("ds.t.groupby(regions) - 1", "can only be reduced"),
         ("ds.t.groupby('time.month').longest_run().plan()", "use resample"),

@@ -5,6 +5,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from support import gridshift as cli
 
 SELECTIONS = {
     "list": lambda x: x.sel(time=["2011-01-02", "2011-01-05", "2011-01-06"]),
@@ -12,6 +13,8 @@ SELECTIONS = {
     "one label": lambda x: x.sel(time="2011-01-02T05", method="pad"),
     "positions": lambda x: x.isel(time=np.flatnonzero(x.time.dt.day % 2)),
     "sorted": lambda x: x.sortby("time", ascending=False),
+    "groups": lambda x: x.groupby((x.time.dt.day % 2).rename("odd")).mean(),
+    "blocks": lambda x: x.map_blocks(lambda block: 0 * block + block.time.dt.year, template=x),
 }
 
 
@@ -32,6 +35,36 @@ def test_an_earlier_file_does_not_shift_a_selection(name, tmp_path, cluster):
     for lazy in largest:
         with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
             lazy.compute(cluster=cluster.location)
+
+
+def test_a_saved_plan_is_refused_once_its_positions_mean_other_dates(tmp_path, cluster):
+    add_year(tmp_path, 2011)
+    SELECTIONS["list"](gridshift.source(tmp_path / "*.nc").x).max().plan().save(tmp_path / "plan")
+    run = ["run", tmp_path / "*.nc", "--plan", tmp_path / "plan", "--cluster", cluster.location]
+    cli(*run, tmp_path / "before")
+    assert xr.open_zarr(tmp_path / "before").x == 2011
+
+    # The archive keeps its length.
+    (tmp_path / "2011.nc").unlink()
+    add_year(tmp_path, 2012)
+    assert "labels of time have changed" in cli(*run, tmp_path / "after", status=2)["error"]
+    assert not (tmp_path / "after").exists()
+
+
+def test_files_outside_an_earlier_selection_change_nothing(tmp_path, cluster):
+    add_year(tmp_path, 2011)
+    least = SELECTIONS["list"](gridshift.source(tmp_path / "*.nc").x.sel(time="2011")).min()
+    add_year(tmp_path, 2010)
+    assert least.compute(cluster=cluster.location) == 2011
+
+
+@pytest.mark.parametrize("at", [[0, 2], 0, slice(2)])
+def test_positions_in_variables_with_different_labels_are_refused(at, tmp_path):
+    add_year(tmp_path, 2011)
+    x = gridshift.source(tmp_path / "*.nc").x
+    both = gridshift.Dataset({"all": x, "late": x.isel(time=slice(4, None))})
+    with pytest.raises(gridshift.RequestRefused, match="late has other labels along time"):
+        both.isel(time=at)
 
 
 def test_a_selection_along_another_dimension_takes_in_the_new_file(tmp_path, cluster):

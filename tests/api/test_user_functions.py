@@ -95,10 +95,25 @@ def mean_unless_all_positive(values, axis=-1):
 )
 def test_a_result_is_rounded_only_to_a_type_that_the_user_gave(call, archive, cluster):
     x = gridshift.source(archive).x
-    with pytest.raises(gridshift.FunctionFailed, match="float32 of its trial cannot hold"):
+    with pytest.raises(gridshift.FunctionFailed, match="result's float32 cannot hold"):
         call(x, mean_unless_all_positive).compute(cluster=cluster.location)
     rounding = gridshift.function(mean_unless_all_positive, dtype="f4")
     assert call(x, rounding).compute(cluster=cluster.location).dtype == "f4"
+
+
+def test_a_template_does_not_round_what_map_blocks_returns(archive, cluster):
+    def third(block):
+        return block.astype("f8") / 3
+
+    def third_unless_all_positive(block):
+        return block if (block > 0).all() else third(block)
+
+    x = gridshift.source(archive).x
+    found = x.map_blocks(third, template=x).compute(cluster=cluster.location)
+    assert x.dtype == "f4"
+    np.testing.assert_array_equal(found, third(xr.open_zarr(archive).x), strict=True)
+    with pytest.raises(gridshift.FunctionFailed, match="result's float32 cannot hold"):
+        x.map_blocks(third_unless_all_positive, template=x).compute(cluster=cluster.location)
 
 
 def second_largest(values, axis):

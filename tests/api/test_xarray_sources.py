@@ -201,3 +201,9 @@ def test_a_bucket_keeps_its_options(home, s3, copies, monkeypatch):
         gridshift.source(data).max("time").compute(), data.max("time").compute()
     )
     assert not copies
+
+
+def test_units_that_were_corrected_after_opening_are_kept(home):
+    data = xr.open_zarr(home / "zarr")
+    data["t2m"].attrs["units"] = "degF"
+    assert gridshift.source(data).t2m.attrs["units"] == "degF"

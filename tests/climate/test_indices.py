@@ -94,6 +94,17 @@ def of_precipitation(ds) -> list[gridshift.DataArray]:
     ]
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_a_count_of_days_is_nan_in_a_year_with_a_missing_day(archives, cluster, tmp_path):
+    """xarray would read a missing integer whose units are days as the least int64."""
+    ds = gridshift.source(archives("standard")[1]).sel(time=slice("2000", "2002"))
+    counts = gridshift.merge([climate.cdd(ds.pr), climate.wsdi(ds.tasmax, slice("2000", "2002"))])
+    counts.to_zarr(tmp_path / "out", cluster=cluster.location)
+    for count in xr.open_zarr(tmp_path / "out").data_vars.values():
+        assert count.attrs["units"] == "days"
+        assert count.transpose("time", ...)[:, 0, 1].isnull().values.tolist() == [0, 1, 0]
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("calendar", MODELS)
 def test_all_indices_equal_xclims(archives, cluster, tmp_path, calendar):

@@ -190,6 +190,19 @@ def test_submissions_that_the_command_line_would_not_make(shared):
     assert_still_works(shared)
 
 
+def test_a_request_with_a_token_may_take_a_mebibyte(shared):
+    def submission(length: int) -> bytes:
+        return w.submission(shared.era, shared.ada / "out").ljust(length)
+
+    with shared.channel("ada") as channel:
+        assert channel.call(submission(1 << 20)).status == w.OK
+        assert channel.call(submission((1 << 20) + 1)).status == w.OUT_OF_RANGE
+    # A call holds a share of its user's buffers for the length that it has announced, and no more.
+    with shared.channel("ada") as channel:
+        channel.headers.append(("gridshift-length", "100"))
+        assert channel.call(submission(100_000)).status == w.OUT_OF_RANGE
+
+
 def edit(path: Path, **changes):
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
 

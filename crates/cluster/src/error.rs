@@ -143,7 +143,7 @@ pub enum Error {
     /// The request is longer than a node reads from the holder of a token.
     #[error(
         "the request takes {}, and one that is made with a token may take {}\n  \
-         Name fewer variables or quantiles at a time.",
+         Store a large operand and open it as a source, or ask for less at a time.",
         ByteSize(*.0),
         ByteSize(MAX_USER_MESSAGE_BYTES as u64)
     )]

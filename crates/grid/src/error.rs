@@ -30,6 +30,12 @@ pub enum InvalidRequest {
     /// A logical plan that is malformed, or that the engine cannot run, and what is wrong with it.
     #[error("cannot run this plan: {0}")]
     Plan(String),
+    /// A dimension whose labels are no longer those from which the plan's positions were worked out.
+    #[error(
+        "the labels of {0} have changed since a selection was made from them\n  \
+         Open the source again, and repeat the selection."
+    )]
+    ChangedLabels(String),
     /// A time coordinate that does not follow the CF conventions.
     #[error("cannot read times in `{units}`: {problem}; correct the coordinate or its attributes")]
     Times {
@@ -95,7 +101,9 @@ impl From<&InvalidRequest> for Failure {
                 name: Some(name.clone()),
                 ..invalid(message![format!("variable `{name}` {problem}; "), advice])
             },
-            InvalidRequest::Plan(_) => invalid(error.to_string().into()),
+            InvalidRequest::Plan(_) | InvalidRequest::ChangedLabels(_) => {
+                invalid(error.to_string().into())
+            }
             InvalidRequest::Times { .. } => {
                 Self::new(FailureKind::UnsupportedSource, error.to_string())
             }

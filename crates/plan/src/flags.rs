@@ -176,7 +176,7 @@ impl RequestFlags {
             },
         };
         match &plan.operators()[last] {
-            Operator::Scan(_) => {}
+            Operator::Scan(_) | Operator::Select(Select { by: Selector::Digest(_), .. }) => {}
             Operator::Select(select) => match select.selection() {
                 Selection::ByIndex(isel) => flags.isel.push(isel),
                 Selection::ByLabel(sel) if flags.isel.iter().all(|isel| isel.dim != sel.dim) => {

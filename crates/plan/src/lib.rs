@@ -43,6 +43,7 @@ mod sub_shuffle;
 mod view;
 
 pub use bound::{
+    digest::label_digests,
     graph::GivenLabels,
     graph::{AxisRole, Derivation, QUANTILE},
     result_view::{DimView, GroupView},

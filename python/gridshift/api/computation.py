@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import copy
+import itertools
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
-from typing import Any, Literal, TypedDict, Unpack
+from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
 
 import xarray as xr
 
@@ -53,10 +54,21 @@ class Options(TypedDict, total=False):
     threads: int
 
 
+class _Described(NamedTuple):
+    """What the engine has said about some `variables`."""
+
+    variables: Mapping[str, Variable]
+    template: Any
+    parts: Mapping[str, xr.Dataset]
+    """The template of each variable by itself."""
+    label_digests: Mapping[str, Mapping[str, str]]
+    """For each variable, the digest of each dimension's labels."""
+
+
 class Computation(Schema):
     """A request that is ready to run."""
 
-    _cached_template: tuple[Mapping[str, Variable], Any] | None = None
+    _described: _Described | None = None
 
     def __init__(self, variables: Mapping[str, Variable], joint: Node | None = None) -> None:
         """`variables` are by their paths in the result. `joint` is a chain that yields all."""
@@ -96,6 +108,8 @@ class Computation(Schema):
         with temporary_store(temp_store, cluster) as dest:
             self._start(dest, cluster, options).wait(progress)
             parts = self._parts(_open_groups(dest), only_requested=True)
+            planned = self._describe().parts
+            parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
             return self._unwrap(self._combine(parts, _merge).load())
 
     @property
@@ -206,8 +220,6 @@ class Computation(Schema):
         dest = stores.register(store, options.pop("storage_options", None))
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
-        for check in logical_plan.checks([node for node, _ in self._outputs()]):
-            check()
         plan, node_flags = self._split(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         folder = cluster_folder(cluster, dest)
@@ -236,14 +248,37 @@ class Computation(Schema):
         return outputs
 
     def _template(self) -> Any:
+        return self._unwrap(self._describe().template)
+
+    def _describe(self) -> _Described:
         # A copy of this object with other variables inherits the cache, and must not use it.
-        if self._cached_template is None or self._cached_template[0] is not self._variables:
-            plan = logical_plan.to_json(self._outputs(), layout="rectilinear")
-            objects = planned_objects(self._source, plan)
+        if self._described is None or self._described.variables is not self._variables:
+            plan = logical_plan.to_json(self._outputs(), layout="rectilinear", compact=True)
+            objects, digests = planned_objects(self._source, plan)
             stored = {name: without_values(own) for name, own in _open_groups(objects).items()}
-            template = self._combine(self._parts(stored, only_requested=True), merge_templates)
-            self._cached_template = self._variables, template
-        return self._unwrap(self._cached_template[1])
+            parts = self._parts(stored, only_requested=True)
+            # A joint chain is one output for all variables.
+            by_name = dict(zip(self._variables, itertools.cycle(digests)))
+            template = self._combine(parts, merge_templates)
+            self._described = _Described(self._variables, template, parts, by_name)
+        return self._described
+
+    def _pinned(self, dims: Iterable[Any]) -> Self:
+        """A copy that the engine refuses to run if `dims` have other labels by then (journal 165).
+
+        Positions are worked out from today's labels, and a source may gain files in the meantime.
+        """
+        described, pinned, dims = self._describe(), copy.copy(self), set(dims)
+        pinned._variables, of_joint = {}, {}
+        for name, own in self._variables.items():
+            for dim in (dim for dim in own.form.dims if own.form.shown(dim) in dims):
+                of_joint[dim] = {"digest": described.label_digests[name][dim]}
+                own = replace(own, node=own.node.then("select", dim=dim, by=of_joint[dim]))
+            pinned._variables[name] = own
+        for dim, by in of_joint.items():
+            pinned._joint = pinned._joint and pinned._joint.then("select", dim=dim, by=by)
+        pinned._described = described._replace(variables=pinned._variables)
+        return pinned
 
     def _summary(self) -> str:
         return f"{', '.join(self._variables)} of {self._source}"
@@ -300,6 +335,19 @@ def _overwrites(mode: str) -> bool:
             '  Use "w" to replace a result, or "w-" to make or resume one.'
         )
     return mode == "w"
+
+
+def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
+    """`part` with extremes of float32 in that type, and without mention of its counts.
+
+    The job itself is not compact, since cached and precomputed results could not serve it then.
+    """
+    for name, array in planned.data_vars.items():
+        if array.dtype == "float32":
+            part[name] = part[name].astype("float32", copy=False)
+        if "ancillary_variables" not in array.attrs:
+            part[name].attrs.pop("ancillary_variables", None)
+    return part
 
 
 def _open_groups(result: str | Mapping[str, bytes], chunks: Any = None) -> dict[str, xr.Dataset]:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import warnings
-from collections.abc import Callable, ItemsView, Iterator, KeysView, Mapping, Sequence
+from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, Mapping, Sequence
 from dataclasses import replace
 from types import MappingProxyType
 from typing import (
@@ -22,7 +22,7 @@ import xarray as xr
 
 from gridshift.api import expressions, statistics, user_functions
 from gridshift.api.computation import Computation
-from gridshift.api.grouping import Groupable, GroupBy
+from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import chunk_rule
 from gridshift.api.logical_plan import Node
 from gridshift.api.map_blocks import MapBlocks
@@ -31,11 +31,25 @@ from gridshift.api.reductions import Dims
 from gridshift.api.registry import reductions
 from gridshift.api.rolling import Rolling
 from gridshift.api.schema import ArraySchema
+from gridshift.api.shorthands import ArrayShorthands, Shorthands
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
+_DURATION_UNITS = (
+    "days",
+    "hours",
+    "minutes",
+    "seconds",
+    "milliseconds",
+    "microseconds",
+    "nanoseconds",
+)
+_NO_RENAMING = (
+    "only data variables can be renamed\n  Rename dimensions and coordinates in the result."
+)
 
-class Lazy(Groupable):
+
+class Lazy(Shorthands):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     @classmethod
@@ -137,7 +151,8 @@ class Lazy(Groupable):
                 f"polyfit takes one of {self.dims}, and only deg=1\n"
                 "  For another degree, compute the array first, or use gridshift.apply_ufunc."
             )
-        stored, labels = self._stored(dim), self._coordinate(dim)
+        self._check_positions_agree([dim])
+        self, stored, labels = self._pinned([dim]), self._stored(dim), self._coordinate(dim)
         return Dataset._of(
             {
                 (f"{name}_" if isinstance(self, Dataset) else "")
@@ -301,6 +316,15 @@ class Lazy(Groupable):
         operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(function, operands)
+        if any(
+            own.has("year")
+            for it in operands
+            if isinstance(it, Lazy)
+            for own in it._variables.values()
+        ):
+            operands = [
+                it._with_numbered_years() if isinstance(it, Lazy) else it for it in operands
+            ]
 
         def of_variable(name: str) -> Variable:
             each = [
@@ -329,7 +353,7 @@ class Lazy(Groupable):
         )
 
 
-class DataArray(Lazy, ArraySchema):
+class DataArray(Lazy, ArrayShorthands, ArraySchema):
     """One lazy variable."""
 
     _in_xarray: ClassVar[type] = xr.DataArray
@@ -342,12 +366,17 @@ class DataArray(Lazy, ArraySchema):
 
     def rename(self, name: str) -> DataArray:
         """The same array under another name."""
+        if isinstance(name, Mapping):
+            raise RequestRefused(_NO_RENAMING)
         return DataArray._of(Dataset({name: self})._variables)
 
     def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> DataArray:
         """The same values with more attributes, such as the `units` that an expression lacks."""
         given = user_functions.plain_attributes({**(attrs or {}), **by_name})
-        return self._changed(lambda _, own: statistics.with_quantity(own, self.attrs, given))
+        # xarray reads a missing integer with the units of a duration as the least int64, not NaN.
+        is_duration = str(given.get("units")) in _DURATION_UNITS
+        widen = is_duration and (self.dtype.kind in "iu" or self.dtype == "float64")
+        return self._changed(lambda _, own: statistics.with_quantity(own, self.attrs, given, widen))
 
     def to_dataset(self, *, name: str | None = None) -> Dataset:
         """A Dataset that has only this array."""
@@ -439,6 +468,21 @@ class Dataset(Lazy):
             self._check_keeps_labels(added)
             self = Dataset._of(self._variables | added._variables)
         return self
+
+    def drop_vars(self, names: str | Iterable[str]) -> Dataset:
+        """The Dataset without some of its data variables."""
+        dropped = self[[names] if isinstance(names, str) else list(names)]
+        return self[[name for name in self if name not in dropped]]
+
+    def rename(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Dataset:
+        """The Dataset with other names for some of its data variables."""
+        names = {**(name_dict or {}), **by_name}
+        if not names.keys() <= self.keys():
+            raise RequestRefused(_NO_RENAMING)
+        renamed = {names.get(name, name): array for name, array in self.items()}
+        if len(renamed) < len(self):
+            raise RequestRefused("two of the variables would have the same name")
+        return Dataset(renamed)
 
     def __setitem__(self, name: str, array: DataArray) -> None:
         if name not in self._variables and name in {*self.coords, *self.dims}:

@@ -257,6 +257,12 @@ class _Selection:
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
+        attrs = {key: it for key, it in self._array.attrs.items() if key not in _DECODING}
+        if str(attrs.get("units")) != str(first.stored.attrs.get("units")):
+            # The climate indices convert their thresholds by the units.
+            if "units" not in attrs:
+                raise NotFromFiles("its units were removed")
+            return lazy.assign_attrs(attrs)
         if str(self._array.attrs) != str(first.stored.attrs):
             warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
         return lazy

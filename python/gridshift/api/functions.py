@@ -42,6 +42,16 @@ def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: D
     return product._changed(lambda *_: reduce_pair(a._operand(""), b._operand(""), how))
 
 
+def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:
+    """The line that `polyfit` gave, at each label of `coord`. Subtract it to remove a trend."""
+    if not isinstance(coeffs, DataArray) or list(coeffs.indexes.get("degree", ())) != [1, 0]:
+        raise RequestRefused("polyval takes the lazy coefficients of a line, as polyfit gives them")
+    numbers = xr.polyval(coord, xr.DataArray([1.0, 0.0], {"degree": [1, 0]}))
+    slope, intercept = (coeffs.sel(degree=degree, drop=True) for degree in (1, 0))
+    line: DataArray = as_lazy(numbers) * slope + intercept
+    return line
+
+
 def merge(objects: Iterable[DataArray | Dataset]) -> Dataset:
     """One Dataset of named arrays and Datasets. What they share is read and computed once."""
     arrays = [(name, dataset[name]) for dataset in map(_as_dataset, objects) for name in dataset]

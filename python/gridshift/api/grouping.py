@@ -21,6 +21,7 @@ from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.regions import cells_of
 from gridshift.api.selections import Selections
+from gridshift.api.take import Take
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
@@ -74,7 +75,19 @@ class Groupable(Selections, Reductions):
         if len(dims) != 1:
             raise RequestRefused("the keys of a groupby must lie along one dimension")
         (dim,) = dims
+        if not all(isinstance(key, str) for _, key in keys):  # A given key goes by position.
+            self._check_positions_agree([dim])
+            self = self._pinned([dim])
         return GroupBy(self, dim, Grouping(self._stored(dim), {"keys": [key for _, key in keys]}))
+
+    def _with_numbered_years(self) -> Self:
+        """The same array, in which the years of a `groupby` are numbers to the engine too."""
+        if (stored := self._stored("year")) == "year":
+            return self
+        years = self._coordinate("year")
+        take = Take("year", {stored: np.arange(years.size)}, years)
+        # Labelling the points once more drops the dates that they were taken from.
+        return self._pinned(["year"])._take_stored(take).assign_coords(year=years)
 
     def _with_last(self, dim: str) -> Self:
         """The same array with `dim` as its last dimension, where xarray's `stack` puts one."""
@@ -155,6 +168,14 @@ class Resample(Reductions):
         """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
         mean = self.mean(dim, keep_attrs=keep_attrs)
         return user_functions.reduce(self._array, mean, func, kwargs)
+
+    def any(self, dim: Dims = None) -> Any:
+        """Whether any element of each group is true."""
+        return replace(self, _array=self._array.astype(bool)).max(dim)
+
+    def all(self, dim: Dims = None) -> Any:
+        """Whether all elements of each group are true."""
+        return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         how = replace(how, grouped=self._grouping)

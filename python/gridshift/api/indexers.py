@@ -36,7 +36,9 @@ def chunk_rule(chunk: Any) -> int | str:
 
 def has_gaps(at: Any) -> bool:
     """Whether the indexer `at` may be anything but one element or a range without a step."""
-    return at.step not in (None, 1) if isinstance(at, slice) else np.ndim(at) > 0
+    if isinstance(at, slice):
+        return at.step not in (None, 1) or datetime.time in (type(at.start), type(at.stop))
+    return np.ndim(at) > 0 or isinstance(at, datetime.time)
 
 
 def label_selector(at: Any) -> dict[str, Any]:

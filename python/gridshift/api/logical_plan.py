@@ -5,9 +5,8 @@ docs/reference.md describes the JSON format.
 
 from __future__ import annotations
 
-import functools
 import json
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -17,8 +16,6 @@ from gridshift.errors import RequestRefused
 
 VERSION = 2
 """The version of the format that this module writes."""
-_CHECKS = "checks"
-"""The field of a scan that holds its `checks`. It is not part of the plan."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -43,29 +40,6 @@ class Node:
         if self.op == "scan":
             return replace(self, fields={**self.fields, "variables": list(variables)})
         return replace(self, inputs=(self.inputs[0].scanning(variables),))
-
-
-def with_check(node: Node, check: Callable[[], None]) -> Node:
-    """The same graph, whose scans carry `check` to every request that is built on it."""
-
-    @functools.cache
-    def rewrite(own: Node) -> Node:
-        if own.op == "scan":
-            held = (*own.fields.get(_CHECKS, ()), check)
-            return replace(own, fields={**own.fields, _CHECKS: held})
-        return replace(own, inputs=tuple(map(rewrite, own.inputs)))
-
-    return rewrite(node)
-
-
-def checks(nodes: Sequence[Node]) -> set[Callable[[], None]]:
-    """What must be called before `nodes` are computed. Each raises if they may not be."""
-    seen, waiting = set(), list(nodes)
-    while waiting:
-        if (node := waiting.pop()) not in seen:
-            seen.add(node)
-            waiting += node.inputs
-    return {check for node in seen for check in node.fields.get(_CHECKS, ())}
 
 
 def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
@@ -100,7 +74,7 @@ def to_json(outputs: Sequence[tuple[Node, Mapping[str, Any]]], **options: Any) -
 
 
 def _operator(op: str, fields: Mapping[str, Any]) -> dict[str, Any]:
-    given = {name: value for name, value in fields.items() if value is not None and name != _CHECKS}
+    given = {name: value for name, value in fields.items() if value is not None}
     return {"op": op} | given
 
 

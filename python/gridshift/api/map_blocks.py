@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import functools
 import warnings
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api import user_functions
@@ -15,6 +16,7 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import function, stored_type
+from gridshift.udf.trial import Trial
 
 _UNNAMED = "__array__"
 
@@ -31,6 +33,8 @@ class MapBlocks:
     ) -> None:
         if any(isinstance(value, Computation) for value in kwargs.values()):
             raise RequestRefused("kwargs cannot hold lazy arrays\n  Pass them in args.")
+        # Each block's coordinates are cut by position from those that are known now.
+        args = [arg._pinned(arg.sizes) if isinstance(arg, Computation) else arg for arg in args]
         self._udf, self._args, self._kwargs = function(func), args, kwargs
         self._lazy = [
             (variable, _arrays_of(arg)[name if _is_dataset(arg) else None])
@@ -127,20 +131,33 @@ class MapBlocks:
                 for dim, size in self._sizes.items()
             }
             tried = self._udf.try_on_sample(adapter, [own.dtype for _, own in self._lazy], sample)
+        dtypes = [stored_type(own, self._udf.name) for own in self._types(arrays.values(), tried)]
+        if self._udf.dtype is None:
+            adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
         return user_functions.call(
             [variable for variable, _ in self._lazy],
-            [self._output(name, array, kept) for name, array in arrays.items()],
+            [self._output(name, dtype, kept) for name, dtype in zip(names, dtypes, strict=True)],
             over=over,
             needs_exact_blocks=True,
             code=self._udf.code(user_functions.located(adapter, self._lazy), tried),
         )
 
+    def _types(self, templates: Iterable[xr.DataArray], tried: Trial | None) -> list[Any]:
+        """The results' types. As in xarray, a template's type does not narrow what is returned."""
+        dtypes = [template.dtype for template in templates]
+        if self._udf.dtype is not None:
+            return [self._udf.dtype] * len(dtypes)
+        if tried is None or tried.results is None:
+            return dtypes
+        return list(map(np.promote_types, dtypes, [dtype for dtype, _ in tried.results]))
+
     def _is_time(self, dim: Hashable) -> bool:
         return hasattr(self._indexes.get(dim), "year")
 
     def _output(
-        self, name: str | None, array: xr.DataArray, kept: frozenset[Hashable]
+        self, name: str | None, dtype: str, kept: frozenset[Hashable]
     ) -> tuple[dict[str, Any], list[str]]:
+        array = _arrays_of(self.template)[name]
         new_dims = [
             user_functions.new_dimension(
                 str(dim), size, array[dim] if dim in array.indexes else None
@@ -148,10 +165,9 @@ class MapBlocks:
             for dim, size in array.sizes.items()
             if dim not in kept
         ]
-        dtype = array.dtype if self._udf.dtype is None else self._udf.dtype
         output = {
             "name": name or array.name or self._lazy[0][0].name,
-            "dtype": stored_type(dtype, self._udf.name),
+            "dtype": dtype,
             "new_dims": new_dims,
             "attributes": user_functions.plain_attributes(array.attrs),
         }

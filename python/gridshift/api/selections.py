@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import copy
-import functools
+import itertools
 from abc import abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
@@ -15,7 +14,7 @@ import xarray as xr
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.indexers import Nearest, has_gaps, index_selector, label_selector
-from gridshift.api.logical_plan import Node, with_check
+from gridshift.api.logical_plan import Node
 from gridshift.api.take import Take, takes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -58,6 +57,7 @@ class Selections(Computation, Elementwise):
     ) -> Self:
         """Selects by position, as `sel` does by label. Negative positions count from the end."""
         chosen = {**(indexers or {}), **by_name}
+        self._check_positions_agree(chosen)
         by_xarray = {shown: at for shown, at in chosen.items() if has_gaps(at)}
         for shown, at in chosen.items():
             if shown not in by_xarray:
@@ -80,6 +80,7 @@ class Selections(Computation, Elementwise):
                     "  Assign other coordinates to the result."
                 )
             labelled = xr.DataArray(labels, dims=dim, attrs=getattr(labels, "attrs", None))
+            self._check_positions_agree([dim])
             self = self._pinned([dim])._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
         return self
 
@@ -87,32 +88,38 @@ class Selections(Computation, Elementwise):
         self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False
     ) -> Self:
         """The elements that `select` would keep of an xarray object with the same coordinates."""
-        template, self = self._template(), self._pinned(names)
+        template, dims = self._template(), list(self.sizes)
+        if all(isinstance(name, str) and name in dims for name in names):
+            dims = list(names)
+        self._check_positions_agree(dims)
+        self = self._pinned(dims)
         for take in takes(template, select):
             self = self._take(take) if isinstance(take, Take) else self.isel(dict([take]), drop)
         return self
 
-    def _pinned(self, names: Iterable[Any]) -> Self:
-        """A copy that is refused when it is run, if the dimensions `names` have other labels then.
+    def _check_positions_agree(self, dims: Iterable[Any]) -> None:
+        """Refuses positions along `dims` unless they mean the same labels in all variables.
 
-        Positions are worked out from today's labels, and a source may gain files in the meantime.
+        xarray would have joined the labels when the Dataset was made, and a job joins them last.
         """
-        dims = list(self.sizes)
-        if all(isinstance(name, str) and name in dims for name in names):
-            dims = list(names)
-        check = functools.partial(_check_labels, self, dims)
-        pinned = copy.copy(self)
-        pinned._joint = self._joint and with_check(self._joint, check)
-        pinned._variables = {
-            name: replace(own, node=with_check(own.node, check))
-            for name, own in self._variables.items()
-        }
-        return pinned
+        if self._joint is not None or len(self._variables) < 2:
+            return
+        _, template, parts, _ = self._describe()
+        for dim, (name, part) in itertools.product(dims, parts.items()):
+            if dim in part.indexes and not part.indexes[dim].equals(template.indexes[dim]):
+                raise RequestRefused(
+                    f"{name} has other labels along {dim} than the other variables\n"
+                    "  Select from each variable before you put them in one Dataset."
+                )
 
     def _take(self, take: Take) -> Self:
         positions = {self._stored(shown): own for shown, own in take.positions.items()}
         dim = self._stored(take.dim) if take.dim in take.positions else take.dim
-        taken = self._each(replace(take, dim=dim, positions=positions).of, lambda joint: joint)
+        return self._take_stored(replace(take, dim=dim, positions=positions))
+
+    def _take_stored(self, take: Take) -> Self:
+        """Like `_take`, for a `take` that has the engine's names of the dimensions."""
+        taken = self._each(take.of, lambda joint: joint)
         taken._joint = None
         return taken
 
@@ -145,16 +152,3 @@ class Selections(Computation, Elementwise):
         self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
     ) -> Self:
         """The same object with each variable changed, and the chain that yields all of them."""
-
-
-def _check_labels(lazy: Selections, dims: Iterable[Any]) -> None:
-    """Refuses unless `dims` still have the labels that `lazy` has cached."""
-    fresh = copy.copy(lazy)
-    fresh._cached_template = None
-    then, now = lazy._template(), fresh._template()
-    for dim in dims:
-        if dim not in now.dims or not now[dim].variable.equals(then[dim].variable):
-            raise RequestRefused(
-                f"the labels of {dim} have changed since a selection was made from them\n"
-                "  Call gridshift.source again, and repeat the selection."
-            )

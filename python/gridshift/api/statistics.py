@@ -31,12 +31,16 @@ def reduce_pair(a: Variable, b: Variable, how: Aggregate) -> Variable:
 
 
 def with_quantity(
-    variable: Variable, attrs: Mapping[str, Any], more: Mapping[str, Any] | None = None
+    variable: Variable,
+    attrs: Mapping[str, Any],
+    more: Mapping[str, Any] | None = None,
+    as_float64: bool = False,
 ) -> Variable:
     """`variable` with the units and names in `attrs`, which an expression drops, and `more`."""
     kept = {key: attrs[key] for key in ("units", "long_name", "standard_name") if key in attrs}
     kept |= more or {}
-    node = as_operand(variable.node).then("map", expr=[{"input": 0}], attributes=kept or None)
+    expr = [{"input": 0}, *[{"call": ["float64", [0]]}] * as_float64]
+    node = as_operand(variable.node).then("map", expr=expr, attributes=kept or None)
     return replace(variable, node=node)
 
 
@@ -60,6 +64,12 @@ def weighted_mean(x: Variable, weights: Variable, how: Aggregate) -> Variable:
     else:
         total = call("multiply", [x, weights])
     return reduce_pair(total, weights, replace(how, functions=[{"name": "ratio_of_sums"}]))
+
+
+def weighted_variance(x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """The weighted mean of the squared differences from the weighted mean. It reads `x` twice."""
+    differences = call("subtract", [x, weighted_mean(x, weights, how)])
+    return weighted_mean(call("square", [differences]), weights, how)
 
 
 def sum_of_weights(x: Variable, weights: Variable, how: Aggregate) -> Variable:
@@ -102,6 +112,16 @@ class Weighted(Generic[LazyT]):
     ) -> LazyT:
         """The sum of each valid value times its weight."""
         return self._reduce(weighted_sum, dim, skipna, keep_attrs is not False)
+
+    def var(self, dim: Dims = None, *, skipna: bool | None = None) -> LazyT:
+        """The weighted variance of the valid values."""
+        return self._reduce(weighted_variance, dim, skipna, False)
+
+    def std(self, dim: Dims = None, *, skipna: bool | None = None) -> LazyT:
+        """The square root of the weighted variance."""
+        return self._reduce(
+            lambda *args: call("sqrt", [weighted_variance(*args)]), dim, skipna, True
+        )
 
     def sum_of_weights(self, dim: Dims = None) -> LazyT:
         """The sum of the weights of the valid values, or NaN if that is 0."""

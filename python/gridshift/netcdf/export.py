@@ -60,7 +60,7 @@ class NetCdfExport:
         self.staging = str(self._hidden("new"))
 
     def __enter__(self) -> Self:
-        planned = planned_objects(self._source, self._plan)
+        planned, _ = planned_objects(self._source, self._plan)
         files = self._files(self._open(planned))
         self._check_are_not_read({str(file) for file in files if file.exists()})
         for file in files:

@@ -38,10 +38,11 @@ _CLAIM = "__gridshift/claim.json"
 """The record that tells a result from any other that has been at its location."""
 
 
-def planned_objects(source: str, plan: str) -> dict[str, bytes]:
-    """The metadata and coordinates that `plan` would write, by key."""
-    encoded = engine.call("schema", source, plan=plan)["objects"]
-    return {key: base64.b64decode(text) for key, text in encoded.items()}
+def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:
+    """The metadata and coordinates that `plan` would write, and each output's label digests."""
+    schema = engine.call("schema", source, plan=plan)
+    objects = {key: base64.b64decode(text) for key, text in schema["objects"].items()}
+    return objects, schema["label_digests"]
 
 
 def default_chunks() -> dict[str, Any] | None:

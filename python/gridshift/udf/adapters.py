@@ -168,14 +168,14 @@ def unrounded(
     adapter: Callable[..., list[np.ndarray]],
     dtypes: Sequence[str],
 ) -> list[np.ndarray]:
-    """Calls `adapter`, and raises if `dtypes`, which a trial has shown, would round a result."""
+    """Calls `adapter`, and raises if `dtypes`, from a trial or a template, would round a result."""
     results = adapter(arguments, region)
     for result, dtype in zip(results, map(np.dtype, dtypes), strict=True):
         if dtype.kind != "f" or result.dtype.kind not in "iuf" or result.dtype == dtype:
             continue
         if not np.array_equal(result.astype(dtype).astype(result.dtype), result, equal_nan=True):
             raise TypeError(
-                f"it returned {result.dtype}, which the {dtype} of its trial cannot hold. "
+                f"it returned {result.dtype}, which the result's {dtype} cannot hold. "
                 "Give the type with gridshift.function(func, dtype=TYPE)."
             )
     return results

@@ -70,17 +70,17 @@ class Channel(contextlib.AbstractContextManager):
         self.headers += [("authorization", f"Bearer {token}")] if token else []
         self.http.initiate_connection()
 
-    def begin(self) -> int:
-        """Opens a call, and sends nothing of its message."""
+    def begin(self, length=0) -> int:
+        """Opens a call, announces its message's `length`, and sends nothing of that message."""
         stream = self.http.get_next_available_stream_id()
-        self.http.send_headers(stream, self.headers)
+        self.http.send_headers(stream, [*self.headers, ("gridshift-length", str(length))])
         self.link.sendall(self.http.data_to_send())
         return stream
 
     def call(self, message: bytes, claimed_bytes=None) -> Answer:
         unsent = struct.pack(">BI", 0, claimed_bytes or len(message)) + message
         with contextlib.suppress(ssl.SSLError, ConnectionError):
-            stream, body = self.begin(), b""
+            stream, body = self.begin(claimed_bytes or len(message)), b""
             while True:
                 while size := min(len(unsent), 16384, self.http.local_flow_control_window(stream)):
                     self.http.send_data(stream, unsent[:size], end_stream=size == len(unsent))

@@ -9,7 +9,7 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{ResultSink, ZarrSink, local_files, open_catalog};
-use gridshift_plan::PhysicalPlan;
+use gridshift_plan::{PhysicalPlan, label_digests};
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
 
@@ -44,7 +44,9 @@ impl SchemaCommand {
         let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())
             .map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes)))
             .collect();
-        output.answer(&json!({ "objects": objects }), "the schema is printed only with --json");
+        let digests = label_digests(catalog.dataset(), &request)?;
+        let schema = json!({ "objects": objects, "label_digests": digests });
+        output.answer(&schema, "the schema is printed only with --json");
         Ok(ExitState::Done)
     }
 }

@@ -44,7 +44,11 @@ static METHOD: LazyLock<String> =
 const BEARER: &str = "Bearer ";
 
 const MAX_OPERATOR_MESSAGE_BYTES: usize = 64 << 20;
-pub(crate) const MAX_USER_MESSAGE_BYTES: usize = 32 << 10;
+/// A user's call needs one of that user's permits for each so many bytes of its message.
+const PERMIT_BYTES: usize = 32 << 10;
+pub(crate) const MAX_USER_MESSAGE_BYTES: usize = 1 << 20;
+/// The header in which a call announces its message's length. Without it, a call has one permit.
+const LENGTH_HEADER: &str = "gridshift-length";
 /// All that a connection can make a node buffer before its token is checked.
 const USER_WINDOW_BYTES: u32 = 64 << 10;
 const MAX_OPERATOR_STREAMS: u32 = 4096;
@@ -73,8 +77,10 @@ impl Channel {
     }
 
     pub(super) async fn call(mut self, token: Option<&Token>, message: Bytes) -> io::Result<Bytes> {
+        let length = message.len();
         let mut request = tonic::Request::new(message);
         if let Some(token) = token {
+            request.metadata_mut().insert(LENGTH_HEADER, length.into());
             let bearer = format!("{BEARER}{}", token.reveal());
             let mut bearer = AsciiMetadataValue::try_from(bearer).map_err(io::Error::other)?;
             bearer.set_sensitive(true);
@@ -103,19 +109,20 @@ pub(super) struct AdmittedCall {
     pub(super) permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Serves calls until the connection closes. `admit` is first given each call's token, and nothing
-/// of the message is read unless it succeeds.
+/// Serves calls until the connection closes. `admit` is first given each call's token and the number
+/// of permits that it needs, and nothing of the message is read unless that succeeds.
 pub(super) async fn serve<Admission>(
     link: Box<dyn Stream>,
     is_operator: bool,
     service: Arc<dyn Service>,
-    admit: impl Fn(Option<Token>) -> Admission + Clone + Send + 'static,
+    admit: impl Fn(Option<Token>, u32) -> Admission + Clone + Send + 'static,
 ) -> io::Result<()>
 where
     Admission: Future<Output = Result<AdmittedCall, Status>> + Send + 'static,
 {
     let calls = tower::service_fn(move |request: http::Request<Incoming>| {
-        let (admission, service) = (admit(token_of(&request)), service.clone());
+        let (admission, service) =
+            (admit(token_of(&request), permits_of(&request)), service.clone());
         async move {
             Ok::<_, std::convert::Infallible>(match admission.await {
                 Ok(admitted) => answer(service, admitted, request).await,
@@ -152,7 +159,7 @@ async fn answer(
     }
     let message_bytes = match caller {
         Caller::Operator => MAX_OPERATOR_MESSAGE_BYTES,
-        Caller::User(_) => MAX_USER_MESSAGE_BYTES,
+        Caller::User(_) => permits_of(&request) as usize * PERMIT_BYTES,
     };
     let mut server = tonic::server::Grpc::new(BytesCodec).max_decoding_message_size(message_bytes);
     let method = tower::service_fn(move |request: tonic::Request<Bytes>| {
@@ -170,6 +177,14 @@ async fn answer(
 fn token_of(request: &http::Request<Incoming>) -> Option<Token> {
     let header = request.headers().get(http::header::AUTHORIZATION)?;
     header.to_str().ok()?.strip_prefix(BEARER)?.parse().ok()
+}
+
+fn permits_of(request: &http::Request<Incoming>) -> u32 {
+    let header = request.headers().get(LENGTH_HEADER);
+    let length = header.and_then(|header| header.to_str().ok()?.parse().ok()).unwrap_or(0_usize);
+    // A message that is too long is refused at once, and need not wait for permits.
+    let is_allowed = (1..=MAX_USER_MESSAGE_BYTES).contains(&length);
+    if is_allowed { length.div_ceil(PERMIT_BYTES) as u32 } else { 1 }
 }
 
 /// A gRPC codec that leaves bytes as they are.

@@ -38,7 +38,7 @@ pub(super) const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_USER_CONNECTIONS: usize = 512;
 const MAX_HTTP_CONNECTIONS: usize = 128;
-/// How many calls of one user are read and answered at once. The others wait.
+/// How many short calls of one user are read and answered at once. A long one counts as several.
 const MAX_CONCURRENT_CALLS_PER_USER: usize = 64;
 /// The first byte of every TLS connection. That of an HTTP request is a capital letter.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
@@ -201,7 +201,8 @@ impl Connection {
         match protocol {
             AlpnProtocol::Calls => {
                 let connection = self.clone();
-                let admit = move |token| connection.clone().admit(is_operator, token);
+                let admit =
+                    move |token, permits| connection.clone().admit(is_operator, token, permits);
                 grpc::serve(link, is_operator, service, admit).await
             }
             AlpnProtocol::Frames if is_operator => {
@@ -218,6 +219,7 @@ impl Connection {
         self: Arc<Self>,
         is_operator: bool,
         token: Option<Token>,
+        needed_permits: u32,
     ) -> Result<AdmittedCall, Status> {
         if is_operator {
             return Ok(AdmittedCall { caller: Caller::Operator, permit: None });
@@ -229,7 +231,8 @@ impl Connection {
         let new_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS_PER_USER));
         let permits =
             self.state.permits.lock().entry(user.clone()).or_insert_with(new_permits).clone();
-        Ok(AdmittedCall { caller: Caller::User(user), permit: permits.acquire_owned().await.ok() })
+        let permit = permits.acquire_many_owned(needed_permits).await.ok();
+        Ok(AdmittedCall { caller: Caller::User(user), permit })
     }
 
     async fn user_of(&self, token: Option<Token>) -> Result<String, Status> {

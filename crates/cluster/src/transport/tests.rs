@@ -123,7 +123,7 @@ async fn calls_name_their_caller_and_have_the_callers_size_limit() {
     let node = TestNode::start().await;
     for (caller, name, limit) in [
         (node.operator().await, "Operator", 64 << 20),
-        (node.user("ada").await, "User(\"ada\")", 32 << 10),
+        (node.user("ada").await, "User(\"ada\")", 1 << 20),
     ] {
         assert_eq!(node.called_by(&caller, limit + 1).await, Err(ErrorKind::InvalidInput));
         for len in [0, limit] {

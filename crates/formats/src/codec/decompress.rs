@@ -2,6 +2,7 @@
 
 use std::{
     alloc::{Layout, handle_alloc_error},
+    cell::Cell,
     io::{self, Read},
 };
 
@@ -22,9 +23,23 @@ pub(crate) struct Decompressors {
     deflate: Option<Inflater>,
 }
 
+thread_local! {
+    /// The zstd state that this thread used last, of 160 kB. Making one runs `cpuid`, which traps in a
+    /// virtual machine, and a map reads each chunk by itself (journal 166).
+    static SPARE_ZSTD: Cell<Option<zstd::bulk::Decompressor<'static>>> = const { Cell::new(None) };
+}
+
+impl Drop for Decompressors {
+    fn drop(&mut self) {
+        if let Some(zstd) = self.zstd.take() {
+            SPARE_ZSTD.set(Some(zstd));
+        }
+    }
+}
+
 impl Decompressors {
     pub(super) fn zstd(&mut self) -> &mut zstd::bulk::Decompressor<'static> {
-        self.zstd.get_or_insert_default()
+        self.zstd.get_or_insert_with(|| SPARE_ZSTD.take().unwrap_or_default())
     }
 
     pub(super) fn deflate(&mut self) -> &mut Inflater {

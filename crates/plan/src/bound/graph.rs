@@ -337,6 +337,8 @@ pub(crate) struct Graph<'a> {
     pub derivations: Vec<Derivation>,
     /// What the user should be told about the request.
     pub warnings: BTreeSet<String>,
+    /// The arrays of each output of the plan's `Write`.
+    pub written: Vec<Vec<Array>>,
     pub takes: Vec<Taken>,
     pub(super) take_ids: BTreeMap<String, usize>,
     /// The source of the times that an entry of `periods` groups, unless it is the job's own.
@@ -358,6 +360,7 @@ impl<'a> Graph<'a> {
             given: Vec::new(),
             derivations: Vec::new(),
             warnings: BTreeSet::new(),
+            written: Vec::new(),
             takes: Vec::new(),
             take_ids: BTreeMap::new(),
             period_sources: BTreeMap::new(),

@@ -7,6 +7,7 @@
 //! equal nodes are merged (common subexpression elimination).
 
 pub(crate) mod aggregate;
+pub(crate) mod digest;
 pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
@@ -67,6 +68,7 @@ pub(crate) fn bind<'a>(
                 vec![inputs[0].get(pick.index).ok_or_else(lacks)?.clone()]
             }
             Operator::Write(write) => {
+                graph.written = inputs.iter().map(|arrays| arrays.to_vec()).collect();
                 return write::bind(&graph, id, write, &inputs).map(|result| (graph, result));
             }
         };

@@ -10,6 +10,7 @@ use gridshift_grid::{
 
 use super::{
     aggregate::check_count,
+    digest,
     graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind},
     take::Picks,
 };
@@ -21,6 +22,9 @@ pub(super) fn bind(
     operator: &Select,
     input: &[Array],
 ) -> Result<Vec<Array>, InvalidRequest> {
+    if let Selector::Digest(expected) = &operator.by {
+        return digest::check(graph, input, &operator.dim, expected).map(|()| input.to_vec());
+    }
     graph.check_dim(input, &operator.dim)?;
     let mut pushdown = Pushdown { graph, dim: &operator.dim, done: BTreeMap::new() };
     let mut arrays = input.to_vec();

@@ -44,7 +44,7 @@ impl LogicalPlan {
         }
         let PlanDocument::<Vec<&RawValue>> { operators, .. } =
             serde_json::from_str(text).map_err(|error| InvalidRequest::Plan(error.to_string()))?;
-        check_operator_count(operators.len())?;
+        check_operator_count(operators.len(), 0)?;
         // `serde_json` refuses nesting deeper than 128 levels, so the stack is bounded too.
         let parse = |(id, raw): (_, &RawValue)| {
             serde_json::from_str(raw.get()).map_err(|error| invalid_operator(id, error))

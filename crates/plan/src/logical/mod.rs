@@ -49,12 +49,16 @@ impl LogicalPlan {
     /// The longest JSON text that is parsed. It has room for a literal of a global field at a quarter
     /// of a degree.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
-    /// The most operators in a plan. Planning recurses once for each.
+    /// The most operators in a plan. Planning recurses once for each. Those that only check a digest
+    /// make no node, so there may be as many again.
     pub const MAX_OPERATORS: usize = 256;
 
     /// Makes a plan of `operators`, or says why they are not a well-formed graph.
     pub fn new(operators: Vec<Operator>) -> Result<Self, InvalidRequest> {
-        check_operator_count(operators.len())?;
+        let is_step = |operator: &&Operator| {
+            !matches!(operator, Operator::Select(Select { by: Selector::Digest(_), .. }))
+        };
+        check_operator_count(operators.len(), operators.iter().filter(is_step).count())?;
         let mut is_read = vec![false; operators.len()];
         for (id, operator) in operators.iter().enumerate() {
             if matches!(operator, Operator::Write(_)) != (id + 1 == operators.len()) {
@@ -173,7 +177,10 @@ impl LogicalPlan {
         let mut dims = Vec::new();
         for operator in &self.operators {
             match operator {
-                Operator::Select(Select { by: Selector::Indices(..), .. })
+                Operator::Select(Select {
+                    by: Selector::Indices(..) | Selector::Digest(_),
+                    ..
+                })
                 | Operator::Aggregate(Aggregate { grouping: None, .. })
                 | Operator::Scan(_)
                 | Operator::Literal(_)
@@ -201,11 +208,12 @@ impl LogicalPlan {
     }
 }
 
-fn check_operator_count(count: usize) -> Result<(), InvalidRequest> {
-    if (1..=LogicalPlan::MAX_OPERATORS).contains(&count) {
+/// Refuses a plan of `count` operators, of which so many are `steps` and not checks, if it is too long.
+fn check_operator_count(count: usize, steps: usize) -> Result<(), InvalidRequest> {
+    let max = LogicalPlan::MAX_OPERATORS;
+    if (1..=2 * max).contains(&count) && steps <= max {
         return Ok(());
     }
-    let max = LogicalPlan::MAX_OPERATORS;
     Err(InvalidRequest::Plan(format!("it has {count} operators, and may have 1 to {max}")))
 }
 

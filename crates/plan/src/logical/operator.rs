@@ -153,6 +153,9 @@ impl Select {
         let dim = self.dim.clone();
         let wanted = match self.by.clone() {
             Selector::Indices(start, stop) => return Selection::ByIndex(Isel { dim, start, stop }),
+            Selector::Digest(_) => {
+                return Selection::ByIndex(Isel { dim, start: None, stop: None });
+            }
             Selector::Label(label) => LabelQuery::Label(label),
             Selector::List(list) => LabelQuery::List(list),
             Selector::Between(first, last) => LabelQuery::Between(first, last),
@@ -177,6 +180,9 @@ pub enum Selector {
     List(String),
     /// A start and a stop index, as in a Python slice.
     Indices(Option<i64>, Option<i64>),
+    /// All elements, if their labels have this [digest](crate::label_digests). Otherwise the plan is
+    /// refused, since later operators have positions that were worked out from those labels.
+    Digest(String),
 }
 
 /// Sets the shape of the tiles. It changes no value.

@@ -214,6 +214,7 @@ impl<'a> StageBuilder<'a> {
             };
             let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
+            let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
             match lowered.chunks.get(&axis.dim) {
                 // The length counts the periods of a result, and not the elements that are read.
                 Some((ChunkSize::Length(len), counted)) if *counted != axis.labels => {
@@ -226,6 +227,9 @@ impl<'a> StageBuilder<'a> {
                 }
                 Some((asked, _)) => size = Some(*asked),
                 None if !has_periods => {}
+                // An earlier stage wrote whole series, and a tile for each period of each would be
+                // tiny (journal 167).
+                None if pipeline.is_dependent() && read.count() == 1 => size = Some(ChunkSize::All),
                 // Nobody sees these chunks, and a sub-shuffle for each day would be slow.
                 None if is_intermediate => {
                     size = Some(ChunkSize::Period(if seconds < day {
@@ -241,7 +245,6 @@ impl<'a> StageBuilder<'a> {
                 None if seconds < day => size = Some(ChunkSize::Period(Period::Day)),
                 None => {}
             }
-            let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
             let is_source =
                 matches!(self.graph.nodes[lowered.inputs[0].stored].kind, NodeKind::Scan { .. });
             AxisRequest {

@@ -122,6 +122,10 @@ pub(super) fn tile(
         lengthen_series(requests, &mut tilings, rules.element_bytes, cells, MAX_SERIES_TILES);
     } else if rules.maps_results || rules.has_gaps {
         lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
+    } else if requests.iter().any(AxisRequest::is_cropped) {
+        // One cell's series would otherwise be a sub-shuffle and a file for each hour (journal 167).
+        let (bytes, cells) = (rules.element_bytes, MIN_MAPPED_TILE_CELLS);
+        lengthen_series(requests, &mut tilings, bytes, cells, MAX_SERIES_TILES);
     }
     for (request, tiling) in requests.iter().zip(&tilings) {
         check_count(request.dim, "tiles", tiling.tiles.count())?;
@@ -217,6 +221,11 @@ fn lengthen_series(
 }
 
 impl AxisRequest<'_> {
+    /// Whether the selection is shorter than an input chunk, and no tile length is asked for.
+    fn is_cropped(&self) -> bool {
+        self.size.is_none() && length(&self.selection) < self.stored_length
+    }
+
     fn tile(&self, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
         let len = length(&self.selection);
         match (self.role, &self.groups, self.size) {

@@ -18,6 +18,9 @@ use crate::{
     values::decode::ValueDecoder,
 };
 
+/// Shorter rows of one cell are joined into longer runs, and not summed first.
+const MIN_PRESUMMED_ROW: usize = 32;
+
 /// A tile's accumulators at a reader, which need not keep the input chunks that it has added.
 pub(crate) struct PartialAggregate {
     decoder: ValueDecoder,
@@ -147,7 +150,7 @@ impl<'a> RunBuffer<'a> {
     }
 }
 
-/// Sums stacked planes of `inputs` where that is exact, and gives all other runs to `rest`.
+/// Sums stacked planes and rows of `inputs` where that is exact, and gives all other runs to `rest`.
 fn add_presummed(
     inputs: &TileInputs,
     presummer: &Presummer,
@@ -158,7 +161,21 @@ fn add_presummed(
     // `sums` holds the sums of `len` cells from `first` on, which have not been added yet.
     let (mut sums, mut first, mut len) = (Presums::ZERO, 0, 0);
     inputs.for_each_stack(width, MAX_LAYERS, |stacked| match stacked {
-        Stacked::Single(plane) => plane.for_each_run(|run| rest.push(&run, accumulators)),
+        Stacked::Single(plane) => plane.for_each_run(|run| {
+            let is_row = run.direction == Direction::Along && run.len >= MIN_PRESUMMED_ROW;
+            let Some(row) = run.in_place().filter(|_| is_row) else {
+                return rest.push(&run, accumulators);
+            };
+            if run.cell != first + len || len == RUN {
+                add_presums(isa, presummer, &sums, (first, len), accumulators);
+                (first, len) = (run.cell, 0);
+            }
+            if presummer.sum_row(row, run.len, &mut sums, len) {
+                len += 1;
+            } else {
+                rest.push(&run, accumulators);
+            }
+        }),
         Stacked::Stack(stack) => stack.for_each_run(|start, run_len, cell| {
             if cell != first + len || len + run_len > RUN {
                 add_presums(isa, presummer, &sums, (first, len), accumulators);

@@ -1,4 +1,4 @@
-//! Summing up to 16 time steps of a cell in registers, straight from the input chunks.
+//! Summing up to 16 time steps of a cell, or one row of a map, in registers, straight from the input chunks.
 //!
 //! So few values seldom need rounding in `f64`, and that is cheap to prove. The accumulators then
 //! see one term in place of 16. If that check fails, the values are added one by
@@ -16,8 +16,29 @@ use crate::{
 /// The most values that are summed at once, one from each layer of a stack of planes.
 /// Their sum is at most 4 bits longer than they are.
 pub(super) const MAX_LAYERS: usize = 16;
-/// An `f64` holds the sum of 16 `f32` whose exponents differ by this much: 53 - 24 - 4.
-const MAX_EXPONENT_SPREAD: i32 = 25;
+const INFINITY: u32 = f32::INFINITY.to_bits();
+
+/// The running sums of `f32` values in each lane, with the range of their magnitudes as bits.
+struct FloatSums {
+    sums: Lanes<f64>,
+    counts: Lanes<u32>,
+    greatest: Lanes<u32>,
+    /// One less than the least magnitude. Subtracting 1 keeps zeros out of it.
+    least: Lanes<u32>,
+}
+
+impl FloatSums {
+    const ZERO: Self =
+        Self { sums: [0.0; _], counts: [0; _], greatest: [0; _], least: [u32::MAX; _] };
+}
+
+/// Whether an `f64` holds every partial sum of so many `terms` of `f32`, with these magnitudes as bits.
+#[inline(always)]
+fn is_exact(terms: usize, greatest: u32, least: u32) -> bool {
+    let carry_bits = terms.next_power_of_two().ilog2();
+    let max_spread = (f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS - carry_bits) as i32;
+    ((greatest >> 23) as i32 - (least >> 23) as i32 <= max_spread) & (greatest < INFINITY)
+}
 
 /// The sums and counts of one stack of planes for consecutive cells, with room for a last whole vector.
 pub(super) struct Presums {
@@ -131,34 +152,58 @@ impl Presummer {
         })
     }
 
+    /// Sums the `len` elements at the start of `row` into place `at` of `out`, as a zonal mean needs.
+    /// Returns false if the sum may be inexact, and for packed values.
+    pub fn sum_row(&self, row: &[u8], len: usize, out: &mut Presums, at: usize) -> bool {
+        if self.packing.is_some() {
+            return false;
+        }
+        let (vectors, rest) = row[..len * 4].as_chunks::<{ size_of::<Lanes<u32>>() }>();
+        vectorised!(self.isa, |_simd| {
+            let mut lanes = FloatSums::ZERO;
+            for vector in vectors {
+                self.add_floats(&mut lanes, pod_read_unaligned(vector));
+            }
+            if !rest.is_empty() {
+                let mut last = [f32::NAN.to_bits(); LANES];
+                bytemuck::bytes_of_mut(&mut last)[..rest.len()].copy_from_slice(rest);
+                self.add_floats(&mut lanes, last);
+            }
+            (out.rounded[at], out.counts[at]) =
+                (lanes.sums.iter().sum(), lanes.counts.iter().sum());
+            let greatest = lanes.greatest.into_iter().fold(0, u32::max);
+            is_exact(len, greatest, lanes.least.into_iter().fold(u32::MAX, u32::min))
+        })
+    }
+
     /// Sums one vector of cells, and says whether that was exact.
     #[inline(always)]
     fn sum_floats(&self, layers: &[&[u8]], start: usize, out: &mut Presums, at: usize) -> bool {
-        const MAGNITUDE: u32 = u32::MAX >> 1;
-        const INFINITY: u32 = f32::INFINITY.to_bits();
-        let (mut sums, mut counts) = ([0.0; LANES], [0; LANES]);
-        // Subtracting 1 from each magnitude keeps zeros out of the least.
-        let (mut greatest, mut least) = ([0; LANES], [u32::MAX; LANES]);
+        let mut lanes = FloatSums::ZERO;
         for layer in layers {
-            let elements: Lanes<u32> = load(layer, start);
-            for lane in 0..LANES {
-                let bits = elements[lane];
-                let is_valid = (bits & MAGNITUDE <= INFINITY) & self.is_unmasked(bits);
-                let bits = if is_valid { bits } else { 0 };
-                counts[lane] += u32::from(is_valid);
-                greatest[lane] = greatest[lane].max(bits & MAGNITUDE);
-                least[lane] = least[lane].min((bits & MAGNITUDE).wrapping_sub(1));
-                sums[lane] += f64::from(f32::from_bits(bits));
-            }
+            self.add_floats(&mut lanes, load(layer, start));
         }
-        out.rounded[at..at + LANES].copy_from_slice(&sums);
-        out.counts[at..at + LANES].copy_from_slice(&counts);
-        let mut is_exact = true;
+        out.rounded[at..at + LANES].copy_from_slice(&lanes.sums);
+        out.counts[at..at + LANES].copy_from_slice(&lanes.counts);
+        let mut are_exact = true;
         for lane in 0..LANES {
-            let spread = (greatest[lane] >> 23) as i32 - (least[lane] >> 23) as i32;
-            is_exact &= (spread <= MAX_EXPONENT_SPREAD) & (greatest[lane] < INFINITY);
+            are_exact &= is_exact(MAX_LAYERS, lanes.greatest[lane], lanes.least[lane]);
         }
-        is_exact
+        are_exact
+    }
+
+    /// Adds each valid one of `elements`, which are the bits of `f32`, to its lane.
+    #[inline(always)]
+    fn add_floats(&self, to: &mut FloatSums, elements: Lanes<u32>) {
+        const MAGNITUDE: u32 = u32::MAX >> 1;
+        for (lane, &bits) in elements.iter().enumerate() {
+            let is_valid = (bits & MAGNITUDE <= INFINITY) & self.is_unmasked(bits);
+            let bits = if is_valid { bits } else { 0 };
+            to.counts[lane] += u32::from(is_valid);
+            to.greatest[lane] = to.greatest[lane].max(bits & MAGNITUDE);
+            to.least[lane] = to.least[lane].min((bits & MAGNITUDE).wrapping_sub(1));
+            to.sums[lane] += f64::from(f32::from_bits(bits));
+        }
     }
 
     /// Sums one vector of cells, each value scaled and rounded as [`ValueDecoder::values`] does it.

@@ -15,6 +15,9 @@ use crate::{
     values::decode::ValueDecoder,
 };
 
+/// The most numbers in one parameter, such as the levels of a quantile.
+const MAX_LISTED_NUMBERS: usize = 10_001;
+
 /// A reduction with a valid value for each of its parameters. No other kind can be made.
 ///
 /// As text it is `NAME[:VALUE][:PARAMETER=VALUE]...`, without the parameters that have their
@@ -71,7 +74,12 @@ impl Reduction {
                 let known = spec.parameters.iter().map(|parameter| parameter.name);
                 InvalidRequest::unknown(&format!("parameter of {name}"), key.as_ref(), known)
             })?;
-            given.insert(parameter.name, value.to_string());
+            let text = value.to_string();
+            if text.split(',').count() > MAX_LISTED_NUMBERS {
+                let problem = format!("{name} takes at most {MAX_LISTED_NUMBERS} numbers");
+                return Err(InvalidRequest::Plan(problem));
+            }
+            given.insert(parameter.name, text);
         }
         let values = spec.parameters.iter().map(|parameter| {
             let text = given.get(parameter.name).map(String::as_str).or(parameter.default);

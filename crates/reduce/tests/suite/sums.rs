@@ -1,6 +1,6 @@
 //! The shortcuts of exact sums, at the limits of the proofs that allow them.
 
-use gridshift_grid::{Dtype, Encoding};
+use gridshift_grid::{Dtype, Encoding, Tile};
 use gridshift_reduce::Reduction;
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
@@ -33,6 +33,24 @@ proptest! {
         };
         let bits = |row, cell| bits_of(value(row, cell), Dtype::F32);
         let case = Case::table(Encoding::plain(Dtype::F32), &[Reduction::of("sum")], [32, 70, 32], bits);
+        check_aggregated(&case, rng);
+    }
+
+    /// The second row cancels the large values of the first.
+    #[test]
+    fn floats_summed_a_row_at_a_time_lose_no_bit(seed in any::<u64>(), len in 30..1100_u64, spread in 17..27) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (large, small) = (f64::from(2.0 - f32::EPSILON) * 2f64.powi(spread), rng.random_range(0..len));
+        let mut value = |row, column| match (row, column == small) {
+            (0, true) => rng.random_range(1.0..2.0),
+            (0, false) => large,
+            (_, false) => -large,
+            (_, true) => f64::NAN,
+        };
+        let bits = |row, column| bits_of(value(row, column), Dtype::F32);
+        let ops = [Reduction::of("sum"), Reduction::of("mean")];
+        let mut case = Case::table(Encoding::plain(Dtype::F32), &ops, [2, len, 1], bits);
+        case.tile = Tile::new(case.tile.region, vec![Some(vec![2]), Some(vec![len])], vec![1, 1]);
         check_aggregated(&case, rng);
     }
 

@@ -172,6 +172,7 @@ impl SubmissionPipeline {
                 "only the operator may fill in statistics, and to no DEST",
             ));
         }
+        check_location_lengths(&caller, &submission)?;
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
         let (policy, is_known) = futures::join!(self.load_policy(&caller), is_known);
         let policy = policy?;
@@ -422,4 +423,17 @@ async fn check_outside_sources(
         }
     }
     Ok(())
+}
+
+/// Refuses a user's long locations. Checking one against the policy goes through all its ancestors, which
+/// takes memory in proportion to the square of its length.
+fn check_location_lengths(caller: &Caller, submission: &Submission) -> Result<(), Error> {
+    const MAX_BYTES: usize = 32 << 10;
+    let own = [&submission.source, &submission.dest].map(|location| location.to_string().len());
+    let others = submission.request.other_sources().into_iter().map(str::len);
+    if *caller == Caller::Operator || others.chain(own).sum::<usize>() <= MAX_BYTES {
+        return Ok(());
+    }
+    let problem = "with a token, the names of the sources and of DEST may take 32 KiB in all";
+    Err(Error::refused(FailureKind::InvalidRequest, problem))
 }

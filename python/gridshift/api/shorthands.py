@@ -1,0 +1,141 @@
+"""xarray's methods that are written in terms of the others, and need nothing of the engine."""
+
+from __future__ import annotations
+
+import functools
+import operator
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Self, TypeVar, cast
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.grouping import Groupable
+from gridshift.api.reductions import Dims
+from gridshift.errors import RequestRefused
+
+T = TypeVar("T")
+
+
+class Shorthands(Groupable):
+    """Those that Datasets and DataArrays share."""
+
+    def pipe(self, func: Callable[..., T], *args: Any, **kwargs: Any) -> T:
+        """`func(self, *args, **kwargs)`, which is called here and now."""
+        return func(self, *args, **kwargs)
+
+    def any(self, dim: Dims = None) -> Self:
+        """Whether any element is true. As in NumPy, NaN is."""
+        result: Self = self.astype(bool).max(dim)
+        return result
+
+    def all(self, dim: Dims = None) -> Self:
+        """Whether all elements are true."""
+        result: Self = self.astype(bool).min(dim)
+        return result
+
+    def isin(self, test_elements: Any) -> Self:
+        """Whether each element equals one of a few numbers."""
+        numbers = np.unique(np.asarray(test_elements))
+        if not numbers.size:
+            raise RequestRefused("isin needs at least one number")
+        result: Self = functools.reduce(operator.or_, (self == number for number in numbers))
+        return result
+
+    def drop_sel(self, labels: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
+        """All but the elements with these labels."""
+        given = {**(labels or {}), **by_name}
+        return self._take_as(lambda it: it.drop_sel(given), given)
+
+    def drop_isel(self, indexers: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
+        """All but the elements at these positions."""
+        given = {**(indexers or {}), **by_name}
+        return self._take_as(lambda it: it.drop_isel(given), given)
+
+    def squeeze(self, dim: str | Iterable[str] | None = None, drop: bool = False) -> Self:
+        """The same elements without the dimensions of length 1, or without those named."""
+        single = [str(own) for own, size in self.sizes.items() if size == 1]
+        dims = single if dim is None else [dim] if isinstance(dim, str) else list(dim)
+        if not set(dims) <= set(single):
+            raise RequestRefused(f"cannot squeeze {dims}: only {single} have the length 1")
+        return self._pinned(dims).isel(dict.fromkeys(dims, 0), drop)
+
+    def roll(
+        self, shifts: Mapping[str, int] | None = None, roll_coords: bool = False, **by_name: int
+    ) -> Self:
+        """Moves the elements around a circle, and with `roll_coords` their labels too."""
+        for dim, shift in {**(shifts or {}), **by_name}.items():
+            positions = np.roll(self._positions(dim), shift)
+            self = self.isel({dim: positions}) if roll_coords else self._moved(dim, positions)
+        return self
+
+    def _positions(self, dim: str) -> np.ndarray:
+        if dim not in self.sizes:
+            raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
+        return np.arange(self.sizes[dim])
+
+    def _moved(self, dim: str, positions: np.ndarray) -> Self:
+        """The elements at `positions`, under the labels that `dim` has now."""
+        along = [name for name, coordinate in self.coords.items() if dim in coordinate.dims]
+        if along != [dim]:
+            raise RequestRefused(
+                f"elements can be moved along {dim} only if it has labels, and no other coordinate"
+                "\n  Give it new labels with assign_coords, which drops the others."
+            )
+        return self.isel({dim: positions}).assign_coords({dim: self._coordinate(dim)})
+
+
+class ArrayShorthands(Shorthands):
+    """Those that only DataArrays have here."""
+
+    def round(self, decimals: int = 0) -> Self:
+        """The elements, rounded to so many decimals. Halves go to the even neighbour."""
+        if self._template().dtype.kind != "f":
+            raise RequestRefused("only floats can be rounded\n  Use astype(float) first.")
+        scale, lazy = 10.0 ** abs(decimals), cast(Any, self)
+        rounded = np.rint(lazy * scale) / scale if decimals >= 0 else np.rint(lazy / scale) * scale
+        return self._like(rounded)
+
+    def dot(self, other: Any, dim: Dims = None) -> Self:
+        """The exact sum of the products along `dim`, by default the dimensions that both have."""
+        common = [own for own in self.dims if own in other.dims]
+        result: Self = (self * other).sum(common if dim is None else dim, skipna=False)
+        return result
+
+    def shift(
+        self, shifts: Mapping[str, int] | None = None, fill_value: Any = None, **by_name: int
+    ) -> Self:
+        """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
+        shifted = self
+        for dim, shift in {**(shifts or {}), **by_name}.items():
+            wanted = self._positions(dim) - shift
+            nearest = wanted.clip(0, wanted.size - 1)
+            exists = xr.DataArray(wanted == nearest, dims=dim)
+            shifted = shifted._moved(dim, nearest).where(exists, fill_value)
+        return self._like(shifted)
+
+    def differentiate(self, coord: str) -> Self:
+        """The derivative along a dimension of numbers, by `numpy.gradient`'s differences."""
+        here, labels = self._positions(coord), self._coordinate(coord).values
+        if labels.dtype.kind not in "iuf" or here.size < 2:
+            raise RequestRefused(f"differentiate needs two or more numbers as labels of {coord}")
+        lower, upper = (here - 1).clip(0), (here + 1).clip(None, here[-1])
+        before, after = self._moved(coord, lower), self._moved(coord, upper)
+        is_even, labels = not np.ptp(np.diff(labels)), labels.astype("f8")
+        behind, ahead = (
+            xr.DataArray(step, dims=coord)
+            for step in (labels - labels[lower], labels[upper] - labels)
+        )
+        slope = (after - before) / (behind + ahead)
+        if not is_even:
+            # Between uneven steps, the slope is that of the parabola through three points.
+            curvature = (after - self) / ahead - (self - before) / behind
+            is_end = (behind == 0) | (ahead == 0)
+            slope = slope.where(is_end, slope + curvature * ((behind - ahead) / (behind + ahead)))
+        result: Self = slope
+        return result
+
+    def _like(self, changed: Any) -> Self:
+        """`changed`, with the units and the other attributes of this array."""
+        result: Self = changed.assign_attrs(self.attrs)
+        return result

@@ -1,0 +1,70 @@
+"""xarray's methods that are written in terms of others: the same code runs on both libraries."""
+
+import datetime
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from support.data.winds import assert_like_xarray
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def libraries(tmp_path_factory):
+    """The names that code sees in xarray, and in Gridshift."""
+    random, path = np.random.default_rng(0), tmp_path_factory.mktemp("shorthands") / "ds"
+    time = xr.date_range("2019-12-20", periods=50, freq="12h")
+    labels = {"time": time, "lat": [50.0, 35, 30, -10], "lon": np.arange(6) * 60}
+    values = random.integers(-99, 99, (50, 4, 6)) / 16
+    values[random.random(values.shape) < 0.05] = np.nan
+    t = xr.DataArray(values, labels, attrs={"units": "K"})
+    held = xr.Dataset({"t": t, "single": t.astype("f4"), "area": t.count("time") % 3})
+    held.chunk(time=7, lon=4).to_zarr(path, write_empty_chunks=True)
+    shared = {"np": np, "xr": xr, "datetime": datetime, "cos": np.cos(np.deg2rad(held.lat))}
+    return shared | {"ds": held, "lib": xr}, shared | {
+        "ds": gridshift.source(path),
+        "lib": gridshift,
+    }
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "(ds.t > 6).any('time').pipe(np.logical_xor, ds.t.all('time'))",
+        "(ds.t > -5).resample(time='2D').all() & (ds.t > 5).resample(time='2D').any()",
+        "ds.t.where(ds.area.isin([0, 2])).round(1)",
+        "(ds.t * 9).round(-1)",
+        "ds.drop_vars('single').rename(t='tas').drop_sel(lat=[35]).drop_isel(lon=[0, 3])",
+        "ds.t.sel(time=datetime.time(12), lat=[30]).squeeze()",
+        "ds.roll(lon=2, roll_coords=True).roll(lat=-1)",
+        "ds.t - ds.t.shift(time=2, lon=-1)",
+        "ds.t.shift(time=-99, fill_value=3)",
+        "ds.t.dot(cos)",
+        "ds.t.differentiate('lon') - ds.t.differentiate('lat')",
+        "ds.t.weighted(cos).std(['lat', 'lon']) + ds.t.weighted(ds.area).var('lon')",
+        "ds.t - lib.polyval(ds.time, ds.t.polyfit('time', 1).polyfit_coefficients)",
+        "ds.t.groupby('time.year').max() * xr.DataArray([2, 3], {'year': [2019, 2020]})",
+    ],
+)
+def test_the_answer_is_xarrays(libraries, cluster, tmp_path, code):
+    theirs, ours = (eval(code, dict(names)) for names in libraries)
+    result = ours.to_zarr(tmp_path / "out", cluster=cluster.location).load()
+    assert_like_xarray(result, theirs, atol=1e-9)
+
+
+def test_computed_extremes_have_their_inputs_type(libraries, cluster):
+    code = "ds[['t', 'single']].resample(time='D').max()"
+    theirs, ours = (eval(code, dict(names)) for names in libraries)
+    for found in (ours, ours.compute(cluster=cluster.location)):
+        assert (found.single.dtype, found.t.dtype) == ("f4", "f8")
+    xr.testing.assert_equal(found, theirs)
+
+
+def test_long_series_have_few_tiles():
+    t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
+    assert t2m.isel(lat=5, lon=5).plan().result_files < 10
+    five_days = t2m.resample(time="D").sum().rolling(time=5).sum()
+    assert five_days.resample(time="YS").max().plan().tiles == five_days.plan().tiles
