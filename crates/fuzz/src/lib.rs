@@ -9,7 +9,14 @@
 //! The targets are beside their decoders, in modules named `fuzz`. `cargo test` feeds each the same
 //! random bytes every time, and `make fuzz` runs coverage-guided fuzzing with libFuzzer.
 
-use std::{env, fs, path::Path};
+use std::{
+    env, fs,
+    path::Path,
+    process,
+    sync::{Mutex, Once},
+    thread,
+    time::{Duration, Instant},
+};
 
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
@@ -30,6 +37,8 @@ const BOUNDARY_NUMBERS: [&str; 12] = [
     "1e308",
     "0.5",
 ];
+/// The fuzzer reports an input that takes longer.
+const MAX_INPUT_TIME: Duration = Duration::from_secs(20);
 /// Names the folder that the fuzzer takes its corpus from. `make fuzz` sets it.
 const CORPUS_VARIABLE: &str = "GRIDSHIFT_FUZZ_CORPUS";
 
@@ -40,7 +49,8 @@ const CORPUS_VARIABLE: &str = "GRIDSHIFT_FUZZ_CORPUS";
 macro_rules! for_each_input {
     ($target:expr) => {
         if cfg!(fuzzing) {
-            bolero::check!().for_each($target);
+            let target = $target;
+            bolero::check!().for_each(|input: &[u8]| $crate::in_time(|| target(input)));
         } else {
             $crate::with_fixed_inputs($target);
         }
@@ -72,11 +82,33 @@ macro_rules! for_each_mutation {
         }
         if cfg!(fuzzing) {
             $crate::add_to_corpus(seeds);
-            bolero::check!().for_each(|input: &[u8]| _ = target(input));
+            // By itself bolero cuts every input off after 4 KiB.
+            bolero::check!()
+                .with_max_len(usize::MAX)
+                .for_each(|input: &[u8]| $crate::in_time(|| _ = target(input)));
         } else {
             $crate::with_fixed_mutations(seeds, |input| _ = target(input));
         }
     }};
+}
+
+/// Runs `work`, and aborts the process if that hangs, so that libFuzzer saves the input. Its own
+/// timeout never fires, because the signal goes to the test harness's main thread.
+pub fn in_time(work: impl FnOnce()) {
+    static STARTED: Mutex<Option<Instant>> = Mutex::new(None);
+    static WATCHDOG: Once = Once::new();
+    let started = || STARTED.lock().expect("nothing panics under this lock");
+    let watch = move || {
+        while started().is_none_or(|start| start.elapsed() < MAX_INPUT_TIME) {
+            thread::sleep(Duration::from_secs(1));
+        }
+        eprintln!("an input has taken over {MAX_INPUT_TIME:?}");
+        process::abort();
+    };
+    WATCHDOG.call_once(|| drop(thread::spawn(watch)));
+    *started() = Some(Instant::now());
+    work();
+    *started() = None;
 }
 
 /// Writes `seeds` to the fuzzer's corpus. They are made by code, so they follow every format.

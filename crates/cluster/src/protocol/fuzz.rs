@@ -3,7 +3,7 @@
 use std::panic::AssertUnwindSafe;
 
 use futures::executor::block_on;
-use gridshift_formats::{Catalog, open_catalog};
+use gridshift_formats::{Catalog, Synthetic, open_catalog};
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Isel, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
@@ -108,12 +108,16 @@ fn requests() {
 #[test]
 fn options() {
     let intact = ["time=2000-02-29T13..2001", "lat=-5:150", "quantile:0.1,0.9", "blosc:zstd:3"];
+    let addresses = ["s3://anonymous@b/a%20/*.nc?region=x", "synth://?years=2019..2020&grid=4x6"];
     for_each_input!(|input: &[u8]| {
-        for intact in intact {
+        for intact in intact.into_iter().chain(addresses) {
             hold(input, intact.as_bytes(), 64 << 10, |bytes| {
                 let text = String::from_utf8_lossy(bytes);
                 drop((text.parse::<Sel>(), text.parse::<Isel>(), text.parse::<ChunkRule>()));
                 drop((text.parse::<Reduction>(), text.parse::<Codec>()));
+                if let Ok(location) = text.parse::<Location>() {
+                    drop((location.split_glob(), location.split_name(), Synthetic::at(&location)));
+                }
             });
         }
     });

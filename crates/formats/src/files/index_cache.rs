@@ -41,7 +41,8 @@ impl CachedShard {
     pub fn load(format: &str, folder: &Location, number: usize) -> Self {
         let name = format!("{} {format} {folder}", env!("CARGO_PKG_VERSION"));
         let name = format!("{:032x}-{number}", xxh3_128(name.as_bytes()));
-        let path = cache_folder().map(|cache| cache.join(name));
+        // Unit tests, which plan a million sources when they fuzz, leave the user's cache alone.
+        let path = cache_folder().filter(|_| !cfg!(test)).map(|cache| cache.join(name));
         let files = path.as_deref().and_then(read).unwrap_or_default();
         Self { path, files, new_parts: BTreeMap::new() }
     }

@@ -84,7 +84,7 @@ impl GroupKey {
 
 impl Grouping {
     /// The periods, or `None` if it groups by keys. Refuses options that do not go with those.
-    pub(crate) fn resampling(&self) -> Result<Option<Resampling>, InvalidRequest> {
+    pub fn resampling(&self) -> Result<Option<Resampling>, InvalidRequest> {
         let Self { dim: _, period, closed, label, origin, offset, ref keys, window, center } =
             *self;
         let refuse = |problem, advice| Err(InvalidRequest::option(Flag::By, problem, advice));

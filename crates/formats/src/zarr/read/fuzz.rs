@@ -8,7 +8,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use bytes::Bytes;
 use gridshift_fuzz::for_each_mutation;
 use gridshift_grid::Period;
-use gridshift_plan::{PhysicalPlan, RequestFlags};
+use gridshift_plan::RequestFlags;
 use gridshift_reduce::Reduction;
 use gridshift_storage::ObjectReader;
 use object_store::ObjectStore;
@@ -16,9 +16,8 @@ use serde_json::{Value, json};
 
 use super::ZarrCatalog;
 use crate::{
-    Catalog, Result, ResultEncoder, ResultReader,
-    fuzz::{location, pack, runtime, split_once, unpack},
-    request_hash, result_metadata,
+    Result,
+    fuzz::{check_plan, location, pack, runtime, split_once, unpack},
 };
 
 /// An array: its type's name in Zarr v2 and in v3, its fill value and its attributes.
@@ -138,16 +137,7 @@ async fn plan(input: &[u8]) -> Result<()> {
         let request = request.to_plan()?;
         let objects = ObjectReader::in_store(&location, store.clone());
         let catalog = ZarrCatalog::read(store.clone(), objects, &(&request).into()).await?;
-        let catalog: &dyn Catalog = &catalog;
-        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
-        result_metadata(catalog, &plan, &location).await?;
-        request_hash(catalog, &plan, &location);
-        for sub_shuffle in plan.largest() {
-            ResultEncoder::new(&plan, &sub_shuffle);
-        }
-        for stage in 0..plan.stages().len() {
-            ResultReader::first_array(&plan, stage, 0, &location);
-        }
+        check_plan(&catalog, &request).await?;
     }
     Ok(())
 }

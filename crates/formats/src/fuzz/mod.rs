@@ -1,10 +1,15 @@
 //! A whole store as one fuzz input: each object is a line `--- KEY`, and then its bytes.
 
+mod planning;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
+use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_storage::Location;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{Catalog, Result, ResultEncoder, ResultReader, request_hash, result_metadata};
 
 const SEPARATOR: &[u8] = b"\n--- ";
 
@@ -61,4 +66,18 @@ pub(crate) async fn unpack(mut input: &[u8], adjust: impl Fn(&[u8]) -> Bytes) ->
 pub(crate) fn split_once<'a>(bytes: &'a [u8], separator: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
     let at = memchr::memmem::find(bytes, separator)?;
     Some((&bytes[..at], &bytes[at + separator.len()..]))
+}
+
+/// Does with an opened source what the planner does.
+pub(crate) async fn check_plan(catalog: &dyn Catalog, request: &LogicalPlan) -> Result<()> {
+    let (plan, location) = (PhysicalPlan::new(catalog.dataset(), request)?, location());
+    result_metadata(catalog, &plan, &location).await?;
+    request_hash(catalog, &plan, &location);
+    for sub_shuffle in plan.largest() {
+        ResultEncoder::new(&plan, &sub_shuffle);
+    }
+    for stage in 0..plan.stages().len() {
+        ResultReader::first_array(&plan, stage, 0, &location);
+    }
+    Ok(())
 }
