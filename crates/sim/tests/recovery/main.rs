@@ -8,6 +8,7 @@ mod busy_nodes;
 mod poison;
 mod replay;
 mod restarts;
+mod takeover;
 mod yielding;
 
 use std::time::Duration;
@@ -19,8 +20,9 @@ use gridshift_plan::Codec;
 use gridshift_reduce::Reduction;
 use gridshift_runtime::Capacity;
 use gridshift_sim::{
-    ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, RunReport,
-    Scenario, SimEvent::*, Trigger, UserScript, ValuePattern, Workload, pattern, run,
+    ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, InputStore, Interruption,
+    RunReport, Scenario, SimEvent::*, Trigger, UserScript, ValuePattern, Workload, pattern, run,
+    sweep,
 };
 use rayon::prelude::*;
 
@@ -403,4 +405,20 @@ fn a_node_that_cannot_work_is_not_given_the_same_sub_shuffle_again() {
     let blocked =
         fault(FaultTarget::Member, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
     check(&Scenario { nodes: 2, work_ms: 200, ..scenario(days, &[blocked]) }, never_fails);
+}
+
+/// A chunk is rewritten and restored while a job reads. Its version is then the same before and after,
+/// so only the readers' receipts show the change.
+#[test]
+fn two_versions_of_a_chunk_are_never_committed_together() {
+    let draw = |seed| {
+        let after = Duration::from_millis(1000 + 100 * seed);
+        let chunk_fault = Some(ChunkFault::Restored(after, Duration::from_millis(500)));
+        let workload = Workload { chunk_fault, grid: (6, 6), ..rechunk() };
+        let input_store = InputStore::SaturatedObjects;
+        Scenario { seed, input_store, ..scenario(Workload { hours: 200, ..workload }, &[]) }
+    };
+    let changed = pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("changed"));
+    let sweep = sweep(0..40, draw, &[changed]);
+    assert!(sweep.violations.is_empty() && sweep.coverage.values().all(|&runs| runs > 0));
 }

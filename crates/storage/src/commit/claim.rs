@@ -99,34 +99,35 @@ impl Destination {
         job: u64,
         format: &dyn MetadataFormat,
     ) -> Result<Claim> {
-        self.claim_if(request_hash, metadata, job, format, async { Ok(()) }).await
+        self.claim_if(request_hash, metadata, job, format, || async { Ok(()) }).await
     }
 
-    /// Like [`Self::claim`], but awaits `may_take_over` before it joins another job's claim. A caller
-    /// that has been paused can so find out that it was replaced, before it fences off a newer job.
-    pub async fn claim_if<E: From<Error>>(
+    /// Like [`Self::claim`], but asks `may_take_over` before it fences off another job.
+    ///
+    /// It asks after it has seen that job's generation, and then tries only the next one, by
+    /// put-if-absent. A job that starts after the answer either takes that generation first, so the
+    /// caller is asked again, or takes a later one. So however long a caller is paused, it fences
+    /// off only jobs that are older than its last answer (journal 176).
+    pub async fn claim_if<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
         job: u64,
         format: &dyn MetadataFormat,
-        may_take_over: impl Future<Output = Result<(), E>>,
+        may_take_over: impl Fn() -> Answer,
     ) -> Result<Claim, E> {
         let (id, resumed) = match self.inspect(request_hash).await? {
             Some(id) => (id, true),
             None => (self.create_claim(request_hash, metadata, job).await?, false),
         };
-        if id != job {
-            may_take_over.await?;
-        }
         let contents = ResultContents::of(metadata, format);
         if resumed {
             self.check_metadata(id, &contents, format).await?;
         }
         let (generation, staged, _) = try_join!(
-            self.take_generation(id, job, resumed),
-            self.stage_metadata(id, job, metadata, resumed, format),
-            self.record_contents(id, &contents),
+            self.take_generation(id, job, resumed, may_take_over),
+            self.stage_metadata(id, job, metadata, resumed, format).err_into(),
+            self.record_contents(id, &contents).err_into(),
         )?;
         let claim = Claim { id, generation, limits: metadata.limits };
 
@@ -314,7 +315,13 @@ impl Destination {
     }
 
     /// The generation that `job` already has, or else the first free one.
-    async fn take_generation(&self, id: u64, job: u64, resumed: bool) -> Result<u32> {
+    async fn take_generation<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
+        &self,
+        id: u64,
+        job: u64,
+        resumed: bool,
+        may_take_over: impl Fn() -> Answer,
+    ) -> Result<u32, E> {
         let (ours, folder) = (envelope::encode(&job), layout::generations(id));
         let end = if self.location().is_confined() { MAX_GENERATIONS } else { u32::MAX };
         let mut first = 0;
@@ -331,12 +338,18 @@ impl Destination {
             first = taken.iter().position(|&is_ours| is_ours).unwrap_or(taken.len()) as u32;
         }
         for generation in first..end {
+            if generation > 0 {
+                may_take_over().await?;
+            }
             let key = layout::generation(id, generation);
             if self.client.create(&key, ours.clone(), MAX_GENERATION_BYTES).await? == ours {
                 return Ok(generation);
             }
         }
-        Err(self.client.damaged(&folder, format!("it records {end} jobs, and can take no more")))
+        Err(self
+            .client
+            .damaged(&folder, format!("it records {end} jobs, and can take no more"))
+            .into())
     }
 
     /// Stages the metadata objects that DEST lacks, and returns them in order.

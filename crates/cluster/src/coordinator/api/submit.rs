@@ -298,7 +298,7 @@ impl SubmissionPipeline {
             context.scope.host().stores().check_writable(&real_dest).await?;
             admit_user().await?;
             let format = gridshift_formats::metadata_format();
-            Some(dest.claim_if(hash, &metadata, id.0, format, context.lease.confirm()).await?)
+            Some(dest.claim_if(hash, &metadata, id.0, format, || context.lease.confirm()).await?)
         };
         let term = context.lease.term();
         let record = JobRecord {
