@@ -154,6 +154,13 @@ fn a_second_attempt_leaves_room_for_shards_when_a_leader_gives_up() {
     assert_eq!(run(&Scenario::draw(1_250_404)).violation, None);
 }
 
+/// The first coordinator is paused before it has recorded the nodes' sizes. Its successor is small,
+/// and hears nothing at first (journal 176).
+#[test]
+fn a_successor_waits_for_large_nodes_before_it_refuses_a_job() {
+    assert_eq!(run(&Scenario::draw(1_150_932)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

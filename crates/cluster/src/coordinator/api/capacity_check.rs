@@ -10,7 +10,7 @@ use crate::{
     coordinator::{context::CoordinatorContext, jobs::estimate_on},
 };
 
-/// A new coordinator refuses no job for its size for this long, since nodes that started with it
+/// The first coordinator refuses no job for its size for this long, since nodes that started with it
 /// may not have reported yet (journal 045).
 const NODE_DISCOVERY_WAIT: Duration = Duration::from_secs(1);
 
@@ -20,7 +20,10 @@ pub(super) async fn check_capacity(
     context: &CoordinatorContext,
     plan: &Arc<JobPlan>,
 ) -> Result<(), Error> {
-    let nodes_known_at = context.lease.acquired_at() + NODE_DISCOVERY_WAIT;
+    // A successor waits longer: a node's calls to the predecessor, and then to it, may each time out.
+    let is_first = context.lease.term() == 1;
+    let wait = if is_first { NODE_DISCOVERY_WAIT } else { 2 * context.timeouts.peer() };
+    let nodes_known_at = context.lease.acquired_at() + wait;
     if Instant::now() < nodes_known_at {
         if check_known_nodes(context, plan).await.is_ok() {
             return Ok(());
