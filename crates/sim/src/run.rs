@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     EventPattern, Promise, Scenario, SimEvent, UserScript, Violation,
     checks::false_alarms::check_false_alarms,
-    checks::{auditor::DestObjects, oracle::ReferenceResult},
+    checks::{auditor::DestObjects, deadline::await_deadline, oracle::ReferenceResult},
     host::{
         process::{SILENCE, SimCluster, SimProcess},
         source::InputData,
@@ -32,12 +32,6 @@ use crate::{
 
 /// Faults that have not been triggered by this time, or by the last user's start, are dropped.
 const FAULT_PERIOD: Duration = Duration::from_mins(2);
-/// Every job must end within this time after the last fault has ended.
-const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
-/// Batches of at most this many inputs are so numerous that a job needs longer.
-const TINY_BATCH_INPUTS: u64 = 5;
-/// Each tiny batch adds the time of this many blocking tasks, packets and store requests.
-const TASKS_PER_BATCH: u64 = 10;
 
 /// The outcome of one run.
 #[derive(Clone, Debug, PartialEq)]
@@ -198,7 +192,7 @@ async fn drive(sim: Arc<SimCluster>) {
         faults_over.cancel();
         let last_start = scenario.users.iter().map(|script| script.start).max();
         sleep(last_start.unwrap_or_default().saturating_sub(world.now())).await;
-        sleep(recovery_time(scenario)).await;
+        await_deadline(&sim).await;
     };
     let all_users = async {
         declare_sources(&sim).await;
@@ -218,17 +212,6 @@ async fn drive(sim: Arc<SimCluster>) {
         world.violate(promise, detail);
     }
     world.end();
-}
-
-/// The time within which every job must end after the last fault. It grows only for tiny batches.
-fn recovery_time(scenario: &Scenario) -> Duration {
-    let Scenario { tuning, workloads, users, work_ms, network_ms, store_ms, .. } = scenario;
-    if tuning.max_batch_inputs > TINY_BATCH_INPUTS {
-        return MAX_RECOVERY_TIME;
-    }
-    let inputs: u64 = users.iter().map(|user| workloads[user.workload].hours).sum();
-    let batch_ms = TASKS_PER_BATCH * (work_ms + network_ms + store_ms);
-    MAX_RECOVERY_TIME + Duration::from_millis(inputs.div_ceil(tuning.max_batch_inputs) * batch_ms)
 }
 
 async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation> {

@@ -122,13 +122,15 @@ pub(crate) struct Auditor {
     pub manifests: Vec<(usize, Manifest)>,
     /// For each report of success: the workload's index, and the objects that a reader then saw.
     pub successes: Vec<(usize, DestObjects)>,
+    /// The DEST and the hashed key of each result file that was staged since this was last cleared.
+    pub staged_files: BTreeSet<(String, String)>,
 }
 
 impl Auditor {
     pub fn new(scenario: &Scenario) -> Self {
         let sources = scenario.workloads.iter().enumerate().map(|(at, w)| w.source(at)).collect();
-        let (dests, ended, manifests, successes) = Default::default();
-        Self { sources, submitted: BTreeMap::new(), dests, ended, manifests, successes }
+        let (submitted, dests, ended, manifests, successes, staged_files) = Default::default();
+        Self { sources, submitted, dests, ended, manifests, successes, staged_files }
     }
 
     pub fn write(
@@ -139,6 +141,10 @@ impl Auditor {
         by_coordinator: bool,
     ) -> Result<(), Violation> {
         let submitted = self.submitted.get(dest).copied();
+        if let DestKey::Staged(_) = DestKey::of(key) {
+            // A staged file's name ends in `WRITER.KEY.SUM`.
+            self.staged_files.extend(key.rsplit('.').nth(1).map(|hash| (dest.into(), hash.into())));
+        }
         let dest = self.dests.entry(dest.to_owned()).or_default();
         match DestKey::of(key) {
             DestKey::Claim => {

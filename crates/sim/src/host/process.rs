@@ -163,6 +163,11 @@ impl SimProcess {
         NodeResources { capacity, local_cache }
     }
 
+    /// Whether a blocking task is running.
+    pub fn is_computing(&self) -> bool {
+        self.working.load(Relaxed) > 0
+    }
+
     pub fn is_node(&self) -> bool {
         self.address.is_some()
     }
