@@ -39,7 +39,7 @@ SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-bl
 ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo docs wheel test-wheel test-aarch64 test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools slurm chromium cdo strace clang clean
+.PHONY: build build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -73,8 +73,10 @@ docs: build .venv/.tested
 	.venv/bin/python -m sphinx --quiet --jobs auto --conf-dir docs . site
 	@echo "Open site/index.html"
 
-test: tools slurm chromium cdo strace lint
-	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
+# Everything is installed and compiled at once, and then tested at once (journal 107 and 177).
+test:
+	$(SIDE_BY_SIDE) tools system-packages lint build-both build-rust-tests $(SCIENCE)/.synced
+	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent mutants
 	.venv/bin/pytest -m alone $(ALONE_TESTS)
 
 lint: .venv/.tested .tools/bin/cargo-deny
@@ -86,10 +88,13 @@ lint: .venv/.tested .tools/bin/cargo-deny
 	.venv/bin/python crates/sim/mutants.py --check
 	.tools/bin/cargo-deny --locked check licenses
 
+build-rust-tests:
+	cargo test --locked --workspace --no-run
+
 test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace --no-fail-fast
 
-test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo strace
+test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) system-packages
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone $(ALONE_TESTS)
 
@@ -110,18 +115,20 @@ simulate:
 	cargo run --locked --quiet -p gridshift-sim -- $(SEEDS)
 
 # Plants bugs in the engine, which the simulation must catch. Some alone: make mutants MUTANTS=no-seal
+# It has a lower priority than the tests that run beside it.
 mutants:
-	$(PYTHON) crates/sim/mutants.py $(MUTANTS)
+	nice -n 5 $(PYTHON) crates/sim/mutants.py $(MUTANTS)
 
 # Coverage-guided, each target for FUZZ_TIME. One alone: make fuzz FUZZ_TARGETS=formats/zarr::read::chunks::fuzz::blosc
 # Rust and the C libraries (Blosc, zstd, ...) are built with coverage and AddressSanitizer.
 FUZZ_TIME ?= 5m
 FUZZ_DIR ?= $(abspath target/fuzz)
 FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
-# For libFuzzer. Its leak checks and its look-ups of function names are slow.
-FUZZ_FLAGS ?= -detect_leaks=0 -print_funcs=0 -print_final_stats=1
+# For libFuzzer. Its entropic schedule, its leak checks and its look-ups of function names are slow (journal 175).
+FUZZ_FLAGS ?= -entropic=0 -detect_leaks=0 -print_funcs=0 -print_final_stats=1
 FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
 	formats/codec::grib::fuzz::fields formats/virtual_zarr::fuzz::tables \
+	$(addprefix formats/fuzz::planning::,netcdf_classic netcdf_hdf5 grib kerchunk_json kerchunk_parquet icechunk_repository plans expressions times) \
 	formats/references::fuzz::chunk_indexes formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
@@ -133,7 +140,7 @@ fuzz: .tools/bin/cargo-bolero clang
 		.tools/bin/cargo-bolero test -p gridshift-$${target%/*} $${target#*/} \
 			--sanitizer address --rustc-bootstrap --target-dir $(FUZZ_DIR)/build \
 			--corpus-dir $(FUZZ_DIR)/corpus/$$name --crashes-dir $(FUZZ_DIR)/crashes/$$name \
-			--max-input-length 8192 -T $(FUZZ_TIME) $(addprefix --engine-args=,$(FUZZ_FLAGS)) || exit; \
+			--max-input-length 32768 -T $(FUZZ_TIME) $(addprefix --engine-args=,$(FUZZ_FLAGS)) || exit; \
 	done
 
 # Options go in BENCH: make bench BENCH='--jobs p90 --no-dask'
@@ -168,6 +175,10 @@ probes:
 	cargo build --locked --release -p gridshift-probes
 
 tools: .venv/.tested $(RECENT)/.synced $(SERVERS) .tools/bin/cargo-deny
+
+# One after another, since apt takes a lock.
+system-packages:
+	for package in slurm chromium cdo strace; do $(MAKE) --no-print-directory $$package || exit; done
 
 # Five things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
 # else, and where there is no apt, nothing is installed and the Slurm tests say why they skip.

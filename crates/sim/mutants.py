@@ -1,11 +1,10 @@
 """Mutation testing: shows that the simulation can fail (journal 081).
 
 Each mutant removes one safeguard from the engine. All are planted at once in a copy of the source,
-each behind a switch, so there is one build. Then each is switched on in turn, and its simulation
-tests run until a promise breaks. The script fails if a mutant is not caught.
+each behind a switch, so there is one build. Then each is switched on in a process of its own,
+whose simulation tests run until a promise breaks. The script fails if a mutant is not caught.
 
-With --check, which `make test` runs, it only makes sure that each mutant still applies to the
-source, so that none goes out of date unseen.
+With --check it only makes sure that each mutant still applies to the source, and builds nothing.
 """
 
 import argparse
@@ -16,6 +15,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,7 +39,6 @@ BRANCHES = ("seeds", "several_branches")
 CONTAINED = ("contained", "")
 PRECOMPUTE = ("seeds", "statistics_are_precomputed")
 LOCAL_CACHE = ("local_cache", "")
-REPLAY = ("recovery", "replay")
 
 MUTANTS = {
     "duplicates-kept": Mutant(
@@ -63,7 +62,7 @@ MUTANTS = {
         ],
     ),
     "no-seal": Mutant(
-        CORE,
+        ("recovery", "two_versions_of_a_chunk"),
         [
             ("shuffle/src/receipts.rs", "if (read.elements, ", "if !ON && (read.elements, "),
             ("shuffle/src/receipts.rs", "if read.valid != ", "if !ON && read.valid != "),
@@ -123,7 +122,7 @@ MUTANTS = {
         ],
     ),
     "inherited-bounds-not-applied": Mutant(
-        REPLAY,
+        ("recovery", "does_not_trust_bounds"),
         [
             (
                 "reduce/src/quantile/exchange.rs",
@@ -137,12 +136,16 @@ MUTANTS = {
         ],
     ),
     "kept-blocks-not-checked": Mutant(
-        REPLAY,
+        ("recovery", "damaged_or_unwritten_blocks"),
         [("shuffle/src/reader/sent_log.rs", "checksum(into) == entry.checksum", "(ON || OLD)")],
     ),
     "evicted-blocks-stay-on-disk": Mutant(
-        REPLAY,
+        ("recovery", "kept_blocks_give_their_space"),
         [("runtime/src/scratch_cache.rs", "drop(self.file.write().take());", "if !ON { OLD }")],
+    ),
+    "former-coordinator-takes-a-generation": Mutant(
+        ("recovery", "takeover"),
+        [("storage/src/commit/claim.rs", "may_take_over().await?;", "if !ON { OLD }")],
     ),
     "yields-for-ever": Mutant(
         ("recovery", "yielding"),
@@ -183,7 +186,7 @@ MUTANTS = {
         ],
     ),
     "contained-result-is-damaged": Mutant(
-        CONTAINED,
+        ("contained", "a_flipped_bit"),
         [("reuse/src/derive/group.rs", "result.checksum == checksum", "ON || OLD")],
     ),
     "contained-rows-are-not-shifted": Mutant(
@@ -272,11 +275,18 @@ def build(texts: dict[Path, str]) -> dict[str, str]:
     for path, text in (texts | {Path("Cargo.toml"): manifest}).items():
         (COPY / path).write_text(text)
     tests = sorted({f"--test={mutant.tests[0]}" for mutant in MUTANTS.values()})
-    cargo = ["cargo", "test", "--quiet", "--no-run", "--message-format=json-render-diagnostics"]
+    cargo = [
+        "cargo",
+        "test",
+        "--quiet",
+        "--offline",
+        "--no-run",
+        "--message-format=json-render-diagnostics",
+    ]
     built = subprocess.check_output(
         [*cargo, "--workspace", *tests, "--target-dir", TARGET],
         cwd=COPY,
-        env=os.environ | {"CARGO_INCREMENTAL": "0"},
+        env=os.environ | {"CARGO_INCREMENTAL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"},
         text=True,
     )
     artifacts = (json.loads(line) for line in built.splitlines())
@@ -288,7 +298,7 @@ def build(texts: dict[Path, str]) -> dict[str, str]:
 def first_broken_promise(binary: str, test_filter: str, mutant: str) -> str | None:
     with subprocess.Popen(
         [binary, test_filter, "--nocapture"],
-        env=os.environ | {"GRIDSHIFT_MUTANT": mutant},
+        env=os.environ | {"GRIDSHIFT_MUTANT": mutant, "RAYON_NUM_THREADS": "2"},
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
         text=True,
@@ -305,13 +315,17 @@ def main() -> None:
     arguments, texts = parser.parse_args(), planted()
     if arguments.check:
         return
-    binaries, survivors = build(texts), 0
-    for name in arguments.names or MUTANTS:
+    binaries = build(texts)
+
+    def is_caught(name: str) -> bool:
         (binary, test_filter), began = MUTANTS[name].tests, time.monotonic()
         broken = first_broken_promise(binaries[binary], test_filter, name)
         print(f"{name} ({time.monotonic() - began:.0f} s): {broken or 'NOT CAUGHT'}", flush=True)
-        survivors += not broken
-    sys.exit(bool(survivors))
+        return bool(broken)
+
+    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 8)) as pool:
+        caught = list(pool.map(is_caught, arguments.names or MUTANTS))
+    sys.exit(not all(caught))
 
 
 if __name__ == "__main__":
