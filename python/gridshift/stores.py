@@ -91,6 +91,9 @@ def _open(location: str) -> Any:
     options: dict[str, Any] = {key: it for key, it in (own or {}).items() if key != "redirects"}
     if f"://{_ANONYMOUS}" in location:
         options["skip_signature"] = True
+    account = os.environ.get("AZURE_STORAGE_ACCOUNT_NAME")
+    if own is None and account and bucket.startswith("az://") and "@" not in bucket:
+        options["account_name"] = account  # Without it obstore panics when zarr prints the store.
     with contextlib.nullcontext() if own is None else _without_cloud_variables():
         client: Any = {"allow_http": True}
         return obstore.store.from_url(f"{bucket}/{quote(prefix)}", client_options=client, **options)

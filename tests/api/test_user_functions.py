@@ -76,6 +76,15 @@ def test_what_a_function_masks_is_nan(way, name, archive, cluster):
     xr.testing.assert_equal(result.compute(cluster=cluster.location), expected)
 
 
+@pytest.mark.parametrize("then", [lambda x: x.mean("time"), lambda x: x - 273.15])
+def test_a_function_of_each_period_is_computed_with(then, archive, cluster):
+    def yearly(dataset):
+        return then(dataset.x.resample(time="YS").reduce(np.max).astype("f8"))
+
+    found = yearly(gridshift.source(archive)).compute(cluster=cluster.location)
+    xr.testing.assert_allclose(found, yearly(xr.open_zarr(archive).load()))
+
+
 def test_a_masked_operand_is_nan(archive, cluster):
     total = gridshift.source(archive).x.max("time") + np.ma.masked_array(2.0, mask=True)
     assert total.compute(cluster=cluster.location).isnull().all()

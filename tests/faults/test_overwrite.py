@@ -50,7 +50,9 @@ def assert_is_replaced(dest):
 
 def test_a_result_is_replaced_only_on_request(cluster, source, dest):
     assert "--overwrite" in cluster.run(source, dest, *NEW, status=2)["error"]
+    dest.chmod(0o700)
     assert cluster.run(source, dest, *NEW, "--overwrite")["dest"] == str(dest)
+    assert dest.stat().st_mode & 0o777 == 0o700
     assert_is_replaced(dest)
 
 

@@ -231,3 +231,14 @@ def test_a_changed_chunk_on_a_web_server_is_read_again(tmp_path, new_cluster):
         caching.run(f"{web.origin}/in", tmp_path / "after", *P90)
     P90.check(source, tmp_path / "after")
     assert chunk_hashes(tmp_path / "after") != chunk_hashes(tmp_path / "before")
+
+
+def test_python_overwrites_and_deletes_on_azure(azure, archives, monkeypatch):
+    for name, value in azure.env.items():
+        monkeypatch.setenv(name, value)
+    url, t2m = f"{azure.bucket()}/my results/out", python_api.source(archives / "v3").t2m
+    t2m.min("time").to_zarr(url)
+    replaced = t2m.max("time").rename("member#1").to_zarr(url, mode="w")
+    assert replaced["member#1"].equals(weather(731).t2m.max("time"))
+    assert python_api.delete(url)
+    assert not python_api.delete(url.removesuffix("/out"))

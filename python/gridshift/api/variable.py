@@ -41,7 +41,8 @@ def as_operand(node: Node) -> Node:
     """
     if node.op in ("select", "take", "rechunk"):
         return replace(node, inputs=(as_operand(node.inputs[0]), *node.inputs[1:]))
-    if not node.fields.get("grouping") or node.fields["functions"][0]["name"] != "count":
+    is_grouped = node.op == "aggregate" and node.fields.get("grouping")
+    if not is_grouped or node.fields["functions"][0]["name"] != "count":
         return node
     is_valid = [{"input": 0}, {"call": ["isnan", [0]]}, {"call": ["logical_not", [1]]}]
     fields = {**node.fields, "functions": [{"name": "sum"}]}

@@ -13,7 +13,7 @@ use std::{
     ffi::OsString,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -66,6 +66,7 @@ impl Overwrite {
         check_is_only_a_result(dest).await?;
         let cannot = || format!("cannot move the new result, {staging}, to {dest}");
         if let (Some(new), Some(dest)) = (staging.as_path(), dest.as_path()) {
+            keep_closed(new, dest).ok();
             let old = exchange(new, dest).with_context(cannot)?;
             if let Some(parent) = dest.parent() {
                 File::open(parent)?.sync_all()?;
@@ -127,6 +128,12 @@ fn lock(dest: &Path) -> Result<File> {
         bail!(Error::Occupied { dest: location_of(dest)?, problem });
     }
     Ok(file)
+}
+
+/// Takes from the folder `new` the permissions that `dest` does not give. Only its owner may.
+fn keep_closed(new: &Path, dest: &Path) -> io::Result<()> {
+    let (mode, allowed) = (new.metadata()?.mode(), dest.metadata()?.mode() | !0o077);
+    fs::set_permissions(new, fs::Permissions::from_mode(mode & allowed))
 }
 
 /// Moves `new` to `dest`, and returns where anything that was at `dest` now is.
