@@ -122,21 +122,31 @@ impl Source for ViewSource {
                 [] => &mut [][..],
                 _ => &mut stored[at * stored_stride..][..stored_stride],
             };
-            let (elements, bytes) = match fetched {
-                [_] if is_in_place => (bytes, &mut [][..]),
-                _ => (&mut *decoded, bytes),
-            };
-            let buffers = ReadBuffers {
-                stride: elements.len(),
-                into: elements,
-                wanted: Some(&wanted),
-                fetched,
-                stored_stride: bytes.len(),
-                stored: bytes,
-                scratch,
-            };
-            versions.extend(self.stored.read(std::slice::from_ref(&chunk), buffers)?);
             let to = &mut into[at * stride..];
+            let mut read = |elements: &mut [u8], bytes: &mut [u8]| {
+                let buffers = ReadBuffers {
+                    stride: elements.len(),
+                    into: elements,
+                    wanted: Some(&wanted),
+                    fetched,
+                    stored_stride: bytes.len(),
+                    stored: bytes,
+                    scratch,
+                };
+                self.stored
+                    .read(std::slice::from_ref(&chunk), buffers)
+                    .map(|read| versions.extend(read))
+            };
+            let elements = if is_in_place && !fetched.is_empty() {
+                read(bytes, &mut [])?;
+                &*bytes
+            } else if self.view.is_whole_chunk(&input.region, &chunk) {
+                read(&mut to[..chunk.region.elements() as usize * self.width], bytes)?;
+                continue;
+            } else {
+                read(decoded, bytes)?;
+                &*decoded
+            };
             gather(
                 (&self.view, self.width),
                 (&chunk.region, elements),

@@ -89,6 +89,16 @@ impl View {
         Input { index, region: Region(ranges) }
     }
 
+    /// Whether the view's `region` has all the elements of the stored `chunk`, in their order.
+    pub fn is_whole_chunk(&self, region: &Region, chunk: &Input) -> bool {
+        let is_whole = |(at, axis): (usize, &ViewedAxis)| {
+            let (wanted, stored) = (&region.0[axis.along], chunk.region.0[at].clone());
+            let is_same = |all: &IndexMap| all.window(wanted.clone()).iter().eq(stored.clone());
+            axis.along == at && axis.indices.as_ref().map_or(*wanted == stored, is_same)
+        };
+        self.0.iter().enumerate().all(is_whole)
+    }
+
     /// The stored chunks that hold any of the `stored` region, in C order.
     pub(crate) fn stored_chunks(&self, stored: &Region) -> Vec<Input> {
         let numbers: Vec<_> = self

@@ -146,13 +146,11 @@ def _days_beyond(
         return _named(periods.reduce(is_beyond, "sum"), name, "days")
     window, convention = options.get("window"), options.get("convention", "xclim")
     shares = bootstrapped(daily.sel(time=base), per, window, convention, per > 50)
-    places = shares.indexes["time"].get_indexer(daily.indexes["time"])
-    if (places < 0).any():
-        # Days outside the base period get a share that is not used, from the period's nearer end.
-        nearest = np.maximum.accumulate(places).clip(0)
-        shares = shares.isel(time=nearest).assign_coords(time=periods.time)
-        shares = shares.where(periods.time.copy(data=places >= 0).drop_attrs(), is_beyond)
-    return _named(periods.reduce(shares, "sum"), name, "days")
+    first, last = daily.indexes["time"].get_indexer(shares.indexes["time"][[0, -1]])
+    outside = [slice(0, first), slice(last + 1, periods.time.size)]
+    is_beyond = periods.with_gaps(is_beyond)
+    parts = [is_beyond.isel(time=days) for days in outside if days.start < days.stop]
+    return _named(periods.sum_of_parts([shares, *parts]), name, "days")
 
 
 def tn10p(

@@ -28,10 +28,27 @@ class Periods:
 
     def reduce(self, values: DataArray, reduction: str, **parameters: Any) -> DataArray:
         """A `reduction` of `values`, which are computed day by day."""
-        if not self.skipna and values is not self.daily:
-            values = values.where(self.daily.notnull())
-        method = getattr(values.resample(time=self.freq), reduction)
+        method = getattr(self.with_gaps(values).resample(time=self.freq), reduction)
         return self._without_partial(method(skipna=self.skipna, **parameters))
+
+    def with_gaps(self, values: DataArray) -> DataArray:
+        """`values`, which are missing wherever `daily` is, unless missing days are left out."""
+        return values if self.skipna or values is self.daily else values.where(self.daily.notnull())
+
+    def sum_of_parts(self, parts: list[DataArray]) -> DataArray:
+        """The sum of `parts`, which are ranges of time that together have each day once.
+
+        Each part is reduced by itself, so that no array of all days is made.
+        """
+        total: Any = None
+        for part in parts:
+            sums = part.resample(time=self.freq).sum(skipna=self.skipna)
+            places = sums.indexes["time"].get_indexer(self.days.indexes["time"])
+            if (places < 0).any():
+                sums = sums.isel(time=places.clip(0)).assign_coords(time=self.days["time"])
+                sums = sums.where(self.days.copy(data=places >= 0).drop_attrs(), 0)
+            total = sums if total is None else total + sums
+        return self._without_partial(total)
 
     def mask(self, result: DataArray) -> DataArray:
         """`result`, without the periods that have a missing day. It takes a read of its own."""

@@ -127,8 +127,8 @@ impl<'a> StageBuilder<'a> {
         let map = stage.map.clone().unwrap_or_else(|| vec![Expr::input(0)]);
         let encodings: Vec<_> = inputs.iter().map(|input| input.encoding.clone()).collect();
         // A fold keeps its extremes as `float64`.
-        let may_fold = !stage.program.tile_ops.is_empty()
-            && !Expr::common_result(&map, &encodings)?.decoded.is_wide_integer();
+        let mapped = Expr::common_result(&map, &encodings)?;
+        let may_fold = push_down::may_fold(stage) && !mapped.decoded.is_wide_integer();
         if stage.map.is_some() || may_fold {
             let (mut grid, joins) = boxes::choose_holding(stage, &mut inputs)?;
             if joins {
@@ -136,7 +136,7 @@ impl<'a> StageBuilder<'a> {
             }
             if may_fold
                 && let Some((folded, fold, periods)) =
-                    push_down::fold(self.graph, stage, &inputs, &grid)
+                    push_down::fold(self.graph, stage, &inputs, &mapped, &grid)
             {
                 grid[0] = periods;
                 return Ok((folded, grid, Reader::Mapped { inputs, map, fold: Some(fold) }));
@@ -230,13 +230,8 @@ impl<'a> StageBuilder<'a> {
                 // An earlier stage wrote whole series, and a tile for each period of each would be
                 // tiny (journal 167).
                 None if pipeline.is_dependent() && read.count() == 1 => size = Some(ChunkSize::All),
-                // Nobody sees these chunks, and a sub-shuffle for each day would be slow.
                 None if is_intermediate => {
-                    size = Some(ChunkSize::Period(if seconds < day {
-                        Period::Month
-                    } else {
-                        Period::Year
-                    }));
+                    size = Some(ChunkSize::Period(push_down::intermediate_period(seconds)));
                 }
                 // Its sub-shuffles hold several days anyway, and a file for each would cost most.
                 None if pipeline.is_dependent() && seconds <= day => {
@@ -282,9 +277,9 @@ impl<'a> StageBuilder<'a> {
         let groupings = |tiling: &Tiling| Groupings::new(self.graph, lowered).on_tiles(tiling);
         let groups_in_tile = |tiling: &Tiling| {
             let keyed = tiling.sections.first().map(|section| section.keys.lengths.len() as u64);
-            let own =
-                tiling.groups.as_ref().filter(|_| is_intermediate).map(|groups| groups.per_tile);
-            let own = keyed.or(own);
+            let folded = pipeline.fold().map(|_| tiling.tiles.longest());
+            let own = tiling.groups.as_ref().map(|groups| groups.per_tile).or(folded);
+            let own = keyed.or(own.filter(|_| is_intermediate));
             groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
         };
         let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
@@ -296,7 +291,7 @@ impl<'a> StageBuilder<'a> {
         let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
         let function = lowered.program.function.as_ref();
         let rules = TileRules {
-            computes: reduces || has_tile_ops || function.is_some(),
+            computes: reduces || has_tile_ops || function.is_some() || pipeline.fold().is_some(),
             is_intermediate,
             has_gaps: pipeline.inputs().iter().any(|input| input.view.is_some()),
             maps_results: pipeline.is_dependent() && lowered.map.is_some(),

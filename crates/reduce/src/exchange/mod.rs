@@ -29,6 +29,7 @@ pub use self::{
     computation::{Computation, ExchangeOptions},
     costs::{FeedbackCosts, LinearBytes, PartialCosts, TileCosts},
 };
+pub use crate::program::WindowTable;
 use crate::{BlockSet, Blocks, Chunk, Error, layout::cells::Cells};
 
 /// One batch writes at most this many blocks for a tile, and their numbers lie this close together.
@@ -148,12 +149,13 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
         None
     }
 
-    /// Writes the results of `tile` straight from its elements, which `rows` has in C order and in
-    /// equal parts. `None`, with nothing written, if that is no faster than through a block.
-    fn reduce_in_memory(
+    /// Writes the results of `tile` straight from the windows of its groups. `None`, with nothing
+    /// written, if that is no faster than through a block, or needs more than `work_bytes`.
+    fn reduce_windows(
         &self,
         _tile: &Tile,
-        _rows: &mut dyn Iterator<Item = &[u8]>,
+        _table: &WindowTable,
+        _work_bytes: u64,
         _out: &mut [&mut [u8]],
     ) -> Option<Result<TileCounts, Error>> {
         None

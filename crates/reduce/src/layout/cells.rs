@@ -163,6 +163,13 @@ impl Cells {
         self.axes.iter().map(|axis| place(axis, cell) * axis.chunk_stride).sum()
     }
 
+    /// Some cells from `cell` on that lie side by side in the result chunk.
+    pub fn run_from(&self, cell: usize) -> Range<usize> {
+        let is_dense = |axis: &&CellAxis| axis.cell_stride == 1 && axis.chunk_stride == 1;
+        let last = self.axes.last().filter(is_dense);
+        cell..cell + last.map_or(1, |axis| axis.cells() - place(axis, cell))
+    }
+
     /// The source index, along the first reduced axis, at which `slice` starts.
     pub fn position_of(&self, slice: &GroupSlice) -> u64 {
         let reduced = self.axes.iter().zip(&slice.extent).find(|(axis, _)| axis.ends.is_some());

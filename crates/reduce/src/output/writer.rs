@@ -1,5 +1,7 @@
 //! Writes the results of a tile's cells into its result chunks.
 
+use std::ops::Range;
+
 use gridshift_grid::Dtype;
 
 use super::{MinCount, OutputArray};
@@ -13,6 +15,8 @@ pub(crate) struct ResultWriter<'a, 'b> {
     chunks: &'a mut [&'b mut [u8]],
     /// The sum of the counts written so far.
     pub valid: u64,
+    /// The cells that lie side by side with the last one written, and the first one's place in a chunk.
+    run: (Range<usize>, usize),
 }
 
 impl<'a, 'b> ResultWriter<'a, 'b> {
@@ -21,15 +25,16 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         arrays: &'a [OutputArray],
         chunks: &'a mut [&'b mut [u8]],
     ) -> Self {
-        ResultWriter { cells, arrays, chunks, valid: 0 }
+        ResultWriter { cells, arrays, chunks, valid: 0, run: (0..0, 0) }
     }
 
     /// Writes a float. Any NaN becomes the array's fill value. An integer array takes no other
     /// float but a sum of booleans.
+    #[inline]
     pub fn set(&mut self, array: usize, layer: usize, cell: usize, value: f64) {
         let bits = match self.arrays[array] {
             OutputArray { dtype: Dtype::F32, .. } => {
-                let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
+                let index = self.index(layer, cell);
                 let narrow = if value.is_nan() { f32::NAN } else { value as f32 };
                 self.chunks[array].as_chunks_mut().0[index] = narrow.to_ne_bytes();
                 return;
@@ -59,6 +64,7 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
     }
 
     /// Writes a cell's number of valid values.
+    #[inline]
     pub fn set_count(&mut self, cell: usize, count: u64) {
         self.valid = self.valid.saturating_add(count);
         *self.slot(self.arrays.len() - 1, 0, cell) = count.to_ne_bytes();
@@ -99,8 +105,17 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         Ok(())
     }
 
+    #[inline]
+    fn index(&mut self, layer: usize, cell: usize) -> usize {
+        if !self.run.0.contains(&cell) {
+            self.run = (self.cells.run_from(cell), self.cells.chunk_index(cell));
+        }
+        layer * self.cells.chunk_len + self.run.1 + cell - self.run.0.start
+    }
+
+    #[inline]
     fn slot(&mut self, array: usize, layer: usize, cell: usize) -> &mut [u8; 8] {
-        let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
+        let index = self.index(layer, cell);
         &mut self.chunks[array].as_chunks_mut().0[index]
     }
 }

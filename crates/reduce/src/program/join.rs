@@ -130,7 +130,7 @@ impl BlockReceiver for JoinTile<&Join> {
         let (mut gathered, mut counts) = (Vec::new(), Vec::new());
         for (input, (gather, width)) in join.gathers.iter().enumerate() {
             let (receiver, mut elements) =
-                (gather.receiver(&unreduced(tile)), vec![0; len * *width as usize]);
+                (gather.receiver(&unreduced(tile)), local::zeroed(len as u64 * width));
             counts.push(blocks.with_parts(
                 |block| Ok(Some(join.format.parse(block)?[input])),
                 |blocks| {
@@ -143,7 +143,7 @@ impl BlockReceiver for JoinTile<&Join> {
             )?);
             gathered.push(elements);
         }
-        let mut mapped = vec![0; join.mapped_bytes(tile) as usize];
+        let mut mapped = local::zeroed(join.mapped_bytes(tile));
         let inputs: Vec<_> = gathered.iter().map(Vec::as_slice).collect();
         let argument_bytes = (mapped.len() / join.arguments).max(1);
         let mut arguments: Vec<_> = mapped.chunks_mut(argument_bytes).collect();

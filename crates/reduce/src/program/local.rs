@@ -27,7 +27,7 @@ pub(super) fn run(
     work_bytes: u64,
     out: &mut [&mut [u8]],
 ) -> Result<(), Error> {
-    let (chunks, mut block) = ([chunk], vec![0; block_bytes(&**exchange, tile) as usize]);
+    let (chunks, mut block) = ([chunk], zeroed(block_bytes(&**exchange, tile)));
     let written = exchange.clone().sender(tile).write(
         &BlockInputs::whole_batch(0, &chunks),
         &mut [],
@@ -44,4 +44,21 @@ pub(super) fn run(
 /// `tile` with all its elements kept, and no padding.
 pub(super) fn unreduced(tile: &Tile) -> Tile {
     Tile::new(tile.region.clone(), vec![None; tile.groups.len()], tile.region.shape())
+}
+
+/// Zeroed memory for an array of a tile, on huge pages where it is large. The faults of small pages take
+/// longer than most work on them, and threads wait for each other there (journal 160).
+pub(super) fn zeroed(len: u64) -> Vec<u8> {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let mut bytes = vec![0; len as usize];
+    let skipped = bytes.as_ptr().align_offset(HUGE_PAGE_BYTES).min(bytes.len());
+    let pages = bytes[skipped..].as_chunks_mut::<HUGE_PAGE_BYTES>().0.as_flattened_mut();
+    #[cfg(target_os = "linux")]
+    if !pages.is_empty() {
+        use rustix::mm::{Advice, madvise};
+        #[allow(unsafe_code)]
+        // SAFETY: the pages belong to `bytes`, and this advice changes nothing in them.
+        unsafe { madvise(pages.as_mut_ptr().cast(), pages.len(), Advice::LinuxHugepage) }.ok();
+    }
+    bytes
 }

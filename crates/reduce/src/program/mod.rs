@@ -26,7 +26,7 @@ use self::{branches::Branches, tile_ops::WithTileOps, window::Windowed};
 pub use self::{
     function::{FunctionAxis, FunctionCode, TileFunction},
     ops::{SeriesFunction, TileOp},
-    window::Window,
+    window::{Window, WindowTable},
 };
 use crate::{
     Computation, Exchange, ExchangeOptions, MinCount, OutputArray, Reduction, output_arrays,

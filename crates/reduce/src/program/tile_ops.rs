@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use gridshift_grid::Tile;
 
-use super::{Program, TileArray, ops::Operation};
+use super::{Program, TileArray, local::zeroed, ops::Operation};
 use crate::{
     BlockCodec, BlockReceiver, BlockSender, BlockSet, Error, Exchange, Feedback, Received,
     TileCosts, TileCounts,
@@ -104,8 +104,7 @@ impl BlockReceiver for Receiver<'_> {
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let Self { exchange, inner, tile } = self;
-        let mut held: Vec<_> =
-            exchange.chunk_bytes(tile).map(|len| vec![0; len as usize]).collect();
+        let mut held: Vec<_> = exchange.chunk_bytes(tile).map(zeroed).collect();
         let mut chunks: Vec<_> = held.iter_mut().map(Vec::as_mut_slice).collect();
         let work_bytes = received.work_bytes.saturating_sub(exchange.chunk_bytes(tile).sum());
         let exchanged = exchange.operations.first().map_or(chunks.len(), |(_, made)| made.start);

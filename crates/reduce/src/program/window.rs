@@ -45,6 +45,20 @@ impl Window {
     }
 }
 
+/// A gathered tile that is reduced only along its keyed axis, and the elements of each of its groups.
+#[derive(Clone, Copy)]
+pub struct WindowTable<'a> {
+    /// A table for each index of the axes before the keyed one.
+    pub(crate) elements: &'a [u8],
+    /// The length of the keyed axis.
+    pub(crate) rows: usize,
+    /// The number of elements in a row.
+    pub(crate) row_cells: usize,
+    pub(crate) window: Window,
+    /// The rows of each group, without their neighbours.
+    pub(crate) members: &'a [Vec<u64>],
+}
+
 #[derive(Debug)]
 pub(super) struct Windowed {
     window: Window,
@@ -98,6 +112,33 @@ impl Windowed {
         (0..).zip(keys.groups.iter()).for_each(|(at, group)| members[group as usize].push(at));
         members.pop();
 
+        let (shape, window) = (tile.region.shape(), self.window);
+        let is_reduced = |at: usize| at != *axis && tile.groups[at].is_some() && shape[at] > 1;
+        let (rows, row_cells) = (shape[*axis] as usize, product(shape[axis + 1..].iter().copied()));
+        let table = WindowTable {
+            elements: gathered,
+            rows,
+            row_cells: row_cells as usize,
+            window,
+            members: &members,
+        };
+        if !(0..shape.len()).any(is_reduced)
+            && let Some(reduced) = self.reduce.reduce_windows(tile, &table, work_bytes, out)
+        {
+            return reduced.map(drop);
+        }
+        self.reduce_through_blocks(tile, &table, work_bytes, out)
+    }
+
+    /// Copies the windows of one group after another, and runs the ordinary exchange on them.
+    fn reduce_through_blocks(
+        &self,
+        tile: &Tile,
+        &WindowTable { elements: gathered, members, .. }: &WindowTable,
+        work_bytes: u64,
+        out: &mut [&mut [u8]],
+    ) -> Result<(), Error> {
+        let (axis, keys) = tile.keys.as_ref().expect("a window comes with keys");
         let largest = self.largest_group(tile);
         let mut rows =
             Vec::with_capacity((largest.region.elements() * self.element_bytes) as usize);
@@ -131,17 +172,10 @@ impl Windowed {
                 let mut own: Vec<_> = own
                     .map(|(all, array)| &mut all[..array.chunk_bytes(&group) as usize])
                     .collect();
-                if self
-                    .reduce
-                    .reduce_in_memory(&group, &mut pieces(), &mut own)
-                    .transpose()?
-                    .is_none()
-                {
-                    rows.clear();
-                    pieces().for_each(|piece| rows.extend(piece));
-                    let chunk = Chunk { region: &group.region, bytes: &rows };
-                    local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
-                }
+                rows.clear();
+                pieces().for_each(|piece| rows.extend(piece));
+                let chunk = Chunk { region: &group.region, bytes: &rows };
+                local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
                 for ((array, from), to) in self.arrays.iter().zip(own).zip(&mut *out) {
                     let width = array.dtype.bytes();
                     let all_groups =
@@ -227,7 +261,7 @@ impl BlockReceiver for Receiver<'_> {
     ) -> Result<TileCounts, Error> {
         let Self { exchange, tile } = self;
         let work_bytes = received.work_bytes.saturating_sub(exchange.held_bytes(tile));
-        let mut gathered = vec![0; (tile.region.elements() * exchange.element_bytes) as usize];
+        let mut gathered = local::zeroed(tile.region.elements() * exchange.element_bytes);
         let received = Received { work_bytes: CHECK_BYTES, ..received };
         let gather = exchange.gather.receiver(&unreduced(tile));
         let counts = gather.finish(received, expected, &mut [&mut gathered])?;

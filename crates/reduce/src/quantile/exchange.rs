@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
-    ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, Received, TileCosts, TileCounts,
-    WrittenBlock,
+    ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, MinCount, Received, TileCosts,
+    TileCounts, WrittenBlock,
     block::{
         BlockBuilder, BlockKind,
         bitpack::BitPacking,
@@ -24,6 +24,7 @@ use crate::{
         max_compacted_bytes,
         writer::{OUTPUT_FITS, max_values_bytes, write_plain},
     },
+    exchange::WindowTable,
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
     output::ResultWriter,
@@ -256,30 +257,26 @@ impl Exchange for OrderStatistics {
         &self.codec
     }
 
-    fn reduce_in_memory(
+    fn reduce_windows(
         &self,
         tile: &Tile,
-        rows: &mut dyn Iterator<Item = &[u8]>,
+        table: &WindowTable,
+        work_bytes: u64,
         out: &mut [&mut [u8]],
     ) -> Option<Result<TileCounts, Error>> {
-        // The elements are a table if there is one group, and no kept axis comes before its axes.
-        let longer = tile.groups.iter().zip(tile.region.shape()).filter(|(_, len)| *len > 1);
-        let is_table = longer.is_sorted_by_key(|(groups, _)| groups.is_none())
-            && tile.groups.iter().flatten().all(|groups| groups.len() == 1);
-        let cells = &Cells::new(tile);
-        if !is_table || tile.keys.is_some() || cells.count < LANES {
+        let (Self { quantiles, decoder, outputs, .. }, cells) = (self, &Cells::new(tile));
+        // The tile does not know how many elements a window has.
+        if table.row_cells < LANES || outputs.min_count == MinCount::All {
             return None;
         }
-        let Self { quantiles, decoder, outputs, .. } = self;
-        let k = select::list_len(quantiles, cells.max_rows(), decoder.key_bytes())?;
-        let is_whole = |row: &&[u8]| row.len() == cells.count * decoder.element_bytes();
-        let rows: Vec<_> = rows.map(|row| Some(row).filter(is_whole)).collect::<Option<_>>()?;
-        let selection = Selection { quantiles, decoder, cells, bounds: None, work_bytes: 0 };
+        let work_bytes = work_bytes as usize;
+        let selection = Selection { quantiles, decoder, cells, bounds: None, work_bytes };
+        let k = selection.list_len(table)?;
         Some(outputs.write(cells, out, |writer| {
             if decoder.has_wide_keys() {
-                selection.finish_table::<i64>(&rows, k, writer)?;
+                selection.finish_windows::<i64>(table, k, writer)?;
             } else {
-                selection.finish_table::<i32>(&rows, k, writer)?;
+                selection.finish_windows::<i32>(table, k, writer)?;
             }
             Ok(tile.region.elements())
         }))

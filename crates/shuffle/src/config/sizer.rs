@@ -30,6 +30,9 @@ const MIN_FRAME_TARGET_BYTES: u64 = 64 << 10;
 /// Blocks are compressed only if a frame is at most a node's memory divided by this, since each
 /// reader needs a second one for it (journal 028).
 const COMPRESSION_MEMORY_DIVISOR: u64 = 32;
+/// On one machine, compression only saves spill. So blocks are not compressed there if all of them take
+/// at most a node's memory divided by this (journal 160).
+const UNCOMPRESSED_MEMORY_DIVISOR: u64 = 8;
 /// The least input that a batch should have for each owner. A message costs as much as 100 KB of
 /// payload, and feedback shrinks this much to three times that (journal 030).
 pub(crate) const MIN_INPUT_PER_OWNER_BYTES: u64 = 1280 << 10;
@@ -233,7 +236,10 @@ impl<'a> Sizer<'a> {
         let wanted = self.selected_bytes / PARTIAL_AGGREGATION_GAIN / per_batch_bytes.max(1);
         // A last wave of batches that used only some of the CPU permits would leave the others idle.
         let wave = width * permits;
-        let batches = if wanted > wave {
+        let batches = if self.max_tile_inputs <= wanted.max(2) {
+            // A tile gets no more partial results than it has inputs, however many batches there are.
+            BATCHES_PER_PERMIT * wave
+        } else if wanted > wave {
             (wanted / wave).min(BATCHES_PER_PERMIT) * wave
         } else {
             wanted.max(width)
@@ -249,7 +255,8 @@ impl<'a> Sizer<'a> {
         } else {
             Rounds::SendLast { inputs: round as u32 }
         };
-        let sent_bytes = batches.max(self.inputs.div_ceil(inputs)) * per_batch_bytes;
+        let partials = batches.max(self.inputs.div_ceil(inputs)).min(self.max_tile_inputs);
+        let sent_bytes = partials * per_batch_bytes;
         let fits = partial.memory_bytes.checked_mul(self.tiles)?
             <= memory_bytes / PARTIAL_MEMORY_DIVISOR
             && partial.block_bytes <= memory_bytes / PARTIAL_BLOCK_DIVISOR;
@@ -269,8 +276,11 @@ impl<'a> Sizer<'a> {
             .clamp(MIN_FRAME_TARGET_BYTES, full_bytes)
             .min(blocks.max_pieces * self.chunk_bytes);
         let max_bytes = frame::max_len(target_bytes, blocks.block_bytes(&self.largest_tile, costs));
-        let may_compress =
-            costs.values.is_some() && max_bytes <= memory_bytes / COMPRESSION_MEMORY_DIVISOR;
+        let stays_in_memory = self.gang.is_on_one_machine
+            && self.selected_bytes <= memory_bytes / UNCOMPRESSED_MEMORY_DIVISOR;
+        let may_compress = costs.values.is_some()
+            && !stays_in_memory
+            && max_bytes <= memory_bytes / COMPRESSION_MEMORY_DIVISOR;
         FrameSizing { target_bytes, max_bytes, may_compress }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{LongPolls, NodeId, Peer, Priority, Scope};
@@ -29,6 +29,10 @@ use crate::{
     receipts::{Receipt, Unsealed, seal},
     wire::{Report, ReportResponse},
 };
+
+/// How many earlier sub-shuffles have their inputs looked up at once. Each lookup takes a few hundred
+/// kilobytes of the headroom.
+const CONCURRENT_UPSTREAM_CHECKS: usize = 4;
 
 /// One node's term as the leader of an attempt. It feeds reports and ticks to the [`Leader`] state
 /// machine, and carries out its actions.
@@ -153,6 +157,10 @@ impl LeaderDriver {
                     self.gang.borrow().iter().for_each(|peer| self.long_polls.notify(peer.id));
                 }
                 action => {
+                    if matches!(action, LeaderAction::Seal(_)) {
+                        // The gang is free, so the next sub-shuffle can start during this one's commit.
+                        self.worker.status_changed.notify_one();
+                    }
                     // The receiver is gone once the term has ended.
                     self.actions.send(action).ok();
                 }
@@ -357,13 +365,15 @@ impl LeaderDriver {
     /// at the attempt's own inputs, so a chunk that both read was in the same version for both.
     async fn check_upstream(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
         let (Attempt { task, dest, claim, .. }, host) = (&*self.attempt, self.scope.host());
-        for earlier in &task.upstream {
+        let check = |number: usize| async move {
+            let earlier = &task.upstream[number];
             let claim = claim.expect("a job with several stages has a claim");
             let dest = Destination::new(host.store(dest)?, dest.clone());
             let manifest = dest.manifest(claim, earlier.sub_shuffle.index).await?;
-            inputs.of_upstream(earlier)?.check_committed(&manifest).await?;
-        }
-        Ok(())
+            inputs.of_upstream(earlier)?.check_committed(&manifest).await
+        };
+        let checks = stream::iter(0..task.upstream.len()).map(check);
+        checks.buffered(CONCURRENT_UPSTREAM_CHECKS).try_collect().await
     }
 
     async fn check_source(&self) -> Result<(), Outcome> {

@@ -1,8 +1,10 @@
 //! Exceedances of a day-of-year percentile inside its base period, by the bootstrap of Zhang and others
-//! (2005), <https://doi.org/10.1175/JCLI3366.1> (journal 138).
+//! (2005), <https://doi.org/10.1175/JCLI3366.1> (journals 138 and 161).
 //!
 //! A year must not be compared with a percentile that it is part of. So it is replaced by each other
 //! year in turn, which gives one *replicate* of the percentile for each.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,23 +36,30 @@ pub struct Bootstrap {
 }
 
 /// The values in the windows of one day of the year.
+#[derive(Default)]
 struct Sample {
     /// The year and the day in it of each element, valid or not.
     members: Vec<(usize, usize)>,
-    /// The valid values in ascending order, each with its year.
+    /// The valid values, each with its year. Those whose ranks a replicate may need are at their places in
+    /// ascending order, and the others lie on the right side of them.
     sorted: Vec<(f64, usize)>,
     /// No replicate's percentile lies outside these.
     bounds: [f64; 2],
 }
 
 /// What all replicates of one year keep of a [`Sample`].
+#[derive(Default)]
 struct Kept {
-    /// The valid values of the other years, in ascending order.
+    /// The valid values of the other years, in the order of the sample.
     rest: Vec<f64>,
     /// The days of the year whose values are replaced.
     days: Vec<usize>,
     /// No replicate of this year has its percentile outside these. They are narrower than the sample's.
     bounds: [f64; 2],
+    /// The values of another year that lie within the bounds, in ascending order.
+    added: Vec<f64>,
+    /// The percentile of each replicate.
+    percentiles: Vec<f64>,
 }
 
 /// One cell's days, by year.
@@ -92,7 +101,9 @@ impl Bootstrap {
         }
         let days = usize::from(self.year_days);
         let is_stretched = !self.wraps && self.leap_years != 0;
-        let mut samples = [years.sample(0), years.sample(1)];
+        let (mut samples, mut kept): ([Sample; 2], [Kept; 2]) = Default::default();
+        years.sample(0, &mut samples[0]);
+        years.sample(1, &mut samples[1]);
         let mut lower = 0;
         for day in 0..days + usize::from(is_stretched) {
             let place =
@@ -100,16 +111,16 @@ impl Bootstrap {
             if place as usize > lower {
                 lower += 1;
                 samples.swap(0, 1);
-                samples[1] = years.sample((lower + 1).min(days - 1));
+                years.sample((lower + 1).min(days - 1), &mut samples[1]);
             }
-            let mut start = 0;
+            let (weight, mut start) = (place.fract(), 0);
             for (year, values) in years.values.iter().enumerate() {
                 let first = if self.wraps { years.skipping_leap_day(year, day) } else { day };
                 // In climdex, 29 February has the percentile of the day before.
                 let count =
                     1 + usize::from(self.wraps && day == LEAP_DAY - 1 && values.len() > days);
                 for at in first..(first + count).min(values.len()) {
-                    series[start + at] = years.share(values[at], year, &samples, place.fract());
+                    series[start + at] = years.share(values[at], year, &samples, weight, &mut kept);
                 }
                 start += values.len();
             }
@@ -162,13 +173,19 @@ impl Years<'_> {
         }
     }
 
-    fn sample(&self, day: usize) -> Sample {
+    fn sample(&self, day: usize, Sample { members, sorted, bounds }: &mut Sample) {
         let reach = isize::from(self.options.window.cast_signed() / 2);
-        let window = |year| (-reach..=reach).filter_map(move |by| self.neighbour(year, day, by));
-        let members: Vec<_> = (0..self.values.len()).flat_map(window).collect();
-        let values = members.iter().map(|&(year, day)| (self.values[year][day], year));
-        let mut sorted: Vec<_> = values.filter(|(value, _)| !value.is_nan()).collect();
-        sorted.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        members.clear();
+        sorted.clear();
+        for year in 0..self.values.len() {
+            for offset in -reach..=reach {
+                let Some((year, day)) = self.neighbour(year, day, offset) else { continue };
+                members.push((year, day));
+                if !self.values[year][day].is_nan() {
+                    sorted.push((self.values[year][day], year));
+                }
+            }
+        }
 
         // A replicate swaps one year's members. That moves a rank by their number, and by the change in
         // the count of valid values times the percentile's share from the nearer end.
@@ -177,70 +194,106 @@ impl Years<'_> {
         let margin = swapped + (swapped * tail).div_ceil(100);
         let [low, high] =
             self.options.position(sorted.len().max(1)).ranks.map(|rank| rank as usize);
+        // A rank among the kept values lies up to `swapped` further on here.
+        let far = 2 * swapped + 2;
+        sort_ranks(sorted, low.saturating_sub(far)..high + far);
         let at =
             |rank: Option<usize>| Some(sorted.get(rank?)?.0).filter(|_| sorted.len() > swapped);
-        let bounds = [
+        *bounds = [
             at(low.checked_sub(margin)).unwrap_or(f64::NEG_INFINITY),
             at(Some(high + margin)).unwrap_or(f64::INFINITY),
         ];
-        Sample { members, sorted, bounds }
     }
 
     /// The share of the replicates of `year` that `value` exceeds. The percentile lies between those of
     /// the two `samples`, with this `weight` on the second.
-    fn share(&self, value: f64, year: usize, samples: &[Sample; 2], weight: f64) -> f64 {
+    fn share(
+        &self,
+        value: f64,
+        year: usize,
+        samples: &[Sample; 2],
+        weight: f64,
+        kept: &mut [Kept; 2],
+    ) -> f64 {
         if value.is_nan() {
             return f64::NAN;
         }
-        let samples = &samples[..=usize::from(weight > 0.0)];
-        let settled = |bounds: &mut dyn Iterator<Item = [f64; 2]>| {
-            let [low, high] = bounds.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])])?;
+        let last = usize::from(weight > 0.0);
+        let settled = |a: [f64; 2], b: [f64; 2]| {
+            let (low, high) = (a[0].min(b[0]), a[1].max(b[1]));
             (value < low || value > high).then(|| f64::from((value < low) != self.options.above))
         };
-        if let Some(share) = settled(&mut samples.iter().map(|sample| sample.bounds)) {
+        if let Some(share) = settled(samples[0].bounds, samples[last].bounds) {
             return share;
         }
-        let kept: Vec<_> = samples.iter().map(|sample| self.without(sample, year)).collect();
-        if let Some(share) = settled(&mut kept.iter().map(|kept| kept.bounds)) {
+        (0..=last).for_each(|at| self.without(&samples[at], year, &mut kept[at]));
+        if let Some(share) = settled(kept[0].bounds, kept[last].bounds) {
             return share;
         }
-        let first = self.replicates(&kept[0], year);
-        let second = kept.get(1).map_or_else(|| first.clone(), |kept| self.replicates(kept, year));
-        let percentiles = first.iter().zip(second).map(|(low, high)| low + (high - low) * weight);
+        kept[..=last].iter_mut().for_each(|kept| self.replicate(kept, year));
+        let both = kept[0].percentiles.iter().zip(&kept[last].percentiles);
+        let percentiles = both.map(|(low, high)| low + (high - low) * weight);
         let is_exceeded =
             |limit: &f64| if self.options.above { value > *limit } else { value < *limit };
-        percentiles.filter(is_exceeded).count() as f64 / first.len() as f64
+        percentiles.filter(is_exceeded).count() as f64 / kept[0].percentiles.len() as f64
     }
 
-    fn without(&self, sample: &Sample, year: usize) -> Kept {
-        let others = sample.sorted.iter().filter(|(_, own)| *own != year);
-        let rest: Vec<_> = others.map(|(value, _)| *value).collect();
-        let members = sample.members.iter().filter(|(own, _)| *own == year);
-        let days: Vec<_> = members.map(|(_, day)| *day).collect();
+    fn without(&self, sample: &Sample, year: usize, Kept { rest, days, bounds, .. }: &mut Kept) {
+        rest.resize(sample.sorted.len(), 0.0);
+        let mut len = 0;
+        for &(value, own) in &sample.sorted {
+            rest[len] = value;
+            len += usize::from(own != year);
+        }
+        rest.truncate(len);
+        days.clear();
+        days.extend(sample.members.iter().filter(|(own, _)| *own == year).map(|(_, day)| *day));
         // Each added value raises the percentile's rank by at most one, and may lie below all the rest.
         let [low, high] = self.options.position((rest.len() + days.len()).max(1)).ranks;
         let lowest = (low as usize).checked_sub(days.len()).and_then(|rank| rest.get(rank));
         let highest = rest.get(high as usize);
-        let bounds = [*lowest.unwrap_or(&f64::NEG_INFINITY), *highest.unwrap_or(&f64::INFINITY)];
-        Kept { rest, days, bounds }
+        *bounds = [*lowest.unwrap_or(&f64::NEG_INFINITY), *highest.unwrap_or(&f64::INFINITY)];
     }
 
-    /// The percentile with each other year in the place of `year`.
-    fn replicates(&self, Kept { rest, days, .. }: &Kept, year: usize) -> Vec<f64> {
-        let mut added = Vec::with_capacity(days.len());
-        let replicate = |other| {
+    /// Takes the percentile with each other year in the place of `year`. Added values outside the bounds
+    /// are only counted.
+    fn replicate(&self, kept: &mut Kept, year: usize) {
+        let Kept { rest, days, bounds: [lowest, highest], added, percentiles } = kept;
+        let usual = self.options.position((rest.len() + days.len()).max(1));
+        percentiles.clear();
+        for other in (0..self.values.len()).filter(|other| *other != year) {
+            let (mut valid, mut below) = (0, 0);
             added.clear();
-            let values = days.iter().map(|&day| self.on_same_date(other, year, day));
-            added.extend(values.filter(|value| !value.is_nan()));
-            added.sort_unstable_by(f64::total_cmp);
-            if rest.is_empty() && added.is_empty() {
-                return f64::NAN;
+            for value in days.iter().map(|&day| self.on_same_date(other, year, day)) {
+                valid += usize::from(!value.is_nan());
+                below += usize::from(value < *lowest);
+                if (*lowest..=*highest).contains(&value) {
+                    added.push(value);
+                }
             }
-            let position = self.options.position(rest.len() + added.len());
-            position.value(position.ranks.map(|rank| select(rest, &added, rank as usize)))
-        };
-        (0..self.values.len()).filter(|other| *other != year).map(replicate).collect()
+            if rest.len() + valid == 0 {
+                percentiles.push(f64::NAN);
+                continue;
+            }
+            added.sort_unstable_by(f64::total_cmp);
+            let position =
+                if valid == days.len() { usual } else { self.options.position(rest.len() + valid) };
+            let at = |rank: u64| select(rest, added, rank as usize - below);
+            percentiles.push(position.value(position.ranks.map(at)));
+        }
     }
+}
+
+/// Puts the values of these `ranks` at their places, the lesser ones before them and the greater after.
+fn sort_ranks(mut values: &mut [(f64, usize)], ranks: Range<usize>) {
+    let order = |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0);
+    if ranks.end < values.len() {
+        values = values.select_nth_unstable_by(ranks.end, order).0;
+    }
+    if ranks.start > 0 {
+        values = values.select_nth_unstable_by(ranks.start - 1, order).2;
+    }
+    values.sort_unstable_by(order);
 }
 
 /// The value of this `rank` among those of two sorted lists: of all ways to take `rank + 1` values from
@@ -251,4 +304,47 @@ fn select(long: &[f64], short: &[f64], rank: usize) -> f64 {
     let ways = (rank + 1).saturating_sub(long.len())..=short.len().min(rank + 1);
     ways.map(|taken| last(short, taken).max(last(long, rank + 1 - taken)))
         .fold(f64::INFINITY, f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// The share for this `day` of `year`, from a sorted copy of every replicate.
+    fn naive_share(options: Bootstrap, years: &[&[f64]], year: usize, day: usize) -> f64 {
+        let is_exceeded = |other: &usize| {
+            let own = (0..years.len()).map(|own| years[if own == year { *other } else { own }]);
+            let windows = own.flat_map(|days| (358..=362).map(|by| days[(day + by) % 360]));
+            let mut sample: Vec<_> = windows.filter(|value| !value.is_nan()).collect();
+            sample.sort_by(f64::total_cmp);
+            let position = options.position(sample.len());
+            let limit = position.value(position.ranks.map(|rank| sample[rank as usize]));
+            if options.above { years[year][day] > limit } else { years[year][day] < limit }
+        };
+        let exceeded = (0..years.len()).filter(|other| *other != year).filter(is_exceeded).count();
+        if years[year][day].is_nan() { f64::NAN } else { exceeded as f64 / 29.0 }
+    }
+
+    #[test]
+    fn thirty_years_with_gaps_and_ties_equal_sorting_every_replicate() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for (percent, levels, share_missing) in [(90, 9999, 0.0), (10, 40, 0.3), (50, 300, 0.1)] {
+            let (above, leap_years) = (percent > 50, 0);
+            let options =
+                Bootstrap { percent, above, window: 5, year_days: 360, leap_years, wraps: true };
+            let draw = |_| {
+                let value = f64::from(rng.random_range(0..levels));
+                if rng.random_bool(share_missing) { f64::NAN } else { value }
+            };
+            let values: Vec<_> = (0..30 * 360).map(draw).collect();
+            let (years, mut shares): (Vec<_>, _) = (values.chunks(360).collect(), values.clone());
+            options.apply(&mut shares);
+            for at in (0..values.len()).step_by(7) {
+                let expected = naive_share(options, &years, at / 360, at % 360);
+                assert_eq!(shares[at].to_bits(), expected.to_bits(), "{percent}%, day {at}");
+            }
+        }
+    }
 }

@@ -8,17 +8,18 @@
 
 mod bits;
 mod columns;
-mod insertion;
 mod quickselect;
 mod radix;
 mod rows;
 mod scan;
 mod tighten;
+mod windows;
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use self::columns::Column;
-pub(super) use self::insertion::list_len;
 use super::{
     Neighbours, Quantiles, Statistic,
     bounds::Bounds,
@@ -118,7 +119,7 @@ impl Selection<'_> {
         checked: &mut CheckedBlocks,
         writer: &mut ResultWriter,
     ) -> Result<(), Error> {
-        let mut queries = ResultQueries { selection: self, writer };
+        let mut queries = ResultQueries::new(self, writer);
         if self.decoder.has_wide_keys() {
             self.answer::<i64>(checked, &mut queries)
         } else {
@@ -148,6 +149,16 @@ impl Selection<'_> {
             column.keep_top(k);
             out.push(column.keys(), column.valid, column.above, 0).ok_or(Error::CannotCompact)
         })
+    }
+
+    /// The position of `statistic` among `valid` values.
+    fn position(&self, statistic: &Statistic, valid: u64) -> Position {
+        let &Statistic { estimator, level, side, .. } = statistic;
+        let position = QuantilePosition::by(estimator, level, valid);
+        let neighbours = || Neighbours::new(level, valid).ranks(side);
+        let [low, high] = position.map_or_else(neighbours, |position| position.ranks);
+        let are_low = self.quantiles.are_low;
+        (position, if are_low { [low, high] } else { [valid - 1 - high, valid - 1 - low] })
     }
 
     /// The cell's lower bound. Keys up to and including it are counted and not kept.
@@ -196,18 +207,28 @@ fn add_untrusted(count: u64, claimed: u64) -> u64 {
 struct ResultQueries<'a, 'o, 'f> {
     selection: &'a Selection<'a>,
     writer: &'a mut ResultWriter<'o, 'f>,
+    /// For each statistic, the last number of valid values and its position. Most cells have the same.
+    last_positions: SmallVec<[(u64, Position); 2]>,
 }
 
-impl ResultQueries<'_, '_, '_> {
-    /// Where a statistic lies among `valid` values, unless it keeps neighbours, and its two ranks from
-    /// the greatest key.
-    fn position(&self, statistic: &Statistic, valid: u64) -> (Option<QuantilePosition>, [u64; 2]) {
-        let &Statistic { estimator, level, side, .. } = statistic;
-        let position = QuantilePosition::by(estimator, level, valid);
-        let neighbours = || Neighbours::new(level, valid).ranks(side);
-        let [low, high] = position.map_or_else(neighbours, |position| position.ranks);
-        let are_low = self.selection.quantiles.are_low;
-        (position, if are_low { [low, high] } else { [valid - 1 - high, valid - 1 - low] })
+/// Where a statistic lies among some values, unless it keeps neighbours, and its two ranks from the
+/// greatest key.
+type Position = (Option<QuantilePosition>, [u64; 2]);
+
+impl<'a, 'o, 'f> ResultQueries<'a, 'o, 'f> {
+    fn new(selection: &'a Selection<'a>, writer: &'a mut ResultWriter<'o, 'f>) -> Self {
+        let statistics = selection.quantiles.statistics.iter();
+        let last_positions = statistics.map(|own| (1, selection.position(own, 1))).collect();
+        Self { selection, writer, last_positions }
+    }
+
+    #[inline]
+    fn position(&mut self, query: usize, valid: u64) -> Position {
+        let (selection, last) = (self.selection, &mut self.last_positions[query]);
+        if last.0 != valid {
+            *last = (valid, selection.position(&selection.quantiles.statistics[query], valid));
+        }
+        last.1
     }
 }
 
@@ -217,9 +238,10 @@ impl<K: SortKey> RankQueries<K> for ResultQueries<'_, '_, '_> {
     }
 
     fn ranks_from_top(&mut self, query: usize, valid: u64) -> [u64; 2] {
-        self.position(&self.selection.quantiles.statistics[query], valid).1
+        self.position(query, valid).1
     }
 
+    #[inline]
     fn answer(
         &mut self,
         cell: usize,
@@ -229,7 +251,7 @@ impl<K: SortKey> RankQueries<K> for ResultQueries<'_, '_, '_> {
         let Selection { quantiles, decoder, .. } = self.selection;
         for (query, statistic) in quantiles.statistics.iter().enumerate() {
             let &Statistic { array, layer, side, .. } = statistic;
-            let (position, ranks) = self.position(statistic, valid.max(1));
+            let (position, ranks) = self.position(query, valid.max(1));
             let mut values = [f64::NAN; 2];
             if valid > 0 {
                 let keys = keys_at(query, ranks).ok_or(Error::FeedbackFailed)?;

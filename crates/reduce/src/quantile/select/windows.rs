@@ -1,0 +1,185 @@
+//! Selection among short windows that are in memory as a table (journal 160).
+//!
+//! ```text
+//!   offset       -2  -1   0  +1  +2          each list: the k greatest keys of one day, over all years
+//!   day 100      [a] [b] [c] [d] [e]
+//!   day 101          [b] [c] [d] [e] [f]     only f is new
+//! ```
+//!
+//! Lists are sorted and merged by Batcher's bitonic networks. Those take no branches and no
+//! transposition, so each step serves a whole slab of cells.
+
+use super::{RankQueries, ResultQueries, Selection};
+use crate::{
+    Error,
+    exchange::WindowTable,
+    output::ResultWriter,
+    simd::{prefetch, vectorised},
+    values::key::SortKey,
+};
+
+/// The longest list of one cell. The time for each value grows with k, and quickselect's does not.
+const MAX_LIST_LEN: usize = 128;
+/// Two lists of the usual 16 keys for so many cells take 16 KiB, and stay in a first-level cache.
+const SLAB_CELLS: usize = 128;
+
+/// One key for each cell of a slab.
+type Row<K> = [K; SLAB_CELLS];
+
+/// The greatest keys of each cell of a slab, in descending order, and its number of valid values.
+#[derive(Clone)]
+struct TopKeys<K> {
+    keys: Vec<Row<K>>,
+    valid: Row<u32>,
+}
+
+impl Selection<'_> {
+    /// The length of the lists that hold every rank which may be asked of `table`. `None` if they would
+    /// be too slow, or take too much memory.
+    pub fn list_len(&self, table: &WindowTable) -> Option<usize> {
+        let offsets = table.window.elements();
+        let rows = table.members.iter().map(Vec::len).max()? as u64 * offsets;
+        let deepest = |valid| {
+            let each = self.quantiles.statistics.iter();
+            each.map(move |statistic| self.position(statistic, valid).1[1] as usize)
+        };
+        let k = ((1..=rows).flat_map(deepest).max()? + 1).next_power_of_two();
+        let list_bytes = (k + 2) * SLAB_CELLS * self.decoder.key_bytes();
+        (k <= MAX_LIST_LEN && (offsets as usize + 2) * list_bytes <= self.work_bytes).then_some(k)
+    }
+
+    /// Writes the quantiles and the counts of `table`. `k` is its [`list_len`](Self::list_len).
+    pub fn finish_windows<K: SortKey>(
+        &self,
+        table: &WindowTable,
+        k: usize,
+        writer: &mut ResultWriter,
+    ) -> Result<(), Error> {
+        let WindowTable { window, members, rows, row_cells, .. } = *table;
+        let (width, group_cells) = (self.decoder.element_bytes(), self.cells.count / members.len());
+        let mut queries = ResultQueries::new(self, writer);
+        let mut merged = TopKeys { keys: vec![[K::MISSING; SLAB_CELLS]; k], valid: [0; _] };
+        let (mut spare, mut lists) =
+            (merged.clone(), vec![merged.clone(); window.elements() as usize]);
+        let all_series = table.elements.chunks(rows * row_cells * width).enumerate();
+        let slabs = |series| (0..row_cells).step_by(SLAB_CELLS).map(move |start| (series, start));
+        for ((number, series), start) in all_series.flat_map(slabs) {
+            let (len, mut previous) = (SLAB_CELLS.min(row_cells - start), &[][..]);
+            let row = |at: usize| &series[(at * row_cells + start) * width..];
+            for (group, own) in members.iter().enumerate() {
+                let follows = own.iter().copied().eq(previous.iter().map(|at| at + 1));
+                let kept = if follows && group > 0 { lists.len() - 1 } else { 0 };
+                lists.rotate_left(1);
+                for (offset, list) in (0..).zip(&mut lists).skip(kept) {
+                    let places =
+                        own.iter().filter_map(|at| (at + offset).checked_sub(window.before));
+                    let places = places.map(|at| at as usize).filter(|&at| at < rows);
+                    let next_row = row_cells * width;
+                    let ahead = places.map(row).inspect(|row| prefetch(row, next_row, len * width));
+                    self.fill(list, &mut spare, ahead, len);
+                }
+                merged.copy_from(&lists[0]);
+                vectorised!(self.decoder.isa, |_simd| for list in &lists[1..] {
+                    merged.merge(list);
+                });
+                let first_cell = group * group_cells + number * row_cells + start;
+                for (cell, &valid) in merged.valid[..len].iter().enumerate() {
+                    let ranked = |rank: u64| Some(merged.keys.get(rank as usize)?[cell]);
+                    let keys_at = |_, [a, b]: [u64; 2]| Some([ranked(a)?, ranked(b)?]);
+                    queries.answer(first_cell + cell, valid.into(), keys_at)?;
+                }
+                previous = own;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `list` that of the first `len` elements of these `rows`.
+    fn fill<'a, K: SortKey>(
+        &self,
+        list: &mut TopKeys<K>,
+        spare: &mut TopKeys<K>,
+        rows: impl Iterator<Item = &'a [u8]>,
+        len: usize,
+    ) {
+        let mut rows = rows.peekable();
+        let mut sort_next = |into: &mut TopKeys<K>| {
+            for keys in &mut into.keys {
+                match rows.next() {
+                    Some(row) => self.decoder.keys(row, &mut keys[..len]),
+                    None => keys.fill(K::MISSING),
+                }
+            }
+            vectorised!(self.decoder.isa, |_simd| into.sort());
+            rows.peek().is_some()
+        };
+        let mut has_more = sort_next(list);
+        while has_more {
+            has_more = sort_next(spare);
+            vectorised!(self.decoder.isa, |_simd| list.merge(spare));
+        }
+    }
+}
+
+impl<K: SortKey> TopKeys<K> {
+    fn copy_from(&mut self, other: &Self) {
+        self.keys.copy_from_slice(&other.keys);
+        self.valid = other.valid;
+    }
+
+    /// Counts and sorts keys that are in any order.
+    #[inline(always)]
+    fn sort(&mut self) {
+        self.valid = [0; _];
+        for row in &self.keys {
+            for (valid, &key) in self.valid.iter_mut().zip(row) {
+                *valid += u32::from(key != K::MISSING);
+            }
+        }
+        for power in 0..self.keys.len().ilog2() {
+            for pair in self.keys.chunks_exact_mut(2 << power) {
+                let (upper, lower) = pair.split_at_mut(1 << power);
+                for (upper, lower) in upper.iter_mut().zip(lower.iter_mut().rev()) {
+                    order(upper, lower);
+                }
+                sort_bitonic(upper);
+                sort_bitonic(lower);
+            }
+        }
+    }
+
+    /// Keeps the greatest of its own keys and those of `other`.
+    #[inline(always)]
+    fn merge(&mut self, other: &Self) {
+        for (valid, more) in self.valid.iter_mut().zip(&other.valid) {
+            *valid += more;
+        }
+        for (own, other) in self.keys.iter_mut().zip(other.keys.iter().rev()) {
+            for (own, &other) in own.iter_mut().zip(other) {
+                *own = (*own).max(other);
+            }
+        }
+        sort_bitonic(&mut self.keys);
+    }
+}
+
+/// Sorts columns that change direction at most once. Their length is a power of two.
+#[inline(always)]
+fn sort_bitonic<K: SortKey>(rows: &mut [Row<K>]) {
+    for power in (0..rows.len().ilog2()).rev() {
+        for pair in rows.chunks_exact_mut(2 << power) {
+            let (upper, lower) = pair.split_at_mut(1 << power);
+            for (upper, lower) in upper.iter_mut().zip(lower) {
+                order(upper, lower);
+            }
+        }
+    }
+}
+
+/// Puts each cell's greater key into `upper`, and its lesser one into `lower`.
+#[inline(always)]
+fn order<K: SortKey>(upper: &mut Row<K>, lower: &mut Row<K>) {
+    for (upper, lower) in upper.iter_mut().zip(lower) {
+        (*upper, *lower) = ((*upper).max(*lower), (*upper).min(*lower));
+    }
+}
