@@ -60,7 +60,7 @@ pub use layout::{
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use program::{
     Aggregation, FunctionAxis, FunctionCode, Program, SeriesFunction, TileArray, TileFunction,
-    TileOp, Window,
+    TileOp, Window, WindowTable,
 };
 pub use registry::{
     EXAMPLE_REDUCTION, Finisher, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{AxisChunks, Frequency, InvalidRequest, Period, Region};
+use gridshift_grid::{AxisChunks, Frequency, InvalidRequest, Period, Region, index::product};
 use gridshift_reduce::Expr;
 
 use super::{
@@ -33,6 +33,10 @@ const MAX_READ_AMPLIFICATION: f64 = 1.05;
 /// The most sub-shuffles in a stage that writes or reads an intermediate output. Each of a later
 /// stage may have to look at all of an earlier one, so their numbers multiply (journal 093).
 const MAX_LINKED_SUB_SHUFFLES: u64 = 64;
+/// Such a stage has more sub-shuffles than this only as far as each gets [`MIN_LINKED_BYTES`]. Smaller
+/// ones spend longer on their checks and their commit than on their work (journal 160).
+const FEW_LINKED_SUB_SHUFFLES: u64 = 24;
+const MIN_LINKED_BYTES: u64 = 1 << 30;
 
 /// A function's tiles are this many times smaller than others, since each child holds one whole.
 const FUNCTION_TILE_DIVISOR: u64 = 4;
@@ -333,7 +337,10 @@ impl<'a> StageBuilder<'a> {
                 .outputs()
                 .iter()
                 .any(|(_, number)| time_groupings.get(*number).is_some_and(needs_copy));
-        let mut slices_left = if is_linked { MAX_LINKED_SUB_SHUFFLES } else { u64::MAX };
+        let bytes = product(lowered.axes.iter().map(Axis::len).chain([pipeline.element_bytes()]));
+        let linked =
+            (bytes / MIN_LINKED_BYTES).clamp(FEW_LINKED_SUB_SHUFFLES, MAX_LINKED_SUB_SHUFFLES);
+        let mut slices_left = if is_linked { linked } else { u64::MAX };
         let mut amplification_left = MAX_READ_AMPLIFICATION;
         let cut = |&at: &usize| {
             let may_cut = lowered.time == Some(at) || reads_source;

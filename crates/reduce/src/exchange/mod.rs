@@ -29,7 +29,7 @@ pub use self::{
     computation::{Computation, ExchangeOptions},
     costs::{FeedbackCosts, LinearBytes, PartialCosts, TileCosts},
 };
-pub use crate::program::WindowTable;
+use crate::WindowTable;
 use crate::{BlockSet, Blocks, Chunk, Error, layout::cells::Cells};
 
 /// One batch writes at most this many blocks for a tile, and their numbers lie this close together.

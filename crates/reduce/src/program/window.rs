@@ -49,14 +49,15 @@ impl Window {
 #[derive(Clone, Copy)]
 pub struct WindowTable<'a> {
     /// A table for each index of the axes before the keyed one.
-    pub(crate) elements: &'a [u8],
+    pub elements: &'a [u8],
     /// The length of the keyed axis.
-    pub(crate) rows: usize,
+    pub rows: usize,
     /// The number of elements in a row.
-    pub(crate) row_cells: usize,
-    pub(crate) window: Window,
+    pub row_cells: usize,
+    /// The neighbours that each member stands for.
+    pub window: Window,
     /// The rows of each group, without their neighbours.
-    pub(crate) members: &'a [Vec<u64>],
+    pub members: &'a [Vec<u64>],
 }
 
 #[derive(Debug)]

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
     ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, MinCount, Received, TileCosts,
-    TileCounts, WrittenBlock,
+    TileCounts, WindowTable, WrittenBlock,
     block::{
         BlockBuilder, BlockKind,
         bitpack::BitPacking,
@@ -24,7 +24,6 @@ use crate::{
         max_compacted_bytes,
         writer::{OUTPUT_FITS, max_values_bytes, write_plain},
     },
-    exchange::WindowTable,
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
     output::ResultWriter,

@@ -1,7 +1,7 @@
 //! Any grouping and any order gives the same bits, and they are the right ones.
 
 use gridshift_grid::{Dtype, Encoding};
-use gridshift_reduce::{InstructionSet, QuantileMethod, Reduction};
+use gridshift_reduce::{InstructionSet, QuantileMethod, Reduction, Window, WindowTable};
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
 
@@ -28,7 +28,7 @@ proptest! {
     }
 
     #[test]
-    fn a_table_in_memory_gives_the_bits_of_its_blocks(seed in any::<u64>()) {
+    fn windows_in_memory_give_the_bits_of_their_blocks(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (encoding, level) = (encoding(rng), rng.random_range(0.0..0.15));
         let mut ops = match rng.random_range(0..3) {
@@ -39,17 +39,30 @@ proptest! {
         if encoding.dtype.is_wide_integer() {
             ops.truncate(1); // Their extremes need an accumulator, and so blocks.
         }
-        let (rows, cells) = (rng.random_range(1..160), rng.random_range(16..300));
+        let (rows, cells) = (rng.random_range(4..160), rng.random_range(16..300));
         let (style, missing) = (rng.random_range(0..4), *[0.0, 0.3, 0.97].choose(rng).unwrap());
-        let bits = |_, _| element(rng, &encoding, style, missing);
-        let mut case = Case::table(encoding.clone(), &ops, [rows, cells, rows], bits);
+        let bits: Vec<_> = (0..rows * cells).map(|_| element(rng, &encoding, style, missing)).collect();
+        let window = Window { before: rng.random_range(0..4), after: rng.random_range(0..3) };
+        let period = rng.random_range(3..40);
+        let members: Vec<Vec<_>> = (0..3).map(|first| (first..rows).step_by(period).collect()).collect();
+        let around = |own: &Vec<u64>| own.iter().flat_map(|&at| window.around(at, rows)).collect();
+        let windows: Vec<Vec<u64>> = members.iter().map(around).collect();
+        let all = windows.concat();
+        let copied = |row, cell| bits[(all[row as usize] * cells + cell) as usize];
+        let mut case = Case::table(encoding.clone(), &ops, [all.len() as u64, cells, 1], copied);
+        case.tile.groups[0] = Some(windows.iter().map(|own| own.len() as u64).collect());
+        case.tile.chunk_shape[0] = 3;
         case.method = QuantileMethod::NAMES.choose(rng).unwrap().parse().unwrap();
         case.tile.chunk_shape[1] += rng.random_range(0..2);
         let mut run = Run::plain(&case);
         let expected = run.finish().unwrap();
+        let stored = |bits: &u64| bits.to_le_bytes().into_iter().take(encoding.dtype.bytes());
+        let (elements, members) = (&bits.iter().flat_map(stored).collect::<Vec<_>>(), &members);
+        let (rows, row_cells) = (rows as usize, cells as usize);
+        let table = WindowTable { elements, rows, row_cells, window, members };
         for isa in InstructionSet::available() {
             run.isa = isa;
-            assert_eq!(run.finish_in_memory().unwrap(), expected);
+            assert_eq!(run.finish_windows(&table).unwrap(), expected);
         }
     }
 }

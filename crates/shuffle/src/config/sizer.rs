@@ -32,7 +32,7 @@ const MIN_FRAME_TARGET_BYTES: u64 = 64 << 10;
 const COMPRESSION_MEMORY_DIVISOR: u64 = 32;
 /// On one machine, compression only saves spill. So blocks are not compressed there if all of them take
 /// at most a node's memory divided by this (journal 160).
-const UNCOMPRESSED_MEMORY_DIVISOR: u64 = 8;
+const UNCOMPRESSED_MEMORY_DIVISOR: u64 = 6;
 /// The least input that a batch should have for each owner. A message costs as much as 100 KB of
 /// payload, and feedback shrinks this much to three times that (journal 030).
 pub(crate) const MIN_INPUT_PER_OWNER_BYTES: u64 = 1280 << 10;

@@ -308,7 +308,7 @@ fn select(long: &[f64], short: &[f64], rank: usize) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use rand::prelude::*;
 
     use super::*;
 

@@ -11,8 +11,7 @@
 
 use super::{RankQueries, ResultQueries, Selection};
 use crate::{
-    Error,
-    exchange::WindowTable,
+    Error, WindowTable,
     output::ResultWriter,
     simd::{prefetch, vectorised},
     values::key::SortKey,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridshift_reduce::{
     BlockInputs, BlockSet, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
     ExchangeOptions, Feedback, InstructionSet, MinCount, Received, TileCosts, TileCounts,
-    WrittenBlock, output_arrays,
+    WindowTable, WrittenBlock, output_arrays,
 };
 use rand::prelude::*;
 
@@ -245,12 +245,10 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Finishes a case of one input chunk without blocks, which its exchange must offer.
-    pub fn finish_in_memory(&self) -> Result<Finished, Error> {
+    /// Finishes the case from the windows of `table` and without blocks, which its exchange must offer.
+    pub fn finish_windows(&self, table: &WindowTable) -> Result<Finished, Error> {
         self.results_of(|exchange, out| {
-            let (tile, bytes) = (&self.case.tile, &self.bytes[0]);
-            let mut rows = bytes.chunks(bytes.len() / tile.region.shape()[0] as usize);
-            exchange.reduce_in_memory(tile, &mut rows, out).unwrap()
+            exchange.reduce_windows(&self.case.tile, table, u64::MAX, out).unwrap()
         })
     }
 
