@@ -7,6 +7,7 @@ Every result is compared with plain xarray's on a corner of the grid.
 
 import argparse
 import contextlib
+import itertools
 import json
 import shutil
 import subprocess
@@ -34,6 +35,14 @@ def monthly_mean(t2m):
 
 def anomalies(t2m):
     return (t2m.groupby("time.month") - monthly_mean(t2m)).astype("f4")
+
+
+def anomalies_by_blocks(t2m):
+    """The fastest way found on Dask: the means are computed first, and each task subtracts them."""
+    means = monthly_mean(t2m).compute().values
+    months = t2m.time.dt.month.chunk(time=t2m.chunksizes["time"]).data[:, None, None] - 1
+    subtract = lambda block, months: block - means[months[:, 0, 0]]  # noqa: E731
+    return t2m.copy(data=t2m.data.map_blocks(subtract, months, dtype="f4"))
 
 
 def p90(tmax):
@@ -70,7 +79,8 @@ def on_series(function, daily: xr.DataArray, cells: int) -> xr.DataArray:
 # For each job: its archive, what Gridshift runs, and what Dask runs.
 JOBS = {
     "monthly mean": ("hourly", monthly_mean, lambda t2m, _: monthly_mean(t2m)),
-    "anomalies": ("hourly", anomalies, lambda t2m, _: anomalies(t2m)),
+    "anomalies": ("hourly", anomalies, lambda t2m, _: anomalies_by_blocks(t2m)),
+    "anomalies as typed": ("hourly", anomalies, lambda t2m, _: anomalies(t2m)),
     "p90": ("daily", p90, lambda tmax, cells: on_series(xclim_p90, tmax, cells)),
     "TX90p": (
         "hourly",
@@ -144,7 +154,8 @@ def run_job(job: str, home: Path, options):
     corner = corner_input(source)
     with xr.set_options(use_flox=False):
         expected = ours(corner).transpose(..., "lat", "lon").values
-    for form in [source] + [files[0].parent] * (job in ("monthly mean", "anomalies")):
+    has_cdo = job in ("monthly mean", "anomalies") and "cdo" in options.engines
+    for form in [source] * ("gridshift" in options.engines) + [files[0].parent] * has_cdo:
         with Cluster(Path(tempfile.mkdtemp(dir=home))) as cluster:
             (node,) = cluster.add(1, f"--threads={CORES}", "--memory=8GiB")
 
@@ -155,11 +166,11 @@ def run_job(job: str, home: Path, options):
             report = {"job": job, "input": form.name, "engine": "gridshift"}
             for _ in range(options.repeats):
                 measure(report, on_gridshift, [node.pid], expected, home)
-        if form != source and not options.alone:
+        if form != source:
             measure(
                 report | {"engine": "cdo"}, lambda dest: cdo(job, files, dest), [], expected, home
             )
-    if options.alone:
+    if "dask" not in options.engines:
         return
     if job in ("p90", "TX90p"):  # xclim stretches 365 thresholds over 366 days.
         in_xclim = (
@@ -168,17 +179,18 @@ def run_job(job: str, home: Path, options):
         expected = in_xclim.transpose(..., "lat", "lon").values
     with dask_client(uses_zarrs=True, scratch=home) as client:
         pids = list(client.run(lambda: __import__("xclim") and psutil.Process().pid).values())
-        for days in options.days if job != "p90" else options.days[-1:]:
+        sizes = options.cells if job in ("p90", "TX90p") else [None]
+        for days, cells in itertools.product(options.days, sizes):
 
-            def on_dask(dest, days=days):
+            def on_dask(dest, days=days, cells=cells):
                 steps = days * (24 if archive == "hourly" else 1)
                 t2m = xr.open_zarr(source, chunks={"time": steps}, consolidated=False).t2m
-                result = theirs(t2m, options.cells).rename("t2m").drop_attrs().drop_encoding()
-                result = result.chunk(time=steps) if job == "anomalies" else result
+                result = theirs(t2m, cells).rename("t2m").drop_attrs().drop_encoding()
+                result = result.chunk(time=steps) if "anomalies" in job else result
                 encoding = {"t2m": {"compressors": [thirty_years.BLOSC]}}
                 result.to_zarr(dest, zarr_format=2, consolidated=False, encoding=encoding)
 
-            report = {"job": job, "input": archive, "engine": f"dask, {days} days to a task"}
+            report = {"job": job, "input": archive, "engine": "dask", "days": days, "cells": cells}
             measure(report, on_dask, pids, expected, home)
 
 
@@ -201,12 +213,13 @@ def main():
     add("--folder", type=Path, default="/dev/shm/climatology", help="for the archives")
     add("--grid", type=int, nargs=2, default=(128, 144), help="of the hourly archives")
     add("--years", type=int, default=30, help="fewer, for a trial")
-    add("--jobs", nargs="+", default=list(JOBS), choices=list(JOBS))
-    add("--days", type=int, nargs="+", default=(8, 31), help="in a task of Dask")
-    add("--cells", type=int, default=288, help="in a block that xclim is given")
+    add("--jobs", nargs="+", default=[job for job in JOBS if "typed" not in job], choices=list(JOBS))
+    add("--days", type=int, nargs="+", default=(183, 366), help="in a task of Dask")
+    add("--cells", type=int, nargs="+", default=(288,), help="in a block that xclim is given")
     add("--codec", default="blosc", help="of Gridshift's results; Dask's is Blosc too")
     add("--repeats", type=int, default=3, help="of Gridshift")
-    add("--alone", action="store_true", help="run only Gridshift")
+    engines = ["gridshift", "dask", "cdo"]
+    add("--engines", nargs="+", default=engines, choices=engines, help="CDO's input is NetCDF")
     options = parser.parse_args()
     thirty_years.write(options.folder, tuple(options.grid), options.years)
     for name in ("hourly", "netcdf"):

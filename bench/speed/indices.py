@@ -111,7 +111,7 @@ def bootstrap(folder: Path, options):
     def tx90p(tmax):
         return gridshift.climate.tx90p(tmax, BASE, bootstrap=True)
 
-    ours = on_gridshift("bootstrap", tx90p, folder / "daily", 1)
+    ours = on_gridshift("bootstrap", tx90p, folder / "daily", options.repeats)
     tmax = gridshift.source(folder / "daily").t2m
     sample = tmax.isel(lat=np.linspace(0, tmax.lat.size - 1, CORES, dtype=int))
     sample = sample.isel(lon=slice(options.cells)).compute()
@@ -139,7 +139,7 @@ def main():
     add("--jobs", nargs="+", default=["mean", "bootstrap"], choices=["mean", "bootstrap"])
     add("--days", type=int, nargs="+", default=(92, 183, 366), help="in a task of Dask")
     add("--cells", type=int, default=32, help="that xclim is given on each core")
-    add("--repeats", type=int, default=3, help="of Gridshift's mean")
+    add("--repeats", type=int, default=3, help="of Gridshift")
     options = parser.parse_args()
     thirty_years.write(options.folder, tuple(options.grid))
     for job in options.jobs:

@@ -200,6 +200,24 @@ def test_climdexs_convention_and_its_bootstrap(archives, cluster):
     np.testing.assert_allclose(ours.compute(cluster=cluster.location), expected, rtol=1e-12)
 
 
+@pytest.mark.parametrize("skipna", [False, True])
+def test_a_bootstrapped_period_may_lie_across_the_end_of_the_base(archives, cluster, skipna):
+    _, path = archives("standard")
+    lazy = gridshift.source(path).tasmax
+    both = [climate.tx90p(lazy, BASE, True, freq=freq, skipna=skipna) for freq in ("MS", "YS-JUL")]
+    months, years = (own.compute(cluster=cluster.location) for own in both)
+    expected = months.resample(time="YS-JUL").sum(skipna=False)
+    np.testing.assert_allclose(years[1:-1], expected[1:-1], rtol=1e-12)
+    assert years[1:-1].notnull().any(["lat", "lon"]).all()
+
+
+def test_a_bootstrap_stores_no_days_and_fits_a_small_node():
+    lazy = gridshift.source(synthetic("2001-01-01", "2006-12-31", "721x1440", step="1d")).t2m
+    plan = climate.tx90p(lazy, BASE, bootstrap=True).plan()
+    assert "shape=[1826" not in str(plan)
+    assert plan.min_memory_bytes < 1 << 30
+
+
 def test_hobdays_convention(archives, cluster):
     stored, path = archives("standard")
     values, time = stored.tas.values.astype("f8"), stored.time.to_index()

@@ -74,6 +74,20 @@ def test_a_tail_of_short_windows_in_any_layout(cluster, tmp_path, level, dims, o
     xr.testing.assert_equal(result, tail(days.t2m.astype("f8")))
 
 
+@pytest.mark.parametrize("chunks", [{}, {"lat": 4}, {"time": 2}])
+@pytest.mark.parametrize("freq", ["YS", "QS-DEC"])
+def test_periods_of_a_series_are_taken_on_its_tiles(cluster, days, daily, tmp_path, chunks, freq):
+    def spread(t2m):
+        periods = t2m.sel(time=slice("2015-02-10", None)).ffill("time").resample(time=freq)
+        return periods.max() - periods.min()
+
+    lazy = spread(gridshift.source(daily).t2m).chunk(chunks)
+    assert str(lazy.plan()).count("Stage") == 1 + ("time" in chunks)
+    result = lazy.to_zarr(tmp_path / "out", cluster=cluster.location).t2m
+    xr.testing.assert_allclose(result, spread(days.t2m))
+    assert all(result.chunksizes[dim][0] == length for dim, length in chunks.items())
+
+
 def test_groups_commit_one_by_one_and_survive_a_lost_node(new_cluster, cluster, daily, tmp_path):
     nodes, dest = new_cluster(3), tmp_path / "out"
     with Held(chunk_path(daily, 5 * 365 + 300)) as held:  # Late in October of the last year.

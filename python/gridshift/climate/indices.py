@@ -146,11 +146,11 @@ def _days_beyond(
         return _named(periods.reduce(is_beyond, "sum"), name, "days")
     window, convention = options.get("window"), options.get("convention", "xclim")
     shares = bootstrapped(daily.sel(time=base), per, window, convention, per > 50)
-    first, last = daily.indexes["time"].get_indexer(shares.indexes["time"][[0, -1]])
-    outside = [slice(0, first), slice(last + 1, periods.time.size)]
-    is_beyond = periods.with_gaps(is_beyond)
-    parts = [is_beyond.isel(time=days) for days in outside if days.start < days.stop]
-    return _named(periods.sum_of_parts([shares, *parts]), name, "days")
+    is_outside = ~daily.indexes["time"].isin(shares.indexes["time"])
+    if not is_outside.any():
+        return _named(periods.reduce(shares, "sum", has_gaps=True), name, "days")
+    outside = periods.with_gaps(is_beyond).isel(time=is_outside)
+    return _named(periods.sum_of_both(shares, outside), name, "days")
 
 
 def tn10p(

@@ -26,29 +26,32 @@ class Periods:
         self.days = self._count(self.time)
         """The number of time steps in each period."""
 
-    def reduce(self, values: DataArray, reduction: str, **parameters: Any) -> DataArray:
-        """A `reduction` of `values`, which are computed day by day."""
-        method = getattr(self.with_gaps(values).resample(time=self.freq), reduction)
+    def reduce(
+        self, values: DataArray, reduction: str, *, has_gaps: bool = False, **parameters: Any
+    ) -> DataArray:
+        """A `reduction` of daily `values`. With `has_gaps` they are missing wherever `daily` is."""
+        values = values if has_gaps else self.with_gaps(values)
+        method = getattr(values.resample(time=self.freq), reduction)
         return self._without_partial(method(skipna=self.skipna, **parameters))
 
     def with_gaps(self, values: DataArray) -> DataArray:
         """`values`, which are missing wherever `daily` is, unless missing days are left out."""
         return values if self.skipna or values is self.daily else values.where(self.daily.notnull())
 
-    def sum_of_parts(self, parts: list[DataArray]) -> DataArray:
-        """The sum of `parts`, which are ranges of time that together have each day once.
+    def sum_of_both(self, first: DataArray, second: DataArray) -> DataArray:
+        """The sum of two arrays that together have each day once. No array of all days is made."""
+        (ones, in_first), (others, in_second) = self._sums(first), self._sums(second)
+        if (in_first & in_second).any():
+            return self._without_partial(ones.where(in_first, 0) + others.where(in_second, 0))
+        return self._without_partial(ones.where(in_first, others))
 
-        Each part is reduced by itself, so that no array of all days is made.
-        """
-        total: Any = None
-        for part in parts:
-            sums = part.resample(time=self.freq).sum(skipna=self.skipna)
-            places = sums.indexes["time"].get_indexer(self.days.indexes["time"])
-            if (places < 0).any():
-                sums = sums.isel(time=places.clip(0)).assign_coords(time=self.days["time"])
-                sums = sums.where(self.days.copy(data=places >= 0).drop_attrs(), 0)
-            total = sums if total is None else total + sums
-        return self._without_partial(total)
+    def _sums(self, part: DataArray) -> tuple[DataArray, xr.DataArray]:
+        """The sum of `part` in each period, and whether it has days there. If not, it is any sum."""
+        sums, labels = part.resample(time=self.freq).sum(skipna=self.skipna), self.days["time"]
+        if (places := sums.indexes["time"].get_indexer(labels.to_index())).min() < 0:
+            sums = sums.isel(time=places.clip(0)).assign_coords(time=labels)
+        days = self._count(part["time"].reset_coords(drop=True)).reindex(time=labels)
+        return sums, (days > 0).drop_attrs()
 
     def mask(self, result: DataArray) -> DataArray:
         """`result`, without the periods that have a missing day. It takes a read of its own."""

@@ -133,7 +133,15 @@ impl Lowering<'_> {
     /// Adds `target` to the stage that computes it, and adds what that stage reads to earlier ones.
     fn add(&mut self, target: Target, chunks: &Rc<TileLengths>) {
         let (graph, next) = (self.graph, self.drafts.len());
-        let (shuffle, id) = if let Some(shuffle) = self.placements.shuffle_of(target.node) {
+        // Tiles of series are whole in time, so other chunks of their periods take a further stage.
+        let has_chunks = |shuffle: &&Shuffle| {
+            let dim = shuffle.series_axis.map(|at| &graph.nodes[shuffle.reader].axes[at].dim);
+            target.written.is_none()
+                || self.placements.groupings_of(target.node).is_empty()
+                || dim.is_none_or(|dim| !chunks.contains_key(dim))
+        };
+        let on_tile = self.placements.shuffle_of(target.node).filter(has_chunks);
+        let (shuffle, id) = if let Some(shuffle) = on_tile {
             (shuffle.clone(), *self.draft_ids.entry(key(&(shuffle, &**chunks))).or_insert(next))
         } else {
             (Shuffle::gather(graph, target.node, chunks), next)

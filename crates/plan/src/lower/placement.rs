@@ -157,7 +157,8 @@ impl<'a> Placements<'a> {
         operands.iter().all(|operand| place(operand) == Some(first)).then(|| first.clone())
     }
 
-    /// An aggregate is a tile operation if it only joins periods of its input into longer ones. To
+    /// An aggregate is a tile operation if it only joins periods of its input into longer ones, or
+    /// makes periods of whole series. To
     /// reduce any other axis there, a tile would have to be whole along that too, and a few owners
     /// would get all the input. So every other aggregate is a branch of a shuffle of its own.
     fn place_aggregate(&self, aggregate: &AggregateNode) -> OnTile {
@@ -170,10 +171,21 @@ impl<'a> Placements<'a> {
             && let Some(Some(periods)) = earlier.groupings.last()
             && reduced == [periods]
             && keyed.is_none()
+            && earlier.shuffle.series_axis.is_none()
             && self.joins(grouped.as_ref(), periods)
         {
             let groupings = earlier.groupings.iter().chain([grouped]).cloned().collect();
             return self.on_tile(earlier.shuffle.clone(), groupings);
+        }
+        if let Some(OnTile { shuffle, groupings }) = self.readable(*input)
+            && let Some(axis) = shuffle.series_axis.filter(|_| groupings.is_empty())
+            && [*time, shuffle.time] == [Some(axis); 2]
+            && reduced == [&self.graph.nodes[*input].axes[axis]]
+            && grouped.is_some()
+            && keyed.is_none()
+        {
+            // A tile of whole series has all their periods. Its first grouping keeps time.
+            return OnTile { shuffle: shuffle.clone(), groupings: vec![None, grouped.clone()] };
         }
         let shuffle = Shuffle {
             reader: self.resolve(*input),

@@ -44,7 +44,7 @@ pub(super) fn build(
     shuffle: &Shuffle,
     targets: &mut [Target],
 ) -> Result<(Program, Vec<Grouping>), InvalidRequest> {
-    if placements.shuffle_of(targets[0].node).is_none() {
+    if placements.shuffle_of(targets[0].node) != Some(shuffle) {
         return Ok((gather(), Vec::new()));
     }
     if let Some(call) = &shuffle.function {
@@ -63,7 +63,7 @@ pub(super) fn build(
         graph,
         placements,
         program: Program::default(),
-        groupings: Vec::new(),
+        groupings: Vec::from_iter(shuffle.series_axis.map(|_| &[][..])),
         numbers: BTreeMap::new(),
         // Gathered elements are the first array.
         arrays: usize::from(shuffle.series_axis.is_some()),

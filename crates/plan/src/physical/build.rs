@@ -284,7 +284,13 @@ impl<'a> StageBuilder<'a> {
             let folded = pipeline.fold().map(|_| tiling.tiles.longest());
             let own = tiling.groups.as_ref().map(|groups| groups.per_tile).or(folded);
             let own = keyed.or(own.filter(|_| is_intermediate));
-            groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
+            let keeps_time = tiling.groups.is_none();
+            groupings(tiling)
+                .iter()
+                .skip(keeps_time.into())
+                .map(|grouping| grouping.in_tiles.longest())
+                .max()
+                .or(own)
         };
         let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
         let (reduces, has_tile_ops) =

@@ -85,7 +85,10 @@ impl<'a> Groupings<'a> {
                 Some(axis) => {
                     (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
                 }
-                None => (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(1, 1)),
+                None => {
+                    let cells = if self.stage.is_reduced[time] { 1 } else { length(reduced) };
+                    (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(cells, cells))
+                }
             };
             let reduces_cells = grouping.of_cells.is_some();
             TimeGrouping { reduces_cells, first: reduced.start, extents, in_tiles }

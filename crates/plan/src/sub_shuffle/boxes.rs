@@ -107,15 +107,19 @@ fn chunks_of(grid: &GridSteps, input: &PipelineInput) -> impl Iterator<Item = Ve
 }
 
 /// For each of `inputs`, the `slices` with boxes of that input's own chunks as their input chunks.
-/// Along an axis that it lacks, an input is repeated in the chunks of the first that has the axis.
+/// Along an axis that it lacks, an input is repeated in the shortest chunks that any input has there.
 ///
 /// A batch has as many boxes as would fit if all were the largest. So all are made about that large,
 /// or a batch would be one map, and send each tile a few values.
 pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<AxisSlice>> {
     let chunks = |input: &PipelineInput| -> Vec<Vec<u64>> {
         let along = |(axis, slice): (usize, &AxisSlice)| {
-            let mut axes = input.axes.iter().chain(inputs.iter().flat_map(|other| &other.axes));
-            let Some(own) = axes.find(|own| own.along == Some(axis)) else { return vec![1] };
+            let is_along = |own: &&InputAxis| own.along == Some(axis);
+            let others = inputs.iter().flat_map(|other| &other.axes).filter(is_along);
+            let shortest = || others.min_by_key(|own| own.longest_chunk());
+            let Some(own) = input.axes.iter().find(is_along).or_else(shortest) else {
+                return vec![1];
+            };
             let wanted = own.shifted(&slice.indices);
             let clipped = |chunk| {
                 let stored = own.stored(&(chunk..chunk + 1));

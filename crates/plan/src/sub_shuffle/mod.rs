@@ -179,7 +179,9 @@ impl SubShuffle {
         let mut groupings =
             self.slices[axis].groupings.iter().map(|grouping| apply(grouping, &tile, axis));
         let first = groupings.next().expect("the axis has groupings");
-        Tile { further: groupings.collect(), ..first }
+        let further = groupings.collect();
+        // In tiles of whole series, the first grouping keeps time.
+        Tile { further, ..if self.slices[axis].groups.is_some() { first } else { tile } }
     }
 
     /// The number of shards.

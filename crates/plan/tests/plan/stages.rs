@@ -121,7 +121,7 @@ fn a_step_that_is_spelled_twice_or_selected_from_is_computed_once() {
         by(6, "sum", "year"),
     ];
     let expected =
-        ["u | max/day |  | 0.0", "0.0 | median/null |  | 1.0", "0.0 1.0 | sum/year |  | u u_count"];
+        ["u |  |  | 0.0", "0.0 | median/null |  | 1.0", "0.0 1.0 | sum/year |  | u u_count"];
     assert_eq!(outline(&operators, &[7]), expected);
 }
 
