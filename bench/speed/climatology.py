@@ -213,7 +213,9 @@ def main():
     add("--folder", type=Path, default="/dev/shm/climatology", help="for the archives")
     add("--grid", type=int, nargs=2, default=(128, 144), help="of the hourly archives")
     add("--years", type=int, default=30, help="fewer, for a trial")
-    add("--jobs", nargs="+", default=[job for job in JOBS if "typed" not in job], choices=list(JOBS))
+    add(
+        "--jobs", nargs="+", default=[job for job in JOBS if "typed" not in job], choices=list(JOBS)
+    )
     add("--days", type=int, nargs="+", default=(183, 366), help="in a task of Dask")
     add("--cells", type=int, nargs="+", default=(288,), help="in a block that xclim is given")
     add("--codec", default="blosc", help="of Gridshift's results; Dask's is Blosc too")

@@ -78,7 +78,9 @@ def test_a_tail_of_short_windows_in_any_layout(cluster, tmp_path, level, dims, o
 @pytest.mark.parametrize("freq", ["YS", "QS-DEC"])
 def test_periods_of_a_series_are_taken_on_its_tiles(cluster, days, daily, tmp_path, chunks, freq):
     def spread(t2m):
-        periods = t2m.sel(time=slice("2015-02-10", None)).ffill("time").resample(time=freq)
+        periods = (
+            t2m.astype("f8").sel(time=slice("2015-02-10", None)).cumsum("time").resample(time=freq)
+        )
         return periods.max() - periods.min()
 
     lazy = spread(gridshift.source(daily).t2m).chunk(chunks)

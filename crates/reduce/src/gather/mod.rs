@@ -42,3 +42,39 @@ pub(crate) fn assemble(
     checked.pass(|blocks| blocks.iter().try_for_each(|block| place(block)))?;
     Ok(valid)
 }
+
+/// Where each row of `row_len` elements lies in the blocks, and the number of valid elements. `None`
+/// unless the blocks are in memory, and no row is spread over several pieces.
+pub(crate) fn find_rows<'a>(
+    decoder: &ValueDecoder,
+    cells: &Cells,
+    checked: &mut CheckedBlocks<'_, 'a>,
+    row_len: usize,
+) -> Result<Option<(Vec<&'a [u8]>, u64)>, Error> {
+    let (Some(blocks), width) = (checked.resident()?, decoder.element_bytes()) else {
+        return Ok(None);
+    };
+    let (mut rows, mut valid) = (vec![&[][..]; cells.count / row_len], 0);
+    for block in blocks {
+        let BlockBody::Plain { pieces, elements } = Block::parse(block, width)?.body else {
+            return Ok(None);
+        };
+        let mut are_whole = true;
+        pieces.for_each(cells, |piece, _, start| {
+            let (corner, walk) = cells.walk_result(piece);
+            are_whole &= corner % row_len == 0 && walk.run.len % row_len == 0;
+            if are_whole {
+                walk.for_each_run(start, corner, |from, to| {
+                    let run =
+                        elements[from * width..][..walk.run.len * width].chunks(row_len * width);
+                    rows[to / row_len..].iter_mut().zip(run).for_each(|(row, own)| *row = own);
+                });
+            }
+        })?;
+        if !are_whole {
+            return Ok(None);
+        }
+        valid += decoder.count_valid(elements);
+    }
+    Ok(rows.iter().all(|row| !row.is_empty()).then_some((rows, valid)))
+}

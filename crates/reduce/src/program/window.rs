@@ -6,8 +6,8 @@
 //!   group b       ─────────       ─────────
 //! ```
 //!
-//! Each element is sent once. The owner gathers the tile, and then reduces the windows of one group
-//! after another with an ordinary exchange.
+//! Each element is sent once. The owner sees the tile as a table, whose rows stay in their blocks if they
+//! came whole. Quantiles are selected there. Other reductions get a copy of one group's windows after another.
 
 use std::{ops::Range, sync::Arc};
 
@@ -17,8 +17,16 @@ use serde::{Deserialize, Serialize};
 use super::local::{self, unreduced};
 use crate::{
     BlockCodec, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error, Exchange,
-    ExchangeOptions, OutputArray, Received, TileCosts, TileCounts, block::check::CHECK_BYTES,
-    output::fill, output_arrays,
+    ExchangeOptions, OutputArray, Received, TileCosts, TileCounts,
+    block::{
+        check::{CHECK_BYTES, CheckedBlocks},
+        coverage::BoundsHistory,
+    },
+    gather::{assemble, find_rows},
+    layout::cells::Cells,
+    output::fill,
+    output_arrays,
+    values::decode::ValueDecoder,
 };
 
 /// The size of the windows that are reduced at once. With their copies they fit a second-level cache.
@@ -48,12 +56,10 @@ impl Window {
 /// A gathered tile that is reduced only along its keyed axis, and the elements of each of its groups.
 #[derive(Clone, Copy)]
 pub struct WindowTable<'a> {
-    /// A table for each index of the axes before the keyed one.
-    pub elements: &'a [u8],
+    /// The elements of the axes after the keyed one, for each index of the others in C order.
+    pub rows: &'a [&'a [u8]],
     /// The length of the keyed axis.
-    pub rows: usize,
-    /// The number of elements in a row.
-    pub row_cells: usize,
+    pub len: usize,
     /// The neighbours that each member stands for.
     pub window: Window,
     /// The rows of each group, without their neighbours.
@@ -67,6 +73,7 @@ pub(super) struct Windowed {
     /// Reduces the windows of one group.
     reduce: Arc<dyn Exchange>,
     arrays: Vec<OutputArray>,
+    decoder: ValueDecoder,
     element_bytes: u64,
 }
 
@@ -78,6 +85,7 @@ impl Windowed {
             gather: Computation::new(encoding, &[]).exchange(ExchangeOptions::default()),
             reduce: computation.exchange(ExchangeOptions::default()),
             arrays: output_arrays(reductions, encoding),
+            decoder: ValueDecoder::new(encoding, false),
             element_bytes: encoding.dtype.bytes() as u64,
         }
     }
@@ -96,15 +104,16 @@ impl Windowed {
         let elements = tile.region.elements().saturating_add(group.region.elements());
         let lists =
             (tile.region.shape()[keyed_axis(tile)] + tile.chunk_shape[keyed_axis(tile)]) * 32;
+        let rows = product(tile.region.shape()[..=keyed_axis(tile)].iter().copied().chain([16]));
         let results: u64 = self.arrays.iter().map(|array| array.chunk_bytes(&group)).sum();
-        elements.saturating_mul(self.element_bytes).saturating_add(lists + results)
+        elements.saturating_mul(self.element_bytes).saturating_add(lists + rows + results)
     }
 
-    /// Writes the results of each group of `tile`, from its `gathered` elements.
+    /// Writes the results of each group of `tile`, from the `rows` of its table.
     fn reduce_groups(
         &self,
         tile: &Tile,
-        gathered: &[u8],
+        rows: &[&[u8]],
         work_bytes: u64,
         out: &mut [&mut [u8]],
     ) -> Result<(), Error> {
@@ -115,14 +124,7 @@ impl Windowed {
 
         let (shape, window) = (tile.region.shape(), self.window);
         let is_reduced = |at: usize| at != *axis && tile.groups[at].is_some() && shape[at] > 1;
-        let (rows, row_cells) = (shape[*axis] as usize, product(shape[axis + 1..].iter().copied()));
-        let table = WindowTable {
-            elements: gathered,
-            rows,
-            row_cells: row_cells as usize,
-            window,
-            members: &members,
-        };
+        let table = WindowTable { rows, len: shape[*axis] as usize, window, members: &members };
         if !(0..shape.len()).any(is_reduced)
             && let Some(reduced) = self.reduce.reduce_windows(tile, &table, work_bytes, out)
         {
@@ -135,7 +137,7 @@ impl Windowed {
     fn reduce_through_blocks(
         &self,
         tile: &Tile,
-        &WindowTable { elements: gathered, members, .. }: &WindowTable,
+        &WindowTable { rows: table, members, .. }: &WindowTable,
         work_bytes: u64,
         out: &mut [&mut [u8]],
     ) -> Result<(), Error> {
@@ -164,8 +166,8 @@ impl Windowed {
             for (number, members) in members.iter().enumerate() {
                 let windows = || members.iter().flat_map(|&at| self.window.around(at, len));
                 let pieces = || {
-                    gathered.chunks(len as usize * row_bytes).flat_map(|series| {
-                        windows().map(|at| &series[at as usize * row_bytes..][portion(row_bytes)])
+                    table.chunks(len as usize).flat_map(|series| {
+                        windows().map(|at| &series[at as usize][portion(row_bytes)])
                     })
                 };
                 let group = one_group(&strip, *axis, windows().count() as u64);
@@ -262,11 +264,20 @@ impl BlockReceiver for Receiver<'_> {
     ) -> Result<TileCounts, Error> {
         let Self { exchange, tile } = self;
         let work_bytes = received.work_bytes.saturating_sub(exchange.held_bytes(tile));
-        let mut gathered = local::zeroed(tile.region.elements() * exchange.element_bytes);
-        let received = Received { work_bytes: CHECK_BYTES, ..received };
-        let gather = exchange.gather.receiver(&unreduced(tile));
-        let counts = gather.finish(received, expected, &mut [&mut gathered])?;
-        exchange.reduce_groups(tile, &gathered, work_bytes, out)?;
-        Ok(counts)
+        let (decoder, cells) = (&exchange.decoder, &Cells::new(&unreduced(tile)));
+        let expected = Some((expected, BoundsHistory::default()));
+        let checked =
+            &mut CheckedBlocks::new(received.blocks, cells, decoder.element_bytes(), expected);
+        let row_len = product(tile.region.shape()[keyed_axis(tile) + 1..].iter().copied()) as usize;
+        let mut gathered;
+        let (rows, valid) = if let Some(found) = find_rows(decoder, cells, checked, row_len)? {
+            found
+        } else {
+            gathered = local::zeroed(tile.region.elements() * exchange.element_bytes);
+            let valid = assemble(decoder, cells, checked, &mut gathered)?;
+            (gathered.chunks(row_len * decoder.element_bytes()).collect(), valid)
+        };
+        exchange.reduce_groups(tile, &rows, work_bytes, out)?;
+        Ok(TileCounts { elements: checked.totals()?.1.elements, valid })
     }
 }

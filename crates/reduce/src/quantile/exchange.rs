@@ -265,7 +265,9 @@ impl Exchange for OrderStatistics {
     ) -> Option<Result<TileCounts, Error>> {
         let (Self { quantiles, decoder, outputs, .. }, cells) = (self, &Cells::new(tile));
         // The tile does not know how many elements a window has.
-        if table.row_cells < LANES || outputs.min_count == MinCount::All {
+        if table.rows[0].len() < LANES * decoder.element_bytes()
+            || outputs.min_count == MinCount::All
+        {
             return None;
         }
         let work_bytes = work_bytes as usize;

@@ -57,9 +57,9 @@ proptest! {
         let mut run = Run::plain(&case);
         let expected = run.finish().unwrap();
         let stored = |bits: &u64| bits.to_le_bytes().into_iter().take(encoding.dtype.bytes());
-        let (elements, members) = (&bits.iter().flat_map(stored).collect::<Vec<_>>(), &members);
-        let (rows, row_cells) = (rows as usize, cells as usize);
-        let table = WindowTable { elements, rows, row_cells, window, members };
+        let elements: Vec<_> = bits.iter().flat_map(stored).collect();
+        let all: Vec<_> = elements.chunks(elements.len() / rows as usize).collect();
+        let table = WindowTable { rows: &all, len: all.len(), window, members: &members };
         for isa in InstructionSet::available() {
             run.isa = isa;
             assert_eq!(run.finish_windows(&table).unwrap(), expected);
