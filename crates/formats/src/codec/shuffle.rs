@@ -47,8 +47,8 @@ pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) 
     after.copy_from_slice(rest);
     match element_bytes {
         2 => interleave::<2>(planes, elements),
-        4 => interleave::<4>(planes, elements),
-        8 => interleave::<8>(planes, elements),
+        4 => interleave_wide::<4>(planes, elements),
+        8 => interleave_wide::<8>(planes, elements),
         _ => {
             for (at, element) in elements.chunks_exact_mut(element_bytes).enumerate() {
                 let bytes = planes[at..].iter().step_by(count);
@@ -58,7 +58,24 @@ pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) 
     }
 }
 
+/// [`interleave`] with AVX2 if the processor has it, which is twice as fast for these sizes.
+fn interleave_wide<const N: usize>(planes: &[u8], into: &mut [u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn avx2<const N: usize>(planes: &[u8], into: &mut [u8]) {
+            interleave::<N>(planes, into);
+        }
+        #[allow(unsafe_code)]
+        // SAFETY: the feature was just detected.
+        return unsafe { avx2::<N>(planes, into) };
+    }
+    interleave::<N>(planes, into);
+}
+
 /// [`unshuffle`] for elements of `N` bytes, written so that the compiler vectorises it.
+#[expect(clippy::inline_always, reason = "it is compiled for its caller's instruction set")]
+#[inline(always)]
 fn interleave<const N: usize>(planes: &[u8], into: &mut [u8]) {
     let elements = into.as_chunks_mut::<N>().0;
     let count = elements.len();

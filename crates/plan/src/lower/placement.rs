@@ -182,9 +182,11 @@ impl<'a> Placements<'a> {
             && [*time, shuffle.time] == [Some(axis); 2]
             && reduced == [&self.graph.nodes[*input].axes[axis]]
             && grouped.is_some()
+            && !aggregate.reduction.spec().is_order_statistic()
             && keyed.is_none()
         {
-            // A tile of whole series has all their periods. Its first grouping keeps time.
+            // A tile of whole series has all their periods. Its first grouping keeps time. A quantile
+            // would need one more copy of the tile, and so a larger node (journal 161).
             return OnTile { shuffle: shuffle.clone(), groupings: vec![None, grouped.clone()] };
         }
         let shuffle = Shuffle {

@@ -13,7 +13,7 @@ use super::{RankQueries, ResultQueries, Selection};
 use crate::{
     Error, WindowTable,
     output::ResultWriter,
-    simd::{prefetch, vectorised},
+    simd::{LANES, Lanes, prefetch, vectorised},
     values::key::SortKey,
 };
 
@@ -149,7 +149,7 @@ impl<K: SortKey> TopKeys<K> {
             for pair in self.keys.chunks_exact_mut(2 << power) {
                 let (upper, lower) = pair.split_at_mut(1 << power);
                 for (upper, lower) in upper.iter_mut().zip(lower.iter_mut().rev()) {
-                    order(&mut upper.0, &mut lower.0);
+                    upper.order(lower);
                 }
                 sort_bitonic(upper);
                 sort_bitonic(lower);
@@ -164,8 +164,8 @@ impl<K: SortKey> TopKeys<K> {
             *valid += more;
         }
         for (own, other) in self.keys.iter_mut().zip(other.keys.iter().rev()) {
-            for (own, &other) in own.0.iter_mut().zip(&other.0) {
-                *own = (*own).max(other);
+            for (own, other) in own.vectors().zip(other.0.as_chunks::<LANES>().0) {
+                order(own, &mut { *other });
             }
         }
         sort_bitonic(&mut self.keys);
@@ -179,7 +179,7 @@ fn sort_bitonic<K: SortKey>(rows: &mut [Row<K>]) {
         for pair in rows.chunks_exact_mut(2 << power) {
             let (upper, lower) = pair.split_at_mut(1 << power);
             for (upper, lower) in upper.iter_mut().zip(lower) {
-                order(&mut upper.0, &mut lower.0);
+                upper.order(lower);
             }
         }
     }
@@ -227,10 +227,27 @@ fn order_pairs<K: SortKey, const MASK: usize>(column: &mut [K; BLOCK_ROWS]) {
     }
 }
 
-/// Puts each cell's greater key into `upper`, and its lesser one into `lower`.
-#[inline(always)]
-fn order<K: SortKey>(upper: &mut [K], lower: &mut [K]) {
-    for (upper, lower) in upper.iter_mut().zip(lower) {
-        (*upper, *lower) = ((*upper).max(*lower), (*upper).min(*lower));
+impl<K: SortKey> Row<K> {
+    #[inline(always)]
+    fn vectors(&mut self) -> impl Iterator<Item = &mut Lanes<K>> {
+        self.0.as_chunks_mut().0.iter_mut()
     }
+
+    /// Keeps each cell's greater key, and leaves its lesser one in `lower`.
+    #[inline(always)]
+    fn order(&mut self, lower: &mut Self) {
+        for (upper, lower) in self.vectors().zip(lower.vectors()) {
+            order(upper, lower);
+        }
+    }
+}
+
+/// Like [`Row::order`]. Both vectors are loaded first, or the compiler would fear that they overlap.
+#[inline(always)]
+fn order<K: SortKey>(upper: &mut Lanes<K>, lower: &mut Lanes<K>) {
+    let (mut greater, mut lesser) = (*upper, *lower);
+    for (greater, lesser) in greater.iter_mut().zip(&mut lesser) {
+        (*greater, *lesser) = ((*greater).max(*lesser), (*greater).min(*lesser));
+    }
+    (*upper, *lower) = (greater, lesser);
 }
