@@ -46,7 +46,7 @@ class Periods:
         return self._without_partial(ones.where(in_first, others))
 
     def _sums(self, part: DataArray) -> tuple[DataArray, xr.DataArray]:
-        """The sum of `part` in each period, and whether it has days there. If not, it is any sum."""
+        """The sum of `part` in each period, and whether it has days there, or else any sum."""
         sums, labels = part.resample(time=self.freq).sum(skipna=self.skipna), self.days["time"]
         if (places := sums.indexes["time"].get_indexer(labels.to_index())).min() < 0:
             sums = sums.isel(time=places.clip(0)).assign_coords(time=labels)

@@ -43,14 +43,17 @@ pub(crate) fn assemble(
     Ok(valid)
 }
 
-/// Where each row of `row_len` elements lies in the blocks, and the number of valid elements. `None`
-/// unless the blocks are in memory, and no row is spread over several pieces.
+/// The rows of a tile, and the number of their valid elements.
+type Rows<'a> = (Vec<&'a [u8]>, u64);
+
+/// Where each row of `row_len` elements lies in the blocks.
+/// `None` unless the blocks are in memory, and no row is spread over several pieces.
 pub(crate) fn find_rows<'a>(
     decoder: &ValueDecoder,
     cells: &Cells,
     checked: &mut CheckedBlocks<'_, 'a>,
     row_len: usize,
-) -> Result<Option<(Vec<&'a [u8]>, u64)>, Error> {
+) -> Result<Option<Rows<'a>>, Error> {
     let (Some(blocks), width) = (checked.resident()?, decoder.element_bytes()) else {
         return Ok(None);
     };
