@@ -81,14 +81,11 @@ impl<'a> Groupings<'a> {
         };
         let on_tiles = |grouping: &Grouping| {
             let reduced = &grouping.of_cells.as_ref().unwrap_or(&self.stage.axes[time]).range;
-            let (extents, in_tiles) = match &grouping.periods {
-                Some(axis) => {
-                    (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
-                }
-                None => {
-                    let cells = if self.stage.is_reduced[time] { 1 } else { length(reduced) };
-                    (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(cells, cells))
-                }
+            let (extents, in_tiles) = if let Some(axis) = &grouping.periods {
+                (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
+            } else {
+                let cells = if self.stage.is_reduced[time] { 1 } else { length(reduced) };
+                (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(cells, cells))
             };
             let reduces_cells = grouping.of_cells.is_some();
             TimeGrouping { reduces_cells, first: reduced.start, extents, in_tiles }
