@@ -47,6 +47,9 @@ def libraries(tmp_path_factory):
         "ds.t.weighted(cos).std(['lat', 'lon']) + ds.t.weighted(ds.area).var('lon')",
         "ds.t - lib.polyval(ds.time, ds.t.polyfit('time', 1).polyfit_coefficients)",
         "ds.t.groupby('time.year').max() * xr.DataArray([2, 3], {'year': [2019, 2020]})",
+        "ds.t.groupby('time.year').max().assign_coords(year=[1, 2])",
+        "ds.t.groupby('time.year').max().isel(year=xr.DataArray([1, 0, 1], dims='n'))",
+        "ds.t.groupby('time.year').max().weighted(xr.DataArray([2, 3], dims='year')).mean('year')",
     ],
 )
 def test_the_answer_is_xarrays(libraries, cluster, tmp_path, code):

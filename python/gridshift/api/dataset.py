@@ -114,6 +114,8 @@ class Lazy(Shorthands):
             raise RequestRefused("the weights must be a DataArray that has a dimension")
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
+        if "year" in weights.dims:
+            self, weights = self._with_numbered_years(), as_lazy(weights)._with_numbered_years()
         operand = as_lazy(weights)._operand("")
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:

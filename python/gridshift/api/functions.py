@@ -37,6 +37,8 @@ def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: D
     a, b = as_lazy(a), as_lazy(b)
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
         raise RequestRefused(f"{function['name']} takes two DataArrays")
+    if "year" in a.dims and "year" in b.dims:
+        a, b = a._with_numbered_years(), b._with_numbered_years()
     product: DataArray = a * b
     how = Aggregate([function], product._reduced_dims(dim))
     return product._changed(lambda *_: reduce_pair(a._operand(""), b._operand(""), how))

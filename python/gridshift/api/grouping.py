@@ -21,7 +21,6 @@ from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.regions import cells_of
 from gridshift.api.selections import Selections
-from gridshift.api.take import Take
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
@@ -77,17 +76,8 @@ class Groupable(Selections, Reductions):
         (dim,) = dims
         if not all(isinstance(key, str) for _, key in keys):  # A given key goes by position.
             self._check_positions_agree([dim])
-            self = self._pinned([dim])
+            self = (self._with_numbered_years() if dim == "year" else self)._pinned([dim])
         return GroupBy(self, dim, Grouping(self._stored(dim), {"keys": [key for _, key in keys]}))
-
-    def _with_numbered_years(self) -> Self:
-        """The same array, in which the years of a `groupby` are numbers to the engine too."""
-        if (stored := self._stored("year")) == "year":
-            return self
-        years = self._coordinate("year")
-        take = Take("year", {stored: np.arange(years.size)}, years)
-        # Labelling the points once more drops the dates that they were taken from.
-        return self._pinned(["year"])._take_stored(take).assign_coords(year=years)
 
     def _with_last(self, dim: str) -> Self:
         """The same array with `dim` as its last dimension, where xarray's `stack` puts one."""

@@ -81,8 +81,18 @@ class Selections(Computation, Elementwise):
                 )
             labelled = xr.DataArray(labels, dims=dim, attrs=getattr(labels, "attrs", None))
             self._check_positions_agree([dim])
+            self = self._with_numbered_years() if dim == "year" else self
             self = self._pinned([dim])._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
         return self
+
+    def _with_numbered_years(self) -> Self:
+        """The same array, in which the years of a `groupby` are numbers to the engine too."""
+        if (stored := self._stored("year")) == "year":
+            return self
+        years = self._coordinate("year")
+        take = Take("year", {stored: np.arange(years.size)}, years)
+        # Labelling the points once more drops the dates that they were taken from.
+        return self._pinned(["year"])._take_stored(take).assign_coords(year=years)
 
     def _take_as(
         self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False
@@ -113,6 +123,8 @@ class Selections(Computation, Elementwise):
                 )
 
     def _take(self, take: Take) -> Self:
+        if take.dim != "year" and "year" in take.positions:
+            self = self._with_numbered_years()
         positions = {self._stored(shown): own for shown, own in take.positions.items()}
         dim = self._stored(take.dim) if take.dim in take.positions else take.dim
         return self._take_stored(replace(take, dim=dim, positions=positions))
