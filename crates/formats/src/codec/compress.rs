@@ -63,6 +63,10 @@ pub(crate) fn overhead_bytes(codec: Codec, chunk_bytes: u64) -> u64 {
         }
         Codec::Gzip(_) => MIB,
         // Blosc's safe interface returns a buffer of its own. It works on blocks of up to 2 MiB.
+        // LZ4 needs three blocks and a small table, where the other compressors have large ones.
+        Codec::Blosc(BloscCompressor::Lz4, _) => {
+            bound(codec, chunk_bytes) + 3 * chunk_bytes.min(2 * MIB) + MIB
+        }
         Codec::Blosc(..) => bound(codec, chunk_bytes) + 48 * MIB,
     }
 }

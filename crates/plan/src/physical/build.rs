@@ -21,7 +21,7 @@ use crate::{
     },
     logical::operator::Write,
     lower::{LoweredInput, LoweredStage, Target, mean_seconds},
-    options::{AbsentChunks, ChunkSize, Layout},
+    options::{AbsentChunks, BloscCompressor, ChunkSize, Codec, Layout},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::TimeGrouping,
 };
@@ -108,7 +108,7 @@ impl<'a> StageBuilder<'a> {
             pipeline,
             roles: requests.iter().map(|request| request.role).collect(),
             outputs: Vec::new(),
-            codec: self.write.codec,
+            codec: self.codec(lowered, &axes),
             ascending: lowered.axes.iter().map(ascends).collect(),
             by: groupings.descriptions(),
             times: requests[order[0]].times.cloned(),
@@ -119,6 +119,19 @@ impl<'a> StageBuilder<'a> {
         let copies = self.add_outputs(&mut stage, lowered);
         self.stages.push(stage);
         Ok(copies)
+    }
+
+    /// The codec of the outputs of `stage`. Nobody sees intermediate files, and shuffled LZ4 is far
+    /// faster than zstd (journal 166). But Blosc cannot be streamed, as large or gathered tiles are.
+    fn codec(&self, stage: &LoweredStage, axes: &[AxisPlan]) -> Codec {
+        const MAX_BLOSC_CELLS: u64 = 1 << 22;
+        let is_intermediate = stage.targets.iter().all(|target| target.written.is_none());
+        let computes = !stage.program.branches.is_empty() || !stage.program.tile_ops.is_empty();
+        let cells = product(axes.iter().map(|axis| axis.tile_cells(0).longest()));
+        if is_intermediate && computes && cells <= MAX_BLOSC_CELLS {
+            return Codec::Blosc(BloscCompressor::Lz4, 5);
+        }
+        self.write.codec
     }
 
     /// The reader of `stage`, with the stage that is left to shuffle, and the grid of its input chunks.
