@@ -30,6 +30,9 @@ const DEFAULT_TILE_CELLS: u64 = 75 * 75;
 
 /// A reduced series with no more tiles than this is left as it is.
 const MAX_SERIES_TILES: u64 = 1000;
+/// The same for a series that is made from an earlier stage's results, as a weighted mean is. Python takes a
+/// millisecond to read each chunk, which is longer than such a tile takes to compute (journal 166).
+const MAX_LATER_SERIES_TILES: u64 = 64;
 /// Tiles of anomalies grow to this many cells, 1 MiB of `float64`. The stage has few sub-shuffles, so
 /// each would otherwise commit a great many small files (journal 131).
 const MIN_MAPPED_TILE_CELLS: u64 = 1 << 17;
@@ -119,7 +122,8 @@ pub(super) fn tile(
         let cell_limit = inner_cells.min(function_cells(requests, rules));
         shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
         let cells = if rules.is_intermediate { MIN_MAPPED_TILE_CELLS } else { DEFAULT_TILE_CELLS };
-        lengthen_series(requests, &mut tilings, rules.element_bytes, cells, MAX_SERIES_TILES);
+        let max_tiles = if rules.maps_results { MAX_LATER_SERIES_TILES } else { MAX_SERIES_TILES };
+        lengthen_series(requests, &mut tilings, rules.element_bytes, cells, max_tiles);
     } else if rules.maps_results || rules.has_gaps {
         lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
     } else if requests.iter().any(AxisRequest::is_cropped) {
