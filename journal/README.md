@@ -135,6 +135,8 @@ Entries up to 051 use words that have since been replaced: see the
 - [137](137-weights-and-runs.md) Weighted means in one read, and run lengths as bitmaps
 - [138](138-the-bootstrap.md) The bootstrap of TX90p as a function of a series
 - [165](165-what-positions-meant.md) A plan says what its positions meant, and longer requests with a token
+- [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
+- [167](167-everyday-use.md) Everyday use: what did not work as typed
 - [140](140-functions-in-the-plan.md) A user's function ends a stage
 - [141](141-python-children.md) Python children, their memory and their end
 - [142](142-the-same-function.md) Telling whether a function is the same

@@ -108,8 +108,8 @@ def test_a_complete_job_commits_though_its_intermediate_files_cannot_be_listed(j
 
 def reverse_values(file):
     """Leaves a valid chunk of the same length, but with other values."""
-    values = np.frombuffer(numcodecs.Zstd().decode(file.read_bytes()), "f8")
-    forged = numcodecs.Zstd(level=1).encode(values[::-1].copy())
+    values = np.frombuffer(numcodecs.Blosc().decode(file.read_bytes()), "f8")
+    forged = numcodecs.Blosc("lz4", 5, numcodecs.Blosc.SHUFFLE).encode(values[::-1].copy())
     assert len(forged) == file.stat().st_size
     file.write_bytes(forged)
 
