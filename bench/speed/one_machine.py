@@ -52,7 +52,8 @@ def ready_gridshift(job: str, source: Path, home: Path, codec: str, nodes=1, use
             lambda: gridshift(*run),
         )
     finally:
-        gridshift("down", cluster)
+        # In 60cf308, `down` fails if the node has stopped before it replies.
+        gridshift("down", cluster, status=None)
 
 
 @contextlib.contextmanager
