@@ -23,7 +23,7 @@ define_events! {
         node: String,
         /// How the coordinator knew that the node was gone.
         cause: DepartureCause,
-    } => DEBUG, "node_departed", "a node has left the cluster";
+    } => INFO, "node_departed", "a node has left the cluster";
 
     /// The coordinator has planned a job and saved its record.
     JobAccepted {
@@ -75,7 +75,7 @@ define_events! {
     LeaderFailed {
         /// The leader's node id.
         node: String,
-    } => DEBUG, "leader_failed", "a leader has failed";
+    } => WARN, "leader_failed", "a leader has failed";
 
     /// A failure was charged to a job's retry budget.
     RetryCharged {
@@ -208,6 +208,15 @@ define_events! {
         /// The member's own error, if it reported one.
         error: Option<String>,
     } => WARN, "member_excluded", "a member's work is being moved to other nodes";
+
+    /// A member has not reported within the peer timeout. The leader moves its work to the others,
+    /// and gives it new work once it reports again.
+    MemberSilent {
+        /// The member's node id.
+        node: String,
+        /// The member's address.
+        address: String,
+    } => WARN, "member_silent", "a member has stopped reporting, so its work is being moved to other nodes";
 
     /// A member crashed while it was reading a batch, which is now suspected of being poison input.
     ReaderCrashed {

@@ -212,7 +212,11 @@ impl Members {
             if was_paused {
                 member.last_report_at = now;
             }
-            member.is_silent |= now - member.last_report_at > self.timeouts.peer();
+            if !member.is_silent && now - member.last_report_at > self.timeouts.peer() {
+                member.is_silent = true;
+                let Peer { id, address } = &member.peer;
+                Event::MemberSilent { node: id.to_string(), address: address.to_string() }.emit();
+            }
         }
     }
 

@@ -130,10 +130,11 @@ impl Leader {
         if receipts.is_empty() {
             return;
         }
+        let staged: BTreeSet<u32> = receipts.iter().map(|receipt| receipt.shard).collect();
         for receipt in receipts {
             self.receipts.entry(receipt.shard).or_insert(receipt);
         }
-        self.keep_shards(|leader, _, shard| !leader.receipts.contains_key(&shard));
+        self.keep_shards(|_, _, shard| !staged.contains(&shard));
     }
 
     /// Keeps the owned shards for which `keep(leader, ownership's number, shard)` holds, and says
