@@ -110,8 +110,9 @@ impl Offer {
         let fits_scratch = total.tile_bytes <= usable(self.capacity.scratch_bytes);
         // A committing attempt goes on if its leader fails. If its minimum then left no memory for a
         // shard, both attempts would wait for ever (journal 113).
+        let beyond = if gridshift_shuffle::switch("JOINT", 0.0) > 0.0 { total.tile_bytes.saturating_sub(usable(self.capacity.scratch_bytes)) } else { u64::MAX };
         let (in_memory_bytes, kept_bytes) =
-            if fits_scratch { (0, 0) } else { (total.max_in_memory_bytes, self.committing_bytes) };
+            if fits_scratch { (0, 0) } else { (total.max_in_memory_bytes.min(beyond), self.committing_bytes) };
         let needed_bytes = total.min_memory_bytes + in_memory_bytes + kept_bytes;
         self.allocated.min_memory_bytes + kept_bytes == 0
             || needed_bytes <= usable(self.capacity.usable_bytes())

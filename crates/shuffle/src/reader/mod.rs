@@ -26,7 +26,7 @@ mod trial;
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
-use gridshift_runtime::Peer;
+use gridshift_runtime::{Peer, Reservation};
 use gridshift_storage::Costs;
 use gridshift_timing::Activity;
 use tokio::sync::{RwLock, Semaphore, watch};
@@ -72,6 +72,8 @@ pub(crate) struct Reader {
     /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
     /// holds it alone.
     reading: RwLock<()>,
+    window: Arc<Semaphore>,
+    written: std::sync::atomic::AtomicU32,
 }
 
 impl Reader {
@@ -85,7 +87,10 @@ impl Reader {
             .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));
         let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
         let send_buffer = SendBuffer::new(context.worker.timeouts.max_send_linger());
+        let first = f64::from(budgets.capacity.threads) * crate::switch("W0", 1000.0);
         Self {
+            window: Arc::new(Semaphore::new(first as usize)),
+            written: 0.into(),
             sent_log: SentLog::new(&context),
             context,
             owner,
@@ -144,9 +149,23 @@ impl Reader {
         drop(with_others);
         match outcome {
             Ok((mut batch, _permits)) => {
+                if self.feedback.is_some() && !self.context.sizing().batching.has_long_batches() {
+                    let place = report_state.wait(Wait::Network, self.window.clone().acquire_owned()).await;
+                    in_flight.place.set(place.unwrap()).ok();
+                    let n = f64::from(self.written.fetch_add(1, std::sync::atomic::Ordering::Relaxed));
+                    let threads = f64::from(self.context.budgets.capacity.threads);
+                    let size = |n: f64| (n * crate::switch("GROW", 0.25)).min(crate::switch("WMAX", 8.0) * threads) as usize;
+                    if n >= threads && n < threads * (1.0 + crate::switch("POLL", 0.0)) && n % threads == 0.0 {
+                        self.poll(batch.routes.clone()).await;
+                    }
+                    self.window.add_permits(size(n + 1.0) - size(n));
+                }
                 let routes = self.routes.borrow().clone();
                 batch.reroute(&self.context, &read, routes);
                 self.write_frames(batch, &in_flight).await;
+                if crate::switch("WRITTEN", 0.0) > 0.0 && in_flight.place.get().is_some() {
+                    report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
+                }
             }
             Err(error) => report_state.fail(error),
         }
@@ -155,6 +174,27 @@ impl Reader {
             // The batch only waits for its frames to fill, so ask for another in its place.
             report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
         }
+    }
+
+    async fn poll(self: &Arc<Self>, routes: Arc<RoutingTable>) {
+        use futures::StreamExt;
+        let context = &self.context;
+        let mut all: Vec<_> = (0..routes.ownerships.len()).collect();
+        let first = context.scope.host().random() as usize % all.len().max(1);
+        all.rotate_left(first);
+        let routes = &routes;
+        futures::stream::iter(all).for_each_concurrent(128, |index| async move {
+            let ownership = &routes.ownerships[index];
+            let mut outgoing = self.new_frame(ownership).await;
+            for &shard in &ownership.shards {
+                for (tile, _) in context.sub_shuffle().shard(shard).tiles {
+                    if outgoing.frame.has_room_for(0) {
+                        outgoing.frame.push(|_| crate::wire::frame::BlockHeader { ownership: ownership.number, tile, number: u32::MAX - 1, ..Default::default() });
+                    }
+                }
+            }
+            self.send(&ownership.owner, ownership.number, outgoing.frame).await;
+        }).await;
     }
 
     /// Writes all blocks that are due for the rounds read so far. Full frames are sent at once.
@@ -173,20 +213,43 @@ impl Reader {
         // it more than it needs.
         self.owner.wait_for_feedback().await;
         while let Some(destination) = batch.next_destination(context) {
-            let mut outgoing = self.frame_for(&batch.routes.ownerships[destination]).await;
-            outgoing.batches.push(in_flight.clone());
-            let (reader, number) = (self.clone(), in_flight.batch);
+            let outgoing = self.frame_for(&batch.routes.ownerships[destination]).await;
+            let (reader, in_flight) = (self.clone(), in_flight.clone());
             let writing = context.compute(Activity::Filtering, move || {
-                reader.write_blocks(&mut batch, number, destination, &mut outgoing);
-                (batch, outgoing)
+                (reader.fill_frames(&mut batch, &in_flight, outgoing), batch)
             });
-            (batch, outgoing) = writing.await;
-            let is_full = outgoing.frame.block_bytes() >= context.sizing().frames.target_bytes;
-            if let Some(outgoing) = self.send_buffer.put(outgoing, is_full) {
+            let due;
+            (due, batch) = writing.await;
+            if let Some(outgoing) = due {
                 self.dispatch(outgoing).await;
             }
         }
         batch
+    }
+
+    /// Writes the next blocks of `batch` into `outgoing`, and goes on with other owners' frames for
+    /// as long as that needs no wait. Returns a frame that must be sent now. This blocks.
+    fn fill_frames(
+        &self,
+        batch: &mut Batch,
+        in_flight: &Arc<InFlightBatch>,
+        mut outgoing: OutgoingFrame,
+    ) -> Option<OutgoingFrame> {
+        let context = &*self.context;
+        let mut destination = batch.next_destination(context)?;
+        loop {
+            outgoing.batches.push(in_flight.clone());
+            self.write_blocks(batch, in_flight.batch, destination, &mut outgoing);
+            let is_full = outgoing.frame.block_bytes() as f64 >= context.sizing().frames.target_bytes as f64 * crate::switch("FULL", 1.0)
+                || self.feedback.is_some() && f64::from(self.written.load(std::sync::atomic::Ordering::Relaxed)) <= crate::switch("EARLY", -1.0);
+            if let Some(due) = self.send_buffer.put(outgoing, is_full) {
+                return Some(due);
+            }
+            if crate::switch("MULTI", 0.0) == 0.0 { return None; }
+            destination = batch.next_destination(context)?;
+            let ownership = &batch.routes.ownerships[destination];
+            outgoing = self.send_buffer.take(ownership.number).or_else(|| self.borrow_frame(ownership))?;
+        }
     }
 
     /// Adds the blocks of `batch`, which has this `number`, for `destination` to a frame, and keeps a
@@ -249,18 +312,23 @@ impl Reader {
     }
 
     async fn new_frame(&self, ownership: &Ownership) -> OutgoingFrame {
+        if let Some(outgoing) = self.borrow_frame(ownership) {
+            return outgoing;
+        }
         let (context, bytes) = (&self.context, self.context.sizing().frame_reservation_bytes());
-        let borrowed = context.budgets.optional_reservation(bytes);
-        let may_wait = borrowed.is_some();
-        let reservation = match borrowed {
-            Some(reservation) => reservation,
-            None => {
-                context
-                    .report_state
-                    .wait(Wait::Network, context.memory.outbound.reserve(bytes))
-                    .await
-            }
-        };
+        let reserving = context.memory.outbound.reserve(bytes);
+        self.frame_in(context.report_state.wait(Wait::Network, reserving).await, ownership)
+    }
+
+    /// A new frame in borrowed memory, if there is some to spare.
+    fn borrow_frame(&self, ownership: &Ownership) -> Option<OutgoingFrame> {
+        let (context, bytes) = (&self.context, self.context.sizing().frame_reservation_bytes());
+        let reservation = context.budgets.optional_reservation(bytes)?;
+        Some(OutgoingFrame { may_wait: true, ..self.frame_in(reservation, ownership) })
+    }
+
+    fn frame_in(&self, reservation: Reservation, ownership: &Ownership) -> OutgoingFrame {
+        let context = &self.context;
         let header = FrameHeader {
             attempt: context.attempt.id.0,
             reader: context.worker.me.id.0,
@@ -272,7 +340,7 @@ impl Reader {
             owner: ownership.owner.clone(),
             ownership: ownership.number,
             batches: Vec::new(),
-            may_wait,
+            may_wait: false,
             failures: None,
         }
     }
@@ -316,7 +384,7 @@ impl Reader {
         let mut routes = self.routes.subscribe();
         let (threads, owners) =
             (worker.budgets.capacity.threads as usize, routes.borrow().ownerships.len().max(1));
-        let max_links = threads.div_ceil(owners).max(threads.min(PIPELINED_LINKS));
+        let max_links = threads.div_ceil(owners).max(threads.min(crate::switch("LINKS", PIPELINED_LINKS as f64) as usize));
         let len = frame.bytes().len() as u64;
         let delivery = async {
             if owner.id == worker.me.id {
