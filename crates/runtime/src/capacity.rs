@@ -74,6 +74,12 @@ impl Capacity {
         self.cpu_permits() + self.cpu_permits().div_ceil(2).max(2)
     }
 
+    /// How many batches a reader asks for beyond those in flight, so that its threads need not wait
+    /// for the leader's next response (journal 151).
+    pub fn queued_batches(&self) -> u32 {
+        2 * self.threads.max(1) - 1
+    }
+
     /// The limits on this node's requests to an object store, for a caller that waits for `turn`.
     /// The connections' buffers may take half of the headroom.
     pub fn fetch_limits(&self, turn: Arc<dyn StoreTurn>) -> FetchLimits {

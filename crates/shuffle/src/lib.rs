@@ -72,11 +72,3 @@ pub use result_cache::{CopyContext, RestoreRequest, ResultCache};
 pub use shard_buffers::ShardBuffers;
 pub use wire::{CacheHits, Wait};
 pub use worker::{AttemptStatus, Worker, WorkerStatus};
-
-/// A switch of an experiment.
-pub fn switch(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|(key, _)| key == name).map_or(default, |(_, value)| *value)
-}

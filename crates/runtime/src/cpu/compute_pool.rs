@@ -39,8 +39,6 @@ struct Task {
 
 /// Runs `work` on a compute thread, where it may block on the caller's Tokio runtime.
 pub async fn run(work: Box<dyn FnOnce() + Send>) {
-    static LIFO: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_LIFO").is_some());
-    if !*LIFO { return fifo::run(work).await; }
     let thread = loop {
         let idle = IDLE.lock().pop();
         match idle.map(|(_, thread)| thread).or_else(spawn_thread) {
@@ -84,42 +82,39 @@ fn serve(sender: &mpsc::Sender<Task>, tasks: &mpsc::Receiver<Task>) {
     }
 }
 
-mod fifo {
-use std::{panic, sync::LazyLock, time::Duration};
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier};
 
-use tokio::runtime::{Builder, Handle, Runtime};
+    use futures::{FutureExt, future::join_all};
 
-/// The niceness of the compute threads. Under Linux, 10 leaves them a tenth of the weight of the
-/// threads that serve requests and commit (journal 013).
-const COMPUTE_NICENESS: i32 = 10;
-/// How long an idle compute thread is kept.
-const IDLE_THREAD_LIFETIME: Duration = Duration::from_secs(3);
+    use super::*;
 
-/// Only this runtime's blocking threads are used. A thread cannot raise its priority again, so they
-/// are kept apart from those of the main runtime, which write manifests and leases.
-static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut pool = Builder::new_current_thread();
-    pool.thread_name("compute").thread_stack_size(1 << 20);
-    pool.thread_keep_alive(IDLE_THREAD_LIFETIME).on_thread_start(lower_priority);
-    pool.build().expect("a runtime without drivers asks nothing of the system")
-});
-
-/// Only Linux has a niceness for each thread. Elsewhere it belongs to the whole process.
-fn lower_priority() {
-    if cfg!(target_os = "linux") {
-        rustix::process::nice(COMPUTE_NICENESS).ok();
+    async fn thread_of(work: impl FnOnce() + Send + 'static) -> ThreadId {
+        let (sender, thread) = oneshot::channel();
+        run(Box::new(move || {
+            work();
+            sender.send(thread::current().id()).unwrap();
+        }))
+        .await;
+        thread.await.unwrap()
     }
-}
 
-/// Runs `work` on a compute thread, where it may block on the caller's Tokio runtime.
-pub async fn run(work: Box<dyn FnOnce() + Send>) {
-    let runtime = Handle::current();
-    let working = POOL.spawn_blocking(move || {
-        let _inside = runtime.enter();
-        work();
-    });
-    if let Err(error) = working.await {
-        panic::resume_unwind(error.into_panic());
+    #[tokio::test]
+    async fn blocked_work_holds_up_no_other_and_a_chain_of_steps_keeps_its_thread() {
+        let barrier = Arc::new(Barrier::new(20));
+        let meet = |barrier: Arc<Barrier>| thread_of(move || _ = barrier.wait());
+        join_all(std::iter::repeat_n(barrier, 20).map(meet)).await;
+
+        let panicking = AssertUnwindSafe(run(Box::new(|| panic!("on purpose"))));
+        assert!(panicking.catch_unwind().await.is_err());
+
+        let mut threads = Vec::new();
+        for _ in 0..100 {
+            threads.push(thread_of(|| ()).await);
+        }
+        threads.dedup();
+        // Other tests of this process may take the thread now and then.
+        assert!(threads.len() < 50, "the thread changed {} times", threads.len());
     }
-}
 }

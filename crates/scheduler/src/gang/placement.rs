@@ -107,12 +107,14 @@ impl Offer {
         let usable = |bytes: u64| if is_long { bytes / parts * (parts - 1) } else { bytes };
         let mut total = self.allocated;
         total += ResourceDemand::of(sizing, width, self.capacity);
-        let fits_scratch = total.tile_bytes <= usable(self.capacity.scratch_bytes);
+        let scratch_bytes = usable(self.capacity.scratch_bytes);
+        // Memory holds what scratch cannot, and all of it unless scratch has room for a whole shard.
+        let on_scratch_bytes = if scratch_bytes < sizing.shard_bytes { 0 } else { scratch_bytes };
+        let in_memory_bytes =
+            total.tile_bytes.saturating_sub(on_scratch_bytes).min(total.max_in_memory_bytes);
         // A committing attempt goes on if its leader fails. If its minimum then left no memory for a
         // shard, both attempts would wait for ever (journal 113).
-        let beyond = if gridshift_shuffle::switch("JOINT", 0.0) > 0.0 { total.tile_bytes.saturating_sub(usable(self.capacity.scratch_bytes)) } else { u64::MAX };
-        let (in_memory_bytes, kept_bytes) =
-            if fits_scratch { (0, 0) } else { (total.max_in_memory_bytes.min(beyond), self.committing_bytes) };
+        let kept_bytes = if total.tile_bytes <= scratch_bytes { 0 } else { self.committing_bytes };
         let needed_bytes = total.min_memory_bytes + in_memory_bytes + kept_bytes;
         self.allocated.min_memory_bytes + kept_bytes == 0
             || needed_bytes <= usable(self.capacity.usable_bytes())

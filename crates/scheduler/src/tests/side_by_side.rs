@@ -53,3 +53,14 @@ async fn a_year_that_waits_for_space_starts_while_the_one_before_commits() {
     cluster.pass(1).await;
     assert_eq!(cluster.scheduler.state.attempts.iter().count(), 2);
 }
+
+#[tokio::test]
+async fn the_next_year_starts_if_scratch_and_memory_together_have_room_for_both() {
+    for (scratch_bytes, attempts) in [(0, 1), (900 << 20, 2)] {
+        let node = Capacity { memory_bytes: 2 << 30, scratch_bytes, threads: 1 };
+        let mut cluster = TestCluster::of(Queueing::Fair, NODES, 1, node);
+        cluster.submit(1, "ada", 1, "1980..2024").await;
+        let gang = &cluster.first().unwrap().gang;
+        assert_eq!(cluster.scheduler.state.attempts.on_node(gang[0]).count(), attempts);
+    }
+}

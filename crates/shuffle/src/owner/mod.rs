@@ -114,7 +114,7 @@ impl OwnedShard {
 
 impl Owner {
     pub fn new(context: Arc<OwnerContext>) -> Self {
-        let feedback_permits = Semaphore::new(context.budgets.capacity.threads as usize + crate::switch("FBP", 0.0) as usize);
+        let feedback_permits = Semaphore::new(context.budgets.capacity.threads as usize);
         Self { context, state: Mutex::default(), feedback_permits }
     }
 

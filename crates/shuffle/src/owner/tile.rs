@@ -69,7 +69,7 @@ impl OwnedTile {
             let draws = context.attempt.task.draws(&tile, index);
             let (shares, elements) =
                 (context.exchange.feedback_schedule(&tile, draws), tile.region.elements() as f64);
-            feedback_due_at.extend(stagger(&shares, index).map(|share| (share * elements) as u64));
+            feedback_due_at.extend(shares.iter().map(|share| (share * elements) as u64));
         }
         Self {
             index,
@@ -322,18 +322,4 @@ impl OwnedTile {
     pub fn tile(&self) -> &Tile {
         &self.tile
     }
-}
-
-/// Moves each of `shares` but the first by up to half a step of the schedule, by an amount that
-/// differs from tile to tile. All tiles fill at the same rate, so otherwise an owner would make all
-/// its feedback at once, and the whole gang would wait for the slowest owner each time (journal 150).
-fn stagger(shares: &[f64], tile: u32) -> impl Iterator<Item = f64> {
-    // Multiples of the golden ratio spread any run of consecutive tiles evenly.
-    let offset = ((f64::from(tile) * 0.618_033_988_75 + 0.5).fract() - 0.5) * crate::switch("STAGGER", 0.0);
-    let odds = |share: f64| share / (1.0 - share);
-    let later = shares.windows(2).map(move |step| {
-        let moved = odds(step[1]) * (odds(step[1]) / odds(step[0])).powf(offset);
-        moved / (1.0 + moved)
-    });
-    shares.first().copied().into_iter().chain(later)
 }

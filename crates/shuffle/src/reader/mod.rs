@@ -72,8 +72,6 @@ pub(crate) struct Reader {
     /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
     /// holds it alone.
     reading: RwLock<()>,
-    window: Arc<Semaphore>,
-    written: std::sync::atomic::AtomicU32,
 }
 
 impl Reader {
@@ -87,10 +85,7 @@ impl Reader {
             .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));
         let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
         let send_buffer = SendBuffer::new(context.worker.timeouts.max_send_linger());
-        let first = f64::from(budgets.capacity.threads) * crate::switch("W0", 1000.0);
         Self {
-            window: Arc::new(Semaphore::new(first as usize)),
-            written: 0.into(),
             sent_log: SentLog::new(&context),
             context,
             owner,
@@ -149,23 +144,9 @@ impl Reader {
         drop(with_others);
         match outcome {
             Ok((mut batch, _permits)) => {
-                if self.feedback.is_some() && !self.context.sizing().batching.has_long_batches() {
-                    let place = report_state.wait(Wait::Network, self.window.clone().acquire_owned()).await;
-                    in_flight.place.set(place.unwrap()).ok();
-                    let n = f64::from(self.written.fetch_add(1, std::sync::atomic::Ordering::Relaxed));
-                    let threads = f64::from(self.context.budgets.capacity.threads);
-                    let size = |n: f64| (n * crate::switch("GROW", 0.25)).min(crate::switch("WMAX", 8.0) * threads) as usize;
-                    if n >= threads && n < threads * (1.0 + crate::switch("POLL", 0.0)) && n % threads == 0.0 {
-                        self.poll(batch.routes.clone()).await;
-                    }
-                    self.window.add_permits(size(n + 1.0) - size(n));
-                }
                 let routes = self.routes.borrow().clone();
                 batch.reroute(&self.context, &read, routes);
                 self.write_frames(batch, &in_flight).await;
-                if crate::switch("WRITTEN", 0.0) > 0.0 && in_flight.place.get().is_some() {
-                    report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
-                }
             }
             Err(error) => report_state.fail(error),
         }
@@ -174,27 +155,6 @@ impl Reader {
             // The batch only waits for its frames to fill, so ask for another in its place.
             report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
         }
-    }
-
-    async fn poll(self: &Arc<Self>, routes: Arc<RoutingTable>) {
-        use futures::StreamExt;
-        let context = &self.context;
-        let mut all: Vec<_> = (0..routes.ownerships.len()).collect();
-        let first = context.scope.host().random() as usize % all.len().max(1);
-        all.rotate_left(first);
-        let routes = &routes;
-        futures::stream::iter(all).for_each_concurrent(128, |index| async move {
-            let ownership = &routes.ownerships[index];
-            let mut outgoing = self.new_frame(ownership).await;
-            for &shard in &ownership.shards {
-                for (tile, _) in context.sub_shuffle().shard(shard).tiles {
-                    if outgoing.frame.has_room_for(0) {
-                        outgoing.frame.push(|_| crate::wire::frame::BlockHeader { ownership: ownership.number, tile, number: u32::MAX - 1, ..Default::default() });
-                    }
-                }
-            }
-            self.send(&ownership.owner, ownership.number, outgoing.frame).await;
-        }).await;
     }
 
     /// Writes all blocks that are due for the rounds read so far. Full frames are sent at once.
@@ -240,15 +200,14 @@ impl Reader {
         loop {
             outgoing.batches.push(in_flight.clone());
             self.write_blocks(batch, in_flight.batch, destination, &mut outgoing);
-            let is_full = outgoing.frame.block_bytes() as f64 >= context.sizing().frames.target_bytes as f64 * crate::switch("FULL", 1.0)
-                || self.feedback.is_some() && f64::from(self.written.load(std::sync::atomic::Ordering::Relaxed)) <= crate::switch("EARLY", -1.0);
+            let is_full = outgoing.frame.block_bytes() >= context.sizing().frames.target_bytes;
             if let Some(due) = self.send_buffer.put(outgoing, is_full) {
                 return Some(due);
             }
-            if crate::switch("MULTI", 0.0) == 0.0 { return None; }
             destination = batch.next_destination(context)?;
             let ownership = &batch.routes.ownerships[destination];
-            outgoing = self.send_buffer.take(ownership.number).or_else(|| self.borrow_frame(ownership))?;
+            outgoing =
+                self.send_buffer.take(ownership.number).or_else(|| self.borrow_frame(ownership))?;
         }
     }
 
@@ -384,7 +343,7 @@ impl Reader {
         let mut routes = self.routes.subscribe();
         let (threads, owners) =
             (worker.budgets.capacity.threads as usize, routes.borrow().ownerships.len().max(1));
-        let max_links = threads.div_ceil(owners).max(threads.min(crate::switch("LINKS", PIPELINED_LINKS as f64) as usize));
+        let max_links = threads.div_ceil(owners).max(threads.min(PIPELINED_LINKS));
         let len = frame.bytes().len() as u64;
         let delivery = async {
             if owner.id == worker.me.id {

@@ -31,7 +31,6 @@ pub(super) struct InFlightBatch {
     pub batch: u32,
     /// Shared by the batch's frames from when they are sent until they are acknowledged.
     pub sending: Arc<RwLock<()>>,
-    pub place: std::sync::OnceLock<tokio::sync::OwnedSemaphorePermit>,
     report_state: Arc<ReportState>,
 }
 
@@ -40,7 +39,7 @@ impl InFlightBatch {
     pub fn begin(report_state: &Arc<ReportState>, batch: u32) -> Option<Arc<Self>> {
         let is_new = report_state.pending().reading.insert(batch);
         is_new.then(|| {
-            Arc::new(Self { batch, sending: Arc::default(), place: Default::default(), report_state: report_state.clone() })
+            Arc::new(Self { batch, sending: Arc::default(), report_state: report_state.clone() })
         })
     }
 }
@@ -140,7 +139,7 @@ impl SendBuffer {
         // Feedback is made from the first blocks, and comes back with acknowledgements. So the
         // timer is short at first. While it is shorter than a usual round, waiting would gain nothing.
         state.rounds += 1;
-        let share = crate::switch("LINGER", LINGER_SHARE);
+        let share = LINGER_SHARE;
         let elapsed = state.first_batch_began.map_or(Duration::ZERO, |began| began.elapsed());
         let linger = elapsed.mul_f64(share).min(self.max_linger);
         let is_too_early = f64::from(state.rounds) * share <= 1.0;

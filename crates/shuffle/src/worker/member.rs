@@ -286,7 +286,8 @@ impl Member {
             throughput: self.worker.throughput.get(),
             replays: (reading.len() - pending.reading.len()) as u32,
             reading,
-            wants_reads: (f64::from(budgets.capacity.batches_in_flight()) + crate::switch("WANT", 1.0)) as u32
+            wants_reads: budgets.capacity.batches_in_flight()
+                + budgets.capacity.queued_batches()
                 + ahead
                 + pending.held_back.len() as u32,
             cannot_reach: pending.cannot_reach.clone(),

@@ -238,7 +238,7 @@ impl Leader {
             self.members.majority(|report| report.store_use.mostly_waits);
         let may_read = self.members.get_mut(node).is_some_and(|member| member.may_read());
         response.read_state = match &self.phase {
-            LeaderPhase::Reading { queue, .. } if may_read && queue.first().zip(queue.last()).is_some_and(|(a, b)| f64::from(*a) <= f64::from(*b) * crate::switch("OVERLAP", 1.0)) => {
+            LeaderPhase::Reading { queue, .. } if may_read && !queue.is_empty() => {
                 ReadState::Reading
             }
             LeaderPhase::Ended => ReadState::Idle,
