@@ -142,6 +142,8 @@ Entries up to 051 use words that have since been replaced: see the
 - [142](142-the-same-function.md) Telling whether a function is the same
 - [143](143-speed-of-functions.md) A user's function beside Dask
 - [144](144-wheels.md) Wheels for old glibc and for ARM
+- [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster
+- [151](151-threads-that-take-turns.md) Idle cores beside waiting threads
 - [155](155-missed-bounds.md) When bounds miss
 - [156](156-smaller-feedback.md) Smaller feedback
 - [170](170-own-results.md) Users' own results: who may read them, and deleting
