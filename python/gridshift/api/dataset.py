@@ -35,15 +35,6 @@ from gridshift.api.shorthands import ArrayShorthands, Shorthands
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
-_DURATION_UNITS = (
-    "days",
-    "hours",
-    "minutes",
-    "seconds",
-    "milliseconds",
-    "microseconds",
-    "nanoseconds",
-)
 _NO_RENAMING = (
     "only data variables can be renamed\n  Rename dimensions and coordinates in the result."
 )
@@ -318,15 +309,9 @@ class Lazy(Shorthands):
         operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(function, operands)
-        if any(
-            own.has("year")
-            for it in operands
-            if isinstance(it, Lazy)
-            for own in it._variables.values()
-        ):
-            operands = [
-                it._with_numbered_years() if isinstance(it, Lazy) else it for it in operands
-            ]
+        lazies = [operand for operand in operands if isinstance(operand, Lazy)]
+        if any(own.has("year") for lazy in lazies for own in lazy._variables.values()):
+            operands = [o._with_numbered_years() if isinstance(o, Lazy) else o for o in operands]
 
         def of_variable(name: str) -> Variable:
             each = [
@@ -375,9 +360,7 @@ class DataArray(Lazy, ArrayShorthands, ArraySchema):
     def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> DataArray:
         """The same values with more attributes, such as the `units` that an expression lacks."""
         given = user_functions.plain_attributes({**(attrs or {}), **by_name})
-        # xarray reads a missing integer with the units of a duration as the least int64, not NaN.
-        is_duration = str(given.get("units")) in _DURATION_UNITS
-        widen = is_duration and (self.dtype.kind in "iu" or self.dtype == "float64")
+        widen = statistics.must_be_floats(self.dtype, str(given.get("units")))
         return self._changed(lambda _, own: statistics.with_quantity(own, self.attrs, given, widen))
 
     def to_dataset(self, *, name: str | None = None) -> Dataset:

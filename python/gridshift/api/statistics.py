@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, Generic, NoReturn, TypeVar
@@ -42,6 +43,15 @@ def with_quantity(
     expr = [{"input": 0}, *[{"call": ["float64", [0]]}] * as_float64]
     node = as_operand(variable.node).then("map", expr=expr, attributes=kept or None)
     return replace(variable, node=node)
+
+
+def must_be_floats(dtype: np.dtype[Any], units: str) -> bool:
+    """Whether an array that xarray shows as `dtype` must be stored as float64, to get `units`.
+
+    xarray reads a missing integer with the units of a duration as the least int64, and not as NaN.
+    """
+    is_duration = re.fullmatch("days|hours|minutes|(milli|micro|nano)?seconds", units)
+    return bool(is_duration) and (dtype.kind in "iu" or dtype == "float64")
 
 
 def _reduce(variable: Variable, name: str, how: Aggregate) -> Variable:
