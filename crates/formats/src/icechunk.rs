@@ -18,7 +18,6 @@ use icechunk_format::{
     snapshot::NodeData,
 };
 use parking_lot::Mutex;
-use serde::Deserialize;
 
 use crate::{
     Result, SourceError,
@@ -32,15 +31,9 @@ const REPOSITORY_KEY: &str = "repo";
 /// How many manifests are kept. C order alternates between those that are split along later axes.
 const CACHED_MANIFESTS: usize = 16;
 
-/// The part of a repository's configuration that says where `vcc://NAME/` leads.
-#[derive(Default, Deserialize)]
-struct Configuration {
-    virtual_chunk_containers: Option<BTreeMap<String, Container>>,
-}
-
-#[derive(Deserialize)]
+/// Says where `vcc://NAME/` leads.
 struct Container {
-    name: Option<String>,
+    name: String,
     url_prefix: String,
 }
 
@@ -65,13 +58,13 @@ pub(crate) async fn open(objects: &ObjectReader, path: &str) -> Result<Option<Vi
         Some(path) => path.split_once('/').unwrap_or((path, "")),
         None => (MAIN_BRANCH, path),
     };
-    let (named, configuration) =
+    let (named, containers) =
         match read_file(objects, REPOSITORY_KEY, deserialize_repo_info).await? {
             Some(repository) => in_repository(objects, &repository, name)?,
             None if read_ref(objects, "branch", MAIN_BRANCH).await?.is_none() => return Ok(None),
             None => match read_ref(objects, "branch", name).await? {
-                None => (read_ref(objects, "tag", name).await?, Configuration::default()),
-                branch => (branch, Configuration::default()),
+                None => (read_ref(objects, "tag", name).await?, Vec::new()),
+                branch => (branch, Vec::new()),
             },
         };
     let unknown = || {
@@ -91,12 +84,11 @@ pub(crate) async fn open(objects: &ObjectReader, path: &str) -> Result<Option<Vi
             arrays.insert(path, (node.id, manifests));
         }
     }
-    let containers = configuration.virtual_chunk_containers.unwrap_or_default();
     let snapshot = Snapshot {
         objects: objects.clone(),
         group: group.into(),
         arrays,
-        containers: containers.into_values().collect(),
+        containers,
         manifests: SingleFlightLru::new(CACHED_MANIFESTS),
         last_row: Mutex::default(),
     };
@@ -104,17 +96,29 @@ pub(crate) async fn open(objects: &ObjectReader, path: &str) -> Result<Option<Vi
     Ok(Some(VirtualStore::of_group((folder.clone(), &folder), group, documents, snapshot)))
 }
 
-/// The snapshot of the branch or the tag `name` in a repository of format 2, and its configuration.
+/// The snapshot of the branch or the tag `name` in a repository of format 2, and its containers.
 fn in_repository(
     objects: &ObjectReader,
     repository: &RepoInfo,
     name: &str,
-) -> Result<(Option<SnapshotId>, Configuration)> {
+) -> Result<(Option<SnapshotId>, Vec<Container>)> {
     let look_up = || {
         let id = repository.resolve_branch(name).or_else(|_| repository.resolve_tag(name)).ok();
-        (id, repository.config().ok().flatten().unwrap_or_default())
+        (id, containers(&repository.config_bytes_raw().ok().flatten().unwrap_or_default()))
     };
     panics::catch(look_up).map_err(|panic| damaged(objects, REPOSITORY_KEY, panic))
+}
+
+/// The named containers in a repository's `configuration`. Only those are visited: the lengths and
+/// offsets in a damaged FlexBuffer can make a walk through all of it endless.
+fn containers(configuration: &[u8]) -> Vec<Container> {
+    let Ok(root) = flexbuffers::Reader::get_root(configuration) else { return Vec::new() };
+    let container = |fields: flexbuffers::Reader<&[u8]>| {
+        let text = |key| fields.as_map().idx(key).get_str().ok().map(String::from);
+        Some(Container { name: text("name")?, url_prefix: text("url_prefix")? })
+    };
+    let all = root.as_map().idx("virtual_chunk_containers").as_map();
+    all.iter_values().take(configuration.len()).filter_map(container).collect()
 }
 
 /// The snapshot of a branch or a tag in a repository of format 1.
@@ -227,7 +231,7 @@ impl Snapshot {
     fn address_of(&self, location: &manifest::VirtualChunkLocation) -> Result<String, String> {
         let url = match location.parse_vcc() {
             Some((name, path)) => {
-                let container = self.containers.iter().find(|it| it.name.as_deref() == Some(name));
+                let container = self.containers.iter().find(|it| it.name == name);
                 let container = container.ok_or(format!("no container is named {name}"))?;
                 format!("{}/{path}", container.url_prefix.trim_end_matches('/'))
             }

@@ -115,6 +115,13 @@ macro_rules! source_targets {
 source_targets!(netcdf_classic: "*.nc", netcdf_hdf5: "a.nc", grib: "a.grib", kerchunk_json: "refs");
 source_targets!(kerchunk_parquet: "", icechunk_repository: "");
 
+/// The fuzzer found this repository, whose damaged configuration kept the planner busy for ever.
+#[test]
+fn an_endless_icechunk_configuration_is_not_walked_through() {
+    let repository = fs::read(seed_folder().join("endless-configuration")).unwrap();
+    runtime().block_on(plan_source(&repository, "")).ok();
+}
+
 async fn plan_request(request: &LogicalPlan) -> Result<()> {
     let source = "synth://?years=2019..2020&grid=4x6".parse()?;
     let catalog = open_catalog(&Stores(Arc::default()), &source, &request.into()).await?;
