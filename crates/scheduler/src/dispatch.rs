@@ -461,9 +461,11 @@ impl DispatchRound<'_> {
         let Some(since) = self.job_mut(next).set_unschedulable(now, fits_no_node) else { return };
         let ClusterState { members, attempts, jobs, .. } = self.state;
         // A large node that has just come back is no longer expected, and not yet in the sizing.
+        // An earlier coordinator may have known a large node that its lease had not recorded yet.
         let is_hopeless = now - since > timeouts.unschedulable_job()
             && self.dispatcher.sizings.is_current(next.job)
-            && !members.expects_larger_node();
+            && !members.expects_larger_node()
+            && !jobs.is_inherited(next.job);
         if is_hopeless || now - since > timeouts.node_absence() {
             let error =
                 members.failed_disks().map_or(NO_NODE_FITS.into(), |error| error.to_string());

@@ -177,6 +177,11 @@ impl JobTable {
         self.get(id).is_some_and(|job| job.record().running_in_term.is_some())
     }
 
+    /// Whether an earlier coordinator accepted the job `id`.
+    pub(crate) fn is_inherited(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|job| job.record().arrival.0 < self.term)
+    }
+
     /// From now on, crashes are charged to the retry budget of the job `id`.
     pub(crate) fn mark_running(&mut self, id: JobId) {
         if self.jobs.get_mut(&id).is_some_and(|job| job.mark_running(self.term)) {

@@ -152,6 +152,9 @@ impl<'a> Supervisor<'a> {
                 }
                 self.requeue(id);
             }
+            Outcome::Resigned(error) if error.kind == FailureKind::NodesLost => {
+                self.retry(id, Self::replace_leader, AttemptFailure::Unreachable, &error);
+            }
             Outcome::Resigned(error) => {
                 self.retry(id, Self::replace_leader, AttemptFailure::GaveUp, &error);
             }

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | A node exits cleanly, whatever its role | nothing | |
 //! | A coordinator crashes | 1 | every sub-shuffle of the jobs that were running |
-//! | A leader crashes, or the store denies it | 1 | its sub-shuffle |
+//! | A leader crashes or cannot be reached, or the store denies it | 1 | its sub-shuffle |
 //! | A leader or a gang gives up | 4 | its sub-shuffle |
 //!
 //! The budget is part of the job's record, so it outlives coordinators. A reader that crashes is
@@ -28,6 +28,8 @@ pub const COORDINATORS_LOST: &str = "one coordinator after another was lost whil
 pub(crate) enum AttemptFailure {
     /// The sub-shuffle's leader crashed or fell silent.
     LeaderLost,
+    /// The sub-shuffle's gang could not reach its leader, which takes a few seconds to find out.
+    Unreachable,
     /// A store denied the sub-shuffle's leader.
     Denied,
     /// The sub-shuffle's leader or gang gave up, usually after trying for half a minute.
@@ -40,7 +42,7 @@ impl AttemptFailure {
         match self {
             Self::LeaderLost => RetryCause::LeaderLost,
             Self::Denied => RetryCause::AccessDenied,
-            Self::GaveUp => RetryCause::GaveUp,
+            Self::Unreachable | Self::GaveUp => RetryCause::GaveUp,
         }
     }
 
@@ -48,7 +50,7 @@ impl AttemptFailure {
     /// costs more: a job that keeps giving up fails within three minutes.
     fn cost(self) -> u32 {
         match self {
-            Self::LeaderLost | Self::Denied => 1,
+            Self::LeaderLost | Self::Unreachable | Self::Denied => 1,
             Self::GaveUp => 4,
         }
     }

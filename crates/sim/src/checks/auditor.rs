@@ -124,13 +124,24 @@ pub(crate) struct Auditor {
     pub successes: Vec<(usize, DestObjects)>,
     /// The DEST and the hashed key of each result file that was staged since this was last cleared.
     pub staged_files: BTreeSet<(String, String)>,
+    /// The number of times that a file of an earlier stage was read.
+    pub intermediate_reads: u64,
 }
 
 impl Auditor {
     pub fn new(scenario: &Scenario) -> Self {
         let sources = scenario.workloads.iter().enumerate().map(|(at, w)| w.source(at)).collect();
         let (submitted, dests, ended, manifests, successes, staged_files) = Default::default();
-        Self { sources, submitted, dests, ended, manifests, successes, staged_files }
+        Self {
+            sources,
+            submitted,
+            dests,
+            ended,
+            manifests,
+            successes,
+            staged_files,
+            intermediate_reads: 0,
+        }
     }
 
     pub fn write(

@@ -13,7 +13,8 @@ use crate::host::process::SimCluster;
 const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
 const STEP: Duration = Duration::from_secs(1);
 /// Reading is progress only until the input has been read this often without a new result file.
-const MAX_PASSES_PER_FILE: u64 = 4;
+/// Each operand of a formula counts, and a failed proof reads all of them again.
+const MAX_PASSES_PER_FILE: u64 = 8;
 /// Computing is useful only for this long after the last progress.
 const MAX_COMPUTE_TIME: Duration = Duration::from_mins(2);
 
@@ -65,10 +66,14 @@ pub(crate) async fn await_deadline(sim: &SimCluster) {
         return sleep(MAX_RECOVERY_TIME).await;
     }
     sim.bucket.auditor.lock().staged_files.clear();
-    let work = || Work {
-        reads: sim.data.iter().map(|data| data.reads()).sum(),
-        files: sim.bucket.auditor.lock().staged_files.len(),
-        is_computing: sim.nodes().iter().any(|node| node.is_computing()),
+    let work = || {
+        let auditor = sim.bucket.auditor.lock();
+        Work {
+            reads: auditor.intermediate_reads
+                + sim.data.iter().map(|data| data.reads()).sum::<u64>(),
+            files: auditor.staged_files.len(),
+            is_computing: sim.nodes().iter().any(|node| node.is_computing()),
+        }
     };
     let inputs: u64 = scenario.users.iter().map(|it| scenario.workloads[it.workload].hours).sum();
     let mut wasted = WastedTime {

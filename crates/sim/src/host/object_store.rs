@@ -6,6 +6,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use gridshift_storage::INTERMEDIATES;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
@@ -45,6 +46,9 @@ impl ObjectStore for SimStore {
             let is_chunk = key.as_ref().contains("/t2m/c/");
             let phase = if is_chunk { FaultPhase::Reading } else { FaultPhase::Claiming };
             self.world.triggers.fire(phase, self.pid);
+        }
+        if key.as_ref().contains(INTERMEDIATES) {
+            self.bucket.auditor.lock().intermediate_reads += 1;
         }
         if key.as_ref().starts_with("cluster/cache/") {
             if key.filename().is_some_and(|name| name.parse::<u64>().is_ok()) {

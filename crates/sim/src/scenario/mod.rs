@@ -29,6 +29,10 @@ const MIB: u64 = 1 << 20;
 /// The engine never asks for less memory than this, so a node with this much fits every job.
 const MIN_SUFFICIENT_BYTES: u64 = 16 * MIB;
 
+/// The memory for the smallest fetch from a simulated object store. The engine's estimates leave it
+/// out, since they open the synthetic source that the simulated one stands in for.
+const MAX_FETCH_BYTES: u64 = 200 * KIB;
+
 /// A cluster, its users, and the faults that it suffers.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
@@ -271,6 +275,13 @@ impl Scenario {
         }
         scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
         scenario = scenario.with_spare_memory(draw_spare_bytes(rng));
+        let memory_bytes = scenario.capacity.memory_bytes - MAX_FETCH_BYTES;
+        let left = Capacity { memory_bytes, ..scenario.capacity };
+        let mut estimates =
+            (0..scenario.workloads.len()).flat_map(|at| scenario.estimates(at, left));
+        if scenario.input_store != InputStore::Files && estimates.any(|it| it.is_err()) {
+            scenario.capacity.memory_bytes += MAX_FETCH_BYTES;
+        }
         let others = 0..scenario.other_sizes.len();
         scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
         scenario

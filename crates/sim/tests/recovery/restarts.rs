@@ -67,6 +67,32 @@ fn a_job_waits_for_the_only_large_node() {
     }
 }
 
+/// The coordinator accepts the job, and is lost before its lease has recorded the large node.
+#[test]
+fn a_job_waits_for_a_large_node_that_only_an_earlier_coordinator_knew() {
+    let kills =
+        [(FaultTarget::Largest, 80), (FaultTarget::Coordinator, 90)].map(|(target, duration_s)| {
+            fault(target, FaultKind::Kill, (FaultPhase::Opening, 0), duration_s)
+        });
+    let mut scenario = one_large_node(&kills);
+    scenario.users[0].start = Duration::ZERO;
+    check(&scenario, never_fails);
+}
+
+/// Nobody can connect to a third of the nodes, which stay idle and are so chosen as leaders in turn.
+#[test]
+fn many_unreachable_leaders_fail_no_job() {
+    let blocked =
+        fault(FaultTarget::Third, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
+    let workload = Workload { hours: 200, ..rechunk() };
+    let blocked = Scenario { nodes: 6, ..scenario(workload, &[blocked; 3]) };
+    let gave_up = pattern!(Engine(RetryCharged { cause: RetryCause::GaveUp, .. }));
+    let draw = |seed| Scenario { seed, ..blocked.clone() };
+    let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(&draw(seed))).collect();
+    assert_eq!(runs.iter().find_map(|run| run.violation.as_ref()), None);
+    assert!(runs.iter().any(|run| run.count(&gave_up) >= 4 && never_fails(run)));
+}
+
 #[test]
 fn a_job_fails_in_bounded_time_if_the_only_large_node_stays_away_and_is_then_refused() {
     check(&large_node_away(FaultKind::Kill, 200), |report| {
