@@ -110,7 +110,7 @@ fn in_repository(
 }
 
 /// The named containers in a repository's `configuration`. Only those are visited: the lengths and
-/// offsets in a damaged FlexBuffer can make a walk through all of it endless.
+/// offsets in a damaged buffer can make a walk through all of it endless.
 fn containers(configuration: &[u8]) -> Vec<Container> {
     let Ok(root) = flexbuffers::Reader::get_root(configuration) else { return Vec::new() };
     let container = |fields: flexbuffers::Reader<&[u8]>| {
