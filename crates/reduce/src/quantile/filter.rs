@@ -7,7 +7,7 @@
 //! Each element is loaded once, straight from its input chunk. A run is filtered in whole vectors:
 //! what its last vector yields beyond the run's end is written too, and the next run overwrites it.
 
-use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use smallvec::SmallVec;
 
 use super::bounds::Bounds;
@@ -136,15 +136,22 @@ impl<K: SortKey> BoundsFilter<'_, K> {
             HAS_UPPER.then(|| BitmapWriter::at(self.out.above, self.seen, vectors));
         let mut out = &mut self.out.elements[self.kept * size_of::<T>()..];
         let (work_bytes, mut is_kept) = (out.len(), 0);
+        // All slices are cut to one length here, so that the loop needs no bounds checks.
+        let (all_elements, lower_bounds) = (
+            vectors_of::<T>(padded.elements, vectors),
+            vectors_of::<K>(padded.lower_bounds, vectors),
+        );
+        let upper_bounds =
+            if HAS_UPPER { vectors_of::<K>(padded.upper_bounds, vectors) } else { lower_bounds };
         for vector in 0..vectors {
-            let elements = load::<T>(padded.elements, vector);
+            let elements = all_elements[vector].0;
             let mut keys = K::of_lanes(&elements, flip);
             for &masked in masked {
                 mask(&mut keys, masked);
             }
-            is_kept = simd.above(&keys, &load(padded.lower_bounds, vector));
+            is_kept = simd.above(&keys, &{ lower_bounds[vector].0 });
             if let Some(above_bits) = &mut above_bits {
-                let is_above = simd.above(&keys, &load(padded.upper_bounds, vector));
+                let is_above = simd.above(&keys, &{ upper_bounds[vector].0 });
                 above_bits.set(vector, is_above);
                 is_kept &= !is_above;
             }
@@ -181,9 +188,14 @@ fn widen<'a, K: SortKey>(
     cast_slice(widened)
 }
 
+/// A vector at any address.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Unaligned<T>(Lanes<T>);
+
 #[inline(always)]
-fn load<T: Pod>(bytes: &[u8], vector: usize) -> Lanes<T> {
-    pod_read_unaligned(&bytes[vector * size_of::<Lanes<T>>()..][..size_of::<Lanes<T>>()])
+fn vectors_of<T: Pod>(bytes: &[u8], count: usize) -> &[Unaligned<T>] {
+    &cast_slice(&bytes[..count * size_of::<Lanes<T>>()])[..count]
 }
 
 /// Returns whole vectors that begin with the elements of `run`: in place if possible, and otherwise
@@ -232,7 +244,12 @@ impl<'a> BitmapWriter<'a> {
         let (bytes, shift) = (&mut bitmap[bit / 8..][..=2 * vectors], bit % 8);
         let pending = u32::from(bytes[0]) & ((1 << shift) - 1);
         let (words, end) = bytes.split_at_mut(2 * vectors);
-        BitmapWriter { words: words.as_chunks_mut().0, end: &mut end[0], shift, pending }
+        BitmapWriter {
+            words: &mut words.as_chunks_mut().0[..vectors],
+            end: &mut end[0],
+            shift,
+            pending,
+        }
     }
 
     #[inline(always)]

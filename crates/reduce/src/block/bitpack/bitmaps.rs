@@ -92,8 +92,7 @@ fn write_group(group: Group, before: bool, code: &mut [u8]) -> usize {
     for word in &mut edges {
         (*word, carry) = (*word ^ (*word << 1 | carry), *word >> 63);
     }
-    let [set_count, edge_count] =
-        [group, edges].map(|bits| bits.into_iter().map(u64::count_ones).sum::<u32>() as usize);
+    let (set_count, edge_count) = (count_ones(group), count_ones(edges));
     let (listed, count, first_tag) =
         if edge_count < set_count { (edges, edge_count, EDGES) } else { (group, set_count, 0) };
     if count >= GROUP_BYTES {
@@ -106,6 +105,12 @@ fn write_group(group: Group, before: bool, code: &mut [u8]) -> usize {
         write_places(listed, &mut code[1..]);
     }
     1 + count
+}
+
+/// An iterator would not be inlined, and would so lose the processor's instruction for this.
+#[inline(always)]
+fn count_ones([a, b, c, d]: Group) -> usize {
+    (a.count_ones() + b.count_ones() + c.count_ones() + d.count_ones()) as usize
 }
 
 #[inline(always)]
@@ -174,7 +179,7 @@ fn load(bitmap: &[u8], start: usize) -> Group {
     if let Some(whole) = rest.get(..GROUP_BYTES) {
         return pod_read_unaligned(whole);
     } else if !rest.is_empty() {
-        bytes_of_mut(&mut padded)[..rest.len()].copy_from_slice(rest);
+        copy_part(rest, bytes_of_mut(&mut padded));
     }
     padded
 }
@@ -186,8 +191,17 @@ fn store(group: Group, bitmap: &mut [u8], start: usize) {
     if let Some(whole) = rest.get_mut(..GROUP_BYTES) {
         whole.copy_from_slice(bytes_of(&group));
     } else if !rest.is_empty() {
-        rest.copy_from_slice(&bytes_of(&group)[..rest.len()]);
+        copy_part(bytes_of(&group), rest);
     }
+}
+
+/// Copies a bitmap's last group. If this were inlined, the compiler would merge it with the copy of a
+/// whole group, and call `memcpy` for each.
+#[cold]
+#[inline(never)]
+fn copy_part(from: &[u8], to: &mut [u8]) {
+    let len = from.len().min(to.len());
+    to[..len].copy_from_slice(&from[..len]);
 }
 
 #[cfg(test)]

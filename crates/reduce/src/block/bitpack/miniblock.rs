@@ -15,7 +15,10 @@
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::word::{Word, pack, packed_bytes, unpack};
-use crate::block::append;
+use crate::{
+    block::append,
+    simd::{LANES, Simd, lanes_at},
+};
 
 pub(super) const MINIBLOCK_LEN: usize = 256;
 
@@ -94,13 +97,14 @@ impl<W: Word> Scale<W> {
 /// Encodes the first `len` of `keys`, and overwrites them. `None` if `out` is too short.
 #[inline(always)]
 pub(super) fn write<W: Word>(
+    simd: impl Simd,
     keys: &mut [W; MINIBLOCK_LEN],
     len: usize,
     out: &mut &mut [u8],
 ) -> Option<()> {
     let (scale, counts) = Scale::of(&keys[..len]);
     let end = usize::from(counts[1] > counts[0]);
-    // The sparse form picks keys out one by one, which is slow, so it must save much.
+    // The sparse form is read key by key, which is slow, so it must save much.
     if counts[end] < len / 4 || counts[end] * scale.bits < 2 * MINIBLOCK_LEN {
         return scale.write(keys, len, out);
     }
@@ -115,8 +119,12 @@ pub(super) fn write<W: Word>(
     append(out, &[SPARSE])?;
     append(out, bytes_of(&common))?;
     append(out, bytes_of(&bitmap))?;
-    for_each_set(&bitmap, |rank, place| keys[rank] = keys[place]);
-    let others = len - counts[end];
+    let mut others = 0;
+    for start in (0..MINIBLOCK_LEN).step_by(LANES) {
+        let mask = (bitmap[start / 64] >> (start % 64)) as u16;
+        simd.compress(mask, &lanes_at(keys, start), cast_slice_mut(&mut keys[others..]));
+        others += mask.count_ones() as usize;
+    }
     // Single bytes mostly belong to accumulators, which no scale shortens.
     if W::BITS == 8 {
         return write_raw(&keys[..others], out);

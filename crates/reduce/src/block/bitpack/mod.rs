@@ -195,7 +195,7 @@ fn write<W: Word>(
     may_give_up: bool,
     out: &mut &mut [u8],
 ) -> Option<()> {
-    vectorised!(isa, |_simd| {
+    vectorised!(isa, |simd| {
         let (mapping, capacity, mut keys) =
             (KeyMapping::of(dtype), out.len(), [W::zero(); MINIBLOCK_LEN]);
         for (index, elements) in section.chunks(size_of_val(&keys)).enumerate() {
@@ -208,7 +208,7 @@ fn write<W: Word>(
             for (key, element) in keys.iter_mut().zip(unaligned(elements)) {
                 *key = mapping.key(element);
             }
-            miniblock::write(&mut keys, elements.len() / size_of::<W>(), out)?;
+            miniblock::write(simd, &mut keys, elements.len() / size_of::<W>(), out)?;
         }
         Some(())
     })
