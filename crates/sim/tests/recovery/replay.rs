@@ -66,11 +66,14 @@ fn a_new_owner_does_not_trust_bounds_that_missed() {
 #[test]
 fn a_new_owner_does_not_trust_bounds_that_miss_late() {
     let mut scenario = losing_an_owner(Workload { pattern: ValuePattern::LateFall, ..p90() });
-    scenario.faults[0].trigger.delay = READ_TIME * 3 / 4;
-    check(&scenario, |report| {
-        report.has(&pattern!(Engine(BlocksReplayed { .. })))
-            && report.has(&pattern!(Engine(ShardLost { .. })))
-    });
+    // After the later kill, the new owner's own bounds admit the answer. Only the inherited ones refuse it.
+    for delay in [READ_TIME * 9 / 10, READ_TIME * 3 / 4] {
+        scenario.faults[0].trigger.delay = delay;
+        check(&scenario, |report| {
+            report.has(&pattern!(Engine(BlocksReplayed { .. })))
+                && report.has(&pattern!(Engine(ShardLost { .. })))
+        });
+    }
 }
 
 /// Two nodes keep blocks in all the scratch that is left, and must then hold the third's shards.
