@@ -241,6 +241,9 @@ impl<'a> Sizer<'a> {
             BATCHES_PER_PERMIT * wave
         } else if wanted > wave {
             (wanted / wave).min(BATCHES_PER_PERMIT) * wave
+        } else if width == 1 && 4 * wanted.max(1) < permits {
+            // A lone node sends nothing over the network, and daily sums would use one core (journal 166).
+            wave
         } else {
             wanted.max(width)
         };
