@@ -48,6 +48,9 @@ Plain TinyLFU ages by all accesses, so a long scan would age the hot years to no
 Such a job's use counts half, ages nothing, and by itself evicts nothing. On a tie the resident chunk stays. So a full cache of years that were each read once
 takes a new year at its second reading.
 
+A repeated job that is larger than the cache used to evict each chunk just before it needed it, since the chunk that it had just read was one use ahead.
+Of 92 cached chunks it found 7 to 65 in 18 runs, and once none, which failed a test. So a chunk now stays if one short job read both last, and the newcomer is only that one use ahead.
+
 ## What it costs
 
 Development builds, on a busy machine. Two years of zstd behind a store that takes 2 s to serve them, on 16 nodes, median of seven alternating runs:

@@ -30,6 +30,18 @@ struct Popularity {
     score: u8,
     /// The low bits of the last job that used the chunk.
     job: u32,
+    is_long_job: bool,
+    /// The job that used the chunk before that one, unless it was long.
+    previous_job: Option<u32>,
+}
+
+impl Popularity {
+    /// Whether the job that has just used this chunk is probably about to use the `other` too, which
+    /// would then be as popular. Without this, a repeated job that is larger than the cache evicts
+    /// each chunk just before it needs it.
+    fn is_only_ahead_of(self, other: Self) -> bool {
+        self.previous_job == Some(other.job) && self.score <= other.score + SHORT_JOB_SCORE
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,7 +138,7 @@ impl ChunkIndex {
                 key,
                 len,
                 FileState::Complete,
-                Popularity { score: SHORT_JOB_SCORE, job: 0 },
+                Popularity { score: SHORT_JOB_SCORE, ..Popularity::default() },
             );
         }
         fits
@@ -139,7 +151,12 @@ impl ChunkIndex {
         let (mut popularity, job) = (known.unwrap_or_default(), access.job as u32);
         if known.is_none() || popularity.job != job {
             let gain = if access.is_long_job { LONG_JOB_SCORE } else { SHORT_JOB_SCORE };
-            popularity = Popularity { score: (popularity.score + gain).min(MAX_SCORE), job };
+            popularity = Popularity {
+                score: (popularity.score + gain).min(MAX_SCORE),
+                job,
+                is_long_job: access.is_long_job,
+                previous_job: known.filter(|known| !known.is_long_job).map(|known| known.job),
+            };
             self.uses_since_ageing += u64::from(!access.is_long_job);
         }
         match entry {
@@ -155,7 +172,7 @@ impl ChunkIndex {
         let usual_len = self.used_bytes / self.entries.len().max(1) as u64;
         match self.entries.get(&key) {
             Some(entry) => entry.state == FileState::Abandoned,
-            None => self.victims(self.popularity(key).score, usual_len).is_some(),
+            None => self.victims(self.popularity(key), usual_len).is_some(),
         }
     }
 
@@ -170,7 +187,7 @@ impl ChunkIndex {
         }
         let old = self.take(key);
         let popularity = old.map_or_else(|| self.popularity(key), |entry| entry.popularity);
-        let Some(mut victims) = self.victims(popularity.score, len) else {
+        let Some(mut victims) = self.victims(popularity, len) else {
             // The old file keeps its space until it is evicted, which is soon.
             if let Some(old) = old {
                 self.insert(
@@ -205,17 +222,18 @@ impl ChunkIndex {
         self.history.peek(&key.0[1]).copied().unwrap_or_default()
     }
 
-    /// The entries that must go for a record of `len` bytes, if all are less popular than `score`.
-    fn victims(&self, score: u8, len: u64) -> Option<Vec<ChunkKey>> {
+    /// The entries that must go for a record of `len` bytes, if all have less `popularity`.
+    fn victims(&self, popularity: Popularity, len: u64) -> Option<Vec<ChunkKey>> {
         if len > self.limit_bytes {
             return None;
         }
         let (mut victims, mut free_bytes) =
             (Vec::new(), self.limit_bytes.saturating_sub(self.used_bytes));
-        let below = if score < SHORT_JOB_SCORE { 0 } else { score };
+        let below = if popularity.score < SHORT_JOB_SCORE { 0 } else { popularity.score };
         let less_popular = self.eviction_order.range(..(below, 0)).map(|(_, key)| key);
-        let mut candidates =
-            less_popular.filter(|key| self.entries[key].state != FileState::Writing);
+        let mut candidates = less_popular
+            .filter(|key| self.entries[key].state != FileState::Writing)
+            .take_while(|key| !popularity.is_only_ahead_of(self.entries[key].popularity));
         while free_bytes < disk_bytes(len) || self.entries.len() - victims.len() >= self.max_entries
         {
             let victim = candidates.next()?;
@@ -274,11 +292,19 @@ mod tests {
 
         /// Runs a job, and returns how many years' worth of chunks it found.
         fn read(&mut self, years: Range<u64>) -> u64 {
+            self.read_from(0, years)
+        }
+
+        /// The same, but the job begins at this one of its years, and wraps around.
+        fn read_from(&mut self, first: u64, years: Range<u64>) -> u64 {
             let Self(index, jobs) = self;
             *jobs += 1;
             let access = ChunkAccess { job: *jobs, is_long_job: years.end - years.start > 4 };
             let mut hits = 0;
-            for chunk in years.start * CHUNKS_A_YEAR..years.end * CHUNKS_A_YEAR {
+            let mut chunks: Vec<_> =
+                (years.start * CHUNKS_A_YEAR..years.end * CHUNKS_A_YEAR).collect();
+            chunks.rotate_left((first * CHUNKS_A_YEAR) as usize);
+            for chunk in chunks {
                 let key = ChunkKey([0, chunk]);
                 let label = RecordLabel { key, len: BLOCK_BYTES, replaces: false };
                 if index.use_chunk(key, access).is_some() {
@@ -318,6 +344,12 @@ mod tests {
             traffic.read(passing..passing + 1);
         }
         assert!((0..12).any(|_| traffic.read(2..4) == 2));
+    }
+
+    #[test]
+    fn a_repeated_job_that_is_larger_than_the_cache_finds_all_that_the_cache_holds() {
+        let mut traffic = Traffic::with_room_for(1);
+        assert_eq!([0, 1, 2, 3].map(|first| traffic.read_from(first, 0..4)), [0, 1, 1, 1]);
     }
 
     #[test]
