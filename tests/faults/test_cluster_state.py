@@ -215,8 +215,9 @@ def test_a_node_answers_only_its_own_version_of_the_protocol(cluster):
 
 def test_a_request_that_is_too_large_is_refused_as_such(new_cluster, tmp_path):
     shared = MultiUserCluster(new_cluster(1), tmp_path)
-    refusal = shared.run("ada", shared.era, shared.ada / "out", f"--var={'x' * 40_000}", status=2)
-    assert "32.0 KiB" in refusal["error"]
+    names = [f"--var={letter * 110_000}" for letter in "abcdefghij"]
+    refusal = shared.run("ada", shared.era, shared.ada / "out", *names, status=2)
+    assert "1.0 MiB" in refusal["error"]
 
 
 def test_the_operator_cancels_without_nodes_and_a_woken_node_commits_nothing(
