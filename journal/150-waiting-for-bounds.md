@@ -9,7 +9,7 @@ Later, each time that new bounds were due, the cores fell to between 12 and 60% 
 
 ## What we tried
 
-The switches are in EXPERIMENT. A half year on 64 one-core VMs stands in for a year on 126: each reader takes 70 chunks, and each chunk has 0.9 MB for each owner.
+The switches are in 669afd52. A half year on 64 one-core VMs stands in for a year on 126: each reader takes 70 chunks, and each chunk has 0.9 MB for each owner.
 The answers of these runs were compared with each other, but not with NumPy. Feedback was not yet counted as sent. There were two sets of VMs.
 
 | | First run on new processes, s | Later runs, s | Sent | Cores busy |

@@ -10,7 +10,7 @@ packs light threads on few cores. A reader also changed threads for every owner'
 
 ## What we tried
 
-A p90 of two years on 8 VMs of eight cores, with the switches of EXPERIMENT. Each line is the second of two runs, and there were two sets of VMs. The second had a slower network.
+A p90 of two years on 8 VMs of eight cores, with the switches of 669afd52. Each line is the second of two runs, and there were two sets of VMs. The second had a slower network.
 
 | | First set, s | Second set, s | Computing, s of each core |
 |---|---|---|---|

@@ -336,8 +336,10 @@ impl Scheduler {
         let ClusterState { members, attempts, .. } = &mut self.state;
         self.recovery_window.extend_by(members.discount_own_delay(now));
         members.shorten_intervals(now, attempts.busy_nodes());
+        // All go before any is replaced. Otherwise each could be made a leader just before it goes,
+        // and one partition would use up a job's retry budget.
         for id in members.timed_out(now) {
-            self.on_node_lost(now, id, Departure::TimedOut);
+            self.remove_node(now, id, Departure::TimedOut);
         }
         let ClusterState { members, attempts, .. } = &mut self.state;
         members.expire(now);
@@ -349,11 +351,18 @@ impl Scheduler {
 
     /// The node `id` has left the cluster, or is taken to have.
     pub fn on_node_lost(&mut self, now: Instant, id: NodeId, how: Departure) {
+        if self.remove_node(now, id, how) && !self.is_shutting_down {
+            self.reconcile(now);
+        }
+    }
+
+    /// Takes the node `id` out of the cluster and its gangs. Returns false if it had gone already.
+    fn remove_node(&mut self, now: Instant, id: NodeId, how: Departure) -> bool {
         let ClusterState { members, attempts, faults, .. } = &mut self.state;
         if !self.is_shutting_down {
             attempts.wake(members.suspect_neighbours(now, id));
         }
-        let Some(node) = members.remove(now, id, how) else { return };
+        let Some(node) = members.remove(now, id, how) else { return false };
         attempts.remove_node(id);
         if !self.is_shutting_down {
             let message = format!("node {id} (process {} on {}) {how}", node.pid, node.host);
@@ -362,8 +371,8 @@ impl Scheduler {
             if how != Departure::Left {
                 Supervisor::new(&mut self.state, now).charge_for_crash(id);
             }
-            self.reconcile(now);
         }
+        true
     }
 
     /// Brings what runs into line with the jobs and the nodes that there are now.

@@ -77,3 +77,14 @@ async fn what_was_spent_is_in_the_saved_record() {
     let read: JobRecord = serde_json::from_slice(&json).unwrap();
     assert_eq!((read.retries.spent(7), read.retries.spent(8)), (4, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_fall_silent_together_count_as_one_lost_leader() {
+    let mut cluster = TestCluster::of(Queueing::Fair, 40, 1, NODE);
+    cluster.add([job_on("3750x7500", 1, "ada", 1, "2019..2019").await]);
+    while cluster.scheduler.state.members.peer(NodeId(1)).is_some() {
+        tokio::time::advance(Duration::from_millis(100)).await;
+        cluster.scheduler.on_tick(Instant::now());
+    }
+    assert_eq!(cluster.job(1).record().retries.spent(0), 1);
+}
