@@ -148,5 +148,6 @@ Entries up to 051 use words that have since been replaced: see the
 - [156](156-smaller-feedback.md) Smaller feedback
 - [170](170-own-results.md) Users' own results: who may read them, and deleting
 - [171](171-overwriting-in-buckets.md) Overwriting in buckets, and lost intermediate files
+- [175](175-an-hour-for-each-parser.md) An hour of fuzzing for each parser
 - [176](176-a-sweep-that-can-be-trusted.md) A sweep that can be trusted
 - [177](177-planted-bugs-in-every-run.md) Planted bugs in every run of the tests
