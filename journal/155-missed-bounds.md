@@ -45,9 +45,10 @@ narrowly would each cost another read later. Readers now also replay the blocks 
 ## Measured
 
 The median of sunshine missed in 2 of 7 runs, and then read **1.3 and 1.6** times the input. It sent 21% of it, as before, where a run without a miss sends 3 to 5%.
-In the simulation, where every sample is biased, at most 1.3 times the input is read.
+On a VM of eight cores, which were the limit, it missed in none of five runs before and four after. In the simulation, where every sample is biased, at most 1.3 times the input is read.
 
 ## Limits
 
 - Misses are no rarer. A narrow one is noticed late or only at the end, and then costs a second read, as does one by chance in the last bounds.
 - Tiles that are too long for columns in memory are checked only at the end.
+- Early detection hid the planted bug `inherited-bounds-not-applied` from its test. A pattern whose values fall only after the last bounds now catches it.

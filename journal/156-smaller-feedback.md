@@ -37,3 +37,16 @@ Sent with feedback, in % of the input, before → after. Bounds take effect at o
 | packed as int16 | 10.5 → 10.0 | 12.2 → 11.4 | 16.5 → 13.8 | 15.8 → 15.8 | 17.7 → 17.1 | 23.1 → 20.9 |
 
 **A wide gang still misses 7% and 10%.** The synthetic field has 16 bits of noise in each value, and the margins need about 8% of the values, whatever the code.
+
+Whole jobs: one synthetic year of 57 GB, on one-thread nodes at different loopback addresses of one quiet VM of eight cores. Single runs, in % of the input.
+
+| Nodes | 56d4b712, without its feedback: p90; median | That feedback, from the table above | Now, with feedback |
+|---|---|---|---|
+| 8 | 6.95; 9.8 | 0.3 | 6.97; 10.3 |
+| 32 | 8.2; 12.0 | 1.0 | 8.6; 11.9 |
+
+The rest, over one tile's figures, is bounds that come late.
+
+## The loose start
+
+Nothing here shortens it. [116](116-pruning.md) estimates that a sample in a byte a value, or bounds from neighbouring cells, save next to nothing. Neither was built.
