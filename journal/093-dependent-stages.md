@@ -41,7 +41,7 @@ simulation's oracle about stages, since that knows one result for each version o
 
 The check runs between the leader's two looks at its own inputs, and only if two stages on the way to a result read the same variable. Its
 cost is a product of two numbers of sub-shuffles. `x - x.mean("time")` in hourly chunks would have had 8,760 a year, each listing 8,760 chunks.
-So a stage that writes or reads an intermediate output is cut into at most 64, which still leaves one for each year of a 45-year archive.
+So a stage that writes or reads an intermediate output is cut into at most 64, which still leaves one for each year of a 45-year archive. (Small stages now have fewer: [journal 160](160-idle-cores-in-climatologies.md).)
 The exception is a result with a Zarr group for each period, which needs a sub-shuffle for each.
 
 At first only a stage that writes a result made this check. In seeds 1600649 and 1600668 of `--draw=formulas`, a stage in the middle then
