@@ -135,4 +135,4 @@ def test_a_job_that_reads_a_deleted_result_takes_no_chunk_for_absent(cluster, de
         job = cluster.submit(dest, second, *request, "--absent-chunks=fill")
         held.wait_for_reader()
         gridshift("delete", dest)
-    cluster.wait(job, status=1)
+    assert "t2m/c/0/0/0 (2019-01-01 00:00) has changed" in cluster.wait(job, status=1)["error"]

@@ -139,11 +139,32 @@ def test_a_changed_intermediate_file_fails_the_job(job, damage):
     assert_is_finished(job)
 
 
-@pytest.mark.parametrize(
+each_loss = pytest.mark.parametrize(
     "damage",
     [lambda file: file.write_bytes(bytes(1 << 20)), lambda file: file.unlink()],
     ids=["huge", "deleted"],
 )
+
+
+@each_loss
+def test_an_intermediate_file_that_is_lost_just_before_it_is_read_fails_the_job(job, s3, damage):
+    job.dest, damaged = s3.path(url := f"{s3.bucket()}/out"), []
+
+    def damage_the_first(request: bytes) -> None:
+        wanted = re.match(rb"GET \S*/out/(__gridshift/intermediate/[^\s?]+)", request)
+        if wanted and not damaged:
+            damaged.append(job.dest / wanted[1].decode())
+            damage(damaged[0])
+
+    run = ("run", job.source, url, "--plan", job.plan)
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), damage_the_first) as proxy:
+        endpoint = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        error = support.gridshift(*run, env=s3.env | endpoint, status=1)["error"]
+    assert damaged
+    assert "intermediate" in error
+
+
+@each_loss
 def test_a_lost_intermediate_file_is_computed_again(job, damage):
     damage(job.intermediates()[0])
     assert_is_finished(job)

@@ -1,4 +1,4 @@
-"""Jobs that a released version left open go on under this one, or fail and say why.
+"""Jobs that a released version left open go on under this one.
 
 Each archive in `releases/` is a bucket as that version's killed node left it. To add one:
 
@@ -26,7 +26,6 @@ REQUESTS = {
     "means": ("--by=year", "--reduce=mean", "--reduce=var", "--no-reuse"),
     "stages": (f"--plan={RELEASES}/anomalies.json", "--no-reuse"),
 }
-"""The first must outlive every upgrade."""
 
 
 def new_server(home: Path) -> S3Server:
@@ -73,11 +72,7 @@ def test_open_jobs_of_a_released_version(archive, new_cluster, tmp_path):
 
         for name, request in REQUESTS.items():
             assert list((left / name).glob("__gridshift/*/slots/0.0"))
-            ending = cluster.wait(jobs[name], status=None)
-            if ending["state"] != "committed" and name != next(iter(REQUESTS)):
-                assert ending["failure"]["kind"] == "incompatible"
-                gridshift("delete", f"{BUCKET}/{name}", env=s3.env)
-                cluster.run(SOURCE, f"{BUCKET}/{name}", *request)
+            assert cluster.wait(jobs[name])["state"] == "committed"
             gridshift("verify", f"{BUCKET}/{name}", env=s3.env)
             gridshift("run", SOURCE, tmp_path / name, *request)
             assert result_bytes(s3.path(f"{BUCKET}/{name}")) == result_bytes(tmp_path / name)

@@ -129,8 +129,8 @@ fn every_promise_is_kept_when_kept_blocks_are_replayed() {
 
 #[test]
 fn every_promise_is_kept_under_random_settings() {
-    let first = Scenario::FIRST_SEED_WITH_TUNING;
-    assert_passed_and_covered(&sweep(first..first + 200, Scenario::draw, &input_mechanisms()));
+    let seeds = Scenario::TESTED_SEEDS_WITH_TUNING;
+    assert_passed_and_covered(&sweep(seeds, Scenario::draw, &input_mechanisms()));
 }
 
 #[test]

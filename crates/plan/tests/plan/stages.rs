@@ -123,6 +123,8 @@ fn a_step_that_is_spelled_twice_or_selected_from_is_computed_once() {
     let expected =
         ["u |  |  | 0.0", "0.0 | median/null |  | 1.0", "0.0 1.0 | sum/year |  | u u_count"];
     assert_eq!(outline(&operators, &[7]), expected);
+    let explain = json!(planned(&winds(), &operators, &[7]).unwrap().explain());
+    assert_eq!(explain.to_string().matches("each period's max").count(), 1, "{explain}");
 }
 
 #[test]

@@ -112,11 +112,6 @@ impl Expr {
         self.0.iter().map(needed).max().unwrap_or(0)
     }
 
-    /// The index of the input, if the expression is nothing else.
-    pub fn as_input(&self) -> Option<usize> {
-        if let Some(&Node::Input(index)) = self.0.last() { Some(index) } else { None }
-    }
-
     /// Checks the types, and returns how the result's elements are held. They are never packed.
     pub fn result(&self, inputs: &[Encoding]) -> Result<Encoding, InvalidRequest> {
         Self::common_result(std::slice::from_ref(self), inputs)

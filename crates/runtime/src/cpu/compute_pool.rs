@@ -114,7 +114,7 @@ mod tests {
             threads.push(thread_of(|| ()).await);
         }
         threads.dedup();
-        // Other tests of this process may take the thread now and then.
+        // On a very busy machine an idle thread may end between two steps.
         assert!(threads.len() < 50, "the thread changed {} times", threads.len());
     }
 }

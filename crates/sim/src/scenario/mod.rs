@@ -141,7 +141,10 @@ impl Scenario {
     /// scenarios that they had before there were such requests.
     pub const FIRST_SEED_WITH_BRANCHES: u64 = 4000;
     /// This seed and all higher seeds also vary the settings.
-    pub const FIRST_SEED_WITH_TUNING: u64 = 20_000;
+    const FIRST_SEED_WITH_TUNING: u64 = 20_000;
+    /// The seeds with random settings that every run of the tests includes.
+    pub const TESTED_SEEDS_WITH_TUNING: std::ops::Range<u64> =
+        Self::FIRST_SEED_WITH_TUNING..Self::FIRST_SEED_WITH_TUNING + 200;
 
     /// A scenario without faults, in which one user runs `workload` on six nodes that must spill.
     pub fn fault_free(seed: u64, workload: Workload) -> Self {

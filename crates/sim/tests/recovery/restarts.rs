@@ -90,7 +90,7 @@ fn many_unreachable_leaders_fail_no_job() {
     let draw = |seed| Scenario { seed, ..blocked.clone() };
     let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(&draw(seed))).collect();
     assert_eq!(runs.iter().find_map(|run| run.violation.as_ref()), None);
-    assert!(runs.iter().any(|run| run.count(&gave_up) >= 4 && never_fails(run)));
+    assert!(runs.iter().all(never_fails) && runs.iter().any(|run| run.count(&gave_up) >= 4));
 }
 
 #[test]
