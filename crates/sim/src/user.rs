@@ -56,7 +56,9 @@ impl User {
             let status = self.watch(self.submit(workload).await, workload).await;
             // This warning asks for the same request again, as an error does.
             let left = status.warnings.into_iter().find(|text| text.contains("are left in DEST"));
-            left.iter().for_each(|warning| self.check_failure(workload, warning));
+            if let Some(warning) = &left {
+                self.check_failure(workload, warning);
+            }
             let Some(error) = status.error.or(left) else { return };
             // A job that was planned from a redefined source could rightly commit, and the bucket
             // would take that for a broken promise. That needs a result without a time coordinate,
