@@ -91,6 +91,15 @@ def test_a_result_is_private_until_it_is_shared(site):
     assert site.shell("ada", "rm", "-r", dest.parent).returncode == 0
 
 
+def test_a_netcdf_result_is_private(site):
+    (folder := site.ada / "netcdf").mkdir()
+    folder.chmod(0o777)
+    site.run("ada", site.era, folder / "out.nc")
+    assert [file.name for file in files(folder)] == ["out.nc"]
+    # The test's own account has submitted the job.
+    assert site.readers(folder) == set()
+
+
 def test_a_running_job_is_private_and_its_result_is_deleted_after_a_cancel(site):
     dest = site.ada / "running.zarr"
     job = site.do("ada", "run", ENDLESS, dest, *MAIN_JOB, "--detach").split("job ")[1].split()[0]

@@ -10,6 +10,7 @@ import json
 import os
 import re
 import shutil
+import stat
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -77,10 +78,11 @@ class NetCdfExport:
         is_compressed = json.loads(self._plan)["operators"][-1].get("codec") != "none"
         try:
             shutil.rmtree(folder, ignore_errors=True)
-            folder.mkdir()
+            folder.mkdir(0o700)
             for file, dataset in files.items():
                 writer.write(dataset, folder / file.name, is_compressed)
                 trailer.append(folder / file.name, self._request)
+                self._keep_private(folder / file.name)
                 _sync(folder / file.name)
             for file in files:
                 self._check_may_replace(file)
@@ -97,6 +99,17 @@ class NetCdfExport:
         finally:
             shutil.rmtree(folder, ignore_errors=True)
         return list(map(str, files))
+
+    def _keep_private(self, file: Path) -> None:
+        """Closes `file` to other accounts if the nodes have closed `staging`.
+
+        A team's folder, which is setgid or has a default ACL, still gives its group what it would.
+        """
+        if os.stat(self.staging).st_mode & stat.S_IROTH:
+            return
+        folder, mode = self._path.parent, file.stat().st_mode & ~stat.S_IRWXO
+        is_teams = folder.stat().st_mode & stat.S_ISGID or _has_default_acl(folder)
+        file.chmod(mode if is_teams else mode & ~stat.S_IRWXG)
 
     def _open(self, result: str | Mapping[str, bytes]) -> xr.Dataset:
         """The result with its stored values, in blocks that fit the memory budget."""
@@ -192,6 +205,13 @@ class NetCdfExport:
 
     def _hidden(self, purpose: str) -> Path:
         return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")
+
+
+def _has_default_acl(folder: Path) -> bool:
+    try:
+        return bool(os.getxattr(folder, "system.posix_acl_default"))
+    except OSError:
+        return False
 
 
 def _sync(path: Path) -> None:
