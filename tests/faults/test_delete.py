@@ -33,6 +33,8 @@ def assert_no_reader_sees_holes(dest, whole):
     left = tree_hashes(dest, lambda key: key.parts[0] != "__gridshift")
     if any(key.endswith("zarr.json") for key in left):
         assert {key for key in whole if "/c/" in key} <= left.keys()
+    if "zarr.json" in left:
+        assert {key for key in whole if not key.startswith("__gridshift")} <= left.keys()
 
 
 def test_only_recorded_files_are_deleted(dest, tmp_path):

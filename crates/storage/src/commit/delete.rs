@@ -77,7 +77,10 @@ impl Destination {
         let (documents, coordinates): (Vec<_>, _) = (contents.iter())
             .flat_map(|contents| &contents.objects)
             .partition(|(_, object)| matches!(object, ExpectedObject::Document { .. }));
-        for objects in [documents, coordinates] {
+        // Without the root's document, no reader opens a group that has lost some of its arrays.
+        let (root, documents): (Vec<_>, _) =
+            documents.into_iter().partition(|(key, _)| !key.contains('/'));
+        for objects in [root, documents, coordinates] {
             let keys = objects.into_iter().map(|(key, _)| self.final_key(key));
             self.delete_keys(Some(id), keys.collect::<Result<_>>()?).await?;
         }
