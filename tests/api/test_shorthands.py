@@ -43,6 +43,8 @@ def libraries(tmp_path_factory):
         "ds.t - ds.t.shift(time=2, lon=-1)",
         "ds.t.shift(time=-99, fill_value=3)",
         "ds.t.dot(cos)",
+        "(ds.t > 3).dot(ds.t.shift(time=1) > 3, dim='time') * 1.0",
+        "ds.assign(t=lambda old: old.t - old.single * 2, single=lambda old: old.t + old.single)",
         "ds.t.differentiate('lon') - ds.t.differentiate('lat')",
         "ds.t.weighted(cos).std(['lat', 'lon']) + ds.t.weighted(ds.area).var('lon')",
         "ds.t - lib.polyval(ds.time, ds.t.polyfit('time', 1).polyfit_coefficients)",

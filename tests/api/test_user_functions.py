@@ -273,6 +273,8 @@ def test_map_blocks(case, archive, cluster):
         (lambda x: gridshift.apply_ufunc(np.add, x, OFFSETS[1:]), "do not match"),
         (lambda x: gridshift.apply_ufunc(np.sum, x, input_core_dims=[["z"]]), "core dimensions"),
         (lambda x: x.map_blocks(seasons), "Give a template"),
+        (lambda x: x.chunk(time=4).isel(time=slice(1, None)).map_blocks(abs), "Call chunk just"),
+        (lambda x: x.chunk(time=4).resample(time="MS").max().map_blocks(abs), "Call chunk just"),
         (lambda x: mapped(x, seasons, {"time": 9}).plan(), "is cut along `time`"),
         (lambda x: x.reduce(lambda a, axis, own=(n for n in "ab"): 0, "time"), "cannot be sent"),
         (lambda x: gridshift.function(np.sum, memory="much"), "2GiB"),

@@ -447,9 +447,13 @@ class Dataset(Lazy):
         return Dataset._of(chosen, self._joint and self._joint.scanning(names))
 
     def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
-        """The Dataset with more variables. Each is a DataArray, or a function of the Dataset."""
+        """The Dataset with more variables. Each is a DataArray, or a function of the Dataset.
+
+        As in xarray, every function gets the Dataset as it was before the call.
+        """
+        original = self
         for name, given in {**(variables or {}), **by_name}.items():
-            added = Dataset({name: given(self) if callable(given) else given})
+            added = Dataset({name: given(original) if callable(given) else given})
             self._check_keeps_labels(added)
             self = Dataset._of(self._variables | added._variables)
         return self

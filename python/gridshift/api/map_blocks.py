@@ -12,6 +12,7 @@ import xarray as xr
 
 from gridshift.api import user_functions
 from gridshift.api.computation import Computation
+from gridshift.api.logical_plan import Node
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
@@ -42,6 +43,8 @@ class MapBlocks:
             if isinstance(arg, Computation)
             for name, variable in arg._variables.items()
         ]
+        for variable, _ in self._lazy:
+            _check_chunk_lengths(variable.node, frozenset(variable.form.dims), frozenset())
         self._stored = {own.form.shown(dim): dim for own, _ in self._lazy for dim in own.form.dims}
         self._sizes = {dim: size for _, array in self._lazy for dim, size in array.sizes.items()}
         self._indexes = {dim: at for _, array in self._lazy for dim, at in array.indexes.items()}
@@ -172,6 +175,28 @@ class MapBlocks:
             "attributes": user_functions.plain_attributes(array.attrs),
         }
         return output, [self._stored[str(dim)] if dim in kept else str(dim) for dim in array.dims]
+
+
+def _check_chunk_lengths(node: Node, dims: frozenset[str], changed: frozenset[str]) -> None:
+    """Refuses a chunk length along one of `dims` whose elements a later operator has `changed`.
+
+    xarray would keep the old chunk boundaries, and the engine counts from the new first element.
+    """
+    fields = node.fields
+    if node.op == "rechunk":
+        for dim in dims & changed:
+            if isinstance(fields["chunks"].get(dim), int):
+                raise RequestRefused(
+                    f"{dim} was selected or grouped after its chunks were set\n"
+                    "  Call chunk just before map_blocks. Lengths count from the first element."
+                )
+        dims = dims.difference(fields["chunks"])
+    elif node.op == "take" or (node.op == "select" and "digest" not in fields["by"]):
+        changed |= {fields["dim"]}
+    elif grouping := fields.get("grouping"):
+        changed |= {grouping["dim"]}
+    for earlier in node.inputs if dims else ():
+        _check_chunk_lengths(earlier, dims, changed)
 
 
 def _in_memory(value: Any) -> Any:

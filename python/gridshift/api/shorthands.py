@@ -99,7 +99,10 @@ class ArrayShorthands(Shorthands):
     def dot(self, other: Any, dim: Dims = None) -> Self:
         """The exact sum of the products along `dim`, by default the dimensions that both have."""
         common = [own for own in self.dims if own in other.dims]
-        result: Self = (self * other).sum(common if dim is None else dim, skipna=False)
+        products, over = self * other, common if dim is None else dim
+        # NumPy's sum of booleans is here their logical or.
+        is_boolean = products.dtype == bool
+        result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
         return result
 
     def shift(
