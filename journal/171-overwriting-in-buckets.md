@@ -6,7 +6,7 @@
 
 | Option | |
 |---|---|
-| Delete, and then run, as xarray does | A job that fails loses the old result, and a result cannot replace its own source. |
+| Delete, and then run, as xarray does | A job that fails loses the old result. |
 | Run beside DEST, and copy over the old chunks | A reader sees a mixture. |
 | **Run beside DEST, delete the old result, and copy** | Chosen. It costs one more copy inside the store, and for that time there is no result. Zarr's documents are deleted first and copied last. |
 
@@ -26,3 +26,8 @@ A resume compares lengths only, or it would read all intermediate files. One tha
 
 Since [113](113-new-seeds.md), a complete job failed if its intermediate files could not be removed, so that its user would run it again. That reported a good result as a failure, and stopped
 the scripts that waited for it. It now commits with a warning. The simulation's users take that warning as a reason to run again, and its check that nothing is left is unchanged.
+
+## A result that replaces its own source
+
+We first allowed that, since the old result stays until the new one is complete. An outside tester saw the flaw. After a kill, running the command again may finish the overwrite, or may
+apply the request to its own result, as in subtracting 273.15 twice. It is now refused, as it is for NetCDF.

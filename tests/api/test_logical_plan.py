@@ -22,6 +22,19 @@ def in_python():
     return t2m.resample(time="MS").agg(["mean", "quantile:0.9"])
 
 
+@pytest.mark.parametrize("content", [b"CDF\x01\xff", b'{"version": 1, "refs": {}}', b"{\xff"])
+def test_saving_replaces_only_a_plan(tmp_path, content):
+    saved, plan = tmp_path / "plan.json", in_python().plan()
+    for _ in range(2):
+        plan.save(saved)
+        support.gridshift("plan", SOURCE, *FLAGS, "--save", saved)
+    saved.write_bytes(content)
+    support.gridshift("plan", SOURCE, *FLAGS, "--save", saved, status=2)
+    with pytest.raises(gridshift.RequestRefused, match="other than a plan"):
+        plan.save(saved)
+    assert saved.read_bytes() == content
+
+
 def test_flags_a_saved_plan_python_and_a_graph_are_one_request(cluster, tmp_path):
     saved, from_python, graph = (tmp_path / f"{name}.json" for name in ("flags", "python", "graph"))
     support.gridshift("plan", SOURCE, *FLAGS, "--save", saved)

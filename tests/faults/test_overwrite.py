@@ -176,9 +176,14 @@ def test_a_file_that_is_added_while_the_job_runs_is_not_deleted(cluster, source,
     assert held_request(dest) == OLD
 
 
-def test_a_link_stays_a_link_and_a_result_may_replace_its_own_source(cluster, dest, tmp_path):
+def test_a_link_stays_a_link_and_no_source_is_replaced(cluster, source, dest, tmp_path):
     (link := tmp_path / "link").symlink_to(dest)
-    cluster.run(link, link, "--var=t2m", "--reduce=min", "--overwrite")
+    request = ("--var=t2m", "--reduce=min", "--overwrite")
+    for read in (link, dest, dest / "t2m"):
+        assert "the request reads it" in cluster.run(read, link, *request, status=2)["error"]
+    assert held_request(dest) == OLD
+
+    cluster.run(source, link, *request)
     assert link.is_symlink()
     assert xr.open_zarr(dest).t2m.equals(weather().t2m.min("time"))
 

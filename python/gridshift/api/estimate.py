@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from gridshift.engine import Report
 from gridshift.engine.units import size
+from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
 
@@ -43,7 +44,12 @@ class Plan:
         return cls(**{field.name: report[field.name] for field in fields(cls)})
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Writes the logical plan to a file, which `gridshift run --plan` runs."""
+        """Writes the logical plan to a file, which `gridshift run --plan` runs.
+
+        Only an earlier plan is replaced, so that a mistaken name costs no data.
+        """
+        if os.path.isfile(path) and os.path.getsize(path) and not _holds_a_plan(path):
+            raise RequestRefused(f"cannot write {path}: it holds something other than a plan")
         Path(path).write_text(json.dumps(self.logical_plan, indent=2) + "\n", encoding="utf-8")
 
     def __repr__(self) -> str:
@@ -72,3 +78,11 @@ class Plan:
             "nodes assumed": f"{self.nodes:,}",
             "minimum node memory": size(self.least_memory_bytes),
         }
+
+
+def _holds_a_plan(path: str | os.PathLike[str]) -> bool:
+    with open(path, "rb") as file:
+        try:
+            return file.read(1) == b"{" and "operators" in json.loads(b"{" + file.read())
+        except ValueError:
+            return False

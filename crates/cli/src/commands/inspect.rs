@@ -1,6 +1,11 @@
 //! `gridshift plan`, `describe` and `verify`: the commands that only read. Only `plan --cluster` needs a node.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 use clap::Args;
@@ -9,7 +14,7 @@ use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
 use gridshift_plan::LogicalPlan;
 use gridshift_storage::{Destination, Location, OsStores};
-use serde::Serialize;
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
 
 use crate::{
@@ -53,7 +58,7 @@ impl PlanCommand {
         estimate.least_memory_bytes =
             estimate.least_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
         if let Some(path) = &self.save {
-            std::fs::write(path, logical_plan.to_json_lines())
+            save_plan(path, &logical_plan.to_json_lines())
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
         }
         let explain = estimate.stages.to_string();
@@ -66,6 +71,24 @@ impl PlanCommand {
         output.answer(&PlanOutput { estimate, statistics, explain, logical_plan }, text);
         Ok(ExitState::Done)
     }
+}
+
+/// A saved plan of any version.
+#[derive(Deserialize)]
+struct AnyPlan {
+    #[serde(rename = "operators")]
+    _operators: Vec<IgnoredAny>,
+}
+
+/// Replaces only an earlier plan, so that a mistaken name costs no data.
+fn save_plan(path: &Path, json: &str) -> io::Result<()> {
+    if path.is_file() && path.metadata()?.len() > 0 {
+        let file = io::BufReader::new(fs::File::open(path)?);
+        if serde_json::from_reader::<_, AnyPlan>(file).is_err() {
+            return Err(io::Error::other("it holds something other than a plan"));
+        }
+    }
+    fs::write(path, json)
 }
 
 /// What `plan --json` prints.

@@ -18,6 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use gridshift_cluster::Submission;
 use gridshift_storage::{Destination, Error, Location, OsStores, StoreProvider, is_bookkeeping};
 use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
@@ -36,11 +37,12 @@ pub struct Overwrite {
 }
 
 impl Overwrite {
-    /// Refuses a `dest` that holds anything but a Gridshift result, and tidies up after an earlier
+    /// Refuses a DEST that holds anything but a Gridshift result, and tidies up after an earlier
     /// overwrite that was killed.
-    pub async fn begin(dest: &Location) -> Result<Self> {
+    pub async fn begin(submission: &Submission) -> Result<Self> {
         // A link to a result stays a link.
-        let dest = OsStores.resolve_links(dest).await?;
+        let dest = OsStores.resolve_links(&submission.dest).await?;
+        check_is_not_read(&dest, submission).await?;
         let Some((parent, name)) = dest.split_name() else {
             bail!(UsageError(format!("cannot overwrite {dest}: there is no place beside it")));
         };
@@ -153,6 +155,21 @@ fn exchange(new: &Path, dest: &Path) -> io::Result<PathBuf> {
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Refuses a `dest` that holds a source. After a kill, nobody could tell whether running the same
+/// command again would finish the overwrite, or apply the request to its own result.
+async fn check_is_not_read(dest: &Location, submission: &Submission) -> Result<()> {
+    let others = submission.request.other_sources();
+    let others = others.iter().filter_map(|source| source.parse().ok());
+    for source in others.chain([submission.source.clone()]) {
+        // The nodes may be allowed to look where this process is not.
+        if OsStores.resolve_links(&source).await.unwrap_or(source).is_within(dest) {
+            let problem = "is not overwritten: the request reads it".into();
+            bail!(Error::Occupied { dest: dest.clone(), problem });
+        }
+    }
+    Ok(())
 }
 
 /// Refuses `dest` if deleting it would lose anything that no Gridshift job has recorded.

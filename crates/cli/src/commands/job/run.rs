@@ -157,7 +157,7 @@ impl Runner {
 
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
         let dest = submission.dest.to_string();
-        let overwrite = Overwrite::begin(&submission.dest).await?;
+        let overwrite = Overwrite::begin(&submission).await?;
         let staged = Submission { dest: overwrite.staging.clone(), ..submission };
         let status = self.run_in_staging(staged).await?;
         if status.state == JobState::Committed {
