@@ -58,7 +58,10 @@ def archives(tmp_path_factory):
 
     def archive(calendar: str) -> tuple[xr.Dataset, Path]:
         if not (path := home / calendar).exists():
-            weather(MODELS[calendar]).chunk(time=200).to_zarr(path, write_empty_chunks=True)
+            ds = weather(MODELS.get(calendar, MODELS["standard"]))
+            if calendar == "all_leap":  # No model of the sample has this calendar.
+                ds["time"] = xr.date_range("2000", periods=ds.time.size, calendar=calendar)
+            ds.chunk(time=200).to_zarr(path, write_empty_chunks=True)
         return xr.open_zarr(path, chunks=None).load(), path
 
     return archive
@@ -107,7 +110,7 @@ def test_a_count_of_days_is_nan_in_a_year_with_a_missing_day(archives, cluster, 
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("calendar", MODELS)
+@pytest.mark.parametrize("calendar", [*MODELS, "all_leap"])
 def test_all_indices_equal_xclims(archives, cluster, tmp_path, calendar):
     if not SCIENCE_PYTHON.exists():
         pytest.skip("xclim is not installed: run `make test`")

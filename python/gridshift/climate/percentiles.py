@@ -103,7 +103,9 @@ def bootstrapped(
             f"the bootstrap needs 2 to {_MAX_BOOTSTRAP_YEARS} years, "
             'and the convention "xclim" or "climdex"'
         )
-    year_days = 365 if time.dt.calendar in _GREGORIAN else lengths[0]
+    # xclim spreads 365 percentiles over 366 days even if every year has as many.
+    has_leap_days = time.dt.calendar in _GREGORIAN or (convention == "xclim" and lengths[0] == 366)
+    year_days = 365 if has_leap_days else lengths[0]
     leap_years = sum(1 << year for year, days in enumerate(lengths) if days > year_days)
     options = {"percent": per, "above": above, "window": window, "wraps": convention == "climdex"}
     return base._along(
