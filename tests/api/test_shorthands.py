@@ -43,6 +43,8 @@ def libraries(tmp_path_factory):
         "ds.t - ds.t.shift(time=2, lon=-1)",
         "ds.t.shift(time=-99, fill_value=3)",
         "ds.t.dot(cos)",
+        "(c := ds.t.groupby('time.month').max()) * (ds.t.groupby('time.month') - c)",
+        "(c := ds.t.groupby('time.month').max()).isel(month=0) * (ds.t.groupby('time.month') - c)",
         "(ds.t > 3).dot(ds.t.shift(time=1) > 3, dim='time') * 1.0",
         "ds.assign(t=lambda old: old.t - old.single * 2, single=lambda old: old.t + old.single)",
         "ds.t.differentiate('lon') - ds.t.differentiate('lat')",

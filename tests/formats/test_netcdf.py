@@ -196,6 +196,7 @@ def test_repeated_steps_are_warned_about(tmp_path, cluster):
 LATER = weather(10, start="2019-02-01")
 MISFITS = {
     "grids differ in lat": LATER.isel(lat=slice(None, None, -1)),
+    "grids differ in lon": weather(10).assign_coords(lon=lambda same_times: same_times.lon + 1),
     "with 14 and 13 of lon": LATER.isel(lon=slice(13)),
     "their dimensions are": LATER.transpose("time", "lon", "lat"),
     "calendars differ": weather(10, start="2019-02-01", calendar="noleap"),

@@ -104,14 +104,18 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
             raise RequestRefused(
                 f"the operands have different labels along {dim}\n  Resample them alike."
             )
+    scalars = frozenset().union(*(form.scalars for form in forms))
+    looked_up = frozenset().union(*(form.looked_up for form in forms))
+    # An anomaly's `month` gives way to a dimension of that name, and conflicts with a scalar.
+    clashes = {name for dim, name, _ in looked_up if dim and name in {*dims, *scalars}}
     combined = Form(
         dims,
-        scalars=frozenset().union(*(form.scalars for form in forms)),
+        scalars=scalars,
         texts={dim: text for form in forms for dim, text in form.texts.items()},
-        dropped=frozenset().union(*(form.dropped for form in forms)),
+        dropped=(scalars & clashes).union(*(form.dropped for form in forms)),
         selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
         periods={dim: period for form in forms for dim, period in form.periods.items()},
-        looked_up=frozenset().union(*(form.looked_up for form in forms)),
+        looked_up=frozenset(own for own in looked_up if own[1] not in clashes),
         bare=all(form.bare for form in forms),
     )
     if len(set(map(combined.shown, dims))) < len(dims):

@@ -67,7 +67,7 @@ impl Joined<'_> {
             (None, None) => false,
             _ => variable.dims.iter().any(|dim| dim == name),
         };
-        match self.parts.iter().find(differs) {
+        match self.parts.iter().chain(&self.repeats).find(differs) {
             Some(other) => {
                 Err(conflict(self.name, file, other.file, &format!("their grids differ in {name}")))
             }

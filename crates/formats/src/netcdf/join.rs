@@ -36,6 +36,8 @@ pub(super) struct Joined<'a> {
     pub name: &'a str,
     /// The joined files. There is at least one.
     pub parts: Vec<Part<'a>>,
+    /// The files that are left out because others have all their times. They must have the same grid.
+    pub repeats: Vec<Part<'a>>,
     /// The axis of time, if the variable has several files.
     pub time_axis: Option<usize>,
     pub warnings: Vec<String>,
@@ -69,7 +71,8 @@ pub(super) fn conflict(
 impl<'a> Joined<'a> {
     /// Orders `parts`, of which there is at least one, and skips the time steps that they repeat.
     pub fn new(name: &'a str, parts: Vec<Part<'a>>) -> Result<Self> {
-        let mut joined = Self { name, parts, time_axis: None, warnings: Vec::new() };
+        let mut joined =
+            Self { name, parts, repeats: Vec::new(), time_axis: None, warnings: Vec::new() };
         let [first, second, ..] = joined.parts[..] else { return Ok(joined) };
         let [axis] = first.date_axes()[..] else {
             return Err(conflict(
@@ -122,7 +125,11 @@ impl<'a> Joined<'a> {
                 }
             }
             instants.extend((skipped..all.end).map(instant));
-            kept.extend((skipped < all.end).then_some(Part { skipped, ..part }));
+            if skipped < all.end {
+                kept.push(Part { skipped, ..part });
+            } else {
+                self.repeats.push(part);
+            }
         }
         if repeating > MAX_REPEAT_WARNINGS {
             self.warnings
