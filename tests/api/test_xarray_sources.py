@@ -136,6 +136,16 @@ def test_files_that_are_decoded_or_joined_otherwise(home, cluster, copies):
         assert len(copies) == number
 
 
+def test_each_variable_is_read_from_its_own_files(tmp_path, home, cluster, copies):
+    january = xr.load_dataset(path := min(home.glob("files/*.nc")))[["t2m"]]
+    (january + 5).to_netcdf(tmp_path / "model.nc")
+    (january - 2).to_zarr(tmp_path / "other")
+    observed, model = xr.open_dataset(path), xr.open_dataset(tmp_path / "model.nc")
+    other = xr.open_zarr(tmp_path / "other")
+    assert_same(xr.Dataset({"a": observed.t2m, "b": model.t2m, "c": other.t2m}), cluster)
+    assert not copies
+
+
 @pytest.mark.recent
 def test_grib_icechunk_and_kerchunk(tmp_path, home, cluster, copies):
     import icechunk

@@ -91,16 +91,25 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
 
 
 def _from_files(arrays: dict[Hashable, xr.DataArray], source: Callable[..., Any]) -> Any:
-    opened = functools.cache(_open_again)
-    found = {name: _Selection(array, opened) for name, array in arrays.items()}
-    places = list({id(it.place): it.place for own in found.values() for it in own.parts}.values())
-    if not places or (places[1:] and any(place.is_zarr for place in places)):
-        raise NotFromFiles("it lies in several Zarr stores" if places else "it has no variables")
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")  # About variables that were not asked for.
-        first, locations = places[0], [place.location for place in places]
-        stored = source(locations if places[1:] else locations[0], **first.options)
-    return type(stored)({name: it.of(stored) for name, it in found.items()})
+    """Each variable is read from its own files alone, since others may hold one of its name."""
+
+    @functools.cache
+    def source_of(first: _Place, *others: _Place) -> Any:
+        if others and any(place.is_zarr for place in (first, *others)):
+            raise NotFromFiles("it lies in several Zarr stores")
+        locations = [place.location for place in (first, *others)]
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")  # About variables that were not asked for.
+            return source(locations if others else first.location, **first.options)
+
+    if not arrays:
+        raise NotFromFiles("it has no variables")
+    opened, lazy = functools.cache(_open_again), {}
+    for name, array in arrays.items():
+        selection = _Selection(array, opened)
+        stored = source_of(*(part.place for part in selection.parts))
+        lazy[name] = selection.of(stored)
+    return type(stored)(lazy)
 
 
 @dataclass(frozen=True, eq=False)
