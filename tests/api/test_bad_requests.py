@@ -28,6 +28,7 @@ def source(tmp_path_factory):
         ("--var=t2m --reduce=quantile:90", ["90", "0", "1"]),
         ("--var=t2m --reduce=mode", ["mode", "median"]),
         ("--var=t2m --reduce=quantile:0.9 --method=cubic", ["cubic", "linear"]),
+        ("--var=t2m --reduce=std:ddof=0 --reduce=var --ddof=1", ["std:ddof=0", "--ddof"]),
         ("--var=t2m --by=year", ["--reduce"]),
     ],
 )

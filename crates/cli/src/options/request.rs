@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_grid::{Isel, Sel};
+use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
 };
@@ -30,10 +30,11 @@ pub struct RequestArgs {
 impl RequestArgs {
     /// The logical plan that the flags build, or that the file holds.
     pub fn into_plan(self) -> Result<LogicalPlan> {
-        Ok(match self.plan_file {
-            Some(path) => LogicalPlan::from_json(&read_plan(&path)?)?,
-            None => RequestFlags::from(self.flags).to_plan()?,
-        })
+        if let Some(path) = self.plan_file {
+            return Ok(LogicalPlan::from_json(&read_plan(&path)?)?);
+        }
+        self.flags.check_parameters_are_given_once()?;
+        Ok(RequestFlags::from(self.flags).to_plan()?)
     }
 }
 
@@ -68,8 +69,8 @@ struct FlagArgs {
     /// The shape of a tile. N is a length, all, or for time year, month or day
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<ChunkRule>,
-    #[arg(long, value_name = "OP", help = reduce_help())]
-    reduce: Vec<Reduction>,
+    #[arg(long, value_name = "OP", help = reduce_help(), value_parser = with_spelling)]
+    reduce: Vec<(Reduction, String)>,
     /// Reduce each period: year, month, day, 6h, 7D, QS-DEC, D:closed=right. Or each group of a
     /// climatology: season, hour, time.month, time.month,time.hour, dayofyear:window=5. Among several
     /// dimensions of dates, name one: issued=year [default: the whole selection]
@@ -103,6 +104,28 @@ struct FlagArgs {
     compact: bool,
 }
 
+impl FlagArgs {
+    /// Refuses `std:ddof=0` beside `--ddof 1`. A [`Reduction`] does not know that a default was spelled out.
+    fn check_parameters_are_given_once(&self) -> Result<(), UsageError> {
+        let for_all =
+            [("method", self.method != QuantileMethod::default()), ("ddof", self.ddof > 0)];
+        for (name, _) in for_all.into_iter().filter(|(_, is_given)| *is_given) {
+            if let Some((_, text)) =
+                self.reduce.iter().find(|(_, text)| text.contains(&format!("{name}=")))
+            {
+                return Err(UsageError(format!(
+                    "`{name}` is given both in {text} and by --{name}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn with_spelling(text: &str) -> Result<(Reduction, String), InvalidRequest> {
+    Ok((text.parse()?, text.into()))
+}
+
 /// The help of `--reduce`, which lists the registry.
 fn reduce_help() -> String {
     let usages: Vec<_> = ReductionSpec::available().map(ReductionSpec::usage).collect();
@@ -122,7 +145,7 @@ impl From<FlagArgs> for RequestFlags {
             sel: args.sel,
             isel: args.isel,
             chunks: args.chunks,
-            reduce: args.reduce,
+            reduce: args.reduce.into_iter().map(|(reduction, _)| reduction).collect(),
             by: args.by,
             over: args.over,
             method: args.method,
