@@ -43,6 +43,8 @@ def libraries(tmp_path_factory):
         "ds.t - ds.t.shift(time=2, lon=-1)",
         "ds.t.shift(time=-99, fill_value=3)",
         "ds.t.dot(cos)",
+        "ds[['t', 'single']].fillna(ds[['t']].max('time'))",
+        "ds.t.assign_coords(lon=lambda old: old.lon + 1, lat=lambda old: old.lat + old.lon.max())",
         "(c := ds.t.groupby('time.month').max()) * (ds.t.groupby('time.month') - c)",
         "(c := ds.t.groupby('time.month').max()).isel(month=0) * (ds.t.groupby('time.month') - c)",
         "(ds.t > 3).dot(ds.t.shift(time=1) > 3, dim='time') * 1.0",

@@ -458,6 +458,10 @@ class Dataset(Lazy):
             self = Dataset._of(self._variables | added._variables)
         return self
 
+    def fillna(self, value: Any) -> Self:
+        """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
+        return self._of(self._variables | super().fillna(value)._variables)
+
     def drop_vars(self, names: str | Iterable[str]) -> Dataset:
         """The Dataset without some of its data variables."""
         dropped = self[[names] if isinstance(names, str) else list(names)]

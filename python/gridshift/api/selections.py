@@ -72,8 +72,9 @@ class Selections(Computation, Elementwise):
 
     def assign_coords(self, coords: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """Gives dimensions new labels, as in `assign_coords(lon=(x.lon + 180) % 360 - 180)`."""
+        original = self
         for dim, given in {**(coords or {}), **by_name}.items():
-            labels = given(self) if callable(given) else given
+            labels = given(original) if callable(given) else given
             if dim not in self.sizes or np.shape(labels) != (self.sizes[dim],):
                 raise RequestRefused(
                     f"cannot assign {dim!r}: only a label for each element of a dimension can be\n"
