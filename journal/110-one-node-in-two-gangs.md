@@ -35,7 +35,7 @@ Each ran twice, and the second run is given. The switches were removed in d29b6e
 **Splitting a year in time was not built.** Its first half can be run as a request: the p90 of each quarter, in eight gangs of 32, with the result discarded.
 The merge could only add to that. Both of those runs had nodes in two gangs, so their times say little. Their bytes do: each gang has a quarter
 of the sample, so its bounds are twice as wide. And each owner selects bounds for four times the cells. Computing took 36 s of each core, for 26.
-On 64 VMs, two gangs of 32 took 17.3 s and one of 63 took 18.4, so width by itself costs little. Two-level routing was not tried: it sends every byte twice.
+On 64 VMs, two gangs of 32 took 17.3 s and one of 63 took 18.4, so width by itself costs little. [152](152-a-year-among-narrow-gangs.md) repeats this comparison cleanly. Two-level routing was not tried: it sends every byte twice.
 
 ## What is left
 

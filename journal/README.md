@@ -144,6 +144,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [144](144-wheels.md) Wheels for old glibc and for ARM
 - [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster
 - [151](151-threads-that-take-turns.md) Idle cores beside waiting threads
+- [152](152-a-year-among-narrow-gangs.md) A year split among narrow gangs is slower than one wide gang, even without the merge
 - [155](155-missed-bounds.md) When bounds miss
 - [156](156-smaller-feedback.md) Smaller feedback
 - [157](157-cycles-again.md) Where the cycles went, again

@@ -16,8 +16,9 @@ from bench.common.check_cells import check_cells, check_counts
 from support import MAIN_JOB, S3Server, chunk_hashes, wait_until
 from support.data.synthetic_reference import hours_of
 
-YEARS, SEED, TILE = (2019, 2020), 7, 75
+FIRST_YEAR, SEED, TILE = 2019, 7, 75
 FULL_GRID = (11250, 22500)
+SEVENTHS = ("--chunks=time=1,lat=75,lon=75", "--by=1252h")
 # Each job's request, and the quantile that it computes. One S3 server cannot take a rechunk's
 # result, so that is discarded, and only the engine's own counts check it.
 JOBS = {
@@ -25,27 +26,30 @@ JOBS = {
     "full-size": (MAIN_JOB, 0.9),
     "median": ((*MAIN_JOB[:-1], "--reduce=median"), 0.5),
     "rechunk": ((*MAIN_JOB[:-2], "--sink"), None),
+    # One wide gang against seven narrow ones, without their merge (journal 152).
+    "p90-discarded": ((*MAIN_JOB, "--sink"), None),
+    "p90-in-sevenths": (("--var=t2m", *SEVENTHS, MAIN_JOB[-1], "--sink"), None),
 }
 CHECKED_CELLS = 250
 COSTS = ("wall_s", "bytes_planned", "bytes_read", "bytes_sent", "bytes_spilled", "time_s")
-COSTS += ("feedback_bytes",)
+COSTS += ("feedback_bytes", "sub_shuffles")
 
 
-def grid_of(job: str, input_bytes: float) -> tuple[int, int]:
-    """A grid of whole tiles, about twice as wide as high, whose two years have `input_bytes`."""
+def grid_of(job: str, years: range, input_bytes: float) -> tuple[int, int]:
+    """A grid of whole tiles, about twice as wide as high, whose `years` have `input_bytes`."""
     if job == "full-size":
         return FULL_GRID
-    tiles = input_bytes / (4 * len(hours_of(*YEARS)) * TILE * TILE)
+    tiles = input_bytes / (4 * len(hours_of(years[0], years[-1])) * TILE * TILE)
     rows = max(1, round(math.sqrt(tiles / 2)))
     return rows * TILE, max(1, round(tiles / rows)) * TILE
 
 
-def check(dest: Path, grid: tuple[int, int], quantile: float):
+def check(dest: Path, years: range, grid: tuple[int, int], quantile: float):
     """In each year, all counts of a random row and the answers of random cells must be exact."""
     result, random = xr.open_zarr(dest, consolidated=False, chunks=None), np.random.default_rng()
-    if result["t2m"].shape != (len(YEARS), *grid):
+    if result["t2m"].shape != (len(years), *grid):
         raise SystemExit(f"{dest} has the shape {result['t2m'].shape}")
-    for index, year in enumerate(YEARS):
+    for index, year in enumerate(years):
         answers, hours, row = result.isel(time=index), hours_of(year, year), random.choice(grid[0])
         check_counts(answers["t2m_count"][row : row + 1], hours, SEED, first_row=row)
         cells = random.integers(0, grid, (CHECKED_CELLS, 2))
@@ -54,11 +58,13 @@ def check(dest: Path, grid: tuple[int, int], quantile: float):
 
 class Runner:
     """Runs jobs. The first answer to a request is checked, and must have every chunk that its
-    manifests list. Later answers must have the same bytes."""
+    manifests list. Later answers must have the same bytes. All jobs on one grid, discarded or not,
+    must count as many valid values."""
 
-    def __init__(self, s3: S3Server, gb_per_core: float):
+    def __init__(self, s3: S3Server, years: int, gb_per_core: float):
         self.s3, self.gb_per_core, self.env = s3, gb_per_core, os.environ | s3.env
-        self.numbers, self.answers = itertools.count(), {}
+        self.years = range(FIRST_YEAR, FIRST_YEAR + years)
+        self.numbers, self.answers, self.valid_elements = itertools.count(), {}, {}
 
     def status(self, binary: Path, cluster: str) -> dict:
         command = (binary, "status", cluster, "--json")
@@ -68,20 +74,25 @@ class Runner:
         wait_until(lambda: len(self.status(binary, cluster).get("nodes", ())) >= count, "the nodes")
 
     def run(self, binary: Path, cluster: str, job: str, cores: int) -> dict:
-        (request, quantile), grid = JOBS[job], grid_of(job, self.gb_per_core * 1e9 * cores)
-        source = "synth://?years={}..{}&grid={}x{}&seed={}".format(*YEARS, *grid, SEED)
+        (request, quantile), years = JOBS[job], self.years
+        grid = grid_of(job, years, self.gb_per_core * 1e9 * cores)
+        source = f"synth://?years={years[0]}..{years[-1]}&grid={grid[0]}x{grid[1]}&seed={SEED}"
         dest = f"s3://bench/result-{next(self.numbers)}"
         command = (binary, "run", source, dest, f"--cluster={cluster}", *request, "--no-reuse")
         known_faults, began = self.status(binary, cluster)["faults"], time.time()
         outcome, progress = self.follow(command)
         faults = [f for f in self.status(binary, cluster)["faults"] if f not in known_faults]
         answer = outcome["valid_elements"]
+        if self.valid_elements.setdefault(grid, answer) != answer:
+            raise SystemExit(
+                f"{binary} counted {answer} valid values in {job}, unlike earlier jobs"
+            )
         if quantile:
             answer = chunk_hashes(self.s3.path(dest))
             if (job, grid) not in self.answers:
                 verify = (binary, "verify", self.s3.path(dest))
                 subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
-                check(self.s3.path(dest), grid, quantile)
+                check(self.s3.path(dest), years, grid, quantile)
             shutil.rmtree(self.s3.path(dest))
         if not answer or self.answers.setdefault((job, grid), answer) != answer:
             raise SystemExit(f"the answer of {binary} to {job} differs from an earlier one")

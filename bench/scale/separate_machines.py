@@ -145,7 +145,8 @@ def run_jobs(options, work: Path):
     runs = []
     with S3Server(work, socket.gethostbyname(options.hosts[0]), S3_PORT) as s3:
         s3.path("s3://bench").mkdir()
-        hosts, runner = Hosts(len(options.hosts) - 1), checked_jobs.Runner(s3, options.gb_per_core)
+        hosts = Hosts(len(options.hosts) - 1)
+        runner = checked_jobs.Runner(s3, options.years, options.gb_per_core)
         for number, row in enumerate(options.table):
             members = sorted(hosts.links.keys() & row.members(options.hosts))
             hosts.signal(members)
@@ -184,6 +185,7 @@ def main():
     parser.add_argument("table", nargs="+", type=Row.parse, help="see JOBS in checked_jobs.py")
     parser.add_argument("--hosts", type=lambda text: text.split(","))
     parser.add_argument("--index", type=int, help="this host's place in --hosts, from 0")
+    parser.add_argument("--years", type=int, default=2, help="of the input")
     parser.add_argument("--gb-per-core", type=float, default=8, help="the input of a job")
     parser.add_argument("--node-options", default="", help="such as '--memory=3GiB'")
     parser.add_argument("--json", type=Path, default=Path("runs.json"))
