@@ -7,7 +7,6 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 RESULTS, DOCS = Path(__file__).parent, Path(__file__).parents[2] / "docs"
-JOBS = {"p90": "90th percentile", "median": "median", "rechunk": "rechunk"}
 # Each job and format of the input that is drawn beside Dask.
 CASES = {
     ("p90", "blosc"): "90th percentile, Blosc",
@@ -34,36 +33,18 @@ def bars(axes, runs: dict[str, list[float]], shift: float, **style):
     axes.yaxis.set_inverted(True)
 
 
-def beside_dask(one):
-    series = load("version-0.3")["beside_dask"]
-    sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask-zarrs", "Dask, tuned", 0.2, THEIRS)]
-    for engine, label, shift, color in sides:
-        own = [row for row in series if row["engine"] == engine]
-        walls_s = {CASES[row["job"], row["format"]]: row["wall_s"] for row in own}
-        bars(one, walls_s, shift, height=0.38, color=color, label=label)
-    one.set(title="12.6 GB, stored compressed, on 16 cores")
-    one.set(xlabel="seconds (less is better)", xlim=(0, 22))
-    one.legend(frameon=False, loc="upper right")
-
-
 def readme():
     figure, axes = plt.subplots(figsize=(7.5, 3.4), layout="constrained")
-    beside_dask(axes)
+    record = load("codecs")
+    sides = [(record["commit"], "Gridshift", -0.2, OURS), (None, "Dask, tuned", 0.2, THEIRS)]
+    for commit, label, shift, color in sides:
+        own = {(r["job"], r["format"]): r for r in record["runs"] if r.get("commit") == commit}
+        walls_s = {name: own[case]["wall_s"] for case, name in CASES.items()}
+        bars(axes, walls_s, shift, height=0.38, color=color, label=label)
+    axes.set(title="12.6 GB, stored compressed, on 16 cores")
+    axes.set(xlabel="seconds (less is better)", xlim=(0, 17))
+    axes.legend(frameon=False, loc="upper right")
     figure.savefig(DOCS / "beside-dask.png", dpi=110)
-
-
-def speed():
-    figure, (one, many) = plt.subplots(
-        1, 2, figsize=(10, 3.6), width_ratios=(3, 2), layout="constrained"
-    )
-    beside_dask(one)
-    rates = load("many-machines")["64"]
-    bars(many, {label: rates[job] for job, label in JOBS.items()}, 0, height=0.5, color=OURS)
-    many.axvline(statistics.median(rates["wire"]), color="k", linestyle=":", label="wire limit")
-    many.set(title="64 one-core VMs (an earlier version)")
-    many.set(xlabel="MB/s of input a node (more is better)")
-    many.legend(frameon=False, loc="lower right")
-    figure.savefig(DOCS / "speed.png", dpi=110)
 
 
 def scale():
@@ -83,5 +64,4 @@ def scale():
 if __name__ == "__main__":
     plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
     readme()
-    speed()
     scale()
