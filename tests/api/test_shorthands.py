@@ -43,6 +43,8 @@ def libraries(tmp_path_factory):
         "ds.t - ds.t.shift(time=2, lon=-1)",
         "ds.t.shift(time=-99, fill_value=3)",
         "ds.t.dot(cos)",
+        "ds.t.where(ds.area > 0).groupby('time.month').max().idxmax('month').rename('t') - 1",
+        "ds.t.where(ds.t > 5).idxmin('lon').clip(60, 180).max('lat').rename('t')",
         "ds[['t', 'single']].fillna(ds[['t']].max('time'))",
         "ds.t.assign_coords(lon=lambda old: old.lon + 1, lat=lambda old: old.lat + old.lon.max())",
         "(c := ds.t.groupby('time.month').max()) * (ds.t.groupby('time.month') - c)",
@@ -62,6 +64,21 @@ def test_the_answer_is_xarrays(libraries, cluster, tmp_path, code):
     theirs, ours = (eval(code, dict(names)) for names in libraries)
     result = ours.to_zarr(tmp_path / "out", cluster=cluster.location).load()
     assert_like_xarray(result, theirs, atol=1e-9)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "mask"), [("i2", {"valid_min": 0}), ("i8", {"missing_value": -9})]
+)
+def test_arithmetic_keeps_integers_missing(cluster, tmp_path, dtype, mask):
+    values = np.array([[-9, 1, 2], [-9, -9, 5], [-9, 7, 3]], dtype)
+    held = xr.DataArray(values, {"time": xr.date_range("2019", periods=3), "x": [0, 1, 2]})
+    held.assign_attrs(mask).to_dataset(name="n").to_netcdf(tmp_path / "in.nc")
+    ours, theirs = gridshift.source(tmp_path / "in.nc").n, held.where(held >= 0)
+    for code in ("n + 1", "n.diff('time')", "n.max('time') + 1"):
+        expected = eval(code, {"n": theirs})
+        np.testing.assert_array_equal(
+            eval(code, {"n": ours}).compute(cluster=cluster.location), expected
+        )
 
 
 def test_computed_extremes_have_their_inputs_type(libraries, cluster):

@@ -111,4 +111,10 @@ impl Encoding {
             date_range: None,
         }
     }
+
+    /// Whether the decoded values are integers, although some may be missing.
+    pub fn has_masked_integers(&self) -> bool {
+        let has_mask = !self.missing.is_empty() || self.valid_min.or(self.valid_max).is_some();
+        has_mask && !self.decoded.is_float()
+    }
 }

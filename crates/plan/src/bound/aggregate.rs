@@ -354,7 +354,8 @@ fn add_reduction(
         dims: reduced.iter().map(|axis| axis.dim.clone()).collect(),
         period_units: reduced.iter().find_map(|axis| Some(graph.periods_of(axis)?.stored.units())),
         may_leave_cells_empty: *min_count != MinCount::default()
-            || has_empty_group(graph, grouped.as_ref(), *keyed),
+            || has_empty_group(graph, grouped.as_ref(), *keyed)
+            || reduction.spec().result == ResultType::Coordinate,
     };
     let (kind, chunks) = (NodeKind::Aggregate(Box::new(aggregate)), Rc::clone(&array.chunks));
     Ok((graph.add_node(Node { kind, axes: kept, encoding, chunks })?, graph.derive(derivation)))

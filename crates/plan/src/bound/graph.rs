@@ -177,7 +177,12 @@ pub(crate) type TileLengths = BTreeMap<String, (ChunkSize, AxisLabels)>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Derivation {
     /// The array holds the stored values of this variable of the source.
-    Variable(String),
+    Variable {
+        /// The variable's name in its source.
+        name: String,
+        /// Whether it is read as integers, of which some may be missing.
+        has_masked_integers: bool,
+    },
     /// The array is an expression of others.
     Map {
         /// The derivations of the operands.
@@ -207,7 +212,8 @@ pub enum Derivation {
         dims: Vec<String>,
         /// The CF units of a reduced dimension that is labelled by the periods of an earlier reduction.
         period_units: Option<String>,
-        /// Whether `min_count`, or a period without time steps, may leave a cell without a result.
+        /// Whether a cell may have no result: by `min_count`, in a period without time steps, or as the
+        /// label of an extreme where all values are missing.
         may_leave_cells_empty: bool,
     },
 }
