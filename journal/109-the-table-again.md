@@ -23,6 +23,6 @@ A row that stands out in our favour is a reason to profile the peer.
 
 ## Did the redesign cost time?
 
-[docs/speed.md](../docs/speed.md#beside-earlier-versions) has every run, beside 238e92f and 53f8844. Eight of ten comparisons are within the 3% that is allowed.
+[version-0.3.json](../bench/results/version-0.3.json) has every run, beside 238e92f and 53f8844. Eight of ten comparisons are within the 3% that is allowed.
 On one node, the 90th percentile is 3.1% slower than at 238e92f and the median 3.4%, while runs of one build differ by 7 to 27%.
 The input was in a RAM file system, where writing back a recently changed file is free, so these runs do not show that cost.
