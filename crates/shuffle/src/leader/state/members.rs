@@ -58,7 +58,8 @@ pub(super) struct MemberState {
     pub is_overdue: bool,
     /// The owners that the member could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
-    /// At the member's last report: how many batches were assigned to readers and had not reached it.
+    /// At the member's last report: how much input was assigned to readers and had not reached it,
+    /// in average batches.
     lag: Option<f64>,
 }
 
