@@ -105,11 +105,6 @@ impl Batching {
         self.batches_of(inputs).count() as u32
     }
 
-    /// How many of so many `inputs` each batch has.
-    pub(crate) fn inputs_of_each(self, inputs: u32) -> Vec<u32> {
-        self.batches_of(inputs).map(|batch| batch.len() as u32).collect()
-    }
-
     /// The positions of each batch among so many `inputs`.
     fn batches_of(self, inputs: u32) -> impl Iterator<Item = Range<usize>> {
         divide(inputs, move |start| {

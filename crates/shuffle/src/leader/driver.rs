@@ -294,8 +294,6 @@ impl LeaderDriver {
         let (me, term) = (self.worker.me.id, self.scope.host().random() | 1);
         let mut leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, poison);
         leader.batch_homes = batch_homes;
-        let inputs = self.attempt.task.sub_shuffle.inputs();
-        leader.batch_inputs = self.attempt.sizing.batching.inputs_of_each(inputs);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let driver = self.clone();

@@ -58,8 +58,7 @@ pub(super) struct MemberState {
     pub is_overdue: bool,
     /// The owners that the member could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
-    /// At the member's last report: how much input was assigned to readers and had not reached it,
-    /// in average batches.
+    /// At the member's last report: how many batches were assigned to readers and had not reached it.
     lag: Option<f64>,
 }
 

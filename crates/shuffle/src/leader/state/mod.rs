@@ -123,8 +123,6 @@ pub(super) struct Leader {
     cache_hits: BTreeMap<u64, CacheHits>,
     /// For each batch, the node that would read it from its own disk. Empty without a local cache.
     pub batch_homes: Vec<NodeId>,
-    /// For each batch, the number of its inputs.
-    pub batch_inputs: Vec<u32>,
     poison: PoisonTracker,
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
@@ -162,7 +160,6 @@ impl Leader {
             costs: BTreeMap::new(),
             cache_hits: BTreeMap::new(),
             batch_homes: Vec::new(),
-            batch_inputs: Vec::new(),
             poison,
             core_s: BTreeMap::new(),
             baseline: Baseline::new(now),

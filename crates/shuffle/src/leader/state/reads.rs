@@ -78,13 +78,8 @@ impl Leader {
         let ([group], false) = (&missing[..], queue.is_empty()) else { return false };
         let owned = self.owned_elements(node);
         let batches = group.batches.len() as f64;
-        // The first and last batches are small. If each counted as an average one, the lag would
-        // grow even though all had arrived, and readers would idle (journal 180).
-        let inputs_of = |batch: u32| u64::from(self.batch_inputs[batch as usize]);
-        let queued_share = queue.iter().copied().map(inputs_of).sum::<u64>() as f64
-            / group.batches.iter().map(inputs_of).sum::<u64>() as f64;
         let lag = |report: &Report| {
-            batches * (1.0 - report.held_elements as f64 / owned as f64 - queued_share)
+            batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
         };
         owned > 0 && self.members.has_backlog(node, lag)
     }
