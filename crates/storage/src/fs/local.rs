@@ -18,7 +18,9 @@ use object_store::{
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
-use super::{MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, is_unfinished, store_error};
+use super::{
+    MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, get_result, is_unfinished, store_error,
+};
 use crate::error::io_kind;
 
 /// How many files one bulk delete removes from a folder at once.
@@ -97,12 +99,18 @@ impl fmt::Display for LocalFolder {
 #[async_trait]
 impl ObjectStore for LocalFolder {
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
-        let sync = options.extensions.get::<SyncBeforeRead>().is_some();
-        let object = self.files.get_opts(key, options).await?;
-        if sync {
-            self.on_path(key, sync_name).await?;
+        if options.extensions.get::<SyncBeforeRead>().is_none() {
+            return self.files.get_opts(key, options).await;
         }
-        Ok(object)
+        let opening = self.on_path(key, |path| {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            if metadata.is_dir() {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            sync_name(path).map(|()| (file, metadata))
+        });
+        get_result(&self.root, key, opening.await?, &options)
     }
 
     fn delete_stream(

@@ -15,9 +15,15 @@ mod handle;
 mod local;
 mod walk;
 
-use std::io;
+use std::{
+    fs::{File, Metadata},
+    io,
+};
 
-use object_store::{Error, path::Path};
+use object_store::{
+    Attributes, Error, Extensions, GetOptions, GetResult, GetResultPayload, ObjectMeta, Result,
+    path::Path,
+};
 use rustix::fs::OFlags;
 
 pub(crate) use self::{confined::ConfinedFolder, handle::PathHandle, local::LocalFolder};
@@ -46,6 +52,30 @@ pub(crate) fn store_error(key: &Path, error: io::Error) -> Error {
         io::ErrorKind::AlreadyExists => Error::AlreadyExists { path, source },
         _ => Error::Generic { store: "file system", source },
     }
+}
+
+fn describe(location: Path, file: &Metadata) -> io::Result<ObjectMeta> {
+    let last_modified = file.modified()?.into();
+    Ok(ObjectMeta { location, last_modified, size: file.len(), e_tag: None, version: None })
+}
+
+/// The response to a read of `key` in the folder `root`, whose file is open.
+fn get_result(
+    root: &std::path::Path,
+    key: &Path,
+    (file, metadata): (File, Metadata),
+    options: &GetOptions,
+) -> Result<GetResult> {
+    let meta = describe(key.clone(), &metadata).map_err(|error| store_error(key, error))?;
+    options.check_preconditions(&meta)?;
+    let range = options.range.as_ref().map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+    Ok(GetResult {
+        range: range.map_err(|error| store_error(key, io::Error::other(error)))?,
+        payload: GetResultPayload::File(file, root.join(key.as_ref())),
+        meta,
+        attributes: Attributes::default(),
+        extensions: Extensions::default(),
+    })
 }
 
 /// Whether `name` is a temporary file's. A store writes `name#1`, and renames it when it is

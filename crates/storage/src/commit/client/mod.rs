@@ -4,7 +4,11 @@
 pub(crate) mod listing;
 mod multipart;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -105,6 +109,10 @@ impl DestClient {
     pub async fn bulk_stat(&self, keys: &[Path], concurrency: usize) -> Result<Vec<Option<u64>>> {
         if !self.is_file_system() {
             return Ok(bulk_stat(&*self.store, keys, |object| Some(object.size)).await);
+        }
+        // If each key has a folder of its own, as chunks that span the grid do, one look is enough.
+        if keys.iter().map(Path::parent).collect::<BTreeSet<_>>().len() == keys.len() {
+            return each(keys, concurrency, |key| self.durable_len(key)).await;
         }
         let lens = each(keys, concurrency, |key| self.len(key)).await?;
         let seen = keys.iter().zip(&lens).filter_map(|(key, len)| len.map(|_| key.clone()));

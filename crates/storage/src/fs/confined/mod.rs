@@ -10,7 +10,7 @@
 mod tests;
 mod upload;
 
-use std::{fmt, fs::Metadata, io, io::ErrorKind, sync::Arc};
+use std::{fmt, io, io::ErrorKind, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{
@@ -18,14 +18,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    Attributes, CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, GetResultPayload,
-    ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, RenameTargetMode,
-    Result, path::Path as Key,
+    CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, RenameOptions, RenameTargetMode, Result, path::Path as Key,
 };
 
 use self::upload::ConfinedUpload;
-use super::{PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
+use super::{PathHandle, SyncBeforeRead, describe, get_result, store_error, walk::DirectoryWalk};
 use crate::fs::local::CONCURRENT_DELETES;
 
 /// How often a write is tried, because a cleanup may remove an empty folder between its creation
@@ -77,11 +76,6 @@ fn in_new_folders<T>(
     settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
 }
 
-fn describe(location: Key, file: &Metadata) -> io::Result<ObjectMeta> {
-    let last_modified = file.modified()?.into();
-    Ok(ObjectMeta { location, last_modified, size: file.len(), e_tag: None, version: None })
-}
-
 /// The files that `walk` finds under `prefix`. Each step is taken off the async threads.
 fn objects_of(walk: DirectoryWalk, prefix: Key) -> BoxStream<'static, Result<ObjectMeta>> {
     let steps = stream::try_unfold((walk, prefix), |(mut walk, prefix)| async move {
@@ -104,25 +98,16 @@ impl fmt::Display for ConfinedFolder {
 #[async_trait]
 impl ObjectStore for ConfinedFolder {
     async fn get_opts(&self, key: &Key, options: GetOptions) -> Result<GetResult> {
-        let (location, sync) = (key.clone(), options.extensions.get::<SyncBeforeRead>().is_some());
+        let sync = options.extensions.get::<SyncBeforeRead>().is_some();
         let opening = self.at(key, move |root, key| {
             let entry = PathHandle::find(root, key)?;
             let file = entry.open()?;
             if sync {
                 entry.sync_name()?;
             }
-            Ok((describe(location, &file.metadata()?)?, file))
+            file.metadata().map(|metadata| (file, metadata))
         });
-        let (meta, file) = opening.await?;
-        options.check_preconditions(&meta)?;
-        let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
-        Ok(GetResult {
-            range: range.map_err(|error| store_error(key, io::Error::other(error)))?,
-            payload: GetResultPayload::File(file, self.root.join(key.as_ref())),
-            meta,
-            attributes: Attributes::default(),
-            extensions: Extensions::default(),
-        })
+        get_result(&self.root, key, opening.await?, &options)
     }
 
     async fn put_opts(
