@@ -150,6 +150,25 @@ def test_anomalies_read_a_climatology_once_for_each_sub_shuffle(cluster, days, d
     assert cluster.status(job.id)["input_chunks"] == days.time.size + 1
 
 
+@pytest.mark.parametrize("grid", [(130, 131), (50, 61)])
+@pytest.mark.parametrize("key", ["time.month", "time.hour", None])
+def test_anomalies_of_chunks_that_are_evaluated_in_slices(cluster, tmp_path, grid, key):
+    """A slice is one map of the first grid, and five of the second. A chunk spans two months."""
+
+    def anomalies(t2m):
+        return (t2m.groupby(key) if key else t2m) - usual
+
+    hours = weather(steps=96, grid=grid, start="2015-01-30", freq="h")
+    lazy = gridshift.source(write(hours, tmp_path / "in", {"time": 36})).t2m
+    usual = (hours.t2m.groupby(key) if key else hours.t2m).max("time").astype("f8")
+    expected = anomalies(hours.t2m)
+    xr.testing.assert_equal(anomalies(lazy).compute(cluster=cluster.location), expected)
+    hottest = anomalies(lazy).resample(time="D").max().min("time")
+    xr.testing.assert_equal(
+        hottest.compute(cluster=cluster.location), expected.resample(time="D").max().min("time")
+    )
+
+
 def test_a_compact_result_has_no_count_and_float32_extremes(cluster, days, daily, tmp_path):
     cluster.run(daily, tmp_path / "out", "--by=season", "--reduce=max", "--reduce=min", "--compact")
     result, seasons = xr.open_zarr(tmp_path / "out"), days.t2m.groupby("time.season")

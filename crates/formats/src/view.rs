@@ -140,7 +140,7 @@ impl Source for ViewSource {
             let elements = if is_in_place && !fetched.is_empty() {
                 read(bytes, &mut [])?;
                 &*bytes
-            } else if self.view.is_whole_chunk(&input.region, &chunk) {
+            } else if self.view.takes_all_of(&input.region, &chunk.region) {
                 read(&mut to[..chunk.region.elements() as usize * self.width], bytes)?;
                 continue;
             } else {

@@ -89,10 +89,10 @@ impl View {
         Input { index, region: Region(ranges) }
     }
 
-    /// Whether the view's `region` has all the elements of the stored `chunk`, in their order.
-    pub fn is_whole_chunk(&self, region: &Region, chunk: &Input) -> bool {
+    /// Whether the view's `region` has all the elements of the `stored` region, in their order.
+    pub fn takes_all_of(&self, region: &Region, stored: &Region) -> bool {
         let is_whole = |(at, axis): (usize, &ViewedAxis)| {
-            let (wanted, stored) = (&region.0[axis.along], chunk.region.0[at].clone());
+            let (wanted, stored) = (&region.0[axis.along], stored.0[at].clone());
             let is_same = |all: &IndexMap| all.window(wanted.clone()).iter().eq(stored.clone());
             axis.along == at && axis.indices.as_ref().map_or(*wanted == stored, is_same)
         };

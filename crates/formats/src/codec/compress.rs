@@ -1,13 +1,15 @@
 //! Compressing the chunks of a result. Each codec runs on one thread, so that its output does not
 //! depend on the number of cores.
 
-use std::io::{self, Cursor, Write};
+use std::{
+    ffi::CString,
+    io::{self, Cursor, Write},
+};
 
 use flate2::{Compression, write::GzEncoder};
 use gridshift_grid::Dtype;
 use gridshift_plan::{BloscCompressor, Codec};
 use serde_json::{Value, json};
-use zarrs::array::codec::bytes_to_bytes::blosc;
 use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
 
 const MIB: u64 = 1 << 20;
@@ -62,12 +64,10 @@ pub(crate) fn overhead_bytes(codec: Codec, chunk_bytes: u64) -> u64 {
             tables.min(2 * MIB + 50 * chunk_bytes)
         }
         Codec::Gzip(_) => MIB,
-        // Blosc's safe interface returns a buffer of its own. It works on blocks of up to 2 MiB.
-        // LZ4 needs three blocks and a small table, where the other compressors have large ones.
-        Codec::Blosc(BloscCompressor::Lz4, _) => {
-            bound(codec, chunk_bytes) + 3 * chunk_bytes.min(2 * MIB) + MIB
-        }
-        Codec::Blosc(..) => bound(codec, chunk_bytes) + 48 * MIB,
+        // Blosc works on blocks of up to 2 MiB. LZ4 needs three blocks and a small table, where the
+        // other compressors have large ones.
+        Codec::Blosc(BloscCompressor::Lz4, _) => 3 * chunk_bytes.min(2 * MIB) + MIB,
+        Codec::Blosc(..) => 48 * MIB,
     }
 }
 
@@ -78,16 +78,15 @@ pub(crate) fn compress(
     chunk: &[u8],
     out: &mut [u8],
 ) -> io::Result<usize> {
-    let copy = |bytes: &[u8], mut out: &mut [u8]| out.write_all(bytes).map(|()| bytes.len());
     match codec {
-        Codec::None => copy(chunk, out),
+        Codec::None => Cursor::new(out).write_all(chunk).map(|()| chunk.len()),
         Codec::Zstd(level) => zstd::bulk::compress_to_buffer(chunk, out, level),
         Codec::Gzip(level) => {
             let mut encoder = GzEncoder::new(Cursor::new(out), Compression::new(level));
             encoder.write_all(chunk)?;
             Ok(encoder.finish()?.position() as usize)
         }
-        Codec::Blosc(compressor, level) => copy(&with_blosc(compressor, level, dtype, chunk)?, out),
+        Codec::Blosc(compressor, level) => with_blosc((compressor, level), dtype, chunk, out),
     }
 }
 
@@ -146,24 +145,36 @@ pub(crate) fn compress_in_place(
     }
 }
 
+/// Calls the C library itself, since its safe interfaces return a buffer of their own.
+#[allow(unsafe_code)]
 fn with_blosc(
-    compressor: BloscCompressor,
-    level: u8,
+    (compressor, level): (BloscCompressor, u8),
     dtype: Dtype,
     chunk: &[u8],
-) -> io::Result<Vec<u8>> {
-    let compressor = match compressor {
-        BloscCompressor::Lz4 => blosc::BloscCompressor::LZ4,
-        BloscCompressor::Lz4Hc => blosc::BloscCompressor::LZ4HC,
-        BloscCompressor::BloscLz => blosc::BloscCompressor::BloscLZ,
-        BloscCompressor::Zstd => blosc::BloscCompressor::Zstd,
-        BloscCompressor::Zlib => blosc::BloscCompressor::Zlib,
+    out: &mut [u8],
+) -> io::Result<usize> {
+    let name = CString::new(compressor.to_string())?;
+    // What Blosc writes depends on the room that it is given.
+    let room = bound(Codec::Blosc(compressor, level), chunk.len() as u64) as usize;
+    let out = out.get_mut(..room).ok_or(io::ErrorKind::WriteZero)?;
+    let (byte_shuffle, automatic_blocks, threads) = (1, 0, 1);
+    // SAFETY: each pointer and its length are those of one slice, and `name` ends with a zero.
+    let written = unsafe {
+        blosc_src::blosc_compress_ctx(
+            level.into(),
+            byte_shuffle,
+            dtype.bytes(),
+            chunk.len(),
+            chunk.as_ptr().cast(),
+            out.as_mut_ptr().cast(),
+            out.len(),
+            name.as_ptr(),
+            automatic_blocks,
+            threads,
+        )
     };
-    let level = level.try_into().map_err(|_| io::Error::other("Blosc has no such level"))?;
-    let (shuffle, automatic_blocks, threads) = (blosc::BloscShuffleMode::Shuffle, 0, 1);
-    let width = dtype.bytes();
-    blosc::blosc_compress_bytes(chunk, level, shuffle, width, compressor, automatic_blocks, threads)
-        .map_err(io::Error::other)
+    let written = usize::try_from(written).ok().filter(|&len| len > 0);
+    written.ok_or_else(|| io::Error::other(format!("Blosc cannot compress {} bytes", chunk.len())))
 }
 
 #[cfg(test)]

@@ -17,7 +17,10 @@ mod stored;
 use std::{slice, sync::Arc};
 
 use async_trait::async_trait;
-use gridshift_grid::{Input, Region, index::length};
+use gridshift_grid::{
+    Input, Region,
+    index::{length, product},
+};
 use gridshift_plan::{Boxes, Fold, Pipeline, SubShuffle};
 use gridshift_reduce::{Evaluator, Registers, Store};
 use gridshift_storage::{FetchLimits, Version};
@@ -27,6 +30,10 @@ use self::{
     stored::{PackedChunks, combined},
 };
 use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
+
+/// A step is evaluated in slices of about this many elements, so that what a held operand repeats for
+/// one slice stays in the cache (journal 162).
+const SLICE_ELEMENTS: u64 = 1 << 14;
 
 /// Evaluates expressions of several arrays, box by box. In a join it only aligns their chunks.
 pub struct MappedSource {
@@ -95,17 +102,25 @@ impl MappedSource {
             extremes.as_chunks_mut().0.fill(f64::NAN.to_ne_bytes());
             for step in self.boxes.steps(input, 0) {
                 let each = operands.iter().zip(workspaces.iter_mut()).zip(&mut reads);
-                let elements = each.map(|((operand, workspace), (stored, versions))| {
-                    operand.read(&step, stored.as_mut(), workspace, versions)
+                let opened = each.map(|((operand, workspace), (stored, versions))| {
+                    operand.open(&step, stored.as_mut(), workspace, versions)
                 });
-                let elements = elements.collect::<Result<Vec<_>>>()?;
-                if let Some(fold) = &self.boxes.fold {
-                    self.fold_step(fold, &step, input, &elements, registers, extremes)?;
-                } else {
-                    let result_bytes = len * self.evaluator.result().dtype.bytes();
-                    let mut outputs: Vec<_> =
-                        into.chunks_mut(result_bytes).take(self.results).collect();
-                    self.evaluator.run(registers, len, &elements, &mut outputs, Store::Replace)?;
+                let (mut opened, mut start) = (opened.collect::<Result<Vec<_>>>()?, 0);
+                for slice in slices(&step) {
+                    let elements = opened.iter_mut().map(|operand| operand.slice(&slice, start));
+                    let elements = elements.collect::<Result<Vec<_>>>()?;
+                    let slice_len = slice.elements() as usize;
+                    if let Some(fold) = &self.boxes.fold {
+                        self.fold_step(fold, &slice, input, &elements, registers, extremes)?;
+                    } else {
+                        let width = self.evaluator.result().dtype.bytes();
+                        let results = into.chunks_mut(len * width).take(self.results);
+                        let mut outputs: Vec<_> =
+                            results.map(|result| &mut result[start * width..]).collect();
+                        let store = Store::Replace;
+                        self.evaluator.run(registers, slice_len, &elements, &mut outputs, store)?;
+                    }
+                    start += slice_len;
                 }
             }
         }
@@ -143,6 +158,14 @@ impl MappedSource {
         }
         Ok(())
     }
+}
+
+/// Cuts `step` along its first axis, into slices of at least one index.
+fn slices(step: &Region) -> Vec<Region> {
+    let Some((first, others)) = step.0.split_first() else { return vec![step.clone()] };
+    let rows = (SLICE_ELEMENTS / product(others.iter().map(length)).max(1)).max(1);
+    let ranges = first.clone().step_by(rows as usize).map(|at| at..first.end.min(at + rows));
+    ranges.map(|range| Region([&[range], others].concat())).collect()
 }
 
 #[async_trait]

@@ -60,6 +60,24 @@ pub(super) struct Workspace<'a> {
     scratch: &'a mut [u8],
 }
 
+/// An operand's elements for one step.
+pub(super) enum OpenStep<'a, 'w> {
+    /// All elements of the step, and the size of one.
+    Decoded(&'a [u8], usize),
+    /// A held operand is aligned with one slice of the step at a time.
+    Held(&'a Operand, &'a mut Workspace<'w>),
+}
+
+impl OpenStep<'_, '_> {
+    /// The elements of `slice`, which begins at the step's element number `start`.
+    pub fn slice(&mut self, slice: &Region, start: usize) -> Result<&[u8]> {
+        match self {
+            Self::Decoded(elements, width) => Ok(&elements[start * *width..]),
+            Self::Held(operand, workspace) => operand.read(slice, None, workspace, &mut Vec::new()),
+        }
+    }
+}
+
 impl Operand {
     pub fn new(
         number: usize,
@@ -173,6 +191,20 @@ impl Operand {
         (chunks.len() as u64, chunks.iter().map(bytes).sum())
     }
 
+    /// Like [`read`](Self::read), for a caller that takes `step` in slices.
+    pub fn open<'a, 'w>(
+        &'a self,
+        step: &Region,
+        stored: Option<&mut StoredChunks>,
+        workspace: &'a mut Workspace<'w>,
+        versions: &mut Vec<Version>,
+    ) -> Result<OpenStep<'a, 'w>> {
+        Ok(match self.held {
+            Some(_) => OpenStep::Held(self, workspace),
+            None => OpenStep::Decoded(self.read(step, stored, workspace, versions)?, self.width),
+        })
+    }
+
     /// The operand's stored element for each index of `step`, in C order. The chunks that it reads are
     /// taken from `stored` if they were fetched, and their versions are added to `versions`.
     pub fn read<'a>(
@@ -182,7 +214,14 @@ impl Operand {
         workspace: &'a mut Workspace,
         versions: &mut Vec<Version>,
     ) -> Result<&'a [u8]> {
-        let (axes, wanted) = (self.input.stage_axes(), self.input.region(step));
+        let (axes, mut wanted) = (self.input.stage_axes(), self.input.region(step));
+        let mut view = self.input.view.as_ref().filter(|_| self.input.is_held);
+        // Without gaps or repeats, such as for one hour of a monthly mean, nothing must be gathered.
+        if let Some(hull) = view.map(|view| view.hull(&wanted))
+            && view.is_some_and(|view| view.takes_all_of(&wanted, &hull))
+        {
+            (wanted, view) = (hull, None);
+        }
         let align = |from: &[u8], region: &Region, to: &mut [u8]| {
             let (start, target, strides) = overlap(region, &wanted, &axes, &step.shape());
             copy_strided(
@@ -202,7 +241,7 @@ impl Operand {
         };
         if let Some(held) = &self.held {
             let (mut region, mut elements) = (&held.region, self.decode_held(held, workspace)?);
-            if let Some(view) = self.input.view.as_ref().filter(|_| self.input.is_held) {
+            if let Some(view) = view {
                 gather(
                     (view, self.width),
                     (region, elements),
@@ -255,7 +294,7 @@ impl Operand {
     }
 
     fn decode_held<'a>(&self, held: &'a Held, workspace: &mut Workspace) -> Result<&'a [u8]> {
-        let _one_at_a_time = held.decoding.lock();
+        let _one_at_a_time = held.decoded.get().is_none().then(|| held.decoding.lock());
         if let Some((_, elements)) = held.decoded.get() {
             return Ok(elements);
         }

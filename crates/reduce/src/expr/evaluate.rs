@@ -30,7 +30,11 @@ pub struct Evaluator {
 }
 
 /// The working memory of an [`Evaluator`].
-pub struct Registers(Vec<[f64; STRIP]>);
+pub struct Registers(Vec<Register>);
+
+/// Aligned, so that no vector straddles two cache lines.
+#[repr(align(64))]
+struct Register([f64; STRIP]);
 
 /// What is done with the elements that an output already has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -67,14 +71,14 @@ impl Evaluator {
 
     /// The memory that [`registers`](Self::registers) allocates.
     pub fn register_bytes(&self) -> u64 {
-        (self.instructions.len() * size_of::<[f64; STRIP]>()) as u64
+        (self.instructions.len() * size_of::<Register>()) as u64
     }
 
     /// Working memory for any number of calls of [`run`](Self::run).
     pub fn registers(&self) -> Registers {
         let register = |instruction: &Instruction| match instruction {
-            Instruction::Constant(constant) => [*constant; STRIP],
-            _ => [0.0; STRIP],
+            Instruction::Constant(constant) => Register([*constant; STRIP]),
+            _ => Register([0.0; STRIP]),
         };
         Registers(self.instructions.iter().map(register).collect())
     }
@@ -94,14 +98,14 @@ impl Evaluator {
             let len = STRIP.min(len - start);
             for (index, instruction) in self.instructions.iter().enumerate() {
                 let (earlier, later) = registers.0.split_at_mut(index);
-                let out = &mut later[0][..len];
+                let out = &mut later[0].0[..len];
                 match instruction {
                     Instruction::Constant(_) => {}
                     Instruction::Load(input, decoder) => {
                         decoder.values(&inputs[*input][start * decoder.element_bytes()..], out);
                     }
                     Instruction::Apply(kernel, arguments) => {
-                        kernel(self.isa, arguments.map(|register| &earlier[register][..]), out);
+                        kernel(self.isa, arguments.map(|register| &earlier[register].0[..]), out);
                     }
                     Instruction::CheckIntegers { register, range, allows_nan } => {
                         let (least, greatest, allows_nan) =
@@ -110,12 +114,12 @@ impl Evaluator {
                             ((value >= least) & (value <= greatest) & value.trunc().eq(&value))
                                 | (value.is_nan() & allows_nan)
                         };
-                        self.copy_integers(&earlier[*register][..len], out, is_right)?;
+                        self.copy_integers(&earlier[*register].0[..len], out, is_right)?;
                     }
                 }
             }
             for (&register, output) in self.results.iter().zip(&mut *outputs) {
-                self.store(&registers.0[register][..len], &mut output[start * width..], store);
+                self.store(&registers.0[register].0[..len], &mut output[start * width..], store);
             }
         }
         Ok(())
