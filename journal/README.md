@@ -150,6 +150,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [157](157-cycles-again.md) Where the cycles went, again
 - [160](160-idle-cores-in-climatologies.md) Idle cores in climatologies and chains
 - [161](161-a-bootstrap-that-stores-no-days.md) A bootstrap that stores no days
+- [162](162-maps-in-slices.md) Maps in slices, and fewer copies for anomalies
 - [170](170-own-results.md) Users' own results: who may read them, and deleting
 - [171](171-overwriting-in-buckets.md) Overwriting in buckets, and lost intermediate files
 - [175](175-an-hour-for-each-parser.md) An hour of fuzzing for each parser
