@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridshift_runtime::{Capacity, NodeId, Peer};
+use gridshift_scheduler::largest_nodes;
 use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,9 @@ pub(crate) struct Lease {
     /// decides that a job fits no node.
     #[serde(default)]
     pub largest_nodes: Vec<Capacity>,
+    /// The holder's own capacity, which a successor so knows even if no renewal was written.
+    #[serde(default)]
+    pub(super) holder_capacity: Option<Capacity>,
     pub state: LeaseState,
     /// The version of the protocol that the holder speaks.
     #[serde(default = "unversioned_protocol")]
@@ -94,6 +98,7 @@ impl Lease {
             renewals: 0,
             nodes: 0,
             largest_nodes: Vec::new(),
+            holder_capacity: None,
             state: LeaseState::Held,
             protocol: PROTOCOL_VERSION,
             release: RELEASE.to_owned(),
@@ -105,12 +110,18 @@ impl Lease {
         store: &MetaStore,
         last: Option<&Self>,
         me: &Peer,
+        capacity: Capacity,
     ) -> Result<Option<Self>, Error> {
         let held = last.filter(|last| last.state != LeaseState::ShutDown);
         let nodes = held.map_or(0, |last| last.nodes.saturating_sub(1));
-        let largest_nodes = held.map(|last| last.largest_nodes.clone()).unwrap_or_default();
-        let lease =
-            Self { nodes, largest_nodes, ..Self::new(last.map_or(1, |last| last.term + 1), me) };
+        let known =
+            held.iter().flat_map(|last| last.largest_nodes.iter().chain(&last.holder_capacity));
+        let lease = Self {
+            nodes,
+            largest_nodes: largest_nodes(&known.copied().collect::<Vec<_>>()),
+            holder_capacity: Some(capacity),
+            ..Self::new(last.map_or(1, |last| last.term + 1), me)
+        };
         store.try_create(&lease_key(lease.term), &lease).await?;
         Ok(Self::newest(store).await?.and_then(Result::ok))
     }

@@ -109,7 +109,7 @@ mod tests {
     async fn nobody_votes_against_a_successor_before_trying_to_reach_it() {
         let store = MetaStore::on(std::sync::Arc::new(InMemory::new()));
         let (holder, me) = (Peer { id: NodeId(1), address: "".into() }, NodeId(2));
-        let first = Lease::try_acquire(&store, None, &holder).await.unwrap().unwrap();
+        let first = Lease::new(1, &holder);
         let second = Lease { term: first.term + 1, ..first.clone() };
 
         let mut watcher = LeaseWatcher::default();

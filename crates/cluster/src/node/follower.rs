@@ -121,7 +121,9 @@ impl<'a> Follower<'a> {
                 }
             }
             _ if node.abstains() => return Ok(None),
-            last => lease = Lease::try_acquire(store, last.as_ref(), me).await?,
+            last => {
+                lease = Lease::try_acquire(store, last.as_ref(), me, node.worker.capacity()).await?
+            }
         }
         if let Some(won) = lease.as_ref().filter(|lease| lease.holder.id == me.id) {
             node.start_coordinator(won);

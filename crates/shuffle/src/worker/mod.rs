@@ -241,6 +241,11 @@ impl Worker {
         Some(self.attempts.lock().get(&id)?.attempt.clone())
     }
 
+    /// The node's budgets, as they were set.
+    pub fn capacity(&self) -> Capacity {
+        self.context.budgets.capacity
+    }
+
     /// The worker's state, for a heartbeat. It resets [`WorkerStatus::refusing`].
     pub fn status(&self) -> WorkerStatus {
         let budgets = &self.context.budgets;
@@ -250,7 +255,8 @@ impl Worker {
             leading: handle.leader.as_ref().map(|(leader, _)| leader.leadership()),
             fatal_error: handle.fatal_error.get().cloned(),
         });
-        let (mut capacity, scratch_fault) = (budgets.capacity, budgets.scratch_fault());
+        let scratch_fault = budgets.scratch_fault();
+        let mut capacity = self.capacity();
         if scratch_fault.is_some() {
             capacity.scratch_bytes = 0;
         }

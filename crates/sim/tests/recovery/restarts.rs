@@ -79,6 +79,15 @@ fn a_job_waits_for_a_large_node_that_only_an_earlier_coordinator_knew() {
     check(&scenario, never_fails);
 }
 
+/// Both large nodes coordinate in turn, and each is killed before it has renewed its lease.
+#[test]
+fn a_job_is_accepted_for_a_large_node_that_coordinated_only_for_a_moment() {
+    let report = run(&Scenario::draw(12_004_961));
+    assert_eq!(report.violation, None);
+    assert!(report.count(&pattern!(FaultInjected { kind: FaultKind::Kill, .. })) >= 3);
+    assert!(!is_refused(&report));
+}
+
 /// Nobody can connect to a third of the nodes, which stay idle and are so chosen as leaders in turn.
 #[test]
 fn many_unreachable_leaders_fail_no_job() {
