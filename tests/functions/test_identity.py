@@ -92,3 +92,17 @@ def test_a_changed_function_is_another_request(change, done, cluster, tmp_path):
     assert old in SCRIPT + HELPERS
 
     assert run(tmp_path, done, cluster, lambda text: text.replace(old, new)) == "another request"
+
+
+def test_a_package_that_is_installed_in_a_folder_of_its_own_is_not_sent(new_cluster, tmp_path):
+    """As after `pip install --target`. This one has a lock, and so could not be pickled."""
+    (record := tmp_path / "packages/helpers-1.0.dist-info/RECORD").parent.mkdir(parents=True)
+    record.write_text("helpers.py,,\n")
+    locked = f"import threading\nLOCK = threading.Lock()\n{HELPERS}"
+    (tmp_path / "packages/helpers.py").write_text(locked)
+    (tmp_path / "script.py").write_text(SCRIPT)
+    env = {"PYTHONPATH": str(tmp_path / "packages")}
+    command = [tmp_path / "script.py", tmp_path / "out", new_cluster(1, env=env).location]
+
+    printed = subprocess.check_output([sys.executable, *command], env=os.environ | env, text=True)
+    assert printed.strip() == "reused 0"

@@ -8,6 +8,8 @@ name and the package's version.
 from __future__ import annotations
 
 import contextlib
+import csv
+import functools
 import hashlib
 import linecache
 import sys
@@ -110,6 +112,7 @@ class Fingerprint:
             or not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
             or path.is_relative_to(sysconfig.get_path("stdlib"))
             or module.__name__.startswith("gridshift")
+            or any(path in _installed_files(folder) for folder in path.parents)
         )
         if is_installed and module is not adapters:
             return False
@@ -121,6 +124,13 @@ class Fingerprint:
             for _, _, number in code.co_lines():
                 if number and (line := linecache.getline(code.co_filename, number)):
                     self.source_lines.setdefault(code.co_filename, {})[number] = line
+
+
+@functools.cache
+def _installed_files(folder: Path) -> frozenset[Path]:
+    """The files that an installer has put in `folder`, as `pip install --target` does."""
+    records = (record.read_text().splitlines() for record in folder.glob("*.dist-info/RECORD"))
+    return frozenset(folder / row[0] for lines in records for row in csv.reader(lines) if row)
 
 
 def _is_docstring(key: Any) -> bool:
