@@ -215,12 +215,18 @@ async fn drive(sim: Arc<SimCluster>) {
 }
 
 async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation> {
+    let mut was_open = false;
     let status = loop {
-        match users[0].client.status().await {
-            Ok(status) if status.jobs.iter().all(|job| job.state.has_ended()) => break status,
-            // A job is still open: one that was abandoned, or whose acknowledgement was lost.
-            _ => sleep(SILENCE).await,
+        if let Ok(status) = users[0].client.status().await {
+            // A job may still be open: one that was abandoned, or whose acknowledgement was lost.
+            // Reservations are as of each node's last heartbeat, so that must follow the job's end.
+            let is_open = status.jobs.iter().any(|job| !job.state.has_ended());
+            if !is_open && !was_open {
+                break status;
+            }
+            was_open = is_open;
         }
+        sleep(SILENCE).await;
     };
     let (nodes, members) = (sim.nodes(), status.nodes.len());
     Promise::Liveness.check(nodes.len() == members, || format!("{members} nodes are members"))?;
