@@ -1,5 +1,7 @@
 """The same function resumes from another Python process, and any other is another request."""
 
+import base64
+import hashlib
 import os
 import subprocess
 import sys
@@ -94,15 +96,24 @@ def test_a_changed_function_is_another_request(change, done, cluster, tmp_path):
     assert run(tmp_path, done, cluster, lambda text: text.replace(old, new)) == "another request"
 
 
-def test_a_package_that_is_installed_in_a_folder_of_its_own_is_not_sent(new_cluster, tmp_path):
-    """As after `pip install --target`. This one has a lock, and so could not be pickled."""
-    (record := tmp_path / "packages/helpers-1.0.dist-info/RECORD").parent.mkdir(parents=True)
-    record.write_text("helpers.py,,\n")
-    locked = f"import threading\nLOCK = threading.Lock()\n{HELPERS}"
-    (tmp_path / "packages/helpers.py").write_text(locked)
-    (tmp_path / "script.py").write_text(SCRIPT)
-    env = {"PYTHONPATH": str(tmp_path / "packages")}
-    command = [tmp_path / "script.py", tmp_path / "out", new_cluster(1, env=env).location]
+def install(folder, source: str):
+    """Puts `helpers` in `folder` as `pip install --target` does, beside a damaged package."""
+    (folder / "helpers.py").write_text(source)
+    digest = base64.urlsafe_b64encode(hashlib.sha256(source.encode()).digest()).rstrip(b"=")
+    for name, record in {"helpers": b"helpers.py,sha256=%s,\n" % digest, "other": b"\xff"}.items():
+        (folder / f"{name}-1.0.dist-info").mkdir()
+        (folder / f"{name}-1.0.dist-info/RECORD").write_bytes(record)
 
-    printed = subprocess.check_output([sys.executable, *command], env=os.environ | env, text=True)
-    assert printed.strip() == "reused 0"
+
+def test_a_package_on_pythonpath_is_sent_only_if_it_was_edited(new_cluster, tmp_path, monkeypatch):
+    def with_lock(text: str) -> str:
+        """A module with a lock cannot be pickled."""
+        return text.replace("SCALE = 2", "import threading\nSCALE, LOCK = 2, threading.Lock()")
+
+    install(tmp_path, with_lock(HELPERS))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    cluster, dest = new_cluster(1), tmp_path / "out"
+
+    assert run(tmp_path, dest, cluster, with_lock) == "reused 0"
+    edited = run(tmp_path, dest, cluster, lambda text: text.replace("SCALE = 2", "SCALE = 3"))
+    assert edited == "another request"

@@ -7,11 +7,13 @@ name and the package's version.
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import csv
 import functools
 import hashlib
 import linecache
+import os
 import sys
 import sysconfig
 from collections.abc import Iterator
@@ -112,7 +114,7 @@ class Fingerprint:
             or not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
             or path.is_relative_to(sysconfig.get_path("stdlib"))
             or module.__name__.startswith("gridshift")
-            or any(path in _installed_files(folder) for folder in path.parents)
+            or _is_as_installed(path)
         )
         if is_installed and module is not adapters:
             return False
@@ -126,11 +128,23 @@ class Fingerprint:
                     self.source_lines.setdefault(code.co_filename, {})[number] = line
 
 
+def _is_as_installed(path: Path) -> bool:
+    """Whether pip has put `path` in a folder of PYTHONPATH, and nobody has edited it since."""
+    for folder in filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep)):
+        if recorded := _recorded_hashes(Path(os.path.abspath(folder))).get(path):
+            digest = base64.urlsafe_b64encode(hashlib.sha256(path.read_bytes()).digest())
+            return recorded == f"sha256={digest.decode().rstrip('=')}"
+    return False
+
+
 @functools.cache
-def _installed_files(folder: Path) -> frozenset[Path]:
-    """The files that an installer has put in `folder`, as `pip install --target` does."""
-    records = (record.read_text().splitlines() for record in folder.glob("*.dist-info/RECORD"))
-    return frozenset(folder / row[0] for lines in records for row in csv.reader(lines) if row)
+def _recorded_hashes(folder: Path) -> dict[Path, str]:
+    hashes: dict[Path, str] = {}
+    for record in folder.glob("*.dist-info/RECORD"):
+        with contextlib.suppress(OSError, ValueError, csv.Error):
+            rows = csv.reader(record.read_text("utf-8").splitlines())
+            hashes |= {folder / row[0]: row[1] for row in rows if len(row) > 1}
+    return hashes
 
 
 def _is_docstring(key: Any) -> bool:
