@@ -146,11 +146,22 @@ impl DispatchRound<'_> {
             if pending.is_none() {
                 gang::spread(self.state, id, position, &awaited);
             }
+            if self.must_run_alone(id) {
+                self.gang_searches_left = 0;
+            }
             if let Some(job) = self.state.jobs.get_mut(id) {
                 let queue_place = if job.has_begun() { None } else { queue_places.next() };
                 job.set_pending(pending, queue_place);
             }
         }
+    }
+
+    /// Whether coordinators keep crashing while the job `id` runs on them. The jobs behind it are not
+    /// charged for that, so none may start: it could be their input that kills (journal 178).
+    fn must_run_alone(&self, id: JobId) -> bool {
+        let ClusterState { attempts, jobs, coordinator, .. } = &*self.state;
+        jobs.active(id).is_some_and(|job| job.record().retries.keeps_losing_coordinators())
+            && attempts.on_node(*coordinator).any(|running| running.job() == id)
     }
 
     /// Starts what the job `id` may start, and keeps later jobs from taking what it waits for.

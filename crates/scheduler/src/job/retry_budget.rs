@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 /// A job fails when one of its sub-shuffles has spent more than this on failures, each of which
 /// costs [`AttemptFailure::cost`].
 const MAX_SPENT: u32 = 12;
+/// So many crashes of coordinators, with no commit in between, are no longer taken for chance.
+const REPEATED_CRASHES: u32 = 2;
 
 /// The error of a job whose budget ran out with the crash of a coordinator.
 pub const COORDINATORS_LOST: &str = "one coordinator after another was lost while this job \
@@ -89,6 +91,11 @@ impl RetryBudget {
     /// What sub-shuffle `index` has spent.
     pub(crate) fn spent(&self, index: u64) -> u32 {
         self.shared + self.own.get(&index).copied().unwrap_or(0)
+    }
+
+    /// Whether several coordinators have crashed since the job last committed.
+    pub(crate) fn keeps_losing_coordinators(&self) -> bool {
+        self.shared >= REPEATED_CRASHES
     }
 
     /// Whether the job must fail.

@@ -118,3 +118,12 @@ fn a_poison_chunk_is_found_within_three_minutes_on_slow_clusters() {
         });
     }
 }
+
+/// On one node, a job with a poison input runs in the gaps that two smaller jobs leave.
+#[test]
+fn a_poison_input_fails_no_job_that_is_ahead_of_its_own() {
+    let report = run(&Scenario::draw_with_climatologies(12_511_579));
+    assert_eq!(report.violation, None);
+    assert!(report.has(&job_error("node after node died")));
+    assert!(!report.has(&job_error("one coordinator after another")));
+}
