@@ -156,3 +156,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [175](175-an-hour-for-each-parser.md) An hour of fuzzing for each parser
 - [176](176-a-sweep-that-can-be-trusted.md) A sweep that can be trusted
 - [177](177-planted-bugs-in-every-run.md) Planted bugs in every run of the tests
+- [178](178-two-hundred-thousand-seeds.md) 200,000 new seeds
