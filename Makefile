@@ -8,6 +8,9 @@ AZURITE_VERSION := 3.37.0
 CARGO_BOLERO_VERSION := 0.13.5
 CARGO_DENY_VERSION := 0.22.3
 SLURM_PACKAGES := iproute2 munge slurm-client slurmctld slurmd
+# Waits if another program is installing packages.
+APT_INSTALL := apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
+	apt-get install -qq --no-install-recommends -o DPkg::Lock::Timeout=600
 
 PYTHON ?= python3
 UV := .tools/uv/bin/uv
@@ -185,12 +188,11 @@ system-packages:
 slurm:
 	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
 		&& ! dpkg-query -s $(SLURM_PACKAGES) >/dev/null 2>&1; then \
-		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --no-install-recommends $(SLURM_PACKAGES); fi
+		$(APT_INSTALL) $(SLURM_PACKAGES); fi
 
 # Installs the packages $(2), unless the program $(1) is there.
 apt-install = @if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null && ! command -v $(1) >/dev/null; then \
-	apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(2); fi
+	$(APT_INSTALL) $(2); fi
 
 # The status page's tests take the browser from the PATH or from CHROMIUM, or say why they skip.
 chromium:
