@@ -215,16 +215,14 @@ async fn drive(sim: Arc<SimCluster>) {
 }
 
 async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation> {
-    let mut was_open = false;
     let status = loop {
         if let Ok(status) = users[0].client.status().await {
             // A job may still be open: one that was abandoned, or whose acknowledgement was lost.
             // Reservations are as of each node's last heartbeat, so that must follow the job's end.
             let is_open = status.jobs.iter().any(|job| !job.state.has_ended());
-            if !is_open && !was_open {
+            if !is_open && log::last_job_end().is_none_or(|end| sim.world.now() >= end + SILENCE) {
                 break status;
             }
-            was_open = is_open;
         }
         sleep(SILENCE).await;
     };

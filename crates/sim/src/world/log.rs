@@ -52,6 +52,14 @@ pub(crate) fn gang_leader() -> Pid {
     LOG.with_borrow(|log| log.gang_leader)
 }
 
+/// The simulated time at which a job last ended.
+pub(crate) fn last_job_end() -> Option<Duration> {
+    let is_end = |event: &SimEvent| matches!(event, SimEvent::Engine(Event::JobEnded { .. }));
+    LOG.with_borrow(|log| {
+        log.events.iter().rfind(|(_, event)| is_end(event)).map(|(time, _)| *time)
+    })
+}
+
 /// Records an event of the simulation's own, and writes it to the text log too.
 pub(crate) fn record(event: SimEvent) {
     tracing::info!("{event:?}");
