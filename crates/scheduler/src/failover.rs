@@ -1,7 +1,7 @@
 //! After a failover, learns from the nodes which attempts the previous coordinator started, and
 //! keeps them running (journal 026).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Capacity, NodeId};
 use gridshift_shuffle::{Assignment, Attempt, Reuse};
@@ -10,8 +10,20 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use crate::{
-    GangDemand, JobId, attempts::RunningAttempt, job::CacheCandidate, state::ClusterState,
+    GangDemand, JobId, Membership, attempts::RunningAttempt, job::CacheCandidate,
+    state::ClusterState,
 };
+
+/// What a new coordinator knows of the one before it.
+#[derive(Default)]
+pub struct Predecessor {
+    /// Its node, if that is known.
+    pub node: Option<NodeId>,
+    /// How many other nodes it had. Zero if that is unknown.
+    pub other_nodes: usize,
+    /// The sizes of its largest nodes.
+    pub largest_nodes: Vec<Capacity>,
+}
 
 /// The grace period in which a new coordinator starts nothing, because the nodes may be running
 /// the same sub-shuffles already. It closes at a deadline, or once all nodes have reported.
@@ -19,18 +31,26 @@ pub(crate) struct RecoveryWindow {
     timeouts: Timeouts,
     /// `None` while the window is closed.
     deadline: Option<Instant>,
-    /// How many other nodes the previous coordinator had. Zero if that is unknown.
-    nodes: usize,
+    predecessor: Predecessor,
+    /// The nodes that are known to take part in an adopted attempt. A count is not enough, since a
+    /// node that has just joined could stand in for one of them (journal 178).
+    gang_members: BTreeSet<NodeId>,
 }
 
 impl RecoveryWindow {
     pub fn closed(timeouts: Timeouts) -> Self {
-        Self { timeouts, deadline: None, nodes: 0 }
+        Self {
+            timeouts,
+            deadline: None,
+            predecessor: Predecessor::default(),
+            gang_members: [].into(),
+        }
     }
 
-    /// Starts waiting for so many `nodes`.
-    pub fn open(&mut self, now: Instant, nodes: usize) {
-        (self.deadline, self.nodes) = (Some(now + self.timeouts.recovery_window()), nodes);
+    /// Starts waiting for the nodes that the `predecessor` had.
+    pub fn open(&mut self, now: Instant, predecessor: Predecessor) {
+        (self.deadline, self.predecessor) =
+            (Some(now + self.timeouts.recovery_window()), predecessor);
     }
 
     pub fn is_open(&self) -> bool {
@@ -39,7 +59,7 @@ impl RecoveryWindow {
 
     /// How many nodes it waits for. Zero while it is closed.
     pub fn expected_nodes(&self) -> usize {
-        self.deadline.map_or(0, |_| self.nodes)
+        self.deadline.map_or(0, |_| self.predecessor.other_nodes)
     }
 
     /// Stays open while busy nodes keep arriving, since a thousand TLS handshakes take a while.
@@ -52,9 +72,13 @@ impl RecoveryWindow {
         self.deadline = self.deadline.map(|deadline| deadline + time);
     }
 
-    /// Closes the window if the wait is over, with so many `live_nodes`. Returns whether it did.
-    pub fn close_if_over(&mut self, now: Instant, live_nodes: usize) -> bool {
-        let have_all_reported = (1..=live_nodes).contains(&self.nodes);
+    /// Closes the window if the wait is over, with these live `members`. Returns whether it did.
+    pub fn close_if_over(&mut self, now: Instant, members: &Membership) -> bool {
+        let is_awaited = |&id: &NodeId| {
+            members.peer(id).is_none() && !members.has_left(id) && Some(id) != self.predecessor.node
+        };
+        let have_all_reported = (1..=members.len()).contains(&self.expected_nodes())
+            && !self.gang_members.iter().any(is_awaited);
         self.deadline.take_if(|deadline| now >= *deadline || have_all_reported).is_some()
     }
 }
@@ -66,16 +90,19 @@ pub(crate) fn adopt_attempts(
     node: NodeId,
     capacity: Capacity,
     inherited: Vec<(Arc<Attempt>, Assignment)>,
-    window: &RecoveryWindow,
+    window: &mut RecoveryWindow,
 ) {
     let ClusterState { attempts, jobs, cache, .. } = state;
-    for (attempt, Assignment { leader, epoch, priority, .. }) in inherited {
+    for (attempt, Assignment { leader, epoch, priority, gang, .. }) in inherited {
         let (id, job, index) = (attempt.id, JobId(attempt.job), attempt.task.sub_shuffle.index);
         let is_known = attempts.get(id).is_some();
         let is_wanted = jobs.active(job).is_some_and(|job| job.record().claim == attempt.claim)
             && attempts.of_job(job).all(|other| other.index() != index || other.attempt.id == id);
         if !is_wanted || !(is_known || window.is_open()) {
             continue;
+        }
+        if window.is_open() {
+            window.gang_members.extend(gang.iter().chain([&leader]).map(|peer| peer.id));
         }
         if is_known {
             attempts.set_leader(id, leader, epoch);

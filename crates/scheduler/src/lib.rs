@@ -49,6 +49,7 @@ mod work;
 pub use action::{LeaseUpdate, SchedulerAction};
 pub use caller::Caller;
 pub use description_index::DESCRIPTION_INDEX_BYTES;
+pub use failover::Predecessor;
 pub use faults::{FaultEntry, FaultLog};
 pub use gang::{GangDemand, SizedSubShuffle, SizingRequest};
 pub use heartbeat::{CoordinatorCommand, Heartbeat, NodeInfo};

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_reuse::{Declaration, ResultDescription};
-use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
+use gridshift_runtime::{AttemptId, NodeId, Peer};
 use gridshift_shuffle::{Assignment, AttemptStatus};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
@@ -18,7 +18,7 @@ use crate::{
     attempts::AttemptTable,
     cache_index::CacheIndex,
     dispatch::Dispatcher,
-    failover::{RecoveryWindow, adopt_attempts},
+    failover::{Predecessor, RecoveryWindow, adopt_attempts},
     faults::Audience,
     job_table::{JobAction, progress_of},
     largest_nodes,
@@ -112,17 +112,11 @@ impl Scheduler {
         self.state.members.len().max(self.recovery_window.expected_nodes())
     }
 
-    /// Takes over `jobs` from a coordinator that had so many other `nodes`.
-    pub fn take_over(
-        &mut self,
-        now: Instant,
-        jobs: Vec<Job>,
-        nodes: usize,
-        largest: Vec<Capacity>,
-    ) {
-        self.state.members.expect_nodes(now, largest);
+    /// Takes over `jobs` from the `predecessor`.
+    pub fn take_over(&mut self, now: Instant, jobs: Vec<Job>, predecessor: Predecessor) {
+        self.state.members.expect_nodes(now, predecessor.largest_nodes.clone());
         if !jobs.is_empty() {
-            self.recovery_window.open(now, nodes);
+            self.recovery_window.open(now, predecessor);
         }
         let exhausted = jobs.iter().filter(|job| job.record().retries.is_exhausted());
         let exhausted: Vec<_> = exhausted.map(Job::id).collect();
@@ -265,7 +259,7 @@ impl Scheduler {
             if is_new {
                 self.recovery_window.extend_for_new_node(now);
             }
-            adopt_attempts(&mut self.state, id, capacity, inherited, &self.recovery_window);
+            adopt_attempts(&mut self.state, id, capacity, inherited, &mut self.recovery_window);
         }
         if self.recovery_window.is_open() {
             return CoordinatorCommand::Continue;
@@ -343,7 +337,7 @@ impl Scheduler {
         }
         let ClusterState { members, attempts, .. } = &mut self.state;
         members.expire(now);
-        if self.recovery_window.close_if_over(now, members.len()) {
+        if self.recovery_window.close_if_over(now, members) {
             attempts.wake(attempts.busy_nodes().collect::<Vec<_>>());
         }
         self.reconcile(now);

@@ -40,7 +40,7 @@ use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
 use gridshift_scheduler::{
     CacheKeyRequest, CommittedOutput, CoordinatorCommand, DESCRIPTION_INDEX_BYTES, Departure,
-    EndReason, Heartbeat, Scheduler, SchedulerAction, SizingRequest,
+    EndReason, Heartbeat, Predecessor, Scheduler, SchedulerAction, SizingRequest,
 };
 use gridshift_storage::{CacheKey, RecentSince, panics};
 use gridshift_tuning::Timeouts;
@@ -86,8 +86,13 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    /// Starts coordinating under `lease`, which this node has just won.
-    pub fn start(node: &Scope, lease: Lease, config: CoordinatorConfig) -> Arc<Self> {
+    /// Starts coordinating under `lease`, which this node has just won from `predecessor`.
+    pub fn start(
+        node: &Scope,
+        lease: Lease,
+        predecessor: Option<NodeId>,
+        config: CoordinatorConfig,
+    ) -> Arc<Self> {
         Event::CoordinatorElected { term: lease.term }.emit();
         let CoordinatorConfig { store, timeouts, sharing, quota, sandbox, sources, on_job_end } =
             config;
@@ -116,7 +121,12 @@ impl Coordinator {
         let Self { context, api, finalizer, .. } = &*coordinator;
         let recovery =
             JobRecovery::new(context.clone(), api.directory(), planner, finalizer.clone());
-        context.scope.spawn(coordinator.clone().run_scheduler(recovery, lease.clone(), sharing));
+        let predecessor = Predecessor {
+            node: predecessor,
+            other_nodes: lease.nodes,
+            largest_nodes: lease.largest_nodes.clone(),
+        };
+        context.scope.spawn(coordinator.clone().run_scheduler(recovery, predecessor, sharing));
         context.scope.spawn(coordinator.clone().clean_up_periodically(lease.clone()));
         context.scope.spawn(coordinator.clone().renew_lease(lease));
         coordinator
@@ -226,7 +236,12 @@ impl Coordinator {
     }
 
     /// Recovers the open jobs, starts the scheduler with them, and then drives its clock.
-    async fn run_scheduler(self: Arc<Self>, recovery: JobRecovery, lease: Lease, sharing: Sharing) {
+    async fn run_scheduler(
+        self: Arc<Self>,
+        recovery: JobRecovery,
+        predecessor: Predecessor,
+        sharing: Sharing,
+    ) {
         let context = &self.context;
         let (store, timeouts) = (&context.store, context.timeouts);
         let declared = context.retry(|| declarations::load(store));
@@ -242,12 +257,18 @@ impl Coordinator {
         let descriptions = self.read_descriptions(newest, timeouts.optional_listing()).await;
 
         let (now, seed) = (Instant::now(), context.scope.host().random());
-        let mut scheduler =
-            Scheduler::new(now, lease.holder.id, lease.term, timeouts, sharing, seed);
+        let mut scheduler = Scheduler::new(
+            now,
+            context.lease.holder(),
+            context.lease.term(),
+            timeouts,
+            sharing,
+            seed,
+        );
         scheduler.on_declarations(declared);
         scheduler.on_cache_listed(cached);
         scheduler.on_descriptions_read(descriptions);
-        scheduler.take_over(now, jobs, lease.nodes, lease.largest_nodes);
+        scheduler.take_over(now, jobs, predecessor);
         for id in closing {
             // The finalizer will replace this reason with the one in `closing/`.
             scheduler.end_job(id, EndReason::CANCELLED);

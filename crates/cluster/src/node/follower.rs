@@ -113,6 +113,7 @@ impl<'a> Follower<'a> {
     async fn elect(&mut self, mut lease: Option<Lease>) -> Result<Option<Lease>, Error> {
         let node = self.node;
         let (store, me) = (&node.store, &node.info.peer);
+        let predecessor = lease.as_ref().map(|last| last.holder.id).filter(|&id| id != me.id);
         match &lease {
             Some(last) if last.state == LeaseState::ShutDown && !self.is_new => {}
             Some(last) if !self.watcher.has_expired(last, node.timeouts) => {
@@ -122,11 +123,12 @@ impl<'a> Follower<'a> {
             }
             _ if node.abstains() => return Ok(None),
             last => {
-                lease = Lease::try_acquire(store, last.as_ref(), me, node.worker.capacity()).await?
+                lease =
+                    Lease::try_acquire(store, last.as_ref(), me, node.worker.capacity()).await?;
             }
         }
         if let Some(won) = lease.as_ref().filter(|lease| lease.holder.id == me.id) {
-            node.start_coordinator(won);
+            node.start_coordinator(won, predecessor);
         }
         Ok(lease)
     }

@@ -243,7 +243,7 @@ impl Node {
     }
 
     /// Starts a coordinator for a `lease` that names this node, unless that was done before.
-    fn start_coordinator(&self, lease: &Lease) {
+    fn start_coordinator(&self, lease: &Lease, predecessor: Option<NodeId>) {
         let mut coordinator = self.coordinator.lock();
         if coordinator.as_ref().is_none_or(|last| last.lease().term() < lease.term) {
             let config = CoordinatorConfig {
@@ -255,7 +255,8 @@ impl Node {
                 sources: self.worker.sources(),
                 on_job_end: self.on_job_end.get_or_init(|| Arc::new(|_| {})).clone(),
             };
-            *coordinator = Some(Coordinator::start(&self.scope, lease.clone(), config));
+            *coordinator =
+                Some(Coordinator::start(&self.scope, lease.clone(), predecessor, config));
         }
     }
 

@@ -403,7 +403,8 @@ async fn a_successor_is_as_much_more_patient_as_it_is_slower() {
     for slowness in [1, 3, 10] {
         let mut scheduler = TestCluster::new(Queueing::Fair).scheduler;
         let (began, votes) = (Instant::now(), (100..200).map(NodeId).collect::<Vec<_>>());
-        scheduler.take_over(began, vec![job(1, "ada", 1, "2020..2020").await], 1000, Vec::new());
+        let predecessor = crate::Predecessor { other_nodes: 1000, ..Default::default() };
+        scheduler.take_over(began, vec![job(1, "ada", 1, "2020..2020").await], predecessor);
         for ticks in 1..=TICKS_PER_TIMEOUT + 1 {
             let now = began + ticks * slowness * tick;
             scheduler.on_tick(now);

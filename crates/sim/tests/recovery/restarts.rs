@@ -88,6 +88,24 @@ fn a_job_is_accepted_for_a_large_node_that_coordinated_only_for_a_moment() {
     assert!(!is_refused(&report));
 }
 
+/// Coordinators leave in turn, and new nodes report to a successor before a member of the gang does.
+#[test]
+fn a_node_that_has_just_joined_does_not_stand_in_for_a_gang_member() {
+    for seed in [12_114_118, 12_713_451] {
+        let report = run(&Scenario::draw(seed));
+        assert_eq!(report.violation, None);
+        assert!(report.count(&pattern!(Engine(CoordinatorElected { .. }))) >= 3);
+    }
+}
+
+/// The store fails so often that the first coordinator, which is small, loses its lease unawares.
+#[test]
+fn a_coordinator_that_has_been_replaced_refuses_no_job_for_its_size() {
+    let report = run(&Scenario::draw_with_formulas(12_219_159));
+    assert_eq!(report.violation, None);
+    assert!(report.has(&pattern!(Engine(CoordinatorElected { term: 2 }))) && !is_refused(&report));
+}
+
 /// Nobody can connect to a third of the nodes, which stay idle and are so chosen as leaders in turn.
 #[test]
 fn many_unreachable_leaders_fail_no_job() {

@@ -30,7 +30,12 @@ pub(super) async fn check_capacity(
         }
         sleep_until(nodes_known_at).await;
     }
-    check_known_nodes(context, plan).await
+    let verdict = check_known_nodes(context, plan).await;
+    if verdict.is_err() {
+        // The larger nodes may be missing only because they follow a newer coordinator.
+        context.lease.confirm().await?;
+    }
+    verdict
 }
 
 async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) -> Result<(), Error> {
