@@ -1,7 +1,7 @@
 # 178: 200,000 new seeds
 
 Before the release we ran new seeds from 12,000,000 on nine VMs of eight cores. About half were usual scenarios, and the rest came from the seven other draws.
-194,598 were counted, 21,600 of them after the last fix below. Fifteen failed. None gave a wrong answer.
+194,598 were counted. Fifteen failed. None gave a wrong answer.
 
 ## A job refused after two coordinators died (seed 12004961)
 
@@ -20,20 +20,35 @@ That job was healthy, and failed after a dozen. The guilty one was never charged
 
 The cost is that later jobs wait until that job next commits, and only after two crashes in a row.
 
-## The check was wrong (seed 12601835)
+## A clean exit counted as a crash (seeds 12114118, 12713451, and 12021927 with precomputing)
 
-It read the nodes' reservations 0.83 s after an abandoned job had ended, before the next heartbeat. It now waits for that heartbeat. A second reader found it as strict as before.
+**Wrong guess:** that a leaving node's notice was lost. A log of the members that had gone showed that they were alive.
+A new coordinator ends its recovery window once as many nodes have reported as its predecessor had. In a rolling restart, a node that had just joined made up that number.
+A healthy member of a gang was then dropped, with its shards, and its leader counted a crash.
 
-## Twelve that still fail
+| Option | |
+|---|---|
+| Count only nodes that followed an earlier coordinator | Not built. One that joined after the last renewal would still stand in. |
+| **Also wait for each node that an adopted gang names, except the predecessor** | Chosen. The window's deadline of two seconds stays, and the loss of the coordinator alone takes no longer. |
+
+Only a leader knows its gang. So if the lost coordinator was the leader too, the count still decides alone. Two losses in quick succession now more often wait for the whole window.
+
+## A refusal by a coordinator that had been replaced (seed 12219159, with formulas)
+
+The store failed so often that a small coordinator did not know that the large nodes followed a newer one. It now confirms its lease before it refuses a job for its size.
+A second reader found that our first version passed the store's error on to the client. It now tries again.
+
+## The check was wrong (seeds 12601835, and 12709567 with shared stores)
+
+It read the nodes' reservations less than a second after an abandoned job had ended, before the next heartbeat. It now reads them at least a peer timeout after the last job's end. A second reader found it as strict otherwise.
+
+## Seven that are not fixed
 
 No limit was raised for these.
 
 | Seeds | Draw | What happens |
 |---|---|---|
 | 12802566, 12020360, 12611697 | climatologies | The time limit of [176](176-a-sweep-that-can-be-trusted.md) counts each intermediate file of an anomaly's join as a pass. Given more time, the job ends with the right answer. |
-| 12815012, 12413520 | | That limit leaves out the inputs of a larger job that was abandoned. These end rightly too. |
-| 12709567 | | The race of seed 12601835, when the job ends just before the first poll. |
-| 12707616 | shared-source | A task that cannot be interrupted, on a slowed node, keeps its reservation for about 24 s after its job has ended. |
-| 12407467 | gaps | A healthy node that shares its core is taken for a straggler. |
-| 12114118, 12021927, 12713451 | precomputing, for the second | A clean exit during a change of coordinator is counted as a reader's crash. No input is blamed. We have not found the whole cause. |
-| 12219159 | | In the cluster's first seconds, on a failing store, a small coordinator that has already been replaced refuses a job for its size. |
+| 12815012, 12413520 | usual | That limit leaves out the inputs of a larger job that was abandoned. These end rightly too. |
+| 12707616 | shared-source | A task that cannot be interrupted, on a slowed node, kept its reservation for about 24 s after its job had ended. Other changes have since drawn this seed anew, so it passes, but the cause is there. |
+| 12407467 | gaps | A node whose only core also serves another job is taken for a straggler, and its shards are moved ([080](080-one-straggler-rule.md)). |

@@ -33,7 +33,7 @@ pub(super) async fn check_capacity(
     let verdict = check_known_nodes(context, plan).await;
     if verdict.is_err() {
         // The larger nodes may be missing only because they follow a newer coordinator.
-        context.lease.confirm().await?;
+        context.retry(|| context.lease.confirm()).await;
     }
     verdict
 }
