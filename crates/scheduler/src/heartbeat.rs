@@ -45,9 +45,19 @@ pub enum CoordinatorCommand {
     ShutDown,
 }
 
+/// The coordinator's answer to a [`Heartbeat`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatResponse {
+    /// What the node is to do.
+    pub command: CoordinatorCommand,
+    /// How much longer than usual the next heartbeat may wait.
+    pub extra_interval: Duration,
+    /// The coordinator cannot renew its lease. A node that reaches the store should take over.
+    pub is_lease_overdue: bool,
+}
+
 impl Rpc for Heartbeat {
     const METHOD: u8 = 10;
-    /// The command, and how much longer than usual the next heartbeat may wait. `None` if the node
-    /// that was called is not the coordinator.
-    type Response = Option<(CoordinatorCommand, Duration)>;
+    /// `None` if the node that was called is not the coordinator.
+    type Response = Option<HeartbeatResponse>;
 }

@@ -52,7 +52,7 @@ pub use description_index::DESCRIPTION_INDEX_BYTES;
 pub use failover::Predecessor;
 pub use faults::{FaultEntry, FaultLog};
 pub use gang::{GangDemand, SizedSubShuffle, SizingRequest};
-pub use heartbeat::{CoordinatorCommand, Heartbeat, NodeInfo};
+pub use heartbeat::{CoordinatorCommand, Heartbeat, HeartbeatResponse, NodeInfo};
 pub use job::{
     CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
     plan::{JobPlan, PLAN_FORMAT, StoredPlan},

@@ -101,6 +101,8 @@ timeouts! {
     /// How often the coordinator renews its lease. Others take over after a few missed renewals
     /// (journal 026).
     lease_renewal_interval = 1 / 8;
+    /// A coordinator that could not renew its lease for this long tells the nodes so (journal 179).
+    lease_overdue = 1;
     /// A coordinator that could not renew its lease for this long steps down.
     lease_renewal_failure = 3;
     /// A coordinator may conclude that it is cut off once no node has joined for this long

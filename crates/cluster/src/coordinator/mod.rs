@@ -40,7 +40,8 @@ use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
 use gridshift_scheduler::{
     CacheKeyRequest, CommittedOutput, CoordinatorCommand, DESCRIPTION_INDEX_BYTES, Departure,
-    EndReason, Heartbeat, Predecessor, Scheduler, SchedulerAction, SizingRequest,
+    EndReason, Heartbeat, HeartbeatResponse, Predecessor, Scheduler, SchedulerAction,
+    SizingRequest,
 };
 use gridshift_storage::{CacheKey, RecentSince, panics};
 use gridshift_tuning::Timeouts;
@@ -151,9 +152,9 @@ impl Coordinator {
         scope.within(std::future::pending::<()>()).await;
     }
 
-    /// Returns the node's command, and how much longer than usual its next heartbeat may wait.
-    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> (CoordinatorCommand, Duration) {
-        let CoordinatorContext { scheduler, timeouts, .. } = &*self.context;
+    /// Takes in a node's report, and answers it.
+    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> HeartbeatResponse {
+        let CoordinatorContext { lease, scheduler, timeouts, .. } = &*self.context;
         timeout(timeouts.coordinator_startup_wait(), scheduler.ready()).await.ok();
         let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.status.attempts.is_empty());
         let response = scheduler.update(|scheduler, now| {
@@ -162,7 +163,9 @@ impl Coordinator {
                 scheduler.extend_heartbeat_interval(now, id, was_busy),
             )
         });
-        response.unwrap_or((CoordinatorCommand::Continue, Duration::ZERO))
+        let (command, extra_interval) =
+            response.unwrap_or((CoordinatorCommand::Continue, Duration::ZERO));
+        HeartbeatResponse { command, extra_interval, is_lease_overdue: lease.is_overdue() }
     }
 
     /// Answers a node's long poll. `None` if the lease is lost meanwhile.

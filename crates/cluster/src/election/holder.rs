@@ -1,5 +1,7 @@
 //! The coordinator's side of the election: renewing its lease, and knowing when to resign.
 
+use std::time::Duration;
+
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
 use gridshift_scheduler::LeaseUpdate;
@@ -18,6 +20,7 @@ pub(crate) struct LeaseHolder {
     term: u64,
     holder: NodeId,
     acquired_at: Instant,
+    renewed_at: Mutex<Instant>,
     /// Dropped when the lease is lost, which ends all of the coordinator's tasks.
     tasks: Mutex<Option<DropGuard>>,
     resignation: CancellationToken,
@@ -34,6 +37,7 @@ impl LeaseHolder {
             term: lease.term,
             holder: lease.holder.id,
             acquired_at: Instant::now(),
+            renewed_at: Mutex::new(Instant::now()),
             tasks: Mutex::new(Some(tasks)),
             resignation: CancellationToken::new(),
             stepped_down_at: Mutex::default(),
@@ -56,6 +60,15 @@ impl LeaseHolder {
     /// Whether this node still takes itself for the coordinator.
     pub fn is_held(&self) -> bool {
         self.tasks.lock().is_some()
+    }
+
+    /// Whether renewals have failed for so long that another node may do better.
+    pub fn is_overdue(&self) -> bool {
+        self.since_renewal() > self.timeouts.lease_overdue()
+    }
+
+    fn since_renewal(&self) -> Duration {
+        self.renewed_at.lock().elapsed()
     }
 
     /// Whether this node has just stepped down, and should leave the next term to others.
@@ -93,13 +106,13 @@ impl LeaseHolder {
         mut lease: Lease,
         update: impl Fn(&[NodeId]) -> Option<LeaseUpdate>,
     ) {
-        let (timeouts, mut renewed_at) = (self.timeouts, Instant::now());
+        let timeouts = self.timeouts;
         // Without CLUSTER it can neither accept a job nor end one, and another node may have access.
-        while renewed_at.elapsed() < timeouts.lease_renewal_failure() {
+        while self.since_renewal() < timeouts.lease_renewal_failure() {
             let pause = timeout(timeouts.lease_renewal_interval(), self.resignation.cancelled());
             let is_resigning = pause.await.is_ok();
             match timeout(timeouts.peer(), self.renew(&mut lease, is_resigning, &update)).await {
-                Ok(Ok(true)) => renewed_at = Instant::now(),
+                Ok(Ok(true)) => *self.renewed_at.lock() = Instant::now(),
                 Ok(Ok(false)) => break,
                 _ if is_resigning => break,
                 failure => tracing::warn!(?failure, "cannot renew the lease"),

@@ -6,8 +6,11 @@
 use std::time::Duration;
 
 use gridshift_runtime::{LongPolls, Probe, Rpc};
-use gridshift_scheduler::CoordinatorCommand;
-use tokio::time::{Instant, sleep, timeout};
+use gridshift_scheduler::{CoordinatorCommand, HeartbeatResponse};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use super::Node;
 use crate::{
@@ -133,20 +136,27 @@ impl<'a> Follower<'a> {
         Ok(lease)
     }
 
-    /// Follows the holder of `lease` until the node is to leave, or the holder fails to answer.
+    /// Follows the holder of `lease` until the node is to leave, or the holder fails to answer or is
+    /// replaced.
     async fn follow(&mut self, lease: &Lease) -> Result<(), ContactFailure> {
         let (node, address) = (self.node, &*lease.holder.address);
         let poll = PollCoordinator(node.info.peer.id);
         let long_poll =
             LongPolls::poll(node.scope.host(), address, poll, node.worker.status_changed());
+        let is_overdue = watch::Sender::new(false);
         tokio::select! {
             biased;
-            outcome = self.send_heartbeats(lease) => outcome,
+            outcome = self.send_heartbeats(lease, &is_overdue) => outcome,
+            () = replace_when_overdue(node, lease, is_overdue.subscribe()) => Err(ContactFailure::NoResponse),
             never = long_poll => match never {},
         }
     }
 
-    async fn send_heartbeats(&mut self, lease: &Lease) -> Result<(), ContactFailure> {
+    async fn send_heartbeats(
+        &mut self,
+        lease: &Lease,
+        is_overdue: &watch::Sender<bool>,
+    ) -> Result<(), ContactFailure> {
         let (node, timeouts) = (self.node, self.node.timeouts);
         self.probe(lease).await?;
         *node.reported_to.lock() = Some(lease.clone());
@@ -156,7 +166,9 @@ impl<'a> Follower<'a> {
             let response = response.await.inspect_err(|error| {
                 tracing::debug!(%error, "the coordinator does not answer");
             })?;
-            let (command, extra_interval) = response.ok_or(ContactFailure::NoResponse)?;
+            let HeartbeatResponse { command, extra_interval, is_lease_overdue } =
+                response.ok_or(ContactFailure::NoResponse)?;
+            is_overdue.send_replace(is_lease_overdue && lease.holder.id != node.info.peer.id);
             match command {
                 // The coordinator knew that the node drains, so no assignment can be on its way.
                 CoordinatorCommand::Run(assignments, _)
@@ -196,5 +208,30 @@ impl<'a> Follower<'a> {
             true = is_unreachable => Err(ContactFailure::Unreachable),
             answer = Probe.call(host, address, deadline) => answer.map(drop).map_err(Into::into),
         }
+    }
+}
+
+/// Watches `lease` in the store while its holder answers, but says that it `is_overdue`. Returns once
+/// there is a newer one. Heartbeats go on meanwhile, since the store may be failing for all nodes.
+async fn replace_when_overdue(node: &Node, lease: &Lease, mut is_overdue: watch::Receiver<bool>) {
+    let mut watcher = LeaseWatcher::default();
+    loop {
+        is_overdue.wait_for(|&is_overdue| is_overdue).await.expect("the follower has the sender");
+        match Lease::newest(&node.store).await {
+            Ok(Some(Ok(newest))) if newest.term != lease.term => return,
+            Ok(Some(Ok(newest))) if watcher.has_expired(&newest, node.timeouts) => {
+                let (me, capacity) = (&node.info.peer, node.worker.capacity());
+                if let Ok(Some(won)) =
+                    Lease::try_acquire(&node.store, Some(&newest), me, capacity).await
+                    && won.holder.id == me.id
+                {
+                    return node.start_coordinator(&won, Some(lease.holder.id));
+                }
+            }
+            Ok(_) => {}
+            // The holder had no chance to renew either, so the wait begins again.
+            Err(_) => watcher = LeaseWatcher::default(),
+        }
+        sleep(node.timeouts.lease_renewal_interval()).await;
     }
 }

@@ -326,6 +326,22 @@ fn coordinator_lost_while_committing_loses_no_progress() {
 }
 
 #[test]
+fn a_coordinator_that_alone_loses_the_store_is_replaced_within_ten_seconds() {
+    let cut_off = fault(FaultTarget::Coordinator, FaultKind::NoStore, LATE_READ, 60);
+    check(&scenario(p90(), &[cut_off]), |report| {
+        wait_s(report, &pattern!(Engine(CoordinatorElected { term: 2 }))) < 10.0
+    });
+}
+
+#[test]
+fn a_store_that_all_nodes_lose_for_nine_seconds_changes_no_coordinator() {
+    let outage = fault(FaultTarget::All, FaultKind::NoStore, LATE_READ, 9);
+    check(&scenario(p90(), &[outage]), |report| {
+        !report.has(&pattern!(Engine(CoordinatorElected { term: 2 })))
+    });
+}
+
+#[test]
 fn failover_is_faster_after_a_lost_machine_than_after_a_pause() {
     let failover_s =
         |report: &RunReport| wait_s(report, &pattern!(Engine(CoordinatorElected { term: 2 })));
