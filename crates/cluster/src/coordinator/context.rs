@@ -1,6 +1,9 @@
 //! The services that all parts of one coordinator share.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use gridshift_runtime::Scope;
 use gridshift_storage::{Destination, Location};
@@ -26,6 +29,8 @@ pub(crate) struct CoordinatorContext {
     pub scheduler: SchedulerHandle,
     /// Held while the declarations of precomputed statistics are changed, or read again.
     pub declaring: tokio::sync::Mutex<()>,
+    /// Whether a request to CLUSTER has had to be repeated.
+    pub has_store_failed: AtomicBool,
 }
 
 impl CoordinatorContext {
@@ -45,6 +50,7 @@ impl CoordinatorContext {
                 Ok(value) => return value,
                 Err(error) => tracing::warn!(%error, "a request to CLUSTER failed; retrying"),
             }
+            self.has_store_failed.store(true, Relaxed);
             sleep(self.timeouts.store_retry_interval()).await;
         }
     }

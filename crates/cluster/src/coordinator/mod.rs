@@ -106,6 +106,7 @@ impl Coordinator {
                 lease: LeaseHolder::new(&lease, guard, store.clone(), timeouts),
                 scheduler: SchedulerHandle::new(store.clone(), execute),
                 declaring: tokio::sync::Mutex::default(),
+                has_store_failed: false.into(),
                 scope,
                 store,
                 timeouts,

@@ -1,6 +1,9 @@
 //! Refuses a job that no node is large enough for (journal 045).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use gridshift_scheduler::{JobPlan, largest_nodes};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -21,8 +24,9 @@ pub(super) async fn check_capacity(
     plan: &Arc<JobPlan>,
 ) -> Result<(), Error> {
     // A successor waits longer: a node's calls to the predecessor, and then to it, may each time out.
-    let is_first = context.lease.term() == 1;
-    let wait = if is_first { NODE_DISCOVERY_WAIT } else { 2 * context.timeouts.peer() };
+    // So does one whose store has failed, since the nodes find it through that store.
+    let is_easily_found = context.lease.term() == 1 && !context.has_store_failed.load(Relaxed);
+    let wait = if is_easily_found { NODE_DISCOVERY_WAIT } else { 2 * context.timeouts.peer() };
     let nodes_known_at = context.lease.acquired_at() + wait;
     if Instant::now() < nodes_known_at {
         if check_known_nodes(context, plan).await.is_ok() {
