@@ -34,8 +34,12 @@ impl<'a> DerivedAttributes<'a> {
         };
         for (index, derivation) in plan.derivations().iter().enumerate() {
             let derived = match derivation {
-                Derivation::Variable { name, has_masked_integers } => {
-                    (of_variable(name), *has_masked_integers)
+                Derivation::Variable(name) => {
+                    let variable = catalog.dataset().variables.get(name);
+                    (
+                        of_variable(name),
+                        variable.is_some_and(|it| it.encoding.has_masked_integers()),
+                    )
                 }
                 Derivation::Map { operands, attributes } => {
                     let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
@@ -59,8 +63,7 @@ impl<'a> DerivedAttributes<'a> {
                     (attributes::derived(source), *has_empty_cells)
                 }
                 Derivation::Reduce { input, name, reduction, may_leave_cells_empty, .. } => {
-                    let is_computed =
-                        !matches!(all.derivations[*input], Derivation::Variable { .. });
+                    let is_computed = !matches!(all.derivations[*input], Derivation::Variable(_));
                     if is_computed && attributes::holds_dates(&all.derived[*input].0) {
                         let advice = "write it, and reduce it in xarray";
                         return Err(InvalidRequest::variable(name, "holds computed dates", advice));
@@ -86,7 +89,7 @@ impl<'a> DerivedAttributes<'a> {
     pub fn of_result(&self, result: &ResultArray, output: OutputArray) -> Attributes {
         let (derived, may_have_empty_cells) = &self.derived[result.derivation];
         let (mut attributes, has_no_other_mask) = match &self.derivations[result.derivation] {
-            Derivation::Variable { .. } => return derived.clone(),
+            Derivation::Variable(_) => return derived.clone(),
             Derivation::Map { .. } | Derivation::Series(_) | Derivation::Function { .. } => {
                 (derived.clone(), output.numpy_type.is_some())
             }
@@ -96,7 +99,7 @@ impl<'a> DerivedAttributes<'a> {
                     ResultType::Integer | ResultType::Float => true,
                     // Times have `NaT`, and the extremes of a stored variable are floats if they need NaN.
                     ResultType::InputValue => {
-                        !matches!(self.derivations[*input], Derivation::Variable { .. })
+                        !matches!(self.derivations[*input], Derivation::Variable(_))
                             && !attributes::holds_times(derived)
                     }
                     _ => false,

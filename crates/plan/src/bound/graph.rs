@@ -177,12 +177,7 @@ pub(crate) type TileLengths = BTreeMap<String, (ChunkSize, AxisLabels)>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Derivation {
     /// The array holds the stored values of this variable of the source.
-    Variable {
-        /// The variable's name in its source.
-        name: String,
-        /// Whether it is read as integers, of which some may be missing.
-        has_masked_integers: bool,
-    },
+    Variable(String),
     /// The array is an expression of others.
     Map {
         /// The derivations of the operands.

@@ -53,9 +53,7 @@ pub(super) fn bind(
         let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
         let own_name = name.rsplit('/').next().unwrap_or(name);
-        let has_masked_integers = variable.encoding.has_masked_integers();
-        let derivation = Derivation::Variable { name: name.clone(), has_masked_integers };
-        Ok(Array::new(own_name, node, graph.derive(derivation)))
+        Ok(Array::new(own_name, node, graph.derive(Derivation::Variable(name.clone()))))
     };
     chosen.into_iter().map(bind_variable).collect()
 }

@@ -42,7 +42,7 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
     let mut lineages = Vec::new();
     for derivation in derivations {
         let (inputs, own) = match derivation {
-            Derivation::Variable { name, .. } => (&[][..], name.as_str()),
+            Derivation::Variable(name) => (&[][..], name.as_str()),
             Derivation::Map { operands, attributes } => (&operands[..], attributes.as_str()),
             Derivation::Function { operands, attributes } => {
                 (&operands[..], attributes.as_deref().unwrap_or_default())

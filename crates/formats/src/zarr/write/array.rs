@@ -36,7 +36,7 @@ impl<'a> ZarrOutput<'a> {
             };
             let derivation =
                 output.result.as_ref().map(|result| &plan.derivations()[result.derivation]);
-            let is_rechunk = matches!(derivation, Some(Derivation::Variable { .. }));
+            let is_rechunk = matches!(derivation, Some(Derivation::Variable(_)));
             Self { stage, output, part, field, group, name, is_rechunk }
         };
         stage.outputs.iter().zip(stage.pipeline.outputs()).enumerate().map(zarr_output).collect()
