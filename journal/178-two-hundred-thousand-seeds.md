@@ -38,6 +38,9 @@ Only a leader knows its gang. So if the lost coordinator was the leader too, the
 The store failed so often that a small coordinator did not know that the large nodes followed a newer one. It now confirms its lease before it refuses a job for its size.
 A second reader found that our first version passed the store's error on to the client. It now tries again.
 
+That was half of the cause. After another change had shifted its timing, the seed failed again: the coordinator was still the first, but the large nodes had not yet managed to read its lease.
+The first coordinator waits only a second for nodes, so that a refusal is quick. If its own requests to the store have failed, it now waits as long as a successor does.
+
 ## The check was wrong (seeds 12601835, and 12709567 with shared stores)
 
 It read the nodes' reservations less than a second after an abandoned job had ended, before the next heartbeat. It now reads them at least a peer timeout after the last job's end. A second reader found it as strict otherwise.

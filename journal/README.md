@@ -157,3 +157,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [176](176-a-sweep-that-can-be-trusted.md) A sweep that can be trusted
 - [177](177-planted-bugs-in-every-run.md) Planted bugs in every run of the tests
 - [178](178-two-hundred-thousand-seeds.md) 200,000 new seeds
+- [179](179-the-promises-on-sixteen-machines.md) The promises, checked from outside on sixteen machines

@@ -1,0 +1,36 @@
+# 179: The promises, checked from outside on sixteen machines
+
+A checker who had only the documents and the binary wrote a harness of their own, and ran it on 7f7e94bb. First 122 requests ran without faults, and agreed with NumPy or xarray.
+Every later result was compared with those, byte for byte. The judge caught all 20 errors that were planted to test it.
+
+| Where | Jobs | Faults |
+|---|---|---|
+| Six nodes on one machine, on a file system and on S3 | 747 | 46 pauses, 56 kills, 25 clean exits, 19 damaged disks |
+| 16 one-core VMs, with S3 on another | 670 | 3 machines destroyed, 17 partitions, 7 power losses, 28 pauses, 46 kills, 36 clean exits, 9 damaged disks |
+| 16 VMs, each a cluster of two nodes with CLUSTER and DEST on its own disk | 1,807 | 112 power losses |
+
+There was no wrong value, lost commit, false success or broken budget. There were two defects.
+
+## A takeover in 15.7 s, where 10 are promised
+
+The coordinator was cut off from the store, but still answered the nodes. They look at the lease only when their heartbeats fail, so they waited until it stepped down, after three renewals had timed out.
+
+| Option | |
+|---|---|
+| Step down after 6 s, not 12 | Not built. It would just meet the limit. But every stall of the store would then change the coordinator, and count as its crash. |
+| Nodes always watch the lease | Not built. A thousand nodes would poll the store all day. |
+| **After 4 s without a renewal, the coordinator says so in its answers** | Chosen. The nodes then watch the lease, and one takes over if it stays unchanged for 3 s. |
+
+Heartbeats go on meanwhile. So if the store is down for all, nothing changes. The simulation has both cases.
+
+## A temporary file that stays
+
+In one DEST of 1,470, a power loss left `contents.json#1`, of 1.6 kB, among the records. `verify` passes, and `delete` removes it.
+
+We left that, and say so in promise 1. A job that ends could remove such files, but cannot tell them from those of a writer that is alive. Their names are reused, so that writer could then link another's half-written file as its record.
+Staged chunks do not have that problem, since their slot is aborted before they are swept.
+
+## What the tests found meanwhile
+
+A fix for missing integers had added a field to the stored plan. Open jobs of 0.4.0 were therefore planned again, and one of several stages no longer fitted its DEST.
+The field was needed only while planning, where the source's schema is at hand. It is gone, and the plan's format is that of 0.4.0.
