@@ -84,9 +84,7 @@ impl<'a> Follower<'a> {
             if self.overdue() > timeouts.orphaned_node() {
                 node.worker.apply_assignments(&[], &[]);
             }
-            // With jitter, so that a thousand nodes do not poll the store at once.
-            let jitter = 0.5 + (node.scope.host().random() % 100) as f64 / 100.0;
-            sleep(backoff.max(self.extra_interval).mul_f64(jitter)).await;
+            sleep(jittered(node, backoff.max(self.extra_interval))).await;
             backoff = (2 * backoff).min(timeouts.max_election_backoff());
         }
     }
@@ -217,21 +215,38 @@ async fn replace_when_overdue(node: &Node, lease: &Lease, mut is_overdue: watch:
     let mut watcher = LeaseWatcher::default();
     loop {
         is_overdue.wait_for(|&is_overdue| is_overdue).await.expect("the follower has the sender");
-        match Lease::newest(&node.store).await {
-            Ok(Some(Ok(newest))) if newest.term != lease.term => return,
-            Ok(Some(Ok(newest))) if watcher.has_expired(&newest, node.timeouts) => {
-                let (me, capacity) = (&node.info.peer, node.worker.capacity());
-                if let Ok(Some(won)) =
-                    Lease::try_acquire(&node.store, Some(&newest), me, capacity).await
-                    && won.holder.id == me.id
-                {
-                    return node.start_coordinator(&won, Some(lease.holder.id));
-                }
-            }
-            Ok(_) => {}
-            // The holder had no chance to renew either, so the wait begins again.
+        match try_replace(node, lease, &mut watcher).await {
+            Ok(true) => return,
+            Ok(false) => {}
+            // The holder may have had no chance to renew either, so the wait begins again.
             Err(_) => watcher = LeaseWatcher::default(),
         }
-        sleep(node.timeouts.lease_renewal_interval()).await;
+        sleep(jittered(node, node.timeouts.lease_renewal_interval())).await;
     }
+}
+
+/// Tries for the next term if `lease` has expired. Returns whether its term is over.
+async fn try_replace(
+    node: &Node,
+    lease: &Lease,
+    watcher: &mut LeaseWatcher,
+) -> Result<bool, Error> {
+    let Some(Ok(newest)) = Lease::newest(&node.store).await? else { return Ok(false) };
+    if newest.term != lease.term || newest.state != LeaseState::Held {
+        return Ok(true);
+    }
+    if !watcher.has_expired(&newest, node.timeouts) || node.abstains() {
+        return Ok(false);
+    }
+    let (me, capacity) = (&node.info.peer, node.worker.capacity());
+    let next = Lease::try_acquire(&node.store, Some(&newest), me, capacity).await?;
+    if let Some(won) = next.filter(|next| next.holder.id == me.id) {
+        node.start_coordinator(&won, Some(lease.holder.id));
+    }
+    Ok(true)
+}
+
+/// About `time`, so that a thousand nodes do not poll the store at once.
+fn jittered(node: &Node, time: Duration) -> Duration {
+    time.mul_f64(0.5 + (node.scope.host().random() % 100) as f64 / 100.0)
 }

@@ -23,23 +23,26 @@ pub(super) async fn check_capacity(
     context: &CoordinatorContext,
     plan: &Arc<JobPlan>,
 ) -> Result<(), Error> {
-    // A successor waits longer: a node's calls to the predecessor, and then to it, may each time out.
-    // So does one whose store has failed, since the nodes find it through that store.
-    let is_easily_found = context.lease.term() == 1 && !context.has_store_failed.load(Relaxed);
-    let wait = if is_easily_found { NODE_DISCOVERY_WAIT } else { 2 * context.timeouts.peer() };
-    let nodes_known_at = context.lease.acquired_at() + wait;
-    if Instant::now() < nodes_known_at {
-        if check_known_nodes(context, plan).await.is_ok() {
-            return Ok(());
-        }
-        sleep_until(nodes_known_at).await;
+    if check_known_nodes(context, plan).await.is_ok() {
+        return Ok(());
     }
-    let verdict = check_known_nodes(context, plan).await;
-    if verdict.is_err() {
+    loop {
+        sleep_until(nodes_known_at(context)).await;
         // The larger nodes may be missing only because they follow a newer coordinator.
         context.retry(|| context.lease.confirm()).await;
+        if Instant::now() >= nodes_known_at(context) {
+            return check_known_nodes(context, plan).await;
+        }
     }
-    verdict
+}
+
+/// The time by which all nodes should have reported. A successor waits longer: a node's calls to the
+/// predecessor, and then to it, may each time out. So does a coordinator whose store has failed,
+/// since the nodes find it through that store.
+fn nodes_known_at(context: &CoordinatorContext) -> Instant {
+    let is_easily_found = context.lease.term() == 1 && !context.has_store_failed.load(Relaxed);
+    let wait = if is_easily_found { NODE_DISCOVERY_WAIT } else { 2 * context.timeouts.peer() };
+    context.lease.acquired_at() + wait
 }
 
 async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) -> Result<(), Error> {
