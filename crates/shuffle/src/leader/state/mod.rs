@@ -205,6 +205,7 @@ impl Leader {
             return None;
         }
 
+        let has_restarted = last.is_some_and(|last| last.member != report.member);
         if let Some(last) =
             last.filter(|last| last.member == report.member && report.error.is_none())
         {
@@ -214,9 +215,13 @@ impl Leader {
         if let Some(error) = report.error.take_if(|error| !error.local) {
             self.end(LeaderAction::Fail(error.failure));
         }
-        // A member that starts over while it owns shards may have lost them.
-        let started_over =
-            routes_version == 0 && report.inventory.is_some() && self.owners().contains(&node);
+        // A member that starts over while it owns shards may have lost them. A first inventory that
+        // is only late is no such case (journal 179).
+        let last_inventory = self.members.get_mut(node)?.inventory.as_ref();
+        let has_forgotten_routes = routes_version == 0
+            && report.inventory.is_some()
+            && last_inventory.is_some_and(|(version, _)| *version > 0);
+        let started_over = (has_restarted || has_forgotten_routes) && self.owners().contains(&node);
         self.needs_inventory |=
             started_over || report.needs_inventory && routes_version == self.routes.version;
         self.record_failed_feedback(&report);
