@@ -49,6 +49,10 @@ pub(crate) struct PendingReport {
     pub feedback_failed: Vec<u32>,
     /// The first error that stopped the member.
     pub error: Option<MemberError>,
+    /// The error of a read that may yet succeed. It stops the member until that read does.
+    pub transient_error: Option<MemberError>,
+    /// How often such an error has passed.
+    pub recoveries: u32,
     pub costs: Costs,
     pub cache_hits: CacheHits,
     /// The core seconds that this member has collected from its timer.

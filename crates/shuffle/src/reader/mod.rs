@@ -35,6 +35,7 @@ use zstd::bulk::Decompressor;
 use self::{
     batch::Batch,
     feedback::FeedbackCache,
+    inputs::BatchInputs,
     send_buffer::{FlushDecision, InFlightBatch, OutgoingFrame, SendBuffer},
     sent_log::SentLog,
 };
@@ -49,6 +50,9 @@ use crate::{
     },
 };
 
+/// A member comes back from failed reads at most this often in one attempt. Each failure loses its
+/// shards, so without a limit a flaky store could keep a job running for ever.
+const MAX_RECOVERIES: u32 = 2;
 /// A send buffer is flushed once its frames have this share of their target length on average
 /// (journal 038).
 const FLUSH_AT_SHARE_OF_TARGET: f64 = 0.5;
@@ -142,11 +146,20 @@ impl Reader {
         self.send_buffer.begin_batch();
         let outcome = self.read_batch(&read, &in_flight, None).await;
         drop(with_others);
+        let mut awaits_store = false;
         match outcome {
             Ok((mut batch, _permits)) => {
                 let routes = self.routes.borrow().clone();
                 batch.reroute(&self.context, &read, routes);
                 self.write_frames(batch, &in_flight).await;
+            }
+            Err(error)
+                if error.is_transient() && report_state.pending().recoveries < MAX_RECOVERIES =>
+            {
+                report_state.update_now(|pending| {
+                    awaits_store = pending.transient_error.is_none();
+                    pending.transient_error.get_or_insert_with(|| error.into());
+                });
             }
             Err(error) => report_state.fail(error),
         }
@@ -155,6 +168,30 @@ impl Reader {
             // The batch only waits for its frames to fill, so ask for another in its place.
             report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
         }
+        if awaits_store {
+            Box::pin(self.await_store(&read, &in_flight)).await;
+        }
+    }
+
+    /// Tries a batch that could not be read until it can, and then lets the member work again. Others
+    /// deliver that batch. Without this, a short outage would leave a gang only the members that it
+    /// had spared (journal 179).
+    async fn await_store(self: &Arc<Self>, read: &ReadRequest, in_flight: &Arc<InFlightBatch>) {
+        let context = &self.context;
+        let inputs = Arc::new(BatchInputs::for_trial(context, context.batches.inputs(read.batch)));
+        loop {
+            tokio::time::sleep(context.worker.timeouts.peer()).await;
+            let _with_others = self.reading.read().await;
+            match self.read_batch(read, in_flight, Some(inputs.clone())).await {
+                Ok(_) => break,
+                Err(error) if error.is_transient() => {}
+                Err(error) => return context.report_state.fail(error),
+            }
+        }
+        context.report_state.update_now(|pending| {
+            pending.transient_error = None;
+            pending.recoveries += 1;
+        });
     }
 
     /// Writes all blocks that are due for the rounds read so far. Full frames are sent at once.

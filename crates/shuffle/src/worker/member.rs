@@ -291,7 +291,7 @@ impl Member {
                 + ahead
                 + pending.held_back.len() as u32,
             cannot_reach: pending.cannot_reach.clone(),
-            error: pending.error.clone(),
+            error: pending.error.as_ref().or(pending.transient_error.as_ref()).cloned(),
             scratch_fault,
             waiting_for: pending.waiting_for(is_behind_another_job),
             is_behind_another_job,

@@ -83,3 +83,21 @@ fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
     let two_nodes = Scenario { nodes: 2, ..scenario(p90(), &[blocked, no_store]) };
     check_when(&two_nodes, both_failed, never_fails);
 }
+
+/// Each node has room for one of the twelve shards, and the outage spares five of the eight nodes.
+#[test]
+fn members_whose_reads_failed_in_a_short_outage_are_given_shards_again() {
+    let outage = fault(FaultTarget::Third, FaultKind::NoStore, (FaultPhase::Reading, 9), 10);
+    let users = vec![UserScript { start: Duration::from_secs(1), workload: 1, interruption: None }];
+    let input_store = InputStore::UncompressedObjects;
+    let scenario = Scenario { users, input_store, faults: vec![outage], ..Scenario::draw(4586) };
+    let later_owners = |report: &RunReport| {
+        let later = report.events.iter().skip_while(|(_, it)| !matches!(it, FaultInjected { .. }));
+        let owners = later.filter_map(|(_, event)| match event {
+            Engine(OwnerAssigned { owner, .. }) => Some(owner),
+            _ => None,
+        });
+        owners.collect::<std::collections::BTreeSet<_>>().len()
+    };
+    check(&scenario, |report| later_owners(report) > 5);
+}

@@ -31,7 +31,7 @@ pub(super) enum ExclusionReason {
     Unreachable,
     /// The member holds all the others up.
     Straggler,
-    /// The member has reported this error of its own.
+    /// The member reports this error of its own. It is reinstated if it stops doing so.
     Failed(Failure),
 }
 
@@ -189,6 +189,8 @@ impl Members {
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
         if let Some(error) = report.error.take() {
             member.exclusion = Some(ExclusionReason::Failed(error.failure));
+        } else {
+            member.exclusion.take_if(|why| matches!(why, ExclusionReason::Failed(_)));
         }
         if let Some(inventory) = report.inventory.take() {
             member.inventory = Some((report.routes_version, inventory));
