@@ -45,13 +45,14 @@ The first coordinator waits only a second for nodes, so that a refusal is quick.
 
 It read the nodes' reservations less than a second after an abandoned job had ended, before the next heartbeat. It now reads them at least a peer timeout after the last job's end. A second reader found it as strict otherwise.
 
-## Seven that are not fixed
+## Nine that are not fixed
 
-No limit was raised for these.
+After these fixes and those of [179](179-the-promises-on-sixteen-machines.md) we ran more seeds, among them 66,800 on d3ae52f6. Two more failed. No limit was raised for any.
 
 | Seeds | Draw | What happens |
 |---|---|---|
-| 12802566, 12020360, 12611697 | climatologies | The time limit of [176](176-a-sweep-that-can-be-trusted.md) counts each intermediate file of an anomaly's join as a pass. Given more time, the job ends with the right answer. |
+| 12802566, 12020360, 12611697, 13102346 | climatologies | The time limit of [176](176-a-sweep-that-can-be-trusted.md) counts each intermediate file of an anomaly's join as a pass. Given more time, the job ends with the right answer. |
 | 12815012, 12413520 | usual | That limit leaves out the inputs of a larger job that was abandoned. These end rightly too. |
+| 14502760 | usual | A second job stages the files of a first that failed, which that limit does not count as progress. It ends rightly. |
 | 12707616 | shared-source | A task that cannot be interrupted, on a slowed node, kept its reservation for about 24 s after its job had ended. Other changes have since drawn this seed anew, so it passes, but the cause is there. |
 | 12407467 | gaps | A node whose only core also serves another job is taken for a straggler, and its shards are moved ([080](080-one-straggler-rule.md)). |

@@ -62,3 +62,6 @@ The test's own 16 runs reach 2.13, so its expected failure stays.
 
 **Open jobs of 0.4.0.** A fix for missing integers had added a field to the stored plan. Open jobs of 0.4.0 were therefore planned again, and one of several stages no longer fitted its DEST.
 The field was needed only while planning, where the source's schema is at hand. It is gone, and the plan's format is that of 0.4.0.
+
+**A result that was written to the cache in vain.** On a machine with a load of 100, a test of contained requests read its input again. The files' times showed why:
+the result's last records had queued for 1.3 s behind its 1,863 files, and a write was given up after one. Those records now have 5 s. Files keep their second, since each could delay the job.

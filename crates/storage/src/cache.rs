@@ -40,6 +40,9 @@ use crate::{
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
 /// delays a job that gains nothing by it.
 const CACHE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for the few records that complete a result. They can queue behind thousands of its
+/// files, and without them all of those were written in vain (journal 179).
+const RECORD_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a read from the result cache may take, apart from its transfer, before it counts as a
 /// miss.
 const CACHE_READ_TIMEOUT: Duration = Duration::from_secs(3);
@@ -145,7 +148,7 @@ impl Cache {
 
     /// Caches the file that will have this `number` in the manifest. A failure is ignored.
     pub async fn put_file(&self, key: CacheKey, number: usize, bytes: Bytes) {
-        self.write(key, number, bytes).await;
+        self.write_within(CACHE_WRITE_TIMEOUT, key, number, bytes).await;
     }
 
     /// Writes the entry that makes the files under `key` usable, and returns the space that it, the files
@@ -176,7 +179,7 @@ impl Cache {
     /// Writes `entry` again, with other versions that stand for the same inputs. A failure is ignored.
     pub async fn refresh_entry(&self, entry: &CacheEntry, versions: VersionDigest) {
         let refreshed = envelope::encode(&CacheEntry { versions, ..entry.clone() });
-        self.write(entry.key, "entry", refreshed).await;
+        self.write_within(CACHE_WRITE_TIMEOUT, entry.key, "entry", refreshed).await;
     }
 
     /// The entry under `key`, unless it is absent or damaged.
@@ -275,13 +278,23 @@ impl Cache {
         ok_or_log(self.store.delete(&folder).await);
     }
 
+    async fn write(&self, key: CacheKey, name: &str, record: Bytes) -> Option<()> {
+        self.write_within(RECORD_WRITE_TIMEOUT, key, name, record).await
+    }
+
     /// Writes one object. Only those of precomputed statistics are retried: their job is waiting for
     /// them, and one lost file of tens of thousands would make it read its input again.
-    async fn write(&self, key: CacheKey, name: impl fmt::Display, bytes: Bytes) -> Option<()> {
+    async fn write_within(
+        &self,
+        time: Duration,
+        key: CacheKey,
+        name: impl fmt::Display,
+        bytes: Bytes,
+    ) -> Option<()> {
         let (path, mut options) = (path(key, name), PutOptions::default());
         options.extensions.insert(NoSync);
         options.extensions.insert(Purpose::ResultCache);
-        let limit = CACHE_WRITE_TIMEOUT + transfer_time(bytes.len() as u64);
+        let limit = time + transfer_time(bytes.len() as u64);
         let patience = key.declaration().map_or(Duration::ZERO, |_| PATIENCE);
         let write = || self.store.put_opts(&path, bytes.clone().into(), options.clone());
         ok_or_log(with_retries(limit, patience, write).await?).map(drop)
