@@ -37,6 +37,9 @@ It ran on aa0dc59e, with 1,462 jobs and the same kinds of fault, and 166 clean e
 In 3 DESTs of 413, four staged files of at most 323 bytes appeared 3 to 25 s after their jobs had ended. Their writers had been cut off from S3, and the requests arrived once the network had healed.
 Nothing can recall a request that is on its way, and no later sweep could be known to be the last. Promise 1 now says so. The checker's judge still counts it as a violation.
 
+A third check ran on d3ae52f6, with 1,613 jobs, 37 short cuts from the store, and 63 power losses. It found those two kinds of leftover again, in 4 DESTs of 1,043, and nothing else.
+While coordinators kept changing, a few NetCDF requests waited 65 to 85 s to be accepted. Each successor probably plans them again. We left that.
+
 ## What the tests found meanwhile
 
 The change to the lease shifted the simulation's timing, and two of its tests failed. We could have shifted it back. Both were real faults instead.
