@@ -6,6 +6,7 @@ A seed holds a whole source: each file is a line `--- KEY`, and then its bytes.
 """
 
 import json
+import re
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -141,7 +142,9 @@ def plans() -> list[str]:
         t2m.resample(time="YS").reduce(np.ptp),
         gridshift.DataTree.from_dict({"a": days.to_dataset(), "b": months.std().to_dataset()}),
     ]
-    return [json.dumps(it.plan().logical_plan, separators=(",", ":")) for it in requests]
+    texts = [json.dumps(it.plan().logical_plan, separators=(",", ":")) for it in requests]
+    # Planning opens neither of these, and both hold this machine's paths.
+    return [re.sub(r'"(pickle|python)":"[^"]*"', r'"\1":"none"', text) for text in texts]
 
 
 def pack(home: Path) -> bytes:
