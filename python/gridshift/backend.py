@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import textwrap
 import warnings
 from collections.abc import Iterable
@@ -13,7 +14,7 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 from gridshift import engine
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
-from gridshift.result.store import StoredResult, default_chunks
+from gridshift.result.store import StoredResult, claim_at, default_chunks
 from gridshift.stores import StorageOptions, register
 
 
@@ -83,8 +84,7 @@ class GridshiftBackend(BackendEntrypoint):
         concat_characters: bool = True,
     ) -> xr.Dataset:
         location = absolute(filename_or_obj)
-        _check(location, partial)
-        groups = StoredResult.groups(location, partial, decode_times is not False)
+        groups = _checked_groups(location, partial, decode_times is not False)
         if (name := (group or "").strip("/")) not in groups:
             raise KeyError(f"{location} has no named group {group!r}, only {sorted(groups)[1:]}")
         return StoreBackendEntrypoint().open_dataset(
@@ -96,6 +96,19 @@ class GridshiftBackend(BackendEntrypoint):
             decode_coords=decode_coords,
             concat_characters=concat_characters,
         )
+
+
+def _checked_groups(location: str, partial: bool, decode_times: bool) -> dict[str, StoredResult]:
+    """The groups of the very result that was checked, and not of one that has begun there since."""
+    before = None
+    with contextlib.suppress(Exception):  # The check says better why a store cannot be read.
+        before = claim_at(location)
+    while True:
+        _check(location, partial)
+        groups = StoredResult.groups(location, partial, decode_times)
+        if (after := claim_at(location)) == before:
+            return groups
+        before = after
 
 
 def _check(location: str, partial: bool) -> None:

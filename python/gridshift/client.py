@@ -15,6 +15,7 @@ from gridshift.engine.units import size
 from gridshift.errors import GridshiftError
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
+from gridshift.result.store import opened_for
 
 _HIDDEN = "(private)"
 """What the cluster shows as the source and the result of another user's job."""
@@ -71,9 +72,11 @@ class Client(NamedCluster):
         return _jobs(self._status(), everyone)
 
     def job(self, job_id: str) -> Job:
-        """The job with this id. Its `result` is what `gridshift.open` now finds where it wrote."""
+        """The job with this id. Its `result` has the form that `gridshift.open` gives."""
         dest = engine.call("status", self.folder, job_id)["dest"]
-        return DetachedJob(self.folder, job_id, None, lambda: backend.open(dest))
+        return DetachedJob(
+            self.folder, job_id, None, lambda job: opened_for(job, dest, lambda: backend.open(dest))
+        )
 
     def __repr__(self) -> str:
         try:

@@ -1,4 +1,4 @@
-"""A selection that was turned into positions is not run on a source whose labels have changed."""
+"""A request is not run on a source that has lost the labels or the units that it was made from."""
 
 import numpy as np
 import pytest
@@ -74,3 +74,32 @@ def test_a_selection_along_another_dimension_takes_in_the_new_file(tmp_path, clu
     least = gridshift.source(tmp_path / "*.nc").x.sel(lat=[3.0, 1.0]).min()
     add_year(tmp_path, 2010)
     assert least.compute(cluster=cluster.location) == 2010
+
+
+def store_days(path, value, units):
+    labels = {"time": xr.date_range("2011", periods=365)}
+    days = xr.DataArray(np.full(365, value), labels, "time", "x", {"units": units})
+    days.to_netcdf(path)
+
+
+def test_an_index_does_not_keep_the_threshold_of_other_units(tmp_path, cluster):
+    store_days(file := tmp_path / "days.nc", 303.0, "K")
+    x = gridshift.source(file).x
+    earlier = gridshift.climate.su(x)
+    assert earlier.compute(cluster=cluster.location) == 365
+
+    store_days(file, 30.0, "degC")
+    in_kelvin = x.map_blocks(lambda block: block + 273.15 * (block.units == "degC"), template=x)
+    for lazy in (earlier, gridshift.climate.su(x), in_kelvin):
+        with pytest.raises(gridshift.RequestRefused, match="units from K to degC"):
+            lazy.compute(cluster=cluster.location)
+    assert x.max().compute(cluster=cluster.location) == 30
+    assert gridshift.climate.su(gridshift.source(file).x).compute(cluster=cluster.location) == 365
+
+
+def test_a_result_is_not_rounded_to_the_type_that_its_source_once_had(tmp_path, cluster):
+    store_days(file := tmp_path / "days.nc", np.float32(1), "K")
+    largest = gridshift.source(file).x.max()
+    assert largest.dtype == "float32"
+    store_days(file, 0.1, "K")
+    assert largest.compute(cluster=cluster.location).item() == 0.1

@@ -155,3 +155,34 @@ def test_a_job_that_reads_a_deleted_result_takes_no_chunk_for_absent(cluster, de
 def test_a_result_is_deleted_from_a_full_volume(dest, tmp_path):
     gridshift("delete", dest, env=BadDisk(tmp_path, dest, "full").env)
     assert not dest.exists()
+
+
+def test_a_delete_on_a_full_volume_spares_a_copy_by_hard_links(dest, tmp_path):
+    shutil.copytree(dest, backup := tmp_path / "backup.zarr", copy_function=os.link)
+    refusal = gridshift("delete", dest, env=BadDisk(tmp_path, dest, "full").env, status=2)
+    assert "hard links" in refusal["error"]
+    gridshift("delete", dest)
+    assert gridshift("verify", backup)["complete"]
+
+
+@pytest.mark.parametrize("is_begun_anew", [False, True])
+def test_a_result_that_goes_just_after_its_check_is_not_opened(
+    cluster, source, dest, monkeypatch, is_begun_anew
+):
+    call = package.engine.call
+
+    def check_and_lose_a_chunk(*args, **options):
+        report = call(*args, **options)
+        monkeypatch.undo()
+        if is_begun_anew:
+            gridshift("delete", dest)
+            cluster.run(source, dest, *MONTHLY)
+        else:
+            with (dest / "__gridshift/claim.json").open("ab") as claim:
+                claim.write(b"\0")  # The tombstone of a full volume.
+        chunk_path(dest, 0).unlink()
+        return report
+
+    monkeypatch.setattr(package.engine, "call", check_and_lose_a_chunk)
+    with pytest.raises(package.IncompleteResult if is_begun_anew else package.ResultReplaced):
+        package.open(dest).load()

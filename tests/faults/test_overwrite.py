@@ -240,6 +240,25 @@ def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, sour
         old.t2m.compute()
 
 
+def test_a_job_never_gives_the_result_of_a_later_one(cluster, source, tmp_path):
+    yearly, dest = package.source(source).t2m.resample(time="YS"), tmp_path / "out.zarr"
+    with package.Client(cluster.location) as client:
+        first = yearly.min().submit(dest)
+        first.wait()
+        (resumed := yearly.min().submit(dest)).wait()
+        jobs = [first, resumed, client.job(first.id)]
+        assert all(job.result().t2m.equals(EXPECTED[OLD]) for job in jobs)
+
+        (later := yearly.max().submit(dest, mode="w")).wait()
+        for job in jobs:
+            with pytest.raises(package.ResultReplaced):
+                job.result()
+        assert later.result().t2m.equals(weather().t2m.resample(time="YS").max())
+        package.delete(dest)
+        with pytest.raises(package.ResultReplaced):
+            later.result()
+
+
 def test_an_old_result_that_cannot_be_removed_stops_no_overwrite(cluster, source, dest):
     run = ("run", source, dest, f"--cluster={cluster.location}", "--overwrite")
     denied = ("strace", "-f", "-o/dev/null", "--inject=unlinkat:error=EACCES")

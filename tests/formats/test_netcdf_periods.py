@@ -2,6 +2,7 @@
 
 import functools
 import os
+import shutil
 import struct
 import zlib
 
@@ -116,6 +117,24 @@ def test_another_computation_adds_no_period(add, tmp_path, first, second):
     with pytest.raises(gridshift.DestinationInUse, match=r"another way, such as p_2019\.nc"):
         add(second, "2020")
     assert os.listdir(tmp_path / "out") == ["p_2019.nc"]
+
+
+def test_the_same_request_leaves_no_year_with_the_baseline_of_a_longer_source(cluster, tmp_path):
+    def rewrite(years, compute, name):
+        write(weather(1096).sel(time=years), source := tmp_path / "in.zarr", {"time": 100})
+        compute(gridshift.source(source).t2m).to_netcdf(tmp_path / name, cluster=cluster.location)
+        shutil.rmtree(source)
+
+    def from_own_mean(t2m):
+        return t2m - t2m.mean("time")
+
+    for years in (slice("2019", "2021"), slice("2020", "2021")):
+        rewrite(years, lambda t2m: t2m - t2m.sel(time="2020").mean("time"), "fixed_{year}.nc")
+    for year in ("2019", "2020", "2019"):
+        rewrite(year, from_own_mean, "each_{year}.nc")
+    rewrite(slice("2019", "2021"), from_own_mean, "moving_{year}.nc")
+    with pytest.raises(gridshift.DestinationInUse, match="lacks, such as moving_2019"):
+        rewrite(slice("2020", "2021"), from_own_mean, "moving_{year}.nc")
 
 
 def decorated(function):

@@ -231,6 +231,15 @@ def test_a_file_that_the_request_reads_is_not_replaced(source, cluster, out, tmp
     assert file.read_bytes() == before
 
 
+def test_a_link_that_the_request_reads_is_not_replaced(source, cluster, out, tmp_path):
+    cluster.run(source, file := out / "a.nc", *MAXIMA)
+    (link := tmp_path / "t2m_2019.nc").symlink_to(file)
+    warmer = package.source(tmp_path / "t2m_*.nc").t2m + 1
+    with pytest.raises(package.DestinationInUse, match="reads it"):
+        warmer.to_netcdf(tmp_path / "t2m_{year}.nc", cluster=cluster.location)
+    assert link.is_symlink()
+
+
 @pytest.mark.parametrize(
     ("name", "options", "words"),
     [

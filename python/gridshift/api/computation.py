@@ -15,6 +15,7 @@ from gridshift import engine, stores
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
+from gridshift.api.opened import check_have_their_units
 from gridshift.api.operands import check_labels_are_alike, in_one_source
 from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
@@ -31,7 +32,7 @@ from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport
-from gridshift.result.store import StoredResult, default_chunks, planned_objects
+from gridshift.result.store import StoredResult, default_chunks, opened_for, planned_objects
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
 from gridshift.stores import StorageOptions
 
@@ -128,6 +129,9 @@ class Computation(Schema):
             A folder or bucket through which the result is passed, and which the nodes can write.
             By default the system's temporary folder, or with a `cluster` the current one.
         """
+        # The types that the source had when this was last shown may be outdated.
+        self = copy.copy(self)
+        self._described = None
         check_fits_memory(self.nbytes)
         if isinstance(cluster := or_default(cluster), NamedCluster):
             temp_store = temp_store or cluster.temp_store
@@ -254,8 +258,9 @@ class Computation(Schema):
         dest = stores.of_job(self._source, stores.register(store, given), has_options=bool(given))
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
-        nodes = (own.node for own in self._written.values())
+        nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
         check_are_not_origins([dest] if switches.get("overwrite") else replaces, nodes)
+        check_have_their_units(nodes)
         plan, node_flags = self._split(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         run += [f"--replaces={file}" for file in replaces]
@@ -263,9 +268,12 @@ class Computation(Schema):
             dest.check_on_cluster()
         run += engine.flags({"cluster": folder, "trace": trace and absolute(trace)})
 
-        def open_result() -> Any:
-            stores.remember(dest)
+        def shaped() -> Any:
             return self._combine(self._parts(_open_groups(dest, default_chunks())), _merge)
+
+        def open_result(job: str) -> Any:
+            stores.remember(dest)
+            return opened_for(job, dest, shaped)
 
         if detach and folder is not None and trace is None and not any(switches.values()):
             recorded = engine.call(*run, "--detach", plan=plan)

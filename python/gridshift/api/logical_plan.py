@@ -6,7 +6,7 @@ docs/reference.md describes the JSON format.
 from __future__ import annotations
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -21,6 +21,14 @@ NOTE = "_note"
 
 
 @dataclass(frozen=True, eq=False)
+class Opened:
+    """A source's address, and what `describe` said of each of its variables."""
+
+    address: str
+    variables: Mapping[str, Mapping[str, Any]]
+
+
+@dataclass(frozen=True, eq=False)
 class Node:
     """One operator of a logical plan, with the nodes that it reads."""
 
@@ -32,6 +40,8 @@ class Node:
     """Whether its values are labels of float32, which the engine holds as float64."""
     cell_methods: str = ""
     """For a literal, the attribute of that name, which says how its values were computed."""
+    opened: Opened | None = None
+    """For a scan, what its source was like when it was opened."""
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""
@@ -46,6 +56,16 @@ class Node:
         if self.op == "scan":
             return replace(self, fields={**self.fields, "variables": list(variables)})
         return replace(self, inputs=(self.inputs[0].scanning(variables),))
+
+
+def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
+    """`nodes`, and all that they read."""
+    pending, seen = list(nodes), set()
+    while pending:
+        if (node := pending.pop()) not in seen:
+            seen.add(node)
+            pending += node.inputs
+    return seen
 
 
 def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:

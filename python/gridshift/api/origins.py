@@ -46,12 +46,7 @@ def check_are_not_origins(replaced: Collection[str], nodes: Iterable[Node]) -> N
 
     The engine sees only the copy.
     """
-    pending, seen = list(nodes), set()
-    while replaced and pending:
-        if (node := pending.pop()) in seen:
-            continue
-        seen.add(node)
-        pending += node.inputs
+    for node in nodes if replaced else ():
         if (origin := origin_of(node)) and (place := place_holding(origin.files, replaced)):
             raise DestinationInUse(
                 f"{place} is not overwritten: the request reads it\n"

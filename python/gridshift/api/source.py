@@ -18,7 +18,7 @@ import xarray as xr
 from gridshift import engine, icechunk_stores
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.from_xarray import from_xarray
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, Opened
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -91,7 +91,8 @@ def source(
         raise RequestRefused(
             f'{address} has no variables\n  If they lie in a group, name it: group="2019".'
         )
-    scan = Node("scan", {"variables": list(dims), "absent_chunks": absent_chunks})
+    fields = {"variables": list(dims), "absent_chunks": absent_chunks}
+    scan = Node("scan", fields, opened=Opened(address, described["variables"]))
     variables = {}
     for name, own in dims.items():
         labels = frozenset(described["variables"][name].get("own_labels", {}).items())

@@ -17,12 +17,14 @@ from gridshift.escape import escape
 
 _REDRAW_INTERVAL_S = 0.2
 _PROGRESS = "--progress=json"
+_Opener = Callable[[str], xr.Dataset]
+"""Opens the result of the job with this id."""
 
 
 class Job(ABC):
     """A running or finished job, as `submit` returns it."""
 
-    def __init__(self, open_result: Callable[[], xr.Dataset]) -> None:
+    def __init__(self, open_result: _Opener) -> None:
         self._open_result = open_result
         self._final_status: JobStatus | None = None
         self.id: str = self.status().id
@@ -46,10 +48,10 @@ class Job(ABC):
 
         Raises
         ------
-        JobFailed, JobCancelled
+        JobFailed, JobCancelled, ResultReplaced
         """
         self.wait(progress)
-        return self._open_result()
+        return self._open_result(self.id)
 
     def wait(self, progress: bool | None = None) -> None:
         """As `result`, but does not open the result."""
@@ -98,7 +100,7 @@ class AttachedJob(Job):
         run: Sequence[str],
         plan: str,
         cluster: str | None,
-        open_result: Callable[[], xr.Dataset],
+        open_result: _Opener,
     ) -> None:
         self._cluster = cluster
         self._run = Command([*run, _PROGRESS, "--exit-with-stdin"], plan)
@@ -134,9 +136,7 @@ class AttachedJob(Job):
 class DetachedJob(Job):
     """A job that a cluster has recorded, and finishes whether or not anybody waits."""
 
-    def __init__(
-        self, cluster: str, id: str, submission: str | None, open_result: Callable[[], xr.Dataset]
-    ) -> None:
+    def __init__(self, cluster: str, id: str, submission: str | None, open_result: _Opener) -> None:
         """Without a `submission`, the job is only watched, and an interrupt leaves it running."""
         self._job, self._submission = (cluster, id), submission
         super().__init__(open_result)

@@ -65,14 +65,15 @@ class NetCdfExport:
     def __enter__(self) -> Self:
         planned, _ = planned_objects(self._source, self._plan)
         files = self._files(dataset := self._open(planned))
-        self._request = identity.of(self._source, self._plan, writer.time_dim(dataset), len(files))
+        time = writer.time_dim(dataset)
+        self._request = identity.of(self._source, self._plan, time, len(files))
         self.replaces = [str(file) for file in files if file.exists() and not file.is_symlink()]
-        self._check_are_not_read(set(self.replaces))
+        self._check_are_not_read({str(file) for file in files if file.exists()})
         for file in files:
             self._check_may_replace(file)
         with contextlib.ExitStack() as exits:
             exits.enter_context(self._locked())
-            self._check_other_periods(set(files))
+            self._check_other_periods(set(files), identity.has_own_baseline(self._plan, time))
             self._exits = exits.pop_all()
         return self
 
@@ -177,7 +178,9 @@ class NetCdfExport:
         if not files:
             return
         read = engine.call("schema", self._source, "--files", plan=self._plan)["files"]
-        if both := files.intersection(map(os.path.realpath, read)):
+        # A link among `files` is itself replaced, which harms only a source that names it.
+        names = (os.path.join(os.path.realpath(it.parent), it.name) for it in map(Path, read))
+        if both := files.intersection([*names, *map(os.path.realpath, read)]):
             raise DestinationInUse(
                 f"{min(both)} is not overwritten: the request reads it\n  Choose another name."
             )
@@ -197,7 +200,7 @@ class NetCdfExport:
                 '  Choose another name, or replace it: --overwrite, or in Python mode="w".'
             )
 
-    def _check_other_periods(self, files: set[Path]) -> None:
+    def _check_other_periods(self, files: set[Path], has_own_baseline: bool) -> None:
         """Refuses to leave files of another result under the pattern, which would pass for its own.
 
         Removing those could cost decades of a user who only meant to correct a year.
@@ -209,7 +212,11 @@ class NetCdfExport:
         replaced = set(map(trailer.recorded_request, files))
         for file in sorted(set(self._path.parent.iterdir()) - files):
             theirs = trailer.recorded_request(file) if pattern.fullmatch(file.name) else None
-            if theirs is None or theirs.whole == ours.whole or theirs.recipe == ours.recipe:
+            if theirs is None:
+                continue
+            # The same request lacks a period if its source has lost it, and a baseline moves then.
+            may_have_moved = has_own_baseline and (len(files) > 1 or theirs.methods != ours.methods)
+            if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:
                 continue
             if not identity.have_one_method(theirs, ours):
                 raise DestinationInUse(

@@ -35,6 +35,14 @@ def have_one_method(first: trailer.Request, second: trailer.Request) -> bool:
     return any(map(bytes.__eq__, first.methods, second.methods))
 
 
+def has_own_baseline(plan: str, time: Hashable) -> bool:
+    """Whether `plan` takes a statistic of all the times that it is run for, as an anomaly may."""
+    operators = json.loads(plan)["operators"]
+    times = _times(operators, time)
+    steps = (_step(own, time) for own in operators)
+    return any(_removes(step, time) and _of_inputs(step, times) == times[-1] for step in steps)
+
+
 def _method(steps: list[_Operator], time: Hashable, is_fixed: Callable[[_Operator], bool]) -> str:
     """What `steps` compute, whatever their source, their chunks and the times they are run for.
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import importlib.util
+import itertools
 import json
 import math
 import re
@@ -51,6 +52,27 @@ def claim_of(root: StorePath) -> bytes | None:
     return _read(root / _CLAIM)
 
 
+def claim_at(location: str) -> bytes | None:
+    """Like `claim_of`, for a location that may not exist."""
+    try:
+        return claim_of(StorePath(zarr_store(location)))
+    except FileNotFoundError:
+        return None
+
+
+def opened_for(job: str, location: str, opening: Callable[[], Any]) -> Any:
+    """What `opening` makes of `location`, if that still holds the result that `job` committed."""
+    try:
+        return opening()
+    finally:
+        # A result that is gone never comes back, so one look afterwards is enough.
+        if not _Claim(StorePath(zarr_store(location)), claim_at(location)).has_run(job):
+            raise ResultReplaced(
+                f"{location} was overwritten or removed after job {job} had written it\n"
+                "  gridshift.open reads what is there now."
+            )
+
+
 def default_chunks() -> dict[str, Any] | None:
     """The `chunks` of `xarray.open_dataset` that give Dask arrays, if Dask is installed."""
     return {} if importlib.util.find_spec("dask") else None
@@ -80,6 +102,8 @@ class StoredResult(AbstractDataStore):
         """
         root = StorePath(_store(location))
         claim = _Claim(root, claim_of(root))
+        if claim.is_deleted():
+            raise ResultReplaced(f"{location} is being deleted")
         metadata, withheld = json.loads(_read(root / "zarr.json") or "{}"), dict[str, str]()
         if not metadata.get("consolidated_metadata"):  # `zarr.open` may have left an empty group.
             withheld = claim.withheld()
@@ -167,6 +191,10 @@ def _read(path: StorePath) -> bytes | None:
     return None if found is None else found.to_bytes()
 
 
+def _content(record: bytes) -> Any:
+    return json.loads(record)["record"]
+
+
 @dataclass(frozen=True)
 class _Claim:
     """The claim that a result had when it was opened."""
@@ -176,11 +204,24 @@ class _Claim:
 
     def withheld(self) -> dict[str, str]:
         """The documents that wait for their chunks, by key (journal 660)."""
+        return {own["key"]: own["text"] for own in self._own_record("withheld.json") or ()}
+
+    def is_deleted(self) -> bool:
+        """Whether it is a tombstone, which stays the same while the chunks go."""
         if self.record is None:
-            return {}
-        claim_id = json.loads(self.record.rstrip(b"\0"))["record"]["id"]
-        stored = _read(self.root / f"__gridshift/{claim_id:016x}/withheld.json")
-        return {own["key"]: own["text"] for own in json.loads(stored)["record"]} if stored else {}
+            return False
+        return self.record.endswith(b"\0") or bool(_content(self.record).get("is_deleted"))
+
+    def has_run(self, job: str) -> bool:
+        """Whether `job` began this result or resumed it, and it is not being deleted."""
+        jobs = (self._own_record(f"generations/{number}") for number in itertools.count())
+        taken = itertools.takewhile(lambda own: own is not None, jobs)
+        return not self.is_deleted() and int(job, 16) in taken
+
+    def _own_record(self, name: str) -> Any:
+        folder = self.record and f"__gridshift/{_content(self.record)['id']:016x}"
+        stored = folder and _read(self.root / f"{folder}/{name}")
+        return _content(stored) if stored else None
 
     def check(self) -> None:
         """Raises if chunks that have just been read may belong to other metadata, or be absent."""

@@ -1,6 +1,6 @@
 //! Turning a claim into a tombstone, and never a later claim that has taken its place.
 
-use std::io::Read;
+use std::{io::Read, os::unix::fs::MetadataExt};
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion, path::Path};
@@ -96,17 +96,26 @@ impl Destination {
     }
 
     /// The tombstone of a full volume: the claim's file gets a hole of one byte at its end, which
-    /// takes no space.
+    /// takes no space. A copy by hard links would get it too, and pass for a half-deleted result.
     async fn lengthen_claim(&self, id: u64) -> Result<()> {
         let lengthen = move |root: std::io::Result<OpenRoot>| {
             let file = root?.refusing_links().find(layout::claim().as_ref())?.open_to_update()?;
             let mut bytes = Vec::new();
             (&file).take(MAX_CLAIM_BYTES).read_to_end(&mut bytes)?;
             if envelope::decode::<ClaimRecord>(&bytes).is_ok_and(|claim| claim.is_live(id)) {
+                if file.metadata()?.nlink() > 1 {
+                    return Ok(false);
+                }
                 file.set_len(bytes.len() as u64 + 1)?;
             }
-            file.sync_all()
+            file.sync_all().map(|()| true)
         };
-        self.client.in_folder("write", move |root| if_found(lengthen(root))).await.map(drop)
+        let is_done = self.client.in_folder("write", move |root| if_found(lengthen(root))).await?;
+        if is_done.flatten() == Some(false) {
+            let problem = "is not deleted: its volume is full, and it has a copy by hard links, so \
+                           that would free no space. Free some first";
+            return Err(self.occupied(problem.into()));
+        }
+        Ok(())
     }
 }
