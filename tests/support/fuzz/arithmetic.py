@@ -33,7 +33,7 @@ def arithmetic(r, v, values):
             (f"{v}.clip({scalar(r)}, {r.choice([None, 5, 2.5])})", KEEPS),
             (r.choice([f"-{v}", f"abs({v})", f"{v}.astype('f8')", f"{v}.notnull()"]), KEEPS),
             (r.choice([f"{v} ** 2", f"{v}.astype('f4')"]), ROUNDS),
-            (r.choice([f"np.sqrt(abs({v}) + 1.0)", f"np.hypot({v} * 1.0, {other})"]), BLURS),
+            (r.choice([f"np.sqrt(abs({v}))", f"np.hypot({v}, {other})"]), BLURS),
         ]
     )
     return code, kind

@@ -133,7 +133,7 @@ def compare_values(got, expected, value, has_counts):
         is_right = (got == expected) | (pd.isnull(got) & pd.isnull(expected))
     else:
         got, expected = got.astype(float), expected.astype(float)
-        error = 0 if value.dyadic else 3e-5 if value.single else 1e-9
+        error = 0 if value.dyadic else 4e-3 if value.half else 3e-5 if value.single else 1e-9
         is_right = np.isclose(got, expected, error, error * value.scale, equal_nan=True)
         is_right |= has_counts & (got == 0) & np.isnan(expected)  # A stored count of no steps.
     if not np.all(is_right):
@@ -202,10 +202,13 @@ def fuzz(
             check, paths=paths, route=route, options={"cluster": cluster}, home=home, again=again
         )
         program = program if route is by_one_job else needed(program[-1], program)
-        while (outcome := run(program))[0] == "refused" and len(program) > 2:
-            outcomes["refused"] += 1  # What comes before the last step may still run.
-            program = program[:-1] if route is by_one_job else needed(program[-2], program)
+        outcome = run(program)
         outcomes[outcome[0]] += 1
+        if outcome[0] == "refused":
+            print("refused:", outcome[1])
+        while outcome[0] == "refused" and len(program) > 2:  # The earlier steps may still run.
+            program = program[:-1] if route is by_one_job else needed(program[-2], program)
+            outcome = run(program)
         if outcome[0] not in HARMLESS:
             finding = shortest_finding(program, outcome, run)
             findings.append(f"seed {seed}, program {number}, {route.__name__}: {finding}")

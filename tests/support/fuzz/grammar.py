@@ -56,6 +56,8 @@ class Value:
     """The greatest magnitude on the way, to which rounding errors are proportional."""
     single: bool = False
     """Whether xarray has used less than double precision on the way."""
+    half: bool = False
+    """Whether it has used float16, as NumPy does for the square root of a byte."""
 
     def __str__(self):
         return self.name
@@ -120,8 +122,7 @@ def reduction(r, v, dims):
         q = r.choice([0.9, 0.5, 0, 1, 0.3, [0.1, 0.75], [0.9, 0.25, 0.5], [0.5]])
         method = r.choice(METHODS + ["linear"] * 8)
         arguments = [repr(q), *arguments, f"method={method!r}"]
-        is_double = all(own.dtype != "f4" for own in arrays(v.x).values())
-        kind = KEEPS if method in ("lower", "higher", "nearest") and is_double else BLURS
+        kind = KEEPS if method in ("lower", "higher", "nearest") else BLURS
     elif name in ("std", "var"):
         arguments, kind = arguments + r.choice([[], ["ddof=1"]]), BLURS
     elif name == "sum":

@@ -6,14 +6,22 @@ from dataclasses import replace
 import numpy as np
 import xarray as xr
 
-from support.fuzz import reductions  # noqa: F401  (It registers its steps.)
-from support.fuzz.arithmetic import arithmetic, decide
-from support.fuzz.grammar import ADDS, BLURS, DECIDES, KEEPS, ROUNDS, STEPS, Value, arrays, is_array
+from support.fuzz import arithmetic, reductions  # noqa: F401  (They register their steps.)
+from support.fuzz.grammar import (
+    ADDS,
+    BLURS,
+    DECIDES,
+    KEEPS,
+    REDUCTIONS,
+    ROUNDS,
+    STEPS,
+    Value,
+    arrays,
+    is_array,
+)
 from support.fuzz.scope import namespace
 from support.fuzz.selections import (
     chunk,
-    make_a_dataset,
-    rearrange,
     select_by_label,
     select_by_position,
 )
@@ -54,27 +62,22 @@ def evaluate(name, code, kind, values, scope):
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):
         return None
-    if any(it.dtype == object for it in own):  # Booleans with NaN, which then add up as numbers.
-        return None
-    if isinstance(x, xr.Dataset) and set(x.dims) != {dim for it in own for dim in it.dims}:
-        return None
-    if any(it.dtype.kind == "u" and it.max() > 200 for it in own):  # NumPy has wrapped around.
-        return None
     numbers = [np.abs(it.values.astype(float)) for it in own if it.dtype.kind in "fiu"]
     scale = max(
         [it[np.isfinite(it)].max(initial=1) for it in numbers] + [i.scale for i in inputs] + [1]
     )
-    if scale > 1e9 or any(it.dtype == "f2" for it in own):
+    if scale > 2**53:  # The job fails on such an integer, and a square overflows float32.
         return None
+    half = any(it.dtype == "f2" for it in own) or any(it.half for it in inputs)
     single = "cov(" in code or any(it.dtype == "f4" for it in own)
     single = single or any(it.single for it in inputs)
     sharp = sharp and kind != BLURS and (dyadic or kind != ADDS)
     dyadic = dyadic and kind not in (ROUNDS, BLURS) and scale < 1e5 and "0.1" not in code
     dyadic = dyadic and "round(" not in code and "273" not in code and ".idx" not in code
-    if not dyadic and re.search("stored|sent", code):
+    if single and not dyadic and "stored" in code:  # A stored reduction is float64.
         sharp = False
     scope[name] = x
-    return Value(name, code, x, dyadic, sharp, scale, single)
+    return Value(name, code, x, dyadic, sharp, scale, single, half)
 
 
 def draw_program(r, archives, dyadic, depth):
@@ -92,7 +95,7 @@ def draw_program(r, archives, dyadic, depth):
         if len(values) == wanted or not values:
             break
         v = values[-1] if r.random() < 0.8 else r.choice(values)
-        if any(own.dtype.kind in "Mm" for own in arrays(v.x).values()):
+        if any(own.dtype.kind in "Mm" for own in arrays(v.x).values()) and r.random() < 0.7:
             function = r.choice([select_by_position, select_by_label, chunk])
         else:
             function = r.choice(steps)
@@ -101,14 +104,16 @@ def draw_program(r, archives, dyadic, depth):
             value = evaluate(f"v{len(values)}", code, kind, values, scope)
         except Exception:  # The step does not apply, or xarray refuses it.
             continue
-        if value and leaves_nothing_out(value, used_by(code, values), function):
+        if value and leaves_nothing_out(code, used_by(code, values)):
             values.append(value)
     return values
 
 
-def leaves_nothing_out(value, inputs, function):
-    """Gridshift reduces no variable of a Dataset that lacks a dimension, and says so."""
-    reduces = function not in (select_by_position, select_by_label, arithmetic, decide, chunk)
+def leaves_nothing_out(code, inputs):
+    """Gridshift reduces no variable of a Dataset that lacks a reduced dimension, and says so."""
+    call = re.search(rf"\.({'|'.join(REDUCTIONS)})\((.*)", code)
+    if not call or re.search(r"(weighted|rolling)\((?!.*construct)", code):
+        return True
     datasets = [own.x for own in inputs if not is_array(own)]
-    is_mixed = any(len({frozenset(it.dims) for it in own.values()}) > 1 for own in datasets)
-    return not (reduces and is_mixed and function not in (make_a_dataset, rearrange))
+    lacking = {dim for own in datasets for it in own.values() for dim in {*own.dims} - {*it.dims}}
+    return not any(dim in call[2] or "dim=" not in call[2] for dim in lacking)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from support.fuzz import indices
 from support.fuzz.grammar import (
     ADDS,
     BLURS,
@@ -9,6 +10,7 @@ from support.fuzz.grammar import (
     DECIDES,
     KEEPS,
     ROUNDS,
+    arrays,
     dim_of,
     is_array,
     key,
@@ -54,10 +56,8 @@ def group(r, v, _):
         keys = f"[{keys}, 'time.{r.choice(COMPONENTS)}']"
     if r.random() < 0.15:
         window = f"{dim}={r.randint(1, min(7, v.x.sizes[dim]))}, center={r.random() < 0.5}"
-        start, more = f"{v}.astype('f8').rolling({window}).construct('w')", ["w"]
+        start, more = f"{v}.rolling({window}).construct('w')", ["w"]
     call, kind = reduction(r, v, with_others(r, v, dim, *more))
-    if more and call.startswith(".any"):  # xarray pads the windows with NaN, which is true.
-        return None
     return f"{start}.groupby({keys}){call}", kind
 
 
@@ -136,7 +136,9 @@ def along_a_series(r, v, _):
 @step(2)
 def label_of_extreme(r, v, _):
     name = r.choice(["idxmax", "idxmin"])
-    if not v.dyadic or np.isinf(v.x.astype(float)).any():
+    # xarray may give the label of a NaN, which it takes for the infinity that never wins.
+    loser = -np.inf if name == "idxmax" else np.inf
+    if not v.sharp or ((v.x == loser).any() and v.x.isnull().any()):
         return None
     if "time" in v.x.dims and r.random() < 0.4:
         return (
@@ -159,9 +161,9 @@ def run_lengths(r, v, _):
 @step(3)
 def statistics(r, v, values):
     other, dim = r.choice(values), dim_of(r, v)
-    if any(np.isinf(own.x.astype(float)).any() for own in (v, other) if is_array(own)):
-        return None
     weights = r.choice([literal(r, v, some_dims(r, v)), f"abs({other}).fillna(0)"])
+    if any(np.isinf(own.astype(float)).any() for own in arrays(v.x).values()):
+        weights = f"({weights} + 1)"  # Gridshift leaves out a cell of weight 0, even if infinite.
     weighted, over = f"{v}.weighted({weights})", r.choice([some_dims(r, v), None])
     skipna = r.choice(["", "", ", skipna=False"])
     return r.choice(
@@ -170,16 +172,29 @@ def statistics(r, v, values):
             (f"{weighted}.{r.choice(['mean', 'mean', 'var', 'std'])}({over}{skipna})", BLURS),
             (f"{weighted}.sum_of_weights({over})", ADDS),
             (f"M.cov({v}, {other}, {dim!r}, ddof={r.choice([0, 1])})", BLURS),
-            (f"({v} * 1.0).dot({other})", BLURS),
-            (f"{v}.differentiate({dim!r})" * v.x.indexes[dim].is_unique, BLURS),
+            (f"{v}.dot({other})", BLURS),
+            (f"{v}.differentiate({dim!r})", BLURS),
             (f"trend({v}, {dim!r})", BLURS),
         ]
     )
 
 
-@step()
+@step(3)
 def climate_index(r, v, _):
-    if not is_array(v) or v.x.dtype.kind != "f":
+    if not is_array(v) or not v.sharp:
         return None
-    name, freq = r.choice(["su", "fd", "txx", "tnn"]), r.choice(["YS", "MS", "QS-DEC"])
-    return f"index({v}, {name!r}, {freq!r})", DECIDES
+    years = v.x.time.dt.year.values
+    plain = [*indices.COUNTS, *indices.EXTREMES, *indices.WET_DAYS, *indices.SUMS]
+    with_base = [*indices.OF_PERCENTILES, *indices.OF_WET_PERCENTILES]
+    days = (v.x.indexes["time"].max() - v.x.indexes["time"].min()).days
+    has_base = days > 366 and v.x.size < 20 * v.x.sizes["time"]  # NumPy takes a cell at a time.
+    name = r.choice(r.choice([plain, indices.SPELLS] + [with_base] * 4 * has_base))
+    freq = r.choice(["YS", "YS-JUL", "YE"] + ["MS", "QS-DEC"] * (name != "gsl"))
+    options = ""
+    if name in with_base:
+        first, last = r.choice([None, str(min(years) + 1)]), r.choice([None, str(max(years) - 1)])
+        options = f", base=slice({first!r}, {last!r})"
+    elif name in (*indices.COUNTS, "rnnmm", "gsl"):
+        options = f", thresh={r.choice([0, -0.5, 0.3, 5, 273.25])}"
+    kind = BLURS if name in (*indices.SUMS, *indices.OF_WET_PERCENTILES) else DECIDES
+    return f"index({v}, {name!r}, {freq!r}, {r.random() < 0.6}{options})", kind

@@ -7,6 +7,7 @@ import pandas as pd
 import xarray as xr
 
 import gridshift
+from support.fuzz.indices import index, of_each_series, run_lengths
 
 
 def like(x, dims, values):
@@ -32,12 +33,12 @@ def runs(x, name, dim):
         return getattr(x, name)(dim)
 
     def of(series):
-        lengths = [len(run) for run in "".join("01"[bool(it)] for it in series).split("0") if run]
+        lengths = run_lengths(series)
         return {"longest_run": max([0, *lengths]), "count_runs": len(lengths)}.get(
             name, sum(lengths)
         )
 
-    return xr.apply_ufunc(of, x, input_core_dims=[[dim]], vectorize=True, keep_attrs=False)
+    return of_each_series(of, x, dim)
 
 
 def each(groups, name):
@@ -56,22 +57,6 @@ def trend(x, dim):
         raise ValueError("the line may have no slope")
     line = module.polyval(x[dim], x.polyfit(dim, 1).polyfit_coefficients)
     return line.where(x.count(dim) > 1)
-
-
-def index(x, name, freq):
-    """A climate index of the daily maxima of `x`, which are taken for degrees Celsius."""
-    daily = x.resample(time="D").max()
-    if isinstance(x, gridshift.DataArray):
-        of_days = getattr(gridshift.climate, name)
-        result = of_days(daily.assign_attrs(units="degC"), freq=freq, skipna=True)
-        return (result * 1.0).rename(x.name or "x")
-    values, reduction = {
-        "su": (daily > 25, "sum"),
-        "fd": (daily < 0, "sum"),
-        "txx": (daily, "max"),
-        "tnn": (daily, "min"),
-    }[name]
-    return (getattr(values.resample(time=freq), reduction)() * 1.0).rename(x.name or "x")
 
 
 def named(lazy):
