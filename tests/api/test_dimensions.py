@@ -286,9 +286,21 @@ def test_years_that_are_numbers_may_stand_beside_those_of_a_groupby(both):
     both.assert_same("lib.Dataset({'weighted': years * weights, 'plain': years})")
 
 
-@pytest.mark.xfail(reason="an operand's own coordinates are not compared", raises=AssertionError)
-@pytest.mark.parametrize("other", ["ds.x.isel(lon=0)", "computed(ds.x).assign_coords(level=850)"])
-def test_a_coordinate_about_which_operands_disagree_is_dropped(new_both, other):
-    coords = {"area": ("lon", [5, 6]), "level": 500}
-    both, code = new_both(ds=xr.Dataset({"x": ("lon", [1.0, 2])}, coords)), f"ds.x - {other}"
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.x - ds.x.isel(lon=0)",
+        "ds.x - computed(ds.x).assign_coords(level=850)",
+        "ds.x - computed(ds.x)",
+        "ds.x - computed(ds.x.isel(lon=0, drop=True)).assign_coords(level=850)",
+        "ds.where(ds.x.isel(lon=1) > 0)",
+        "ds.x - other.x",
+        "(ds.x - ds.x.isel(lon=0)).isel(lon=1) * 2",
+        "(ds.x - ds.x.isel(lon=0)) + ds.x",
+    ],
+)
+def test_a_coordinate_about_which_operands_disagree_is_dropped(new_both, code):
+    coords = {"area": ("lon", [5, 6]), "height": ("lon", [2, 2]), "level": 500}
+    ds = xr.Dataset({"x": ("lon", [1.0, 2])}, coords)
+    both = new_both(ds=ds, other=ds.assign_coords(area=("lon", [5, 7])))
     assert set(both.ours(code).coords) == set(eval(code, both.eager).coords)

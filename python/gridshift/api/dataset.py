@@ -19,7 +19,7 @@ from typing import (
 
 import xarray as xr
 
-from gridshift.api import expressions, joins, statistics, user_functions
+from gridshift.api import coordinates, expressions, joins, statistics, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import chunk_rule
@@ -259,6 +259,7 @@ class Lazy(Shorthands, AlongSeries):
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        conflicts = coordinates.in_conflict(operands)
         given = operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(function, operands)
@@ -277,7 +278,7 @@ class Lazy(Shorthands, AlongSeries):
                 operand._operand(name) if isinstance(operand, Lazy) else operand
                 for operand in operands
             ]
-            result = expressions.call(function, each, order)
+            result = expressions.call(function, each, order).without_coordinates(conflicts)
             if not grouped:
                 return result
             place = next(at for at, operand in enumerate(given) if operand is grouped[0])

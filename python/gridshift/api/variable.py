@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -82,6 +82,11 @@ class Variable:
         if is_scalar:
             form = replace(form.with_scalar(dim), dropped=form.dropped.union([dim] * drop))
         return replace(self, node=self.node.then("select", dim=dim, by=selector), form=form)
+
+    def without_coordinates(self, names: Collection[str]) -> Variable:
+        """The same values, without the coordinates of these `names`. Dimensions keep theirs."""
+        gone = frozenset(names).difference(map(self.form.shown, self.form.dims))
+        return replace(self, form=replace(self.form, removed=self.form.removed | gone))
 
     def with_quantity(
         self, like: Variable | None, attributes: Mapping[str, Any] | None = None, **fields: Any

@@ -1,0 +1,56 @@
+"""The coordinates that xarray drops from a function of several operands, because they disagree."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Sequence
+from typing import Any
+
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
+
+
+def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
+    """The names of the coordinates that two of `operands` have with different values.
+
+    Operands are lazy arrays, xarray's objects or scalars. Labels of dimensions do not count.
+    """
+    lazies = [own for own in operands if isinstance(own, Computation)]
+    in_memory = [own for own in operands if isinstance(own, xr.DataArray | xr.Dataset)]
+    variables = [own for lazy in lazies for own in lazy._variables.values()]
+    if not any(map(_auxiliary, in_memory)) and (not lazies[1:] or _have_one_origin(variables)):
+        return frozenset()
+    try:
+        each = [*map(_auxiliary, in_memory), *map(_auxiliary, lazies[:-1])]
+        each += [_auxiliary(lazies[-1])] if any(each) else []
+    except RequestRefused:  # What cannot be planned by itself may be planned as a part of more.
+        return frozenset()
+    first = {name: own for coordinates in each for name, own in coordinates.items()}
+    return frozenset(
+        str(name)
+        for coordinates in each
+        for name, own in coordinates.items()
+        if own is not first[name] and not _agree(own, first[name])
+    )
+
+
+def _have_one_origin(variables: Sequence[Variable]) -> bool:
+    """Whether all have their coordinates from the same elements of one source, unless a label
+    tells. That spares most expressions a look at the source's metadata."""
+    scalars = {dim for own in variables for dim in own.form.scalars}
+    dims = {dim for own in variables for dim in own.form.dims}
+    return len({own.source for own in variables} - {""}) < 2 and not scalars & dims
+
+
+def _auxiliary(operand: Any) -> dict[Hashable, xr.Variable]:
+    coords = (operand._template() if isinstance(operand, Computation) else operand).coords
+    return {name: own for name, own in coords.variables.items() if name not in coords.dims}
+
+
+def _agree(one: xr.Variable, other: xr.Variable) -> bool:
+    try:
+        return bool(one.broadcast_equals(other))
+    except TypeError:  # Such as dates of two calendars.
+        return False
