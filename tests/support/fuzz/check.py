@@ -65,7 +65,8 @@ def by_saved_plan(lazy, folder, options):
     ran = subprocess.run(command, capture_output=True, text=True)
     if ran.returncode:
         return by_compute(lazy, folder, options)  # To learn why, as an exception.
-    stored = xr.open_zarr(folder / "out", chunks=None)
+    has_cftime = "cftime_fill_value" in (folder / "out/zarr.json").read_text()
+    stored = (gridshift.open if has_cftime else xr.open_zarr)(folder / "out", chunks=None)
     return as_shown(stored, lazy) if stored.data_vars else by_compute(lazy, folder, options)
 
 
@@ -112,7 +113,7 @@ def compare(got, value, program, is_ordered):
                 raise Finding(
                     "labels", f"{coord} {own[coord].values}, expected {expected[coord].values}"
                 )
-            if coord in expected.dims and coord not in own.coords:
+            if coord in expected.indexes and coord not in own.coords:
                 raise Finding("labels", f"{coord} has none")
         compare_values(own.values, expected.values, value, ".count(" in text)
         units = own.attrs.get("units")
@@ -122,7 +123,7 @@ def compare(got, value, program, is_ordered):
             and not re.search(r"var\(|idx", text)
         ):
             raise Finding("units", f"{units}, expected {expected.attrs['units']}")
-        if own.dtype == bool and expected.dtype != bool:
+        if own.dtype == bool and expected.dtype not in (bool, object):
             raise Finding("dtype", f"{own.dtype}, expected {expected.dtype}")
         if is_misordered and is_ordered:
             raise Finding("order", f"{name} {got.dims}, expected {expected.dims}")

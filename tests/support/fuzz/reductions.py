@@ -171,7 +171,7 @@ def statistics(r, v, values):
             (f"{weighted}.sum({over}{skipna})", ADDS),
             (f"{weighted}.{r.choice(['mean', 'mean', 'var', 'std'])}({over}{skipna})", BLURS),
             (f"{weighted}.sum_of_weights({over})", ADDS),
-            (f"M.cov({v}, {other}, {dim!r}, ddof={r.choice([0, 1])})", BLURS),
+            (f"cov({v}, {other}, {dim!r}, ddof={r.choice([0, 1])})", BLURS),
             (f"{v}.dot({other})", BLURS),
             (f"{v}.differentiate({dim!r})", BLURS),
             (f"trend({v}, {dim!r})", BLURS),

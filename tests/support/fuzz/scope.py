@@ -59,6 +59,14 @@ def trend(x, dim):
     return line.where(x.count(dim) > 1)
 
 
+def cov(a, b, dim, ddof):
+    """As in NumPy, an infinity gives NaN. xarray skips the NaN that it makes of it."""
+    if not isinstance(a, xr.DataArray):
+        return gridshift.cov(a, b, dim, ddof)
+    is_infinite = np.isinf(abs(a.astype(float)) + abs(b.astype(float)))
+    return xr.cov(a, b, dim, ddof).where(~is_infinite.any(dim))
+
+
 def named(lazy):
     return lazy.rename("x") if isinstance(lazy, gridshift.DataArray) else lazy
 
@@ -81,6 +89,6 @@ def namespace(module, sources, options=None):
         result = named(x).to_zarr(tempfile.mkdtemp(dir=sources["home"]), **options)
         return gridshift.source(result.x, temp_store=sources["home"])
 
-    functions = [like, each, runs, trend, index, last_minus_first, reversed_plus, rolled]
+    functions = [like, each, runs, trend, cov, index, last_minus_first, reversed_plus, rolled]
     names = {own.__name__: own for own in [*functions, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}
