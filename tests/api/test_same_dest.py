@@ -1,13 +1,16 @@
 """Identical requests for one DEST share one job, which runs for as long as any of them wants it."""
 
+import itertools
 import json
 import os
 import signal
 import subprocess
 import sys
+import threading
 
 import pytest
 
+from gridshift.engine.command import Command
 from support import gridshift, start, wait_until
 from support.data.archives import chunk_path, synthetic
 from support.faults import Held
@@ -118,3 +121,30 @@ gridshift.source({ENDLESS!r})["t2m"].resample(time="YS").max().{call}progress=Tr
     finally:
         for python in pythons:
             python.kill()
+
+
+def test_an_interrupt_at_any_step_of_a_wait_leaves_the_report_within_reach():
+    command = Command(["describe", ENDLESS, "--no-dates"])
+    command.report()
+
+    def is_interrupted_at(step):
+        returns = itertools.count()
+
+        def interrupt(_frame, event, _function):
+            # Python handles a signal when a call has returned.
+            if event == "c_return" and next(returns) == step:
+                raise KeyboardInterrupt
+
+        try:
+            sys.setprofile(interrupt)
+            command.ended(within_s=0.1)
+        except KeyboardInterrupt:
+            return True
+        finally:
+            sys.setprofile(None)
+        return False
+
+    for _ in itertools.takewhile(is_interrupted_at, itertools.count()):
+        waiter = threading.Thread(target=command.report, daemon=True)
+        waiter.start()
+        wait_until(lambda: not waiter.is_alive(), "the report")  # noqa: B023

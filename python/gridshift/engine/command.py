@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -11,6 +12,7 @@ import sys
 import sysconfig
 import tempfile
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -70,6 +72,28 @@ def _inherited_files(text: str | None) -> Iterator[list[int]]:
         yield [file.fileno()]
 
 
+class _Latch:
+    """An event that is set once. Unlike `threading.Event`, it still works after a KeyboardInterrupt
+    in `wait`, which can leave that one's lock held (journal 945)."""
+
+    def __init__(self) -> None:
+        self._is_set, self._held_until_set = False, threading.Lock()
+        self._held_until_set.acquire()
+
+    def set(self) -> None:
+        if not self._is_set:
+            self._is_set = True
+            self._held_until_set.release()
+
+    def wait(self, within_s: float | None = None) -> bool:
+        deadline = time.monotonic() + (math.inf if within_s is None else within_s)
+        while not self._is_set and (left_s := deadline - time.monotonic()) > 0:
+            # Another waiter may be interrupted while it has the lock, so no wait is long.
+            if self._held_until_set.acquire(timeout=min(left_s, 1)):
+                self._held_until_set.release()
+        return self._is_set
+
+
 class Command:
     """A running command: its latest progress now, and its report at the end.
 
@@ -82,8 +106,8 @@ class Command:
         self.progress: Report | None = None
         self._log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
         self._stdout = ""
-        self._has_output = threading.Event()
-        self._ended = threading.Event()
+        self._has_output = _Latch()
+        self._ended = _Latch()
         # A file, since a long report would fill a pipe while the thread is reading stderr.
         self._stdout_file = tempfile.TemporaryFile("w+", encoding="utf-8")  # noqa: SIM115
         with _inherited_files(plan) as descriptors, no_fork:
