@@ -186,10 +186,47 @@ def test_a_committed_year_of_integers_is_read_after_a_failure(tmp_path, cluster,
     assert not dest.exists()
 
 
+@pytest.mark.filterwarnings("ignore:.*(consolidated metadata|not recognized as a component)")
+@pytest.mark.parametrize(("chunk", "group"), [(3, ""), ("year", "2019")])
+def test_floats_are_read_while_the_integers_beside_them_are_withheld(
+    tmp_path, cluster, chunk, group
+):
+    stored = weather(8, start="2019-07-10", freq="61D")
+    stored["wet"] = stored["t2m"].fillna(0).astype("i2")
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    lazy = package.source(source)[["t2m", "wet"]].chunk(time=chunk)
+    with Held(source / "wet/c/0/0/0") as held:
+        job = lazy.submit(dest, cluster=cluster.location)
+        held.wait_for_reader()
+        wait_until((dest / group / "t2m/c/0/0/0").exists, "the first floats")
+        meanwhile = xr.open_zarr(dest / group)
+        assert list(meanwhile) == ["t2m"]
+        np.testing.assert_array_equal(meanwhile["t2m"][:3], stored["t2m"][:3])
+    job.result()
+
+    gridshift("verify", dest)
+    assert set(xr.open_zarr(dest / group, consolidated=True)) == {"t2m", "wet"}
+
+
+@pytest.mark.filterwarnings("ignore:.*not recognized as a component")
+def test_floats_are_read_after_the_integers_beside_them_have_failed(tmp_path, cluster):
+    stored = weather(4)
+    stored["wet"] = stored["t2m"].fillna(0).astype("i2")
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    (source / "wet/c/3/0/0").write_bytes(b"torn")
+    cluster.run(source, dest, "--chunks=time=2", status=1)
+
+    assert list(xr.open_zarr(dest, consolidated=False)) == ["t2m"]
+    gridshift("verify", dest, status=1)
+    assert not gridshift("delete", dest)["other_files_kept"]
+    assert not dest.exists()
+
+
 @pytest.mark.parametrize("kind", ["s3", "azure"])
 def test_a_result_of_integers_in_a_bucket_gets_its_documents(request, tmp_path, kind):
     store = request.getfixturevalue(kind)
-    source = write(weather(4).fillna(0).astype("i2"), tmp_path / "in", {"time": 1})
+    stored = weather(4).fillna(0).astype("i2").assign(floats=weather(4)["t2m"])
+    source = write(stored, tmp_path / "in", {"time": 1})
     url = f"{store.bucket()}/out.zarr"
     for options in (["--chunks=time=2"], ["--chunks=time=4", "--overwrite"], ["--chunks=time=4"]):
         gridshift("run", source, url, *options, env=store.env)

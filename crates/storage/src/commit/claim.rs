@@ -173,6 +173,7 @@ impl Destination {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
         self.publish_metadata(id, &staged).await?;
+        Box::pin(self.publish_blanks(id, &format.readable_groups(metadata))).await?;
         Ok(claim)
     }
 

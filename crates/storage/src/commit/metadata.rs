@@ -3,7 +3,8 @@
 //! A reader that finds an array takes each absent chunk for the fill value. Where that could pass for
 //! data, the documents that lead to the array are *withheld*: they wait in a record until its chunks
 //! are all there (journal 660). A document is only ever added. It replaces nothing but a *blank*: the
-//! empty group that `zarr.open` creates where it finds no document (journal 870).
+//! empty group that `zarr.open` creates where it finds no document (journal 870), and that stands in
+//! for a withheld group whose other arrays can be read (journal 942).
 
 use std::ops::Range;
 
@@ -24,6 +25,7 @@ use crate::{Error, Result};
 const WITHHELD_TOLERANCE_BYTES: u64 = 64 << 10;
 /// How often withheld documents are staged, because each process that ends a job sweeps their folder.
 const RELEASE_ATTEMPTS: usize = 8;
+const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
 /// No longer document is read to see whether it is a blank.
 const MAX_BLANK_BYTES: u64 = 256;
 
@@ -87,6 +89,35 @@ impl Destination {
         Ok(())
     }
 
+    /// Puts a blank at those of `keys` that hold nothing, if this store can replace it later.
+    ///
+    /// A move replaces what it finds. So each key is looked at after its blank is staged, and the
+    /// release of the documents looks at them again after it has swept the staging.
+    pub(super) async fn publish_blanks(&self, id: u64, keys: &[&str]) -> Result<()> {
+        if keys.is_empty() || self.client.needs_client_copy(BLANK.len() as u64) {
+            return Ok(());
+        }
+        let blanks: Vec<_> = keys.iter().map(|&key| (key.to_owned(), BLANK.into())).collect();
+        let publish = async {
+            let staged = self.stage_metadata(id, rand::random(), &blanks, true).await?;
+            let folder = &layout::metadata_staging(id);
+            let needed = each(&staged, CONCURRENT_COMMIT_REQUESTS, |file| async move {
+                if self.client.len(&self.final_key(&file.key)?).await?.is_none() {
+                    return Ok(Some(file.clone()));
+                }
+                self.client.remove(folder, vec![layout::staged(folder, file)]).await.map(|()| None)
+            });
+            let needed: Vec<_> = needed.await?.into_iter().flatten().collect();
+            self.check_claim_has(id, &layout::contents(id)).await?;
+            self.publish_metadata(id, &needed).await
+        };
+        match publish.await {
+            // A job that has ended meanwhile has swept the staging.
+            Err(Error::DamagedResult { .. }) => self.check_claim(id).await,
+            outcome => outcome,
+        }
+    }
+
     /// Records the withheld documents of `metadata`, and returns [`Claim::max_withheld_bytes`].
     pub(super) async fn record_withheld(&self, id: u64, metadata: &ResultMetadata) -> Result<u64> {
         if metadata.withheld.is_empty() {
@@ -119,7 +150,11 @@ impl Destination {
             let staged = self.stage_metadata(claim.id, rand::random(), &lacking, false).await?;
             self.check_claim_has(claim.id, &generation).await?;
             self.publish_metadata(claim.id, &staged).await?;
-            self.client.remove_tree(&layout::metadata_staging(claim.id)).await
+            self.client.remove_tree(&layout::metadata_staging(claim.id)).await?;
+            match self.lacking_documents(&due).await?.first() {
+                Some((key, _)) => Err(Error::DamagedMetadata { object: self.location().join(key) }),
+                None => Ok(()),
+            }
         };
         let mut outcome = release().await;
         for _ in 1..RELEASE_ATTEMPTS {

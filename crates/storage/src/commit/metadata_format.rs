@@ -55,6 +55,12 @@ pub trait MetadataFormat: Send + Sync {
         None
     }
 
+    /// The keys of the [withheld](ResultMetadata::withheld) groups that also hold arrays which can be
+    /// read meanwhile. An empty group stands in for each, in which readers find those by listing.
+    fn readable_groups<'a>(&self, _metadata: &'a ResultMetadata) -> Vec<&'a str> {
+        Vec::new()
+    }
+
     /// An object to put in the [`BOOKKEEPING`](crate::BOOKKEEPING) folder so that the format's
     /// readers ignore that folder: its name there, and its bytes. It is never verified.
     fn bookkeeping_marker(&self, _metadata: &ResultMetadata) -> Option<(&'static str, Bytes)> {

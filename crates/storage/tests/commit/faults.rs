@@ -203,6 +203,35 @@ pub async fn withholding_job_paused_at_every_step_and_taken_over(ground: &Ground
     }
 }
 
+pub async fn late_blank_never_outlasts_the_release_of_its_document(ground: &Ground) {
+    let claim = |dest: Destination| async move {
+        dest.claim(job::READABLE_REQUEST, &job::metadata(job::READABLE_REQUEST), 1, &Documents)
+            .await
+    };
+    for claiming in 0.. {
+        for closing in 0.. {
+            let place = ground.place();
+            let Some(zombie) = Sleeper::at(&place, claiming, claim).await else { return };
+            let claim = claim(place.dest.clone()).await.unwrap();
+            assert!(place.get("zarr.json").await.is_some());
+            for sub_shuffle in 0..job::SUB_SHUFFLES {
+                job::lead(place.dest.clone(), claim, sub_shuffle, 10).await.unwrap();
+            }
+            let close = |dest: Destination| async move { dest.close(claim).await };
+            let closer = Sleeper::at(&place, closing, close).await;
+            zombie.wake().await.unwrap();
+            let is_last = closer.is_none();
+            if let Some(closer) = closer {
+                closer.wake().await.unwrap();
+            }
+            place.assert_complete().await;
+            if is_last {
+                break;
+            }
+        }
+    }
+}
+
 pub async fn withholding_close_paused_at_every_step_and_dest_wiped(ground: &Ground) {
     let metadata = job::metadata(WITHHOLDING_REQUEST);
     for step in 0.. {

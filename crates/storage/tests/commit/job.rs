@@ -13,6 +13,8 @@ pub const REQUEST: u128 = u128::MAX - 1;
 pub const OTHER_REQUEST: u128 = 2;
 /// A request whose documents wait for all its chunks.
 pub const WITHHOLDING_REQUEST: u128 = 3;
+/// The same, with a blank at its root meanwhile.
+pub const READABLE_REQUEST: u128 = 4;
 pub const SUB_SHUFFLES: u64 = 2;
 const FILES: u64 = 2;
 pub const LIMITS: ManifestLimits = ManifestLimits {
@@ -39,6 +41,11 @@ impl MetadataFormat for Documents {
         Some(xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&document).ok()?))
     }
 
+    fn readable_groups<'a>(&self, metadata: &'a ResultMetadata) -> Vec<&'a str> {
+        let is_readable = metadata.description == format!("request {READABLE_REQUEST}");
+        is_readable.then_some("zarr.json").into_iter().collect()
+    }
+
     fn bookkeeping_marker(&self, _: &ResultMetadata) -> Option<(&'static str, Bytes)> {
         Some(("zarr.json", "{}".into()))
     }
@@ -47,7 +54,8 @@ impl MetadataFormat for Documents {
 pub fn metadata(request: u128) -> ResultMetadata {
     let object = |key: &str| (key.to_owned(), document(key, request).into());
     let keys = ["t2m/zarr.json", "zarr.json"];
-    let withheld = keys.into_iter().filter(|_| request == WITHHOLDING_REQUEST);
+    let withheld =
+        keys.into_iter().filter(|_| [WITHHOLDING_REQUEST, READABLE_REQUEST].contains(&request));
     ResultMetadata {
         objects: keys.map(object).into(),
         withheld: withheld.map(|key| (key.to_owned(), 0..SUB_SHUFFLES)).collect(),

@@ -59,3 +59,9 @@ on_every_store! {
     faults::withholding_job_paused_at_every_step_and_taken_over,
     faults::withholding_close_paused_at_every_step_and_dest_wiped,
 }
+
+/// It tries every pair of steps, which is too many for the slower stores.
+#[tokio::test]
+async fn late_blank_never_outlasts_the_release_of_its_document() {
+    faults::late_blank_never_outlasts_the_release_of_its_document(&place::Ground::memory()).await;
+}

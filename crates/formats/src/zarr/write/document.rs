@@ -15,7 +15,7 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::SPLIT_ATTRIBUTE;
+use super::{SPLIT_ATTRIBUTE, withheld};
 use crate::{cf::decode::DECODING_ATTRIBUTES, json};
 
 /// The name of every array's and group's metadata.
@@ -61,6 +61,10 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
             let node = key.strip_suffix(DOCUMENT_NAME).and_then(|node| node.strip_suffix('/'));
             node.is_none_or(|node| copies.get(node).is_some_and(|copy| copy.0 == hash))
         })
+    }
+
+    fn readable_groups<'a>(&self, metadata: &'a ResultMetadata) -> Vec<&'a str> {
+        withheld::readable_groups(metadata)
     }
 
     /// zarr-python warns about any folder that is not a Zarr node. So the bookkeeping folder is

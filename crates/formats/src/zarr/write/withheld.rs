@@ -3,12 +3,15 @@
 //! Those are the document of such an array, and of each group above it. A group that merely left the
 //! array out would open, and give a mean of fewer years without a word (journal 660).
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use gridshift_plan::PhysicalPlan;
 use gridshift_reduce::OutputArray;
-use gridshift_storage::key_in;
+use gridshift_storage::{ResultMetadata, key_in};
 use serde_json::Value;
 
 use super::{array::ZarrOutput, document::DOCUMENT_NAME};
@@ -41,6 +44,22 @@ pub(super) fn documents(
         }
     }
     withheld
+}
+
+/// The keys of the withheld groups that directly hold an array of the job's which is not withheld.
+pub(crate) fn readable_groups(metadata: &ResultMetadata) -> Vec<&str> {
+    let ResultMetadata { objects, withheld, .. } = metadata;
+    let published = objects.iter().filter(|(key, _)| !withheld.contains_key(key));
+    let groups = published.filter_map(|(key, document)| {
+        let array = key.strip_suffix(DOCUMENT_NAME)?.strip_suffix('/')?;
+        let group = array.rsplit_once('/').map_or("", |(group, _)| group);
+        let (key, _) = withheld.get_key_value(&key_in(group, DOCUMENT_NAME))?;
+        // Only coordinates have another separator.
+        let document = json::parse::<Attributes>(document).ok()?;
+        let separator = document.get("chunk_key_encoding")?.pointer("/configuration/separator")?;
+        (separator == "/").then_some(key.as_str())
+    });
+    groups.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 /// Whether xarray reads an absent chunk of `array`, which has this `document`, as missing or as a
