@@ -19,7 +19,7 @@ the planner's limits, it is planned without them.
 outside the part no longer fails the job.
 
 **What stays open.** A user's function finds its labels by the place of its block, which a task gives as a range. So its part has no gaps, and a
-list of its periods costs their span. A group of it costs all groups.
+list of its periods costs their span. A group of it costs all groups. [Journal 943](943-parts-of-a-functions-result.md) mends that.
 
 **The tests** are in `test_push_down.py`. About 1,900 random programs that select from reductions and series, of which over 500 had a part, gave
 xarray's answer, and none was newly refused.

@@ -157,7 +157,50 @@ def test_a_part_has_the_dates_of_its_extremes(with_a_gap, groups, dim):
     with_a_gap.assert_same(f"{groups}.idxmax('time').{part}", in_xarray)
 
 
-@pytest.mark.xfail(reason="a function's blocks are placed by a range", raises=AssertionError)
-def test_a_list_of_a_functions_periods_reads_only_those(decade):
-    whole = "t.resample(time='YS').reduce(np.max)"
-    assert chunks_read(f"{whole}.isel(time=[0, 9])", decade) < 0.3 * chunks_read(whole, decade)
+@pytest.mark.parametrize(
+    ("whole", "selection"),
+    [
+        ("t.resample(time='YS').reduce(np.max)", "isel(time=[0, 9])"),
+        ("t.groupby('time.month').reduce(np.max)", "sel(month=7)"),
+        ("t.reduce(np.max, 'lat')", "isel(time=[0, -1])"),
+    ],
+)
+def test_a_list_of_a_functions_periods_reads_only_those(decade, whole, selection):
+    assert chunks_read(f"{whole}.{selection}", decade) < 0.3 * chunks_read(whole, decade)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "months.reduce(last).isel(time=[30, 2, 14, 2, 3])",
+        "months.reduce(last).isel(time=slice(3, None)).isel(time=[30, 2], lat=[7, 0])",
+        "by_month.reduce(last).sel(month=[12, 3, 4])",
+        "x.isel(time=slice(40, None)).groupby('time.month').reduce(last).sel(month=2)",
+        "lib.apply_ufunc(np.add, x, steps).isel(time=[1006, 3, 4, 400], lat=[7, 0])",
+        "lib.apply_ufunc(np.add, x.isel(time=odd), steps[odd]).isel(time=[440, 3, 4])",
+    ],
+)
+def test_a_part_of_a_functions_result_has_the_values_of_the_whole(with_a_gap, code):
+    last = {"last": lambda values, axis: values.take(-1, axis)}
+    with_a_gap.eager |= last
+    with_a_gap.lazy |= last
+    with_a_gap.run("steps = xr.DataArray(np.arange(x.sizes['time']) * 1e4, dims='time')")
+    with_a_gap.run("odd = slice(5, 900, 2)")
+    with_a_gap.assert_same(code)
+
+
+@pytest.mark.parametrize(
+    ("part", "days"),
+    [
+        ("months.reduce(fails).isel(time=[1, 30])", "2002-07-01..2002-07-31"),
+        ("by_month.reduce(fails).sel(month=[2, 7])", "2000-07-01..2002-07-31"),
+    ],
+)
+def test_an_exception_in_a_part_names_the_labels_of_its_block(with_a_gap, part, days):
+    def fails_in_july(values, axis):
+        assert len(values) % 31, "it is July"
+        return values.max(axis)
+
+    with_a_gap.lazy["fails"] = gridshift.function(fails_in_july, dtype="f8", memory="200MiB")
+    with pytest.raises(gridshift.JobFailed, match=f"The block has time={days}"):
+        with_a_gap.ours(part)

@@ -60,9 +60,11 @@ impl FunctionNode {
         !needs_exact_blocks && axes.iter().any(|axis| axis.dim == dim && !axis.is_core)
     }
 
-    /// Whether the results along `dim` are those of periods, each of which is computed by itself.
-    pub(super) fn has_periods_along(&self, dim: &str) -> bool {
-        !self.function.needs_exact_blocks && self.grouped.iter().any(|axis| axis.dim == dim)
+    /// Whether the results along `dim` are those of groups, each of which is computed by itself.
+    pub(super) fn has_groups_along(&self, graph: &Graph, dim: &str) -> bool {
+        let keys = self.keyed.iter().flat_map(|&id| &graph.keyed[id].axes);
+        !self.function.needs_exact_blocks
+            && self.grouped.iter().chain(keys).any(|axis| axis.dim == dim)
     }
 }
 
@@ -184,6 +186,7 @@ fn call(
     let function_axis = |Axis { dim, range, .. }: &Axis| FunctionAxis {
         dim: dim.clone(),
         origin: range.start,
+        positions: None,
         is_core: over.contains(dim) || whole.contains(dim),
     };
     Ok(FunctionNode {

@@ -23,7 +23,10 @@ use gridshift_grid::{
 use gridshift_reduce::SeriesFunction;
 
 use super::{
-    graph::{Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Periods, key},
+    graph::{
+        Axis, AxisLabels, FunctionNode, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Periods,
+        key,
+    },
     keys, select,
     take::Picks,
 };
@@ -32,6 +35,8 @@ use crate::view::hull;
 /// The largest share of an axis for which a part pays. A part with gaps is slower for each element,
 /// and other requests cannot reuse it.
 const MAX_SHARE: f64 = 0.75;
+/// The most stretches of a part along an axis that a user's function keeps. Each takes a call.
+const MAX_FUNCTION_STRETCHES: usize = 64;
 
 /// What a slice reads in place of its whole result.
 #[derive(Clone)]
@@ -108,11 +113,15 @@ fn positions_read(graph: &Graph, slice: NodeId, whole: NodeId, axis: &Axis) -> V
     let picked =
         picked.flat_map(|own| graph.picked_from(own, Some(own.range.clone().into()), &is_in_whole));
     let mut indices = picked.filter(|(from, _)| from.dim == axis.dim).filter_map(|(_, all)| all);
-    let indices = indices.next().unwrap_or_else(|| axis.range.clone().into());
+    ranges_of(&indices.next().unwrap_or_else(|| axis.range.clone().into()), axis.range.start)
+}
+
+/// The stretches of consecutive `indices`, in their order, counted from `first`.
+fn ranges_of(indices: &IndexMap, first: u64) -> Vec<Range<u64>> {
     let mut ranges = Vec::new();
     for run in indices.runs_in(0..indices.len()) {
         let (count, len) = if run.step == 1 { (1, run.len) } else { (run.len, 1) };
-        let starts = (0..count).map(|number| run.first + number * run.step - axis.range.start);
+        let starts = (0..count).map(|number| run.first + number * run.step - first);
         ranges.extend(starts.map(|start| start..start + len));
     }
     ranges
@@ -166,9 +175,9 @@ fn span(ranges: &[Range<u64>]) -> Option<Range<u64>> {
 fn worth_keeping(node: &Node, axis: &Axis, needed: Vec<Range<u64>>) -> Option<Vec<Range<u64>>> {
     let pays = |part: u64, whole: u64| part as f64 <= MAX_SHARE * whole as f64;
     let (count, span) = (total(needed.iter().map(length)), span(&needed)?);
-    // A user's function finds its other arguments and its labels by the place of its block.
-    let may_have_gaps =
-        axis.range.end <= MAX_TILES_PER_AXIS && !matches!(node.kind, NodeKind::Function { .. });
+    let takes_many_calls = needed.len() > MAX_FUNCTION_STRETCHES
+        && matches!(&node.kind, NodeKind::Function { call, .. } if call.is_independent_along(&axis.dim));
+    let may_have_gaps = axis.range.end <= MAX_TILES_PER_AXIS && !takes_many_calls;
     let kept = if may_have_gaps && pays(count, length(&span)) { needed } else { vec![span] };
     pays(total(kept.iter().map(length)), axis.len()).then_some(kept)
 }
@@ -187,7 +196,8 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
         NodeKind::Aggregate(aggregate) if !(aggregate.has_layers && place == 0) => {
             let (before, own) = (aggregate.input, &mut **aggregate);
             let (input, grouped, keyed) = (&mut own.input, &mut own.grouped, &mut own.keyed);
-            let cut = Reduced { input, time: own.time, grouped, keyed }.cut(graph, axis, kept)?;
+            let (cut, _) =
+                Reduced { input, time: own.time, grouped, keyed }.cut(graph, axis, kept)?;
             if let Some(at) = own.roles.iter().position(|role| !role.is_kept())
                 && let Some(dtype) = own.reduction.labels().map(NumericLabels::dtype)
                 && let reduced = &graph.nodes[own.input].axes[at]
@@ -200,15 +210,37 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
             cut
         }
         NodeKind::Function { call, .. }
-            if call.is_independent_along(&axis.dim) || call.has_periods_along(&axis.dim) =>
+            if call.is_independent_along(&axis.dim) || call.has_groups_along(graph, &axis.dim) =>
         {
-            let own = Rc::make_mut(call);
-            let (input, grouped, keyed) = (&mut own.input, &mut own.grouped, &mut None);
-            Reduced { input, time: own.time, grouped, keyed }.cut(graph, axis, kept)?
+            cut_call(graph, Rc::make_mut(call), axis, kept)?
         }
         _ => return None,
     };
     graph.add_node(node).ok()
+}
+
+/// Leaves only the calls that give the `kept` positions of the result's `axis`, and returns its new
+/// axis. The function finds its labels and its other arguments where they are in the whole.
+fn cut_call(
+    graph: &mut Graph,
+    call: &mut FunctionNode,
+    axis: &Axis,
+    kept: &[Range<u64>],
+) -> Option<Axis> {
+    let before = call.input;
+    let (input, grouped, keyed) = (&mut call.input, &mut call.grouped, &mut call.keyed);
+    let (cut, elements) =
+        Reduced { input, time: call.time, grouped, keyed }.cut(graph, axis, kept)?;
+    let pairs = graph.nodes[before].axes.iter().zip(&graph.nodes[call.input].axes);
+    for ((old, new), known) in pairs.zip(&mut call.function.axes) {
+        if new.labels != old.labels {
+            let positions = elements.iter().cloned().flatten();
+            known.positions =
+                Some(positions.map(|at| known.position(old.range.start + at)).collect());
+            known.origin = new.range.start;
+        }
+    }
+    Some(cut)
 }
 
 /// Replaces `input` with its `kept` positions of `dim`, and returns its new axis.
@@ -235,8 +267,14 @@ struct Reduced<'a> {
 }
 
 impl Reduced<'_> {
-    /// Leaves only what gives the `kept` positions of the result's `axis`, and returns its new axis.
-    fn cut(self, graph: &mut Graph, axis: &Axis, kept: &[Range<u64>]) -> Option<Axis> {
+    /// Leaves only what gives the `kept` positions of the result's `axis`. Returns its new axis, and
+    /// the positions that the input has kept.
+    fn cut(
+        self,
+        graph: &mut Graph,
+        axis: &Axis,
+        kept: &[Range<u64>],
+    ) -> Option<(Axis, Vec<Range<u64>>)> {
         if let Some(id) = self.keyed
             && let Some(place) = graph.keyed[*id].axes.iter().position(|key| key.dim == axis.dim)
         {
@@ -246,13 +284,13 @@ impl Reduced<'_> {
             *self.input = if elements.iter().eq(span.clone()) {
                 select::narrow(graph, *self.input, &dim, &span).ok()?
             } else {
-                Picks::along(&dim, elements).of(graph, *self.input).ok()?
+                Picks::along(&dim, elements.clone()).of(graph, *self.input).ok()?
             };
             *id = part;
-            return Some(graph.keyed[part].axes[0].clone());
+            return Some((graph.keyed[part].axes[0].clone(), ranges_of(&elements, 0)));
         }
         let Some(grouped) = self.grouped.as_mut().filter(|grouped| grouped.dim == axis.dim) else {
-            return cut_input(graph, self.input, &axis.dim, kept);
+            return Some((cut_input(graph, self.input, &axis.dim, kept)?, kept.to_vec()));
         };
         let (extents, first) = (&graph.periods_of(grouped)?.extents, grouped.range.start);
         let periods: Vec<_> = kept.iter().map(|own| first + own.start..first + own.end).collect();
@@ -262,7 +300,7 @@ impl Reduced<'_> {
         let elements = merged(elements.filter(|own| !own.is_empty()).collect());
         cut_input(graph, self.input, &axis.dim, &elements)?;
         *grouped = only_periods(graph, grouped, &periods)?;
-        Some(grouped.clone())
+        Some((grouped.clone(), elements))
     }
 }
 

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{Dtype, Encoding, Shared, Tile, index::product};
+use gridshift_grid::{Dtype, Encoding, IndexMap, Shared, Tile, index::product};
 use serde::{Deserialize, Serialize};
 
 use super::local::unreduced;
@@ -74,10 +74,20 @@ pub struct TileFunction {
 pub struct FunctionAxis {
     /// The dimension's name.
     pub dim: String,
-    /// The index of the element that the function knows as the first.
+    /// The index of the first element, from which the function's positions are counted.
     pub origin: u64,
+    /// If only a part with gaps is computed, the position by which the function knows each element.
+    pub positions: Option<IndexMap>,
     /// Whether this is a core dimension, which the function needs whole.
     pub is_core: bool,
+}
+
+impl FunctionAxis {
+    /// The position by which the function knows the element at `index`.
+    pub fn position(&self, index: u64) -> u64 {
+        let counted = index - self.origin;
+        self.positions.as_ref().map_or(counted, |positions| positions.get(counted))
+    }
 }
 
 impl TileFunction {

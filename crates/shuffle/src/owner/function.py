@@ -35,7 +35,8 @@ def respond(pickled, request, shared):
     """Writes the results of one tile. Returns what it took, or the traceback of an exception."""
     try:
         tile = Tile(load(pickled), request, shared)
-        tile.compute([range(axis["stop"] - axis["start"]) for axis in request["axes"]])
+        for block in itertools.product(*map(stretches_of, request["axes"])):
+            tile.compute(list(block))
         return {"done": {"function_s": tile.function_s, "splits": tile.splits}}
     except BaseException as error:
         return {"failed": describe(error)}
@@ -189,6 +190,7 @@ class Tile:
         self.function_s, self.splits = 0.0, 0
         self.groups = [groups_of(axis) for axis in self.axes]
         shape = [axis["stop"] - axis["start"] for axis in self.axes]
+        self.positions = [own["positions"] or range(own["start"], own["stop"]) for own in self.axes]
         self.arguments = [
             np.ndarray(shape, request["held_as"], shared, own["offset"])
             for own in request["arguments"]
@@ -230,8 +232,8 @@ class Tile:
 
     def compute_group(self, block, cells):
         region = {
-            axis["dim"]: slice(axis["start"] + own[0], axis["start"] + own[-1] + 1)
-            for axis, own in zip(self.axes, block, strict=True)
+            axis["dim"]: slice(positions[own[0]], positions[own[-1]] + 1)
+            for axis, positions, own in zip(self.axes, self.positions, block, strict=True)
         }
         arguments = [
             self.decode(held[*map(as_index, block)], own["dtype"])
@@ -252,6 +254,14 @@ class Tile:
         else:
             return held.astype(dtype)
         return np.where(missing, np.nan, held) if missing.any() else held.astype(dtype)
+
+
+def stretches_of(axis):
+    """The elements along `axis`. If it is no core dimension, they are cut at the gaps of a part."""
+    positions = [] if axis["is_core"] else axis["positions"] or []
+    gaps = [at for at in range(1, len(positions)) if positions[at] != positions[at - 1] + 1]
+    edges = [0, *gaps, axis["stop"] - axis["start"]]
+    return list(itertools.starmap(range, itertools.pairwise(edges)))
 
 
 def groups_of(axis):

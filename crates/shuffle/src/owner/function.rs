@@ -189,8 +189,11 @@ fn request(task: &Task, function: &TileFunction, tile: &Tile, layout: &SharedLay
             tile.keys.as_ref().filter(|(keyed, _)| *keyed == at).map(|(_, keys)| &keys.groups);
         let keys: Option<Vec<_>> =
             keys.map(|keys| (0..end - start).map(|index| keys.get(index)).collect());
+        let positions: Option<Vec<_>> =
+            axis.positions.is_some().then(|| (start..end).map(|at| axis.position(at)).collect());
         json!({
             "keys": keys,
+            "positions": positions,
             "dim": axis.dim,
             "start": start - axis.origin,
             "stop": end - axis.origin,
@@ -227,7 +230,10 @@ async fn call(
     let (code, memory_mib) = (&function.code, child.spec().memory_bytes >> 20);
     let fail = |problem: String, details: &str| {
         let ranges = function.axes.iter().zip(&tile.region.0).map(|(axis, indices)| {
-            format!("{}={}:{}", axis.dim, indices.start - axis.origin, indices.end - axis.origin)
+            // A tile of periods without time steps has no elements.
+            let first = indices.clone().next().map_or(0, |at| axis.position(at));
+            let stop = indices.clone().next_back().map_or(0, |at| axis.position(at) + 1);
+            format!("{}={first}:{stop}", axis.dim)
         });
         let place = ranges.collect::<Vec<_>>().join(", ");
         failure(function, &format!("{problem}, in the tile {place}"), details)
