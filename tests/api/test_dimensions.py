@@ -295,12 +295,18 @@ def test_years_that_are_numbers_may_stand_beside_those_of_a_groupby(both):
         "ds.x - computed(ds.x.isel(lon=0, drop=True)).assign_coords(level=850)",
         "ds.where(ds.x.isel(lon=1) > 0)",
         "ds.x - other.x",
+        "ds.x.groupby('area') - computed(ds.x.groupby('area').max()).assign_coords(level=850)",
         "(ds.x - ds.x.isel(lon=0)).isel(lon=1) * 2",
         "(ds.x - ds.x.isel(lon=0)) + ds.x",
     ],
 )
 def test_a_coordinate_about_which_operands_disagree_is_dropped(new_both, code):
-    coords = {"area": ("lon", [5, 6]), "height": ("lon", [2, 2]), "level": 500}
+    coords = {"lon": [0, 1], "area": ("lon", [5, 6]), "height": ("lon", [2, 2]), "level": 500}
     ds = xr.Dataset({"x": ("lon", [1.0, 2])}, coords)
     both = new_both(ds=ds, other=ds.assign_coords(area=("lon", [5, 7])))
     assert set(both.ours(code).coords) == set(eval(code, both.eager).coords)
+
+
+def test_a_selected_step_cannot_be_resampled(both):
+    with pytest.raises(gridshift.RequestRefused, match="no dimension 'time'"):
+        both.ours("era.t.isel(time=0).resample(time='D').max()")

@@ -81,6 +81,8 @@ def rain(new_both):
         "sums.quantile(0.5, 'time') <= sums.where(sums > 0.2)",
         "sums.groupby('time.month') > sums.groupby('time.month').quantile(0.75)",
         "(m := ds.pr.rolling(time=2).mean()) > m.quantile(0.9, 'time')",
+        "sums > sums.quantile(0.9, 'time').where(ds.lat > 0).assign_attrs(units='mm')",
+        "sums > np.maximum(sums.quantile(0.9, 'time'), 1)",
         "sums.astype(float) > sums.quantile(1, 'time')",
     ],
 )
@@ -118,10 +120,23 @@ def test_a_computed_quantile_of_stored_values_keeps_all_its_bits(new_both, value
     both.assert_same(f"{values} >= computed(ds.x.quantile(0.25, 'time'))")
 
 
-def test_sums_that_are_equal_in_float32_tie_with_their_stored_quantile(rain, cluster, tmp_path):
+@pytest.mark.parametrize("step", ["", ".where(ds.lat > 0)", ".assign_attrs(units='mm')"])
+def test_sums_that_are_equal_in_float32_tie_with_their_stored_quantile(
+    rain, cluster, tmp_path, step
+):
     rain.lazy["sums"].quantile(0.9, "time").to_zarr(tmp_path / "q", cluster=cluster.location)
     rain.lazy["q"] = gridshift.source(tmp_path / "q").pr
-    rain.assert_same("(sums >= q).sum('time')", "(sums >= sums.quantile(0.9, 'time')).sum('time')")
+    rain.eager["q"] = rain.eager["sums"].quantile(0.9, "time")
+    rain.assert_same(f"(sums >= q{step}).sum('time')")
+
+
+def test_a_computed_quantile_does_not_tell_whether_its_sums_tied(new_both):
+    """Why the next test fails: these thresholds differ in xarray, and are the same here."""
+    apart, tied = np.float32([[1], [0], [1], [2**-23]]), np.float32([[1], [2**-25]] * 2)
+    both = new_both(apart=daily(x=apart), tied=daily(x=tied))
+    codes = [f"{name}.x.resample(time='2D').sum().quantile(0.25, 'time')" for name in both.paths]
+    xr.testing.assert_identical(*map(both.ours, codes))
+    assert [eval(f"1 >= {code}", both.eager).item() for code in codes] == [False, True]
 
 
 @pytest.mark.xfail(reason="the computed quantile is rounded to one of them", raises=AssertionError)
@@ -166,3 +181,16 @@ def test_a_missing_integer_with_the_units_of_a_duration_is_nan(new_both, code):
 def test_a_period_without_stored_booleans_is_nan_after_a_map(new_both, step):
     ds = daily(flag=[False, True, False, False, False, False]).drop_isel(time=[2, 3])
     new_both(ds=ds).assert_same(f"ds.flag.resample(time='D').max().{step}")
+
+
+@pytest.mark.parametrize("flags", ["ds.flag", "(ds.flag * 2 > 1)"])
+def test_a_quantile_that_picks_a_boolean_is_a_boolean(new_both, flags):
+    both = new_both(ds=daily(flag=[False, True, False, False, False, False]).drop_isel(time=[2, 3]))
+    both.assert_same(f"{flags}.quantile(1, method='higher') + True")
+    both.assert_same(f"{flags}.resample(time='D').quantile(1, method='lower').shift(time=1)")
+
+
+def test_dates_of_cftime_with_a_gap_are_refused_as_a_source():
+    (date,) = xr.date_range("2000", periods=1, calendar="360_day")
+    with pytest.raises(gridshift.RequestRefused, match="cannot store"):
+        gridshift.source(xr.DataArray([date, np.nan], dims="n", name="peak"))

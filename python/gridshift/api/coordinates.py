@@ -8,6 +8,7 @@ from typing import Any
 import xarray as xr
 
 from gridshift.api.computation import Computation
+from gridshift.api.grouping import GroupBy
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -17,6 +18,7 @@ def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
 
     Operands are lazy arrays, xarray's objects or scalars. Labels of dimensions do not count.
     """
+    operands = [own._array if isinstance(own, GroupBy) else own for own in operands]
     lazies = [own for own in operands if isinstance(own, Computation)]
     in_memory = [own for own in operands if isinstance(own, xr.DataArray | xr.Dataset)]
     variables = [own for lazy in lazies for own in lazy._variables.values()]
@@ -25,7 +27,7 @@ def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
     try:
         each = [*map(_auxiliary, in_memory), *map(_auxiliary, lazies[:-1])]
         each += [_auxiliary(lazies[-1])] if any(each) else []
-    except RequestRefused:  # What cannot be planned by itself may be planned as a part of more.
+    except (RequestRefused, ValueError):  # What cannot be planned or decoded alone may yet run.
         return frozenset()
     first = {name: own for coordinates in each for name, own in coordinates.items()}
     return frozenset(
@@ -37,8 +39,7 @@ def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
 
 
 def _have_one_origin(variables: Sequence[Variable]) -> bool:
-    """Whether all have their coordinates from the same elements of one source, unless a label
-    tells. That spares most expressions a look at the source's metadata."""
+    """Whether all have the same elements of one source, so that no metadata need be read."""
     scalars = {dim for own in variables for dim in own.form.scalars}
     dims = {dim for own in variables for dim in own.form.dims}
     return len({own.source for own in variables} - {""}) < 2 and not scalars & dims
@@ -51,6 +52,6 @@ def _auxiliary(operand: Any) -> dict[Hashable, xr.Variable]:
 
 def _agree(one: xr.Variable, other: xr.Variable) -> bool:
     try:
-        return bool(one.broadcast_equals(other))
+        return bool(one.broadcast_equals(other))  # type: ignore[no-untyped-call]
     except TypeError:  # Such as dates of two calendars.
         return False

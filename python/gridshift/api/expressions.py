@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import re
 from collections.abc import Sequence
 from dataclasses import replace
@@ -211,20 +212,41 @@ def _cell_methods(operand: Any) -> str:
     if not isinstance(operand, Variable):
         return str(getattr(operand, "attrs", {}).get("cell_methods", ""))
     node = operand.node
-    while node.op in _MOVES:
-        node = node.inputs[0]
-    return _cell_methods(_template(operand)) if node.op == "scan" else node.cell_methods
+    while (place := _passed_input(node)) is not None:
+        node = node.inputs[place]
+    if node.op != "scan":
+        return node.cell_methods
+    (name,) = node.fields["variables"]
+    scanned = Computation({name: Variable(operand.source, node, name, Form(()))})
+    return _cell_methods(scanned._template()[name])
+
+
+def _passed_input(node: Node) -> int | None:
+    """The input whose values `node` only moves, masks or gives other attributes, if any."""
+    if node.op in _MOVES:
+        return 0
+    if node.op != "map" or _function(node) not in ("positive", "mask"):
+        return None
+    *_, last = expr = node.fields["expr"]
+    place: int | None = (expr[last["call"][1][0]] if "call" in last else last).get("input")
+    return place
 
 
 def _quantile_of_rounded(node: Node) -> Node | None:
     """If `node` holds quantiles of sums, the same quantiles of the rounded sums."""
-    if node.op in _MOVES:
-        first = _quantile_of_rounded(node.inputs[0])
-    else:
-        first = _rounded(node.inputs[0]) if _function(node) == "quantile" else None
-    if first is None or first is node.inputs[0]:
-        return None
-    return replace(node, inputs=(first, *node.inputs[1:]))
+
+    @functools.cache
+    def rewritten(own: Node) -> Node:
+        inputs = own.inputs
+        if _function(own) == "quantile":
+            inputs = (_rounded(inputs[0]), *inputs[1:])
+        elif own.op in _MOVES:
+            inputs = (rewritten(inputs[0]), *inputs[1:])
+        elif own.op == "map" and _function(own) in _PASS_VALUES_ON:
+            inputs = tuple(map(rewritten, inputs))
+        return own if inputs == own.inputs else replace(own, inputs=inputs)
+
+    return None if rewritten(node) is node else rewritten(node)
 
 
 def _rounded(node: Node) -> Node:

@@ -110,7 +110,12 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # Zarr warns of types outside its specification.
         store = stores.zarr_store(location, read_only=False)
-        data.to_zarr(store, encoding=encoding, consolidated=False, write_empty_chunks=True)
+        try:
+            data.to_zarr(store, encoding=encoding, consolidated=False, write_empty_chunks=True)
+        except TypeError as error:  # Such as NaN among the dates of cftime.
+            raise RequestRefused(
+                f"xarray cannot store these values: {error}\n  Convert them to numbers first."
+            ) from error
     return location
 
 

@@ -47,6 +47,8 @@ class Groupable(Selections, Reductions):
         """
         match list({**(indexer or {}), **by_name}.items()):
             case [(dim, frequency)]:
+                if dim not in self.dims and any(own.has(dim) for own in self._variables.values()):
+                    raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
                 options = {"closed": closed, "label": label, "offset": offset, "origin": origin}
                 grouping = Grouping(self._stored(dim), resampling(frequency, **options))
                 return Resample(self, dim, grouping)

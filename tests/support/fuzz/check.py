@@ -55,7 +55,13 @@ def as_shown(stored, lazy):
     stored = picked(stored, lazy)
     if "quantile" in lazy.dims and "quantile" not in stored.dims:
         stored = stored.expand_dims("quantile")
-    return stored.squeeze([dim for dim in stored.dims if dim not in lazy.sizes], drop=True).load()
+
+    def squeezed(array, dims):
+        return array.squeeze([dim for dim in array.dims if dim not in dims], drop=True).load()
+
+    if isinstance(lazy, gridshift.DataArray):
+        return squeezed(stored, lazy.dims)
+    return xr.Dataset({name: squeezed(stored[name], lazy[name].dims) for name in lazy})
 
 
 def by_saved_plan(lazy, folder, options):
@@ -72,8 +78,14 @@ def by_saved_plan(lazy, folder, options):
 
 def by_netcdf(lazy, folder, options):
     named(lazy).to_netcdf(folder / "out.nc", **options)
-    with xr.open_dataset(folder / "out.nc") as result:
-        return picked(result, lazy).load()
+    try:
+        with xr.open_dataset(folder / "out.nc") as result:
+            return picked(result, lazy).load()
+    except (OverflowError, ValueError):
+        with xr.open_dataset(folder / "out.nc", decode_times=False) as result:
+            if not any("cftime_fill_value" in own.attrs for own in result.values()):
+                raise
+        return by_compute(lazy, folder, options)  # cftime has no missing date.
 
 
 def by_one_job(lazies, folder, options):

@@ -49,6 +49,12 @@ def slope(x, dim):
     return wide.differentiate(dim).assign_coords({dim: labels})
 
 
+def for_xarray(code):
+    """A window is cut short at the ends. xarray pads it with NaN, which `any` takes for true."""
+    code = re.sub(r"construct\('w'(?=.*\.any\()", r"\g<0>, fill_value=False", code)
+    return re.sub(r"(\w+)\.differentiate\(", r"slope(\1, ", code)
+
+
 def evaluate(name, code, kind, values, scope):
     """The `Value` of `code`, or None if it is no fair test."""
     inputs = used_by(code, values)
@@ -57,11 +63,15 @@ def evaluate(name, code, kind, values, scope):
         return None
     plain = {"use_bottleneck": False, "use_flox": False, "use_opt_einsum": False}
     with xr.set_options(use_numbagg="fill(" in code, **plain), np.errstate(all="ignore"):
-        x = eval(re.sub(r"(\w+)\.differentiate\(", r"slope(\1, ", code), scope | {"slope": slope})
+        x = eval(for_xarray(code), scope | {"slope": slope})
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):
         return None
+    if any(it.dtype.kind == "u" and it.max() > 200 for it in own):  # NumPy has wrapped around.
+        return None
+    if isinstance(x, xr.Dataset):  # Gridshift keeps no dimension that no variable has.
+        x = x.drop_dims(set(x.dims).difference(*(it.dims for it in own)))
     numbers = [np.abs(it.values.astype(float)) for it in own if it.dtype.kind in "fiu"]
     scale = max(
         [it[np.isfinite(it)].max(initial=1) for it in numbers] + [i.scale for i in inputs] + [1]

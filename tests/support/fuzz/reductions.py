@@ -161,7 +161,7 @@ def run_lengths(r, v, _):
 @step(3)
 def statistics(r, v, values):
     other, dim = r.choice(values), dim_of(r, v)
-    weights = r.choice([literal(r, v, some_dims(r, v)), f"abs({other}).fillna(0)"])
+    weights = r.choice([literal(r, v, some_dims(r, v))] + [f"abs({other}).fillna(0)"] * other.sharp)
     if any(np.isinf(own.astype(float)).any() for own in arrays(v.x).values()):
         weights = f"({weights} + 1)"  # Gridshift leaves out a cell of weight 0, even if infinite.
     weighted, over = f"{v}.weighted({weights})", r.choice([some_dims(r, v), None])
@@ -172,7 +172,7 @@ def statistics(r, v, values):
             (f"{weighted}.{r.choice(['mean', 'mean', 'var', 'std'])}({over}{skipna})", BLURS),
             (f"{weighted}.sum_of_weights({over})", ADDS),
             (f"cov({v}, {other}, {dim!r}, ddof={r.choice([0, 1])})", BLURS),
-            (f"{v}.dot({other})", BLURS),
+            (f"dot({v}, {other})", BLURS),
             (f"{v}.differentiate({dim!r})", BLURS),
             (f"trend({v}, {dim!r})", BLURS),
         ]

@@ -55,8 +55,10 @@ def trend(x, dim):
     module = xr if isinstance(x, xr.DataArray) else gridshift
     if module is xr and not x.indexes[dim].is_unique:
         raise ValueError("the line may have no slope")
+    if module is xr and np.isinf(x).any():  # NumPy would give NaN in all other cells too.
+        return trend(x.where(~np.isinf(x).any(dim)), dim)
     line = module.polyval(x[dim], x.polyfit(dim, 1).polyfit_coefficients)
-    return line.where(x.count(dim) > 1)
+    return line.where(x.count(dim) > 1) if module is xr else line
 
 
 def cov(a, b, dim, ddof):
@@ -65,6 +67,12 @@ def cov(a, b, dim, ddof):
         return gridshift.cov(a, b, dim, ddof)
     is_infinite = np.isinf(abs(a.astype(float)) + abs(b.astype(float)))
     return xr.cov(a, b, dim, ddof).where(~is_infinite.any(dim))
+
+
+def dot(a, b):
+    """NumPy's integers would wrap around."""
+    is_narrow = isinstance(a, xr.DataArray) and np.result_type(a, b).kind in "iu"
+    return (a.astype(int) if is_narrow else a).dot(b)
 
 
 def named(lazy):
@@ -89,6 +97,6 @@ def namespace(module, sources, options=None):
         result = named(x).to_zarr(tempfile.mkdtemp(dir=sources["home"]), **options)
         return gridshift.source(result.x, temp_store=sources["home"])
 
-    functions = [like, each, runs, trend, cov, index, last_minus_first, reversed_plus, rolled]
+    functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
     names = {own.__name__: own for own in [*functions, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}

@@ -69,8 +69,7 @@ impl<'a> DerivedAttributes<'a> {
                         let advice = "write it, and reduce it in xarray";
                         return Err(InvalidRequest::variable(name, "holds computed dates", advice));
                     }
-                    let is_extreme = matches!(reduction.spec().result, ResultType::InputValue);
-                    let inherits_empty_cells = is_extreme && all.derived[*input].1;
+                    let inherits_empty_cells = reduction.picks_a_value() && all.derived[*input].1;
                     (all.of_reduction(index, None), *may_leave_cells_empty || inherits_empty_cells)
                 }
             };
@@ -79,8 +78,7 @@ impl<'a> DerivedAttributes<'a> {
                     operands.iter().any(|&at| all.may_lack_booleans[at])
                 }
                 Derivation::Reduce { reduction, reduces_booleans, .. } => {
-                    let is_extreme = matches!(reduction.spec().result, ResultType::InputValue);
-                    is_extreme && *reduces_booleans && derived.1
+                    reduction.picks_a_value() && *reduces_booleans && derived.1
                 }
                 _ => false,
             });

@@ -56,11 +56,10 @@ impl OutputArray {
         };
         let layers = reduction.layers();
         // NumPy interpolates in `float64`. A method that picks one of the values keeps their type.
-        let picks = ["lower", "higher", "nearest", "inverted_cdf", "closest_observation"];
-        let method = reduction.parameter("method").map(ToString::to_string).unwrap_or_default();
-        let interpolates = reduction.quantile_levels().is_some() && !picks.contains(&&*method);
+        let interpolates = reduction.quantile_levels().is_some() && !reduction.picks_a_value();
         let numpy_type = match reduction.spec().result {
-            ResultType::InputValue => (!encoding.is_boolean).then_some(encoding.decoded),
+            _ if encoding.is_boolean && reduction.picks_a_value() => None,
+            ResultType::InputValue => Some(encoding.decoded),
             ResultType::Float if is_sum && !encoding.decoded.is_float() => Some(Dtype::I64),
             ResultType::Float | ResultType::SquaredFloat
                 if encoding.decoded.is_float() && !interpolates =>

@@ -152,6 +152,13 @@ impl Reduction {
         value.expect("the parameter is declared with this type")
     }
 
+    /// Whether its result is one of the values: an extreme, or a quantile that does not interpolate.
+    pub fn picks_a_value(&self) -> bool {
+        let picks = ["lower", "higher", "nearest", "inverted_cdf", "closest_observation"];
+        let method = self.parameter("method").map(ToString::to_string).unwrap_or_default();
+        self.spec.result == crate::ResultType::InputValue || picks.contains(&&*method)
+    }
+
     /// The quantiles that it was asked for. Its result has a layer for each, and they are its
     /// `quantile` coordinate.
     pub fn quantile_levels(&self) -> Option<&[f64]> {
