@@ -17,6 +17,8 @@ So the metadata is there before any chunk, or an absent chunk never reads as dat
 
 A late claim must not put its empty group over the final document. It stages the group, looks that the key is free, and then moves it. The job's end publishes, sweeps the staging, and looks again. So a late move either comes before that look, or finds nothing to move.
 
+**What stays open.** The array itself, and the floats on Azure, where replacing a document takes an upload that could arrive late and strike the next result. Each has an expected failure.
+
 **The cost.** Such a claim takes about eight more requests, and the end of a job with withheld documents one for each. The group's attributes come only at the end.
 
 **The tests.** `test_floats_are_read_while_the_integers_beside_them_are_withheld`, the one after it, and `late_blank_never_outlasts_the_release_of_its_document`.

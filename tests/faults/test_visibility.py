@@ -222,6 +222,33 @@ def test_floats_are_read_after_the_integers_beside_them_have_failed(tmp_path, cl
     assert not dest.exists()
 
 
+@pytest.mark.xfail(reason="the array's document waits for all its chunks", raises=FileNotFoundError)
+def test_the_committed_chunks_of_unmasked_integers_can_be_read(tmp_path, cluster):
+    stored = weather(8, start="2019-07-10", freq="61D").fillna(0).astype("i2")
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    lazy = package.source(source)["t2m"].chunk(time=3)
+    fail_in_2020(source, lambda: lazy.submit(dest, cluster=cluster.location))
+    np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"][:3], stored["t2m"][:3])
+
+
+REPLACES_NOTHING = pytest.mark.xfail(
+    reason="no document is replaced there", raises=FileNotFoundError
+)
+
+
+@pytest.mark.parametrize("kind", ["s3", pytest.param("azure", marks=REPLACES_NOTHING)])
+def test_a_group_in_a_bucket_is_there_while_its_integers_are_withheld(request, tmp_path, kind):
+    store, stored = request.getfixturevalue(kind), weather(4)
+    stored["wet"] = stored["t2m"].fillna(0).astype("i2")
+    source, url = write(stored, tmp_path / "in", {"time": 1}), f"{store.bucket()}/out.zarr"
+    (source / "wet/c/3/0/0").write_bytes(b"torn")
+    gridshift("run", source, url, "--chunks=time=2", env=store.env, status=1)
+    copy = store.path(url) if kind == "s3" else store.download(url, tmp_path / "copy")
+    assert (copy / "t2m/zarr.json").exists()
+    assert not (copy / "wet/zarr.json").exists()
+    assert b"group" in (copy / "zarr.json").read_bytes()
+
+
 @pytest.mark.parametrize("kind", ["s3", "azure"])
 def test_a_result_of_integers_in_a_bucket_gets_its_documents(request, tmp_path, kind):
     store = request.getfixturevalue(kind)
