@@ -7,7 +7,7 @@
 **Fix.** Nothing is shared that way if a folder between the granted one and DEST belongs to an untrusted account, and lies where a group or everybody may write.
 Refusing such a DEST would turn away everybody who works in a colleague's folder.
 
-**Left.** Whoever may write in a folder above DEST can still rename DEST, and put another folder in its place.
+**Left.** Whoever may write in a folder above DEST can still rename DEST, and put another folder in its place ([961](961-a-swapped-dest.md) mends that).
 
 **Cost.** A team whose folder one member has made in a common folder must use `share`, or have the operator grant that folder itself.
 

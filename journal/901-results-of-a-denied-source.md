@@ -10,4 +10,4 @@ The answers are right, and the operator's grants still bind.
 | Read a byte of each chunk, as the local cache does | Not built. A copy would make as many requests as a cold run, which is 8,760 for an hourly year. |
 | Read a byte of one chunk | Not built. It would notice a denied prefix, and miss a policy for a few keys. |
 
-So a fix is possible, and is not made. `test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies` is expected to fail.
+[962](962-copies-from-a-denied-array.md) has since built the second.

@@ -237,6 +237,18 @@ def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_clust
         assert newest_lease(cluster) == lease
 
 
+def test_a_cluster_of_another_version_costs_an_overwrite_nothing_that_it_has_staged(
+    new_cluster, tmp_path
+):
+    (cluster := new_cluster(1)).kill()
+    source, staged = "synth://?years=2000&grid=1x1", tmp_path / ".out.gridshift-new"
+    gridshift("run", source, staged)
+    with renewed_by_another_version(newest_lease(cluster)):
+        refused = cluster.run(source, tmp_path / "out", "--overwrite", status=2)
+    assert "another version" in refused["error"]
+    gridshift("verify", staged)
+
+
 def test_a_node_answers_only_its_own_version_of_the_protocol(cluster):
     address, identity = cluster.status()["nodes"][0]["address"], cluster.location / "identity.pem"
     for package, status in [

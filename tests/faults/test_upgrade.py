@@ -2,7 +2,7 @@
 
 Each archive in `releases/` is a bucket as that version's killed node left it. To add one:
 
-    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests python tests/faults/test_upgrade.py
+    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests:OLD_PACKAGE python tests/faults/test_upgrade.py
 """
 
 import contextlib
@@ -14,6 +14,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import xarray as xr
 
 from support import BINARY, Cluster, files, gridshift, tree_hashes, wait_until
 from support.data.archives import weather, write
@@ -43,6 +44,15 @@ STORED = {
 }
 """Requests on a Zarr store in the bucket. Their archives are in `releases/stored`."""
 STORE = f"{BUCKET}/in"
+MEDIAN = ("--by=year", "--reduce=median", "--method=lower")
+"""A request whose plan 0.5.0 made wrongly. Its archive is in `releases/median`."""
+WARM = {
+    "percent": (STORE, *CORRECTED["percent"], "--sel=lat=80"),
+    "netcdf": (f"{BUCKET}/files/in.nc", *CORRECTED["percent"]),
+    "statistics": (STORE, "--by=year", "--reduce=quantile:0.9", "--sel=lat=-80"),
+}
+"""Requests that all caches hold, the first two wrongly. Their archive is in `releases/warm`."""
+CACHING = ("--cache=1GiB", "--local-cache=64MiB", "--settle-time=0s")
 
 
 def new_server(home: Path) -> S3Server:
@@ -72,11 +82,36 @@ def record(home: Path, requests: dict, folder: Path, source=SOURCE):
             job = cluster.submit(source, f"{BUCKET}/{name}", *request)
             wait_until(lambda job=job: cluster.status(job)["sub_shuffles_committed"], "a commit")
         cluster.kill()
-        version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
-        with tarfile.open(folder / f"{version}.tar.xz", "w:xz") as archive:
-            for file in sorted(files(s3.path(BUCKET))):
-                if file.suffix != ".pem" and ".sgwtmp" not in file.parts:
-                    archive.add(file, file.relative_to(s3.path(BUCKET)))
+        pack(s3, folder)
+
+
+def record_warm(home: Path, folder: Path):
+    """Fills every cache. The node's disk is kept as `machine`, with a NetCDF result of 2000."""
+    with new_server(home) as s3:
+        upload_store(s3, home / "in")
+        (home / "files").mkdir()
+        weather(730, (3, 1), "2021-01-01").round().to_netcdf(home / "files/in.nc")
+        s3.upload(home / "files", f"{BUCKET}/files")
+        env = s3.env | {"XDG_CACHE_HOME": str(machine := home / "machine")}
+        with Cluster(machine, location=f"{BUCKET}/cluster", env=env) as cluster:
+            cluster.add(1, *CACHING)
+            gridshift("allow", cluster.location, f"--read={BUCKET}/files", env=env)
+            gridshift("precompute", cluster.location, STORE, "--var=t2m", "--by=year", env=env)
+            for name, (source, *request) in [*WARM.items()] * 2:
+                cluster.run(source, tempfile.mkdtemp(name, dir=home), *request)
+        (machine / "node-0.log").unlink()
+        gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *CORRECTED["percent"])
+        s3.upload(machine, f"{BUCKET}/machine")
+        pack(s3, folder)
+
+
+def pack(s3: S3Server, folder: Path):
+    version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
+    folder.mkdir(exist_ok=True)
+    with tarfile.open(folder / f"{version}.tar.xz", "w:xz") as archive:
+        for file in sorted(files(s3.path(BUCKET))):
+            if file.suffix != ".pem" and ".sgwtmp" not in file.parts:
+                archive.add(file, file.relative_to(s3.path(BUCKET)))
 
 
 def result_bytes(dest: Path) -> dict[str, str]:
@@ -84,13 +119,19 @@ def result_bytes(dest: Path) -> dict[str, str]:
 
 
 @contextlib.contextmanager
+def serving(left: Path):
+    with new_server(left.with_name("s3")) as s3:
+        for folder in left.iterdir():
+            s3.upload(folder, f"{BUCKET}/{folder.name}")
+        yield s3
+
+
+@contextlib.contextmanager
 def upgraded(archive: Path, new_cluster, left: Path, meanwhile=lambda: None):
     """A server with the bucket of `archive`, new nodes on it, and each job's id by its DEST."""
     shutil.unpack_archive(archive, left, filter="data")
     meanwhile()
-    with new_server(left.with_name("s3")) as s3:
-        for folder in left.iterdir():
-            s3.upload(folder, f"{BUCKET}/{folder.name}")
+    with serving(left) as s3:
         cluster = new_cluster(2, "--cache=1GiB", location=f"{BUCKET}/cluster", env=s3.env)
         jobs = {}
         for file in (left / "cluster/jobs").iterdir():
@@ -142,6 +183,63 @@ def test_nothing_that_was_computed_by_a_wrong_rule_is_kept(new_cluster, tmp_path
             assert result_bytes(s3.path(dest)) == result_bytes(tmp_path / name)
 
 
+def test_an_open_job_whose_median_ignores_its_method_fails(new_cluster, tmp_path):
+    archive = RELEASES / "median/0.5.0.tar.xz"
+    with upgraded(archive, new_cluster, tmp_path / "left") as (_, cluster, jobs):
+        assert "quantile:0.5:method=lower" in cluster.wait(jobs["median"], status=1)["error"]
+
+
+@pytest.mark.parametrize("name", ["out.zarr", "out.nc", f"{BUCKET}/out.zarr"])
+def test_what_an_earlier_version_has_staged_wrongly_is_computed_again(tmp_path, name):
+    """The hidden folder of an overwrite or a NetCDF file has one year of a corrected request."""
+    shutil.unpack_archive(RELEASES / "corrected/0.5.0.tar.xz", tmp_path / "left", filter="data")
+    request, staged = (*CORRECTED["percent"], "--overwrite"), tmp_path / "left/percent"
+    with new_server(tmp_path / "s3") as s3:
+        if name.startswith(BUCKET):
+            s3.upload(staged, f"{BUCKET}/.out.zarr.gridshift-new")
+            dest, path = name, s3.path(name)
+        else:
+            staged.rename(tmp_path / f".{name}.gridshift-new")
+            dest = path = tmp_path / name
+        assert gridshift("run", SOURCE, dest, *request, env=s3.env)["sub_shuffles_reused"] == 0
+
+    gridshift("run", SOURCE, tmp_path / "fresh.zarr", *request)
+    with xr.open_dataset(path) as result, xr.open_dataset(tmp_path / "fresh.zarr") as fresh:
+        assert result.t2m.equals(fresh.t2m)
+    assert not files(path.with_name(f".{path.name}.gridshift-new"))
+
+
+def test_no_cache_serves_what_a_released_version_has_put_there(tmp_path):
+    shutil.unpack_archive(RELEASES / "warm/0.5.0.tar.xz", left := tmp_path / "left", filter="data")
+    machine = (left / "machine").rename(tmp_path / "machine")
+    assert files(machine / "scratch")
+    assert files(machine / "gridshift")
+    with serving(left) as s3:
+        env = s3.env | {"XDG_CACHE_HOME": str(machine)}
+        with Cluster(machine, location=f"{BUCKET}/cluster", env=env) as cluster:
+            cluster.add(1, *CACHING)
+            assert f"{BUCKET}/files" in str(gridshift("allow", cluster.location, env=env))
+            for name, (source, *request) in WARM.items():
+                outcome = cluster.run(source, tmp_path / name, *request)
+                cold = gridshift("run", source, tmp_path / f"cold-{name}", *request, env=s3.env)
+                assert result_bytes(tmp_path / name) == result_bytes(tmp_path / f"cold-{name}")
+                assert outcome["input_chunks"] >= cold["input_chunks"]
+                assert outcome["local_cache_hits"] == 0
+            assert outcome["sub_shuffles_from_statistics"] == 2, "they are still declared"
+
+
+def test_netcdf_files_of_an_earlier_version_beside_new_ones_give_a_warning(tmp_path):
+    shutil.unpack_archive(RELEASES / "warm/0.5.0.tar.xz", tmp_path, filter="data")
+    pattern = tmp_path / "machine/p_{year}.nc"
+
+    def warnings_of(years: str) -> list[str]:
+        request = (f"--sel=time={years}", *CORRECTED["percent"], "--overwrite")
+        return gridshift("run", SOURCE, pattern, *request)["warnings"]
+
+    assert "p_2000.nc, from Gridshift 0.5.0 or older" in warnings_of("2001")[0]
+    assert warnings_of("2000..2001") == warnings_of("2001") == []
+
+
 def test_a_result_with_a_valid_range_is_still_whole(tmp_path):
     """The archive has a source with that attribute, and the rechunk that 0.5.0 made of it."""
     shutil.unpack_archive(RELEASES / "ranges/0.5.0.tar.xz", tmp_path / "left", filter="data")
@@ -181,6 +279,12 @@ def test_a_stored_source_is_compared_with_what_a_released_version_committed(new_
 
 
 if __name__ == "__main__":
-    for own in [(REQUESTS, RELEASES), (STORED, RELEASES / "stored", STORE)]:
+    for own in [
+        (REQUESTS, RELEASES),
+        (STORED, RELEASES / "stored", STORE),
+        ({"median": MEDIAN}, RELEASES / "median"),
+    ]:
         with tempfile.TemporaryDirectory() as folder:
             record(Path(folder), *own)
+    with tempfile.TemporaryDirectory() as folder:
+        record_warm(Path(folder), RELEASES / "warm")

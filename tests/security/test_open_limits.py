@@ -93,10 +93,15 @@ class DeniedDataServedError(Exception):
     pass
 
 
-@pytest.mark.xfail(reason="a copy needs only a listing", raises=DeniedDataServedError)
+ONE_CHUNK = pytest.mark.xfail(reason="a copy asks about two chunks", raises=DeniedDataServedError)
+
+
+@pytest.mark.parametrize(
+    "chunks", [b"/in/t2m/c/", pytest.param(b"/in/t2m/c/57/", marks=ONE_CHUNK)], ids=["all", "one"]
+)
 @pytest.mark.parametrize("is_declared", [False, True], ids=["a result", "statistics"])
 def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
-    new_cluster, s3, tmp_path, is_declared
+    new_cluster, s3, tmp_path, is_declared, chunks
 ):
     s3.upload(write(weather(), tmp_path / "in", {"time": 8}), source := f"{s3.bucket()}/in")
     with denying(s3, denied := []) as env:
@@ -113,7 +118,7 @@ def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
             return outcome["input_chunks"] == 0 and is_derived == is_declared
 
         wait_until(is_served, "the cache to fill")
-        denied.append(b"/in/t2m/c/")
+        denied.append(chunks)
         outcome = run(status=None)
     if outcome["state"] == "committed":
         raise DeniedDataServedError

@@ -12,7 +12,7 @@ import pytest
 
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
-from support.faults import Held
+from support.faults import Gate, Held, exchange
 from support.multi_user import MEAN, MultiUserCluster
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other accounts")
@@ -193,7 +193,6 @@ def test_a_strangers_claim_does_not_close_a_sticky_folder(site, sticky):
     assert "inside" in site.do("ada", "run", site.era, first / "inner", *MEAN, status=2)
 
 
-@pytest.mark.xfail(reason="nodes find DEST by its path", raises=AssertionError)
 def test_a_stranger_who_swaps_dest_gets_nothing_of_its_job(new_cluster, tmp_path):
     cluster, source = new_cluster(1), write(weather(40), tmp_path / "in.zarr", {"time": 20})
     with Held(chunk_path(source, 0)) as held:
@@ -205,6 +204,26 @@ def test_a_stranger_who_swaps_dest_gets_nothing_of_its_job(new_cluster, tmp_path
         os.utime(dest, (0, 0))
     cluster.wait(job, status=1)
     assert dest.stat().st_mtime == 0, "the nodes have staged files in the stranger's folder"
+
+
+@pytest.mark.parametrize("owner", [UIDS["nobody"], 0], ids=["their own", "a result's"])
+def test_a_stranger_who_swaps_in_a_forged_dest_gets_no_values(new_cluster, s3, tmp_path, owner):
+    """The holder of a token can rename a result of theirs, which the nodes own, and write in it."""
+    shared = MultiUserCluster(new_cluster(0), tmp_path)
+    dest, forged = shared.ada / "out.zarr", shared.ada / "forged"
+    s3.upload(write(weather(40), tmp_path / "in", {"time": 20}), source := f"{s3.bucket()}/in")
+    gridshift("allow", shared.folder, f"--read={source}")
+    with Gate(s3, rb"GET \S*/t2m/c/0/") as gate:
+        shared.cluster.add(1, env=gate.node_env())
+        job = shared.run("ada", source, dest, *MEAN, "--detach")["job"]
+        gate.wait_for_sender()
+        shutil.copytree(dest, forged)
+        os.chown(forged, owner, -1)
+        exchange(dest, forged)
+        gate.deliver()
+        shared.cluster.wait(job, status=1)
+    assert not list(dest.glob("t2m*/c*"))
+    assert not list(dest.glob("__gridshift/*/staging/*/*.*"))
 
 
 def test_a_result_is_private_in_a_folder_that_its_user_made(site):

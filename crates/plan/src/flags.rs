@@ -239,13 +239,8 @@ impl RequestFlags {
             let problem = "there is no variance to apply it to";
             return Err(InvalidRequest::option(Flag::Ddof, problem, advice));
         }
-        if self.method.has_another_median()
-            && !self.takes("method")
-            && self.reduce.iter().any(|own| own.name() == "median")
-        {
-            let advice = format!("write quantile:0.5:method={} in place of median", self.method);
-            let problem = "`median` is always the mean of the two middle values";
-            return Err(InvalidRequest::option("--method", problem, advice));
+        if !self.takes("method") && self.reduce.iter().any(|own| own.name() == "median") {
+            check_method_of_median(self.method)?;
         }
         let for_all = [
             (self.method != QuantileMethod::default()).then(|| ("method", self.method.to_string())),
@@ -306,6 +301,30 @@ impl RequestFlags {
             Err(InvalidRequest::option(flag, "there is no reduction to apply it to", advice))
         })
     }
+}
+
+/// Refuses a `method` that the median would ignore.
+fn check_method_of_median(method: QuantileMethod) -> Result<(), InvalidRequest> {
+    if !method.has_another_median() {
+        return Ok(());
+    }
+    let advice = format!("write quantile:0.5:method={method} in place of median");
+    let problem = "`median` is always the mean of the two middle values";
+    Err(InvalidRequest::option("--method", problem, advice))
+}
+
+/// Refuses a `plan` that Gridshift 0.5.0 made of a median and a method which it would ignore. An open
+/// job or a saved plan has the method only as a note for its history.
+pub(crate) fn check_noted_method(plan: &LogicalPlan) -> Result<(), InvalidRequest> {
+    let takes_median = |operator: &Operator| {
+        matches!(operator, Operator::Aggregate(Aggregate { functions, .. })
+            if functions.iter().any(|function| function.name == "median"))
+    };
+    let note = plan.write().history_note.as_deref();
+    let method = note.and_then(|note| note.strip_prefix("--method ")?.parse().ok());
+    method
+        .filter(|_| plan.operators().iter().any(takes_median))
+        .map_or(Ok(()), check_method_of_median)
 }
 
 /// A result's `history` attribute holds this text, so a change here changes result bytes.

@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{Extensions, MultipartUpload, ObjectStore, PutMultipartOptions, path::Path};
 
 use crate::{
     Location,
@@ -73,10 +73,12 @@ pub(crate) async fn upload(
     store: &dyn ObjectStore,
     key: &Path,
     address: &Location,
+    extensions: Extensions,
     parts: impl Stream<Item = FilePart>,
 ) -> object_store::Result<Option<Uploaded>> {
+    let options = PutMultipartOptions { extensions, ..PutMultipartOptions::default() };
     let mut upload =
-        with_deadline(Patience::USUAL, address, Box::pin(store.put_multipart(key))).await?;
+        with_deadline(Patience::USUAL, address, store.put_multipart_opts(key, options)).await?;
     let outcome = send_all(&mut *upload, (store, key), address, parts).await;
     if !matches!(outcome, Ok(Some(_)))
         && let Err(error) = with_deadline(Patience::USUAL, address, upload.abort()).await

@@ -5,6 +5,7 @@ from __future__ import annotations
 import copy
 import itertools
 import os
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
@@ -186,6 +187,8 @@ class Computation(Schema):
             overwrite=overwrite,
             memory=options.get("memory"),
         ) as export:
+            for warning in export.warnings:
+                warnings.warn(warning, stacklevel=2)
             job = self._start(
                 export.staging, cluster, options, replaces=export.replaces, staging=True
             )

@@ -1,9 +1,9 @@
 """The child process through which `gridshift run` writes NetCDF.
 
 It reads the request as one line of JSON, and answers `{"staging": {"folder": FOLDER, "replaces":
-[...]}}`. A second line says that the job has committed there, and the answer is `{"files": [...]}`.
-Either answer may instead be `{"refused": MESSAGE}` or `{"failed": MESSAGE}`. The process ends when
-stdin closes.
+[...], "warnings": [...]}}`. A second line says that the job has committed there, and the answer is
+`{"files": [...]}`. Either answer may instead be `{"refused": MESSAGE}` or `{"failed": MESSAGE}`.
+The process ends when stdin closes.
 """
 
 import _thread
@@ -33,7 +33,8 @@ def main() -> None:
         memory=request["memory"],
     )
     with export:
-        _reply(staging={"folder": export.staging, "replaces": export.replaces})
+        places = {"folder": export.staging, "replaces": export.replaces}
+        _reply(staging=places | {"warnings": export.warnings})
         if not sys.stdin.readline():
             return
         threading.Thread(target=_interrupt_when_stdin_closes, daemon=True).start()

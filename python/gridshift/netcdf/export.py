@@ -61,6 +61,8 @@ class NetCdfExport:
         self.staging = str(self._hidden("new"))
         self.replaces: list[str] = []
         """The files whose contents `write` will destroy, and which the job must not read."""
+        self.warnings: list[str] = []
+        """Reasons to doubt the files that will lie beside the new ones."""
 
     def __enter__(self) -> Self:
         planned, _ = planned_objects(self._source, self._plan)
@@ -214,6 +216,12 @@ class NetCdfExport:
             theirs = trailer.recorded_request(file) if pattern.fullmatch(file.name) else None
             if theirs is None:
                 continue
+            if theirs.methods is None and not self.warnings:
+                self.warnings.append(
+                    f"{self._path} has other periods, such as {file.name}, from Gridshift 0.5.0 or "
+                    "older, which gave wrong answers to some requests. See in "
+                    "docs/wrong-answers.md whether to write those again."
+                )
             # The same request lacks a period if its source has lost it, and a baseline moves then.
             may_have_moved = has_own_baseline and (len(files) > 1 or theirs.methods != ours.methods)
             if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:

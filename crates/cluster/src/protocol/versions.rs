@@ -12,13 +12,13 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of a version that is not read is planned again, if it can be.
-pub(crate) const JOB_FORMAT: u32 = 7;
+pub(crate) const JOB_FORMAT: u32 = 8;
 
 /// Covers `lease/TERM`. Older formats are still read, so a new field needs a default.
 pub(crate) const LEASE_FORMAT: u32 = 5;
 
 /// Covers `claims/JOB` and `unfenced/JOB`.
-pub(crate) const CLAIM_FORMAT: u32 = 1;
+pub(crate) const CLAIM_FORMAT: u32 = 2;
 
 /// Covers `closing/JOB`. Older formats are still read.
 pub(crate) const CLOSING_FORMAT: u32 = 4;

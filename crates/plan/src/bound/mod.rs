@@ -44,6 +44,7 @@ pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
+    crate::flags::check_noted_method(plan)?;
     let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
     graph.has_narrow_extremes = plan.has_narrow_extremes();
     for (id, operator) in plan.operators().iter().enumerate() {

@@ -249,6 +249,7 @@ impl LeaderDriver {
         inputs: &Inputs<'_>,
         dest: Option<(&Destination, Claim)>,
     ) -> Result<Manifest, Outcome> {
+        inputs.check_readable().await?;
         let (context, gang) = (self.copy_context(), &self.gang);
         self.worker.cache.restore(RestoreRequest { context, gang, dest, inputs }).await
     }

@@ -213,6 +213,14 @@ impl<'a> Inputs<'a> {
         checks.buffered(CONCURRENT_PROBES).try_collect().await
     }
 
+    /// Fails if the store denies reading the first or the last input, which a listing does not show.
+    /// Asking about all of them would take as many requests as a cold run (journal 962).
+    pub(super) async fn check_readable(&self) -> Result<()> {
+        let sub_shuffle = &self.task.sub_shuffle;
+        let Some(last) = sub_shuffle.inputs().checked_sub(1) else { return Ok(()) };
+        self.source.check_readable(&[0, last].map(|input| sub_shuffle.input(input))).await
+    }
+
     /// Fails if the source's metadata or labels no longer match the plan.
     pub(super) async fn check_metadata(&self) -> Result<(), Outcome> {
         for array in &self.task.arrays {

@@ -58,6 +58,10 @@ pub struct Claim {
     /// from DEST. Zero if it withholds none.
     #[serde(default)]
     pub max_withheld_bytes: u64,
+    /// The inode number of a user's DEST, if it is a folder that has a lasting one. Files are staged
+    /// in no other folder, whatever takes its path.
+    #[serde(default)]
+    pub inode: Option<u64>,
 }
 
 /// Everything in a result except the files that sub-shuffles commit.
@@ -98,7 +102,7 @@ pub(super) struct ClaimRecord {
 impl Claim {
     /// Whether both are the same job's right to the same result, if perhaps by different releases.
     pub fn is_same_as(self, other: Self) -> bool {
-        Self { max_withheld_bytes: other.max_withheld_bytes, ..self } == other
+        Self { max_withheld_bytes: other.max_withheld_bytes, inode: other.inode, ..self } == other
     }
 
     /// The key in DEST of the file that the job's plan and manifests call `key`.
@@ -164,7 +168,8 @@ impl Destination {
             self.record_withheld(id, metadata).err_into(),
             self.record_contents(id, &contents).err_into(),
         )?;
-        let claim = Claim { id, generation, limits: metadata.limits, max_withheld_bytes };
+        let claim =
+            Claim { id, generation, limits: metadata.limits, max_withheld_bytes, inode: None };
 
         // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
         // deleted and claimed again then finds nothing to move.

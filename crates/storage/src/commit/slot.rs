@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Error, Fence, FilePart, Result,
     commit::client::CONCURRENT_COMMIT_REQUESTS,
+    fs::ClaimedFolder,
     multipart::{self, Uploaded},
 };
 
@@ -98,7 +99,16 @@ impl Destination {
         writer: u64,
         file: ResultFile,
     ) -> Result<Staged> {
-        self.stage_in(&SlotId::new(claim, sub_shuffle).staging(), writer, file).await
+        let folder = SlotId::new(claim, sub_shuffle).staging();
+        self.only_in_folder_of(claim).stage_in(&folder, writer, file).await
+    }
+
+    /// The same, but it writes nothing if another folder has taken the place of the one with `claim`.
+    fn only_in_folder_of(&self, claim: Claim) -> Self {
+        let record = layout::generation(claim.id, claim.generation).into();
+        let mut dest = self.clone();
+        dest.client.extensions.insert(ClaimedFolder { record, inode: claim.inode });
+        dest
     }
 
     /// Like [`stage`](Self::stage), for the file of `key` as it is produced. Returns `None` if the
@@ -115,11 +125,18 @@ impl Destination {
         parts: impl Stream<Item = FilePart>,
     ) -> Result<Option<Staged>> {
         self.final_key(&key)?;
-        let (client, folder) = (&self.client, SlotId::new(claim, sub_shuffle).staging());
+        let client = &self.only_in_folder_of(claim).client;
+        let folder = SlotId::new(claim, sub_shuffle).staging();
         let streamed = layout::streamed(&folder, writer, &key);
         let address = client.name(&streamed);
         let failed = |cause| Error::store("write", &address, cause);
-        let uploading = multipart::upload(&*client.store, &streamed, &address, parts);
+        let uploading = multipart::upload(
+            &*client.store,
+            &streamed,
+            &address,
+            client.extensions.clone(),
+            parts,
+        );
         let Some(Uploaded { len, checksum }) = uploading.await.map_err(failed)? else {
             return Ok(None);
         };

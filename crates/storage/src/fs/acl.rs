@@ -22,7 +22,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::PathHandle;
+use super::{PathHandle, claimed::lasting_inode};
 
 /// The extended attribute that says who may use a file or folder.
 const ACCESS: &str = "system.posix_acl_access";
@@ -140,9 +140,20 @@ fn is_trusted(owner: u32, granted: &Path, uid: Option<u32>) -> bool {
     [Some(0), Some(own_uid()), uid, owner_of(granted)].contains(&Some(owner))
 }
 
+/// Fails if a stranger owns the folder that was `found`, and so has put it there since the last look.
+fn check_trusted(found: &Metadata, granted: &Path, uid: Option<u32>) -> io::Result<()> {
+    let refusal = || io::Error::new(ErrorKind::PermissionDenied, "another account made it");
+    is_trusted(found.uid(), granted, uid).then_some(()).ok_or_else(refusal)
+}
+
 /// Creates the folder `dest` for a new result of the user whose account is `uid`, and closes it to
 /// others. Missing folders on the way, from `granted` down, are made writable for that account.
-pub fn create_private(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Privacy> {
+/// Also returns the folder's [inode number](crate::Claim::inode).
+pub fn create_private(
+    dest: &Path,
+    granted: &Path,
+    uid: Option<u32>,
+) -> io::Result<(Privacy, Option<u64>)> {
     let user = uid.filter(|&uid| uid != own_uid()).map(|uid| (NAMED_USER, uid));
     let parents = dest.ancestors().skip(1).take_while(|parent| parent.starts_with(granted));
     for parent in parents.collect::<Vec<_>>().into_iter().rev() {
@@ -163,19 +174,13 @@ pub fn create_private(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Resu
     }
     handle.create_folder(0o700)?;
     let (folder, parent) = (handle.open_folder()?, handle.open_parent()?);
+    let inode = lasting_inode(&folder)?;
     let (found, parent_mode) = (folder.metadata()?, parent.metadata()?.mode());
     if found.uid() != own_uid() {
-        // Whoever made the folder has chosen its permissions. A stranger may have made it just now.
-        let refusal = io::Error::new(ErrorKind::PermissionDenied, "another account made it");
-        return is_trusted(found.uid(), granted, uid)
-            .then(|| {
-                if is_open(&found) && !is_hidden(dest) {
-                    Privacy::LeftOpen
-                } else {
-                    Privacy::Private
-                }
-            })
-            .ok_or(refusal);
+        // Whoever made the folder has chosen its permissions.
+        check_trusted(&found, granted, uid)?;
+        let is_left_open = is_open(&found) && !is_hidden(dest);
+        return Ok((if is_left_open { Privacy::LeftOpen } else { Privacy::Private }, inode));
     }
     // A parent shares what is made in it by naming others in its default list, or by being setgid.
     // But a stranger who has made it first does not get to choose.
@@ -189,7 +194,7 @@ pub fn create_private(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Resu
     top.0.extend([(OWNING_GROUP, group_mode as u16 >> 3), (OTHERS, 0)]);
     inside.allow(OWNING_GROUP, READ);
     if is_supported(top.write(&folder, ACCESS).and_then(|()| inside.write(&folder, DEFAULT)))? {
-        return Ok(Privacy::Private);
+        return Ok((Privacy::Private, inode));
     }
     // Without a list, the user can be let in only together with others.
     let shared_mode = if user.is_some() { parent_mode & 0o055 } else { group_mode };
@@ -197,18 +202,23 @@ pub fn create_private(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Resu
     if let Err(error) = folder.set_permissions(Permissions::from_mode(mode)) {
         tracing::debug!(%error, "the file system has no permissions");
     }
-    Ok(if mode & 0o005 == 0 || is_hidden(dest) { Privacy::Private } else { Privacy::NoAcls })
+    let is_closed = mode & 0o005 == 0 || is_hidden(dest);
+    Ok((if is_closed { Privacy::Private } else { Privacy::NoAcls }, inode))
 }
 
-/// Lets the account `uid` read the result at `dest`, if a list can say so.
-pub fn add_reader(dest: &Path, uid: u32) -> io::Result<()> {
+/// Lets the account `uid` read the result at `dest`, if a list can say so. Returns the folder's
+/// [inode number](crate::Claim::inode).
+pub fn add_reader(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
     let folder = PathHandle::find(dest, "")?.open_folder()?;
-    if uid == own_uid() || folder.metadata()?.uid() != own_uid() {
-        return Ok(());
+    check_trusted(&folder.metadata()?, granted, uid)?;
+    if let Some(uid) = uid.filter(|&uid| uid != own_uid())
+        && folder.metadata()?.uid() == own_uid()
+    {
+        let mut acl = Acl::of(&folder)?;
+        acl.allow((NAMED_USER, uid), READ);
+        is_supported(acl.write(&folder, ACCESS))?;
     }
-    let mut acl = Acl::of(&folder)?;
-    acl.allow((NAMED_USER, uid), READ);
-    is_supported(acl.write(&folder, ACCESS)).map(drop)
+    lasting_inode(&folder)
 }
 
 /// Makes `readers` the only accounts that may read the result in `folder`, apart from those that may
@@ -232,6 +242,11 @@ pub(crate) fn set_readers(folder: &File, readers: &[Reader]) -> io::Result<()> {
     acl.write(folder, ACCESS)
 }
 
+/// Whether `folder` is on a file system with POSIX ACLs.
+pub(super) fn are_supported(folder: &File) -> bool {
+    matches!(fgetxattr(folder, ACCESS, &mut [0_u8; 0][..]), Ok(_) | Err(Errno::NODATA))
+}
+
 /// Whether the file system that holds `path` is known to have no POSIX ACLs.
 pub fn are_missing(path: &Path) -> bool {
     let look = |folder| rustix::fs::getxattr(folder, ACCESS, &mut [0_u8; 0][..]).err();
@@ -239,7 +254,7 @@ pub fn are_missing(path: &Path) -> bool {
         == Some(Some(Errno::NOTSUP))
 }
 
-fn own_uid() -> u32 {
+pub(super) fn own_uid() -> u32 {
     rustix::process::geteuid().as_raw()
 }
 

@@ -13,14 +13,15 @@ use std::{
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions,
-    RenameTargetMode, Result, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    CopyOptions, Extensions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    RenameOptions, RenameTargetMode, Result, local::LocalFileSystem, path::Path,
+    prefix::PrefixStore,
 };
 
 use super::{
-    Links, NoSync, OpenRoot, SyncBeforeRead, get_result, is_unfinished, local_listing,
-    open_unless_pipe, store_error,
+    ClaimedFolder, Links, NoSync, OpenRoot, SyncBeforeRead, get_result, is_unfinished,
+    local_listing, open_unless_pipe, store_error,
 };
 use crate::error::io_kind;
 
@@ -52,6 +53,13 @@ impl LocalFolder {
         let path = self.root.join(key.as_ref());
         let outcome = crate::panics::spawn_blocking(move || work(&path)).await?;
         outcome.map_err(|error| store_error(key, error))
+    }
+
+    /// Fails if a write with these `extensions` is meant for another folder than this one is now.
+    async fn check_is_claimed(&self, extensions: &Extensions) -> Result<()> {
+        let Some(claimed) = extensions.get::<ClaimedFolder>().cloned() else { return Ok(()) };
+        self.on_path(&Path::default(), move |root| claimed.open(root, Links::Follow).map(drop))
+            .await
     }
 
     async fn delete_entry(self, key: Result<Path>) -> Result<Path> {
@@ -129,6 +137,7 @@ impl ObjectStore for LocalFolder {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        self.check_is_claimed(&options.extensions).await?;
         if options.extensions.get::<NoSync>().is_none() {
             // A sweep may remove the temporary file of a record that another writer has created.
             return match self.files.put_opts(key, payload.clone(), options.clone()).await {
@@ -147,6 +156,7 @@ impl ObjectStore for LocalFolder {
         key: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
+        self.check_is_claimed(&options.extensions).await?;
         self.files.put_multipart_opts(key, options).await
     }
 

@@ -10,6 +10,7 @@
 //!   [`NoSync`] is private, and is not synced.
 
 pub mod acl;
+mod claimed;
 mod confined;
 mod handle;
 pub(crate) mod links;
@@ -38,6 +39,7 @@ use rustix::{
 };
 
 pub(crate) use self::{
+    claimed::ClaimedFolder,
     confined::{ConfinedFolder, Names},
     handle::{Links, PathHandle},
     local::{CONCURRENT_DELETES, LocalFolder},

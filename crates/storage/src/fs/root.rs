@@ -2,7 +2,7 @@
 //! that find all their names from one descriptor cannot cross from the one to the other.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, ErrorKind},
     os::fd::OwnedFd,
     path::Path,
@@ -42,6 +42,10 @@ impl OpenRoot {
     pub fn open_folder(&self) -> io::Result<File> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Ok(fs::openat(&self.folder, ".", flags, Mode::empty())?.into())
+    }
+
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        File::from(self.folder.try_clone()?).metadata()
     }
 
     pub fn find(&self, key: &str) -> io::Result<PathHandle> {

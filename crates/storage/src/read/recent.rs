@@ -28,7 +28,7 @@ const MIN_WRITE_BYTES_PER_S: u64 = 8 << 20;
 const HASH_BUFFER_BYTES: u64 = 64 << 10;
 /// The types of two file systems, as `statfs(2)` lists them.
 const TMPFS_MAGIC: i128 = 0x0102_1994;
-const OVERLAYFS_MAGIC: i128 = 0x794c_7630;
+pub(crate) const OVERLAYFS_MAGIC: i128 = 0x794c_7630;
 
 /// The change time from which files count as recent.
 ///

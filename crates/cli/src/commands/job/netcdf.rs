@@ -31,6 +31,8 @@ pub struct Staging {
     pub folder: Location,
     /// The existing files that the writer will replace or remove.
     pub replaces: Vec<Location>,
+    /// Reasons to doubt the files that will lie beside the new ones.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Deserialize)]

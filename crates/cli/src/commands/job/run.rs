@@ -181,7 +181,8 @@ impl Runner {
         let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, args.node.memory);
         let ((writer, staging), dest) = (unless_stopped(stop, writer).await?, dest.to_string());
         let staged = Submission { dest: staging.folder, ..submission };
-        let status = self.run_in_staging(staged, &staging.replaces).await?;
+        let mut status = self.run_in_staging(staged, &staging.replaces).await?;
+        status.warnings.extend(staging.warnings);
         let status = JobStatus { dest, ..status };
         if status.state != JobState::Committed {
             return Ok(conclude(&status, *output));
@@ -200,7 +201,7 @@ impl Runner {
         submission: Submission,
         replaced: &[Location],
     ) -> Result<JobStatus> {
-        use FailureKind::{DamagedResult, DestConflict, SourceChanged};
+        use FailureKind::{DamagedResult, DestConflict, Incompatible, SourceChanged};
         let left = &submission.dest;
         let is_left = match left.as_path() {
             Some(folder) => folder.exists(),
@@ -213,13 +214,17 @@ impl Runner {
                 Ok(status) => status.failure.clone(),
                 Err(error) => Some(failure_of(error, "")),
             };
-            let is_about_replaced = |failure: &Failure| {
-                failure.kind == DestConflict
-                    && replaced.iter().any(|place| failure.objects.contains(&place.to_string()))
+            let cannot_resume = |failure: Failure| {
+                let is_about = |place: &Location| failure.objects.contains(&place.to_string());
+                match failure.kind {
+                    DamagedResult | SourceChanged => true,
+                    DestConflict => !replaced.iter().any(is_about),
+                    // Otherwise it is the cluster that has another version.
+                    Incompatible => is_about(left),
+                    _ => false,
+                }
             };
-            let kind =
-                failure.filter(|failure| !is_about_replaced(failure)).map(|failure| failure.kind);
-            if !matches!(kind, Some(DamagedResult | DestConflict | SourceChanged)) {
+            if !failure.is_some_and(cannot_resume) {
                 return ending;
             }
             discard(left).await?;

@@ -115,21 +115,23 @@ fn on_file_system(account: Option<&(Location, Option<u32>)>) -> Option<(PathBuf,
 }
 
 /// Lets a user into a `dest` that is free for the request, and closes a new one to others. `account`
-/// is the granted folder that holds it, and the user's id.
+/// is the granted folder that holds it, and the user's id. Returns the inode number that the job's claim
+/// must have.
 pub(super) async fn admit_user(
     context: &CoordinatorContext,
     dest: &Destination,
     request_hash: u128,
     account: Option<&(Location, Option<u32>)>,
-) -> Result<(), Error> {
-    let Some((granted, uid)) = on_file_system(account) else { return Ok(()) };
+) -> Result<Option<u64>, Error> {
+    let Some((granted, uid)) = on_file_system(account) else { return Ok(None) };
     let location = dest.location();
     dest.check(request_hash).await?;
     if dest.is_claimed().await? {
-        let add = move |folder: &Path| uid.map_or(Ok(()), |uid| acl::add_reader(folder, uid));
-        return on_folder(location, add).await;
+        return on_folder(location, move |folder| acl::add_reader(folder, &granted, uid)).await;
     }
-    match on_folder(location, move |folder| acl::create_private(folder, &granted, uid)).await? {
+    let create = move |folder: &Path| acl::create_private(folder, &granted, uid);
+    let (privacy, inode) = on_folder(location, create).await?;
+    match privacy {
         Privacy::Private => {}
         Privacy::NoAcls => context.store.report_fault(format!(
             "every account can read {location}, because its file system has no POSIX ACLs; close \
@@ -143,7 +145,7 @@ pub(super) async fn admit_user(
             return Err(Error::refused(FailureKind::DestConflict, refusal));
         }
     }
-    Ok(())
+    Ok(inode)
 }
 
 /// Runs `work` on the folder of `dest`, off the async threads.

@@ -15,7 +15,7 @@ use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
 use gridshift_scheduler::{Job, JobPlan, JobRecord, RetryBudget, Subscribers};
-use gridshift_storage::{Costs, Destination, Location, ReadAccess, ResultMetadata, panics};
+use gridshift_storage::{Claim, Costs, Destination, Location, ReadAccess, ResultMetadata, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -335,9 +335,10 @@ impl SubmissionPipeline {
             context.scope.host().check_shared(checked).await?;
             context.scope.host().stores().check_writable(checked).await?;
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
-            admit_user().await?;
+            let inode = admit_user().await?;
             let format = gridshift_formats::metadata_format();
-            Some(dest.claim_if(hash, &metadata, id.0, format, || context.lease.confirm()).await?)
+            let claim = dest.claim_if(hash, &metadata, id.0, format, || context.lease.confirm());
+            Some(Claim { inode, ..claim.await? })
         };
         let term = context.lease.term();
         let record = JobRecord {

@@ -15,7 +15,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_tuning::Tuning;
 use object_store::{
-    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, path::Path,
+    Extensions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, path::Path,
 };
 use serde::de::DeserializeOwned;
 
@@ -60,6 +61,8 @@ pub(crate) struct DestClient {
     pub max_server_copy_bytes: u64,
     /// The writes and deletes of this client and its clones that may still take effect.
     pub unanswered: Unanswered,
+    /// What is sent with each [`write`](Self::write).
+    pub extensions: Extensions,
 }
 
 impl DestClient {
@@ -71,7 +74,8 @@ impl DestClient {
         let copying = RecordBudget::new(multipart::PART_BYTES as u32);
         let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
         let unanswered = Unanswered::default();
-        Self { store, location, reading, copying, max_server_copy_bytes, unanswered }
+        let extensions = Extensions::default();
+        Self { store, location, reading, copying, max_server_copy_bytes, unanswered, extensions }
     }
 
     /// Whether DEST is on a file system, which can rename, keeps empty folders, and must be told to
@@ -175,7 +179,10 @@ impl DestClient {
         if self.needs_multipart_upload(len) {
             return self.upload_in_parts(key, &bytes).await;
         }
-        let put = || self.unanswered.track(self.store.put(key, bytes.clone().into()));
+        let options =
+            || PutOptions { extensions: self.extensions.clone(), ..PutOptions::default() };
+        let put =
+            || self.unanswered.track(self.store.put_opts(key, bytes.clone().into(), options()));
         self.retry("write", key, unseen_bytes(&self.location, len), put).await.map(drop)
     }
 

@@ -25,7 +25,7 @@ use object_store::{
 
 use self::upload::ConfinedUpload;
 use super::{
-    Links, OpenRoot, PathHandle, SyncBeforeRead, describe, get_result, store_error,
+    ClaimedFolder, Links, OpenRoot, PathHandle, SyncBeforeRead, describe, get_result, store_error,
     walk::DirectoryWalk,
 };
 use crate::fs::local::CONCURRENT_DELETES;
@@ -71,9 +71,16 @@ impl ConfinedFolder {
 fn in_new_folders<T>(
     root: &std::path::Path,
     key: &str,
+    extensions: &Extensions,
     write: impl Fn(PathHandle) -> io::Result<T>,
 ) -> io::Result<T> {
-    let mut attempts = (0..WRITE_ATTEMPTS).map(|_| write(PathHandle::prepare(root, key)?));
+    let claimed = extensions.get::<ClaimedFolder>();
+    // The folder that was checked is held open, so no other can take its place before the write.
+    let prepare = || match claimed.map_or(Ok(None), |it| it.open(root, Links::Refuse))? {
+        Some(root) => root.prepare(key),
+        None => PathHandle::prepare(root, key),
+    };
+    let mut attempts = (0..WRITE_ATTEMPTS).map(|_| write(prepare()?));
     let swept = |error: &io::Error| error.kind() == ErrorKind::NotFound;
     let settled = attempts.find(|outcome| !outcome.as_ref().is_err_and(swept));
     settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
@@ -147,16 +154,19 @@ impl ObjectStore for ConfinedFolder {
             PutMode::Update(_) => return self.unsupported("a conditional update"),
         };
         let write = move |path: PathHandle| path.write(&bytes, replace);
-        self.at(key, move |root, key| in_new_folders(root, key, write)).await?;
+        self.at(key, move |root, key| in_new_folders(root, key, &options.extensions, write))
+            .await?;
         Ok(PutResult { e_tag: None, version: None, extensions: Extensions::default() })
     }
 
     async fn put_multipart_opts(
         &self,
         key: &Key,
-        _: PutMultipartOptions,
+        options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        let file = self.at(key, |root, key| in_new_folders(root, key, PathHandle::begin_file));
+        let file = self.at(key, move |root, key| {
+            in_new_folders(root, key, &options.extensions, PathHandle::begin_file)
+        });
         Ok(Box::new(ConfinedUpload::new(key.clone(), file.await?)))
     }
 
