@@ -13,6 +13,8 @@
 | An open job of `--reduce median --method lower` went on, and committed the interpolated median. | [482](482-a-method-beside-a-median.md) checked the flags, and a job's record holds only the plan. | The plan's note of that method is checked too, so a saved plan is refused as well. |
 | New years were written beside wrong years of 0.5.0 under one `NAME_{year}.nc`, without a word. | Those files record no method, and `verify` reads no NetCDF. | A warning. Most such files are right, so a refusal would be wrong. |
 
+[963](963-old-results-of-unreliable-times.md) is a fourth finding.
+
 **What cannot be told.** If 0.5.0 misread a line of Python, such as `skipna=0`, the job's record holds a sound request for something else. If that is a plain one it goes on, and `verify` and `open` warn of its result.
 
 **The release's number.** The warnings go by the result's format, and no record's release is compared. The number is part of the caches' keys, beside their formats, so a release only empties them.

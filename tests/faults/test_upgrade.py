@@ -13,12 +13,15 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 from support import BINARY, Cluster, files, gridshift, tree_hashes, wait_until
-from support.data.archives import weather, write
+from support.data.archives import chunk_path, weather, write
 from support.faults import Gate
+from support.servers.clouds import WebServer, files_in
 from support.servers.s3 import S3Server
 
 RELEASES = Path(__file__).with_name("releases")
@@ -52,6 +55,7 @@ WARM = {
     "statistics": (STORE, "--by=year", "--reduce=quantile:0.9", "--sel=lat=-80"),
 }
 """Requests that all caches hold, the first two wrongly. Their archive is in `releases/warm`."""
+WEB_STORE = "http://archive.invalid/in"
 CACHING = ("--cache=1GiB", "--local-cache=64MiB", "--settle-time=0s")
 
 
@@ -102,6 +106,28 @@ def record_warm(home: Path, folder: Path):
         (machine / "node-0.log").unlink()
         gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *CORRECTED["percent"])
         s3.upload(machine, f"{BUCKET}/machine")
+        pack(s3, folder)
+
+
+@contextlib.contextmanager
+def without_etags(folder: Path):
+    """The environment in which `folder` is on the web, with one old date for all its files."""
+
+    def answer(request):
+        status, headers, body = files_in(folder)(request)
+        headers.pop("ETag", None)
+        return status, headers | {"Last-Modified": "Fri, 01 Jan 2021 00:00:00 GMT"}, body
+
+    with WebServer(answer) as proxy:
+        yield {"http_proxy": proxy.origin, "HTTP_PROXY": proxy.origin, "NO_PROXY": "127.0.0.1"}
+
+
+def record_web(home: Path, folder: Path):
+    zarr.consolidate_metadata(write(weather(2, (1, 1)), home / "in", {"time": 1}, compressors=None))
+    with new_server(home / "s3") as s3, without_etags(home) as env:
+        gridshift("run", WEB_STORE, home / "out", "--reduce=min", env=env)
+        for name in ("in", "out"):
+            s3.upload(home / name, f"{BUCKET}/{name}")
         pack(s3, folder)
 
 
@@ -240,6 +266,18 @@ def test_netcdf_files_of_an_earlier_version_beside_new_ones_give_a_warning(tmp_p
     assert warnings_of("2000..2001") == warnings_of("2001") == []
 
 
+def test_a_result_is_not_kept_if_its_version_could_miss_a_change_of_the_source(tmp_path):
+    """The chunk is corrected within the second of its date, as far as the server shows."""
+    shutil.unpack_archive(RELEASES / "web/0.5.0.tar.xz", tmp_path, filter="data")
+    chunk_path(tmp_path / "in", 0).write_bytes(np.float32(-5).tobytes())
+    command = ("run", WEB_STORE, tmp_path / "out", "--reduce=min")
+    with without_etags(tmp_path) as env:
+        assert "without ETags" in gridshift(*command, env=env, status=1)["error"]
+        gridshift(*command, "--overwrite", env=env)
+        gridshift(*command, env=env)
+    assert xr.open_zarr(tmp_path / "out").t2m.values.item() == -5
+
+
 def test_a_result_with_a_valid_range_is_still_whole(tmp_path):
     """The archive has a source with that attribute, and the rechunk that 0.5.0 made of it."""
     shutil.unpack_archive(RELEASES / "ranges/0.5.0.tar.xz", tmp_path / "left", filter="data")
@@ -286,5 +324,6 @@ if __name__ == "__main__":
     ]:
         with tempfile.TemporaryDirectory() as folder:
             record(Path(folder), *own)
-    with tempfile.TemporaryDirectory() as folder:
-        record_warm(Path(folder), RELEASES / "warm")
+    for name, record_one in [("warm", record_warm), ("web", record_web)]:
+        with tempfile.TemporaryDirectory() as folder:
+            record_one(Path(folder), RELEASES / name)

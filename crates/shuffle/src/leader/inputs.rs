@@ -190,12 +190,27 @@ impl<'a> Inputs<'a> {
             let since = format!("{label} was committed");
             return Err(self.changed(versions.only_change(&now), &since, advice));
         }
+        if versions.is_old() && self.has_unreliable_times(&now).await? {
+            let message = format!(
+                "an earlier version of Gridshift committed {label} from chunks whose changes it could \
+                 miss: on tmpfs, on overlayfs, or on a web server without ETags\n  {advice}"
+            );
+            return Err(Outcome::Failed(Failure::new(FailureKind::SourceChanged, message)));
+        }
         // An old manifest does not say whether its job could fill.
         let may_have_filled = manifest.may_have_filled || versions.is_old();
         if may_have_filled && absent_chunks.contains(&AbsentChunks::Error) {
             self.check_present().await?;
         }
         Ok(())
+    }
+
+    /// Whether one of the inputs' `versions` rests on a time that may hide a change (journal 963).
+    async fn has_unreliable_times(&self, versions: &[Version]) -> Result<bool> {
+        let since = RecentSince::of_unreliable_times(self.source.lists_versions());
+        let marking = Self { source: self.worker.open_source(self.task, since)?, ..*self };
+        let marked = marking.listed().await?;
+        Ok(marked.iter().zip(versions).any(|(marked, own)| marked.is_recent() && !own.is_recent()))
     }
 
     /// Fails if an input chunk is absent that the task may not fill. A version does not tell: the

@@ -51,6 +51,12 @@ impl RecentSince {
     pub const NEVER: Self =
         Self { since_ns: i64::MAX, settled_ns: i64::MAX, hash: VersionHash::Sha256 };
 
+    /// Those inputs are recent whose time may hide a change, however old it is: objects without an
+    /// `ETag` if they `are_remote`, and otherwise files on `tmpfs` and `overlayfs`.
+    pub fn of_unreliable_times(are_remote: bool) -> Self {
+        Self { since_ns: if are_remote { i64::MIN } else { i64::MAX - 1 }, ..Self::NEVER }
+    }
+
     /// Files are recent unless they have by now been unchanged for `settle_time`.
     pub fn ago(settle_time: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
