@@ -301,3 +301,22 @@ def test_a_scalar_variable_is_kept(cluster):
     assert lazy.total.attrs["units"] == "m"
     for chain in (lambda ds: ds.isel(lat=0), lambda ds: ds * 2, lambda ds: ds.t2m / ds.total):
         xr.testing.assert_equal(chain(lazy).compute(cluster=cluster.location), chain(data))
+
+
+def test_a_scalar_variable_that_its_file_names_as_a_coordinate(tmp_path, cluster, copies):
+    path = netcdf.write_file(weather(2).assign_coords(height=2.0), tmp_path / "in.nc")
+    data = xr.open_dataset(path).reset_coords("height")
+    for height, copied in ((2.0, 0), (10.0, 1)):
+        found = gridshift.source(data.assign(height=height)).compute(cluster=cluster.location)
+        assert (found["height"], len(copies)) == (height, copied)
+
+
+@pytest.mark.parametrize(("name", "copied"), [("lat", 0), ("height", 1)])
+def test_corrected_units_of_a_coordinate_are_kept(tmp_path, cluster, copies, name, copied):
+    data = weather(2).assign_coords(height=2.0)
+    data[name].attrs["units"] = "km"
+    data = xr.open_dataset(netcdf.write_file(data, tmp_path / "in.nc"))
+    data[name].attrs["units"] = "m"
+    found = gridshift.source(data).compute(cluster=cluster.location)
+    xr.testing.assert_equal(found, data)
+    assert (found[name].attrs["units"], len(copies)) == ("m", copied)

@@ -395,6 +395,26 @@ def test_times_that_were_never_written_are_refused(tmp_path, cluster, written):
     assert "never written" in error
 
 
+@pytest.mark.parametrize(("format", "dtype"), [("NETCDF3_CLASSIC", "i4"), ("NETCDF4", "i2")])
+def test_the_default_fill_value_is_not_a_date(tmp_path, cluster, format, dtype):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w", format=format) as file:
+        file.createDimension("time", 4)
+        file.createVariable("t", "f4", ["time"])[:] = 1
+        time = file.createVariable("time", dtype, ["time"])
+        time.units, time[:3] = "seconds since 2000-01-01", [1, 2, 3]
+    request = ("--reduce=max", "--by=time.month")
+    error = cluster.run(tmp_path / "in.nc", tmp_path / "out", *request, status=2)["error"]
+    assert "never written" in error
+
+
+def test_the_unwritten_part_of_an_auxiliary_coordinate_is_missing(tmp_path, cluster):
+    with netCDF4.Dataset(write_file(weather(2, (3, 4)), tmp_path / "in.nc"), "a") as file:
+        file.createVariable("altitude", "f4", ["lat"], fill_value=-9, chunksizes=[1])[0] = 20
+        file["t2m"].coordinates = "altitude"
+    cluster.run(tmp_path / "in.nc", tmp_path / "out")
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["altitude"], [20, np.nan, np.nan])
+
+
 def test_labels_in_latin_1_stay_distinct(tmp_path, cluster):
     names = ["Årre", "Ørre"]
     stations = np.array([name.encode("latin-1") for name in names])

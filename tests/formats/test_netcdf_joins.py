@@ -140,6 +140,30 @@ def projected(data, meridian: float, **more):
     return data.assign(crs=((), 0, crs | more), t2m=data["t2m"].assign_attrs(grid_mapping="crs"))
 
 
+def test_a_projection_as_text_may_differ_in_case_and_spacing(tmp_path, cluster):
+    def in_crs(number: int, text: str):
+        data = projected(year(number), 0)
+        return data.assign(crs=((), 0, {"spatial_ref": text}))
+
+    write_file(in_crs(2000, 'GEOGCS["WGS 84",DATUM["A"]]'), tmp_path / "in/a.nc")
+    write_file(in_crs(2001, 'geogcs["WGS 84",\n  DATUM["A"]]'), tmp_path / "in/b.nc")
+    cluster.run(tmp_path / "in", tmp_path / "same", "--var=t2m", "--reduce=max")
+    assert "differ in crs" in refusal(cluster, tmp_path, in_crs(2002, 'GEOGCS["NAD27"]'))
+
+
+def test_a_file_that_was_never_closed_is_not_passed_over(tmp_path, cluster):
+    for number in range(3):
+        write_file(year(2000 + number), tmp_path / f"in/{number}.nc", "NETCDF3_CLASSIC")
+    write_file(year(2003).isel(time=slice(0)), tmp_path / "in/empty.nc", "NETCDF3_CLASSIC")
+    cluster.run(tmp_path / "in", tmp_path / "whole", "--reduce=max")
+
+    with (tmp_path / "in/1.nc").open("r+b") as file:
+        file.seek(4)  # The number of records, which the library writes last.
+        file.write(bytes(4))
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=1)["error"]
+    assert all(words in error for words in ("1.nc", "never closed")), error
+
+
 def test_other_projections_are_refused(tmp_path, cluster):
     files = projected(year(2000), 9), projected(year(2001), 15)
     assert "differ in crs" in refusal(cluster, tmp_path, *files)

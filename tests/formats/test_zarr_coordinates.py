@@ -1,5 +1,7 @@
 """A Zarr store's coordinates are read as they were written, or the job fails."""
 
+import shutil
+
 import numcodecs
 import numpy as np
 import pytest
@@ -62,6 +64,44 @@ def test_a_lost_scalar_coordinate_is_not_read_as_zero(tmp_path, cluster):
     assert cluster.run(tmp_path / "in", tmp_path / "out", status=None)["error"]
 
 
+@pytest.mark.parametrize(
+    ("attrs", "label", "dims"),
+    [
+        ({"units": "millibars"}, 850, ()),
+        ({"units": "hPa"}, 850.0, ()),
+        ({"units": "Pa"}, [85000], "level"),
+        ({"units": "m", "actual_range": [10, 2]}, 2, ()),
+    ],
+    ids=["pressure", "float", "dimension of one", "range"],
+)
+def test_a_lone_label_is_lost_if_its_attributes_rule_out_zero(
+    tmp_path, cluster, attrs, label, dims
+):
+    data = weather(3).expand_dims([dims] if dims else [])
+    data.assign_coords(level=(dims, label, attrs)).to_zarr(tmp_path / "in")
+    (chunk,) = (file for file in files(tmp_path / "in/level") if file.name != "zarr.json")
+    chunk.unlink()
+    assert "is missing" in cluster.run(tmp_path / "in", tmp_path / "out", status=1)["error"]
+
+
+def test_lone_labels_that_may_be_zero(tmp_path, cluster):
+    depth, start = ((), 0, {"units": "dbar", "actual_range": [0, 50]}), np.datetime64("2019", "ns")
+    data = weather(3).expand_dims(number=[0]).assign_coords(depth=depth, start=start)
+    data["start"].attrs["actual_range"] = [1043136, 1043184]
+    data.to_zarr(tmp_path / "in")
+    cluster.run(tmp_path / "in", tmp_path / "out")
+    xr.testing.assert_equal(open_zarr(tmp_path / "out"), data)
+
+
+def test_a_grid_mapping_needs_no_values(tmp_path, cluster):
+    crs = ("letters", np.zeros(4, "i1"), {"grid_mapping_name": "latitude_longitude"})
+    data = weather(3).assign(crs=crs, t2m=lambda it: it["t2m"].assign_attrs(grid_mapping="crs"))
+    data.to_zarr(tmp_path / "in")
+    assert not (tmp_path / "in/crs/c").exists()
+    cluster.run(tmp_path / "in", tmp_path / "out")
+    assert open_zarr(tmp_path / "out")["crs"].attrs == crs[2]
+
+
 def without_label(path, labels, lost=None):
     """A store whose longitudes are in chunks of one, of which that at `lost` is gone."""
     data = weather(3, (3, 4)).assign_coords(lon=labels)
@@ -83,6 +123,21 @@ def test_an_omitted_label_among_others_that_are_not_in_order(tmp_path, cluster, 
 def test_a_lost_label_for_which_zero_would_be_out_of_order(tmp_path, cluster, labels, lost):
     source = without_label(tmp_path / "in", labels, lost)
     assert "is missing" in cluster.run(source, tmp_path / "out", status=1)["error"]
+
+
+@pytest.mark.parametrize(
+    ("labels", "lost"),
+    [([1, 2, 3, 4], 0), ([30, 58, 89, 119], 0), ([-15, -5, 5, 15], 2), ([-4, -3, -2, -1], 3)],
+)
+def test_a_lost_label_for_which_zero_would_be_off_an_even_grid(tmp_path, cluster, labels, lost):
+    source = without_label(tmp_path / "in", labels, lost)
+    assert "is missing" in cluster.run(source, tmp_path / "out", status=1)["error"]
+
+
+@pytest.mark.parametrize("labels", [[0, 28, 59, 89], [0, 7, 11, 20], [-10, 0, 5, 20]], ids=str)
+def test_an_omitted_label_among_months_or_uneven_labels(tmp_path, cluster, labels):
+    cluster.run(without_label(tmp_path / "in", labels), tmp_path / "out")
+    assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
 @pytest.mark.xfail(reason="a store that has lost a 40 there is the same", raises=AssertionError)
@@ -122,6 +177,20 @@ def test_lost_metadata_of_which_there_is_a_copy_fails_the_job(tmp_path, cluster,
     weather(3).assign(d2m=lambda it: it["t2m"]).to_zarr(tmp_path / "in", zarr_format=zarr_format)
     (tmp_path / "in" / key).unlink()
     assert key in cluster.run(tmp_path / "in", tmp_path / "out", status=1)["error"]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_dimension_that_has_lost_the_folder_of_its_labels(tmp_path, cluster, zarr_format):
+    weather(3).assign(d2m=lambda it: it["t2m"]).to_zarr(tmp_path / "in", zarr_format=zarr_format)
+    shutil.rmtree(tmp_path / "in/d2m")
+    cluster.run(tmp_path / "in", tmp_path / "of_the_rest")
+
+    shutil.rmtree(tmp_path / "in/lat")
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--var=t2m", status=1)["error"]
+    assert "in/lat/" in error
+
+    zarr.consolidate_metadata(tmp_path / "in")
+    cluster.run(tmp_path / "in", tmp_path / "without_labels")
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])

@@ -54,8 +54,12 @@ def from_xarray(
     name = isinstance(given, xr.DataArray) and str(_UNNAMED if given.name is None else given.name)
     data = given.to_dataset(name=name) if isinstance(given, xr.DataArray) else given
     origins = {key: Origin.of(data[key]) for key in _data_names(data)}
+    numbers = [key for key in _without_auxiliary(data) if not data[key].ndim]
     try:
         lazy = _from_files({key: data[key] for key in _data_names(data)}, source)
+        for key in numbers:
+            if key in lazy.coords and not lazy.coords[key].variable.equals(data[key].variable):
+                raise NotFromFiles(f"its variable {key} is not the coordinate of its files")
         origins = {key: replace(own, files=()) for key, own in origins.items()}
     except (NotFromFiles, GridshiftError) as reason:
         lazy_bytes = sum(it.nbytes for it in data.variables.values() if not it._in_memory)
@@ -71,7 +75,8 @@ def from_xarray(
         for key, own in lazy._variables.items()
     }
     scalars = {}
-    for key in (key for key in _without_auxiliary(data) if not data[key].ndim):
+    # One that the files name as a coordinate, as after `reset_coords`, is there already.
+    for key in (key for key in numbers if key not in lazy.coords):
         try:
             scalars[str(key)] = scalar(data[key])
         except RequestRefused:
@@ -319,6 +324,11 @@ class _Selection:
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
+            units = {str(it.attrs["units"]) for it in (own, labels[name]) if "units" in it.attrs}
+            if len(units) > 1:
+                if name not in lazy.dims:
+                    raise NotFromFiles(f"its coordinate {name} has other units than in its files")
+                lazy = lazy.assign_coords({name: own})
         attrs = {key: it for key, it in self._array.attrs.items() if key not in _DECODING}
         if str(attrs.get("units")) != str(first.stored.attrs.get("units")):
             # The climate indices convert their thresholds by the units.

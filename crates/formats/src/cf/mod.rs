@@ -6,3 +6,4 @@ pub(crate) mod derivation;
 pub(crate) mod labels;
 pub(crate) mod mask;
 pub(crate) mod scalar;
+pub(crate) mod units;

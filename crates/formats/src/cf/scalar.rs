@@ -127,7 +127,7 @@ pub(super) fn values<'a>(attributes: &'a Attributes, key: &str) -> impl Iterator
     values.iter().filter(|value| !value.is_null())
 }
 
-pub(super) fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<StoredNumber>, String> {
+pub(crate) fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<StoredNumber>, String> {
     let parse = |value| {
         StoredNumber::parse(value).ok_or_else(|| format!("its {key} {value} is not a number"))
     };

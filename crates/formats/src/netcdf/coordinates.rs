@@ -15,7 +15,10 @@ use super::{
 };
 use crate::{
     Result,
-    cf::decode::{DECODING_ATTRIBUTES, coordinate_names},
+    cf::{
+        decode::{DECODING_ATTRIBUTES, coordinate_names},
+        units,
+    },
 };
 
 /// The units in which dates are restated if their files disagree, each with its nanoseconds.
@@ -83,7 +86,7 @@ impl Joined<'_> {
             .filter(|(_, found)| is_compared(found));
         // A file without units agrees with any, so the others are compared with one that has some.
         let has_no_units =
-            |found: &FileCoordinate| meaning::units(&found.coordinate.attributes).is_none();
+            |found: &FileCoordinate| units::spelled_alike(&found.coordinate.attributes).is_none();
         let Some((file, known)) = holders.clone().min_by_key(|(_, found)| has_no_units(found))
         else {
             return Ok(());

@@ -123,6 +123,14 @@ fn classic(file: DynStorage, format: NcFormat) -> Result<Header, String> {
     let file_bytes = file.len();
     let group = ClassicFile::from_storage(file, format).map_err(damaged)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
+    // The library counts the records in the header only when the file is synced or closed.
+    let records = || group.variables.iter().filter(|variable| variable.is_record_var);
+    if let Some(start) = records().map(|variable| variable.data_offset).min()
+        && records().all(|variable| variable.shape().first() == Some(&0))
+        && file_bytes.saturating_sub(start) >= record_bytes.max(1)
+    {
+        return Err("it holds records, but its header counts none: it was never closed".into());
+    }
     let describe = |variable: NcVariable| {
         let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;
         let record_bytes = variable.is_record_var.then_some(record_bytes);

@@ -55,7 +55,7 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    const FORMAT: &str = "NetCDF 3";
+    const FORMAT: &str = "NetCDF 4";
     type File = NetCdfFile;
 
     /// Starts again if the file changes meanwhile.
@@ -197,7 +197,13 @@ async fn read_coordinate(
             let read = references::read_region(objects, key, &variable.name, &stored, &all).await?;
             // Writers often declare a grid mapping, or the two sides of bounds, and write no value.
             let needs_values = stored.index != ChunkIndex::Empty || has_date_units(attributes);
-            if read.has_absent_chunks && needs_values && !dims.is_empty() {
+            // In an auxiliary coordinate with a fill value, such as an altitude, they are missing values.
+            let is_masked = attributes.contains_key("_FillValue")
+                && !dims.contains(&variable.name)
+                && !has_date_units(attributes);
+            let is_unwritten = read.has_absent_chunks && needs_values && !is_masked
+                || has_unwritten_date(dtype, &read.values, attributes);
+            if is_unwritten && !dims.is_empty() {
                 return Ok(Err("some of its labels were never written".into()));
             }
             read.values
@@ -214,6 +220,16 @@ async fn read_coordinate(
     }
     let values = attributes::coordinate_values(variable, dtype, bytes, attributes);
     Ok(values.map(|values| (dims, shape, values)))
+}
+
+/// Whether dates in signed integers hold NetCDF's default fill value, which would pass for a date
+/// before their epoch (journal 807).
+fn has_unwritten_date(dtype: Dtype, values: &[u8], attributes: &Attributes) -> bool {
+    let is_default = |element| decode::bits_of(element) == header::default_fill(dtype);
+    matches!(dtype, Dtype::I16 | Dtype::I32)
+        && has_date_units(attributes)
+        && !attributes.contains_key("_FillValue")
+        && values.chunks_exact(dtype.bytes()).any(is_default)
 }
 
 /// Gives bounds the units and the calendar of the dates that they bound (CF conventions, section 7.1).

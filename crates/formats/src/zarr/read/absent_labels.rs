@@ -3,17 +3,26 @@
 //! zarr omits a chunk that holds only the fill value, so a sound store can lack some: a time axis
 //! in chunks of one step lacks the step 0. Any other absent chunk was lost.
 
-use gridshift_grid::Dtype;
 use zarrs::array::ArrayBytes;
 
 use super::coordinate_digests::LabelArray;
-use crate::cf::{decode::bits_of, scalar::StoredNumber};
+use crate::{
+    Coordinate,
+    cf::{
+        decode::{bits_of, masked_value},
+        scalar::{StoredNumber, numbers},
+        units,
+    },
+};
+
+/// The steps of even labels differ by at most this factor, which has room for the months' lengths.
+const MAX_STEP_RATIO: f64 = 1.125;
 
 /// The first of the `absent` chunks of a dimension's coordinate that cannot have been omitted.
 /// `labels` are all that was read of it. Labels are distinct, so only one can be the fill value.
 pub(super) fn lost_chunk<'a>(
     array: &LabelArray,
-    dtype: Option<Dtype>,
+    coordinate: &Coordinate,
     labels: &ArrayBytes,
     absent: &'a [Vec<u64>],
 ) -> Option<&'a Vec<u64>> {
@@ -21,13 +30,47 @@ pub(super) fn lost_chunk<'a>(
     let is_omitted = || {
         let held =
             array.chunk_subset_bounded(chunk).ok().filter(|held| held.num_elements() == 1)?;
+        let dtype = coordinate.encoding.as_ref().map(|encoding| encoding.dtype);
         let (Some(dtype), ArrayBytes::Fixed(bytes)) = (dtype, labels) else { return Some(true) };
         let number = |element| StoredNumber::of(dtype, bits_of(element)).float();
         let numbers: Vec<_> = bytes.chunks_exact(dtype.bytes()).map(number).collect();
         let at = held.start()[0] as usize;
-        Some(fits_among(&numbers, at) || fills_a_gap(&numbers, at))
+        let is_in_line = fits_among(&numbers, at) && !displaces_a_label(&numbers, at);
+        let is_denied = numbers.len() < 3 && denies_fill_value(array, coordinate);
+        Some((is_in_line || fills_a_gap(&numbers, at)) && !is_denied)
     };
     (is_omitted() != Some(true)).then_some(chunk)
+}
+
+/// Whether the attributes of `coordinate` rule out the fill value as its label. That is all there is to go
+/// by if it has too few labels to show an order (journal 805).
+pub(super) fn denies_fill_value(array: &LabelArray, coordinate: &Coordinate) -> bool {
+    let Coordinate { attributes, encoding: Some(encoding), .. } = coordinate else { return false };
+    let label = masked_value(encoding, array.fill_value().as_ne_bytes());
+    let is_pressure =
+        units::spelled_alike(attributes).is_some_and(|own| own == "pa" || own == "hpa");
+    // Dates may be restated in other units, and keep their range in the old ones.
+    let is_date = encoding.date_range.is_some() || attributes.contains_key("calendar");
+    match numbers(attributes, "actual_range").as_deref() {
+        Ok([one, other]) if !is_date => (label - one.float()) * (label - other.float()) > 0.0,
+        _ => is_pressure && (label == 0.0 || label.is_nan()),
+    }
+}
+
+/// Whether the other `labels` are evenly spaced, and leave the place `at` to another label than it
+/// has, as 0, 2, 3, 4 leave the first to 1.
+fn displaces_a_label(labels: &[f64], at: usize) -> bool {
+    let is_even = |labels: &[f64]| {
+        let steps = || labels.windows(2).map(|pair| (pair[1] - pair[0]).abs());
+        steps().fold(0.0, f64::max) <= MAX_STEP_RATIO * steps().fold(f64::INFINITY, f64::min)
+    };
+    let mut completed = labels.to_vec();
+    completed[at] = match (&labels[..at], &labels[at + 1..]) {
+        ([], [near, far, _, ..]) | ([.., _, far, near], []) => 2.0 * near - far,
+        ([.., before], [after, ..]) if labels.len() > 3 => before.midpoint(*after),
+        _ => return false,
+    };
+    is_even(&completed) && !is_even(labels)
 }
 
 /// Whether the label `at` is in order with the other `labels`, and not far beyond their end.

@@ -214,7 +214,7 @@ async fn read_labels(
     let all = Region(array.subset_all().to_ranges());
     let (digests, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, dim)).await?;
-    if let Some(chunk) = absent_labels::lost_chunk(array, numeric_type(array), &bytes, &absent) {
+    if let Some(chunk) = absent_labels::lost_chunk(array, coordinate, &bytes, &absent) {
         let chunk = objects.address(array.chunk_key(chunk).as_str());
         return Err(SourceError::AbsentLabels(chunk).into());
     }
@@ -226,16 +226,24 @@ async fn read_labels(
 async fn is_one_label_omitted(
     objects: &ObjectReader,
     name: &str,
+    coordinate: &Coordinate,
     array: &LabelArray,
 ) -> Result<bool> {
-    let Some(dtype) = numeric_type(array).filter(|_| matches!(array.shape(), [3..=MAX_LABELS]))
-    else {
+    // The values of a grid mapping mean nothing.
+    if coordinate.attributes.contains_key("grid_mapping_name") {
+        return Ok(true);
+    }
+    // A scalar is often 0, which zarr does not store.
+    if array.subset_all().num_elements() == 1 {
+        return Ok(!absent_labels::denies_fill_value(array, coordinate));
+    }
+    if coordinate.encoding.is_none() || !matches!(array.shape(), [3..=MAX_LABELS]) {
         return Ok(false);
-    };
+    }
     let all = Region(array.subset_all().to_ranges());
     let (_, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, name)).await?;
-    Ok(absent_labels::lost_chunk(array, Some(dtype), &bytes, &absent).is_none())
+    Ok(absent_labels::lost_chunk(array, coordinate, &bytes, &absent).is_none())
 }
 
 #[async_trait]
@@ -256,17 +264,16 @@ impl Catalog for ZarrCatalog {
         }
         let (digests, bytes, absent) =
             with_retries(|| CoordinateDigests::read(array, region, &self.objects, name)).await?;
-        // A grid mapping or a scalar is often 0, which zarr does not store.
-        let may_be_absent = self.fills_absent_chunks || array.subset_all().num_elements() == 1;
-        if let Some(chunk) = absent.first().filter(|_| !may_be_absent)
-            && !is_one_label_omitted(&self.objects, name, array).await?
+        let coordinate = &self.schema.coordinates[name];
+        if let Some(chunk) = absent.first().filter(|_| !self.fills_absent_chunks)
+            && !is_one_label_omitted(&self.objects, name, coordinate, array).await?
         {
             let chunk = self.objects.address(array.chunk_key(chunk).as_str());
             return Err(SourceError::Absent(chunk.to_string()).into());
         }
         let mut fingerprint = fingerprint.clone();
         fingerprint.labels = digests;
-        let first_dim = self.schema.coordinates[name].dims.first().cloned();
+        let first_dim = coordinate.dims.first().cloned();
         self.copied.lock().push((first_dim, fingerprint));
         Ok(stored.values(bytes))
     }

@@ -83,11 +83,9 @@ pub(crate) async fn list(
             let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
             return Ok(GroupListing { attributes: Attributes::new(), arrays });
         }
-        if let Some(attributes) = documents.group(format).await? {
-            return Ok(GroupListing {
-                attributes,
-                arrays: documents.members(format, store).await?,
-            });
+        if let Some((attributes, copies)) = documents.group(format).await? {
+            let arrays = documents.members(format, store, copies).await?;
+            return Ok(GroupListing { attributes, arrays });
         }
     }
     Err(SourceError::UnknownFormat(location.clone()).into())
@@ -111,7 +109,8 @@ struct DocumentReader<'a> {
 }
 
 impl DocumentReader<'_> {
-    async fn group(&self, format: ZarrFormat) -> Result<Option<Attributes>> {
+    /// The group's attributes, and the consolidated metadata if its document has that too.
+    async fn group(&self, format: ZarrFormat) -> Result<Option<(Attributes, Option<Attributes>)>> {
         match format {
             ZarrFormat::V3 => {
                 let Some(mut group) = self.json("zarr.json").await? else { return Ok(None) };
@@ -120,12 +119,12 @@ impl DocumentReader<'_> {
                     return Err(SourceError::malformed(&object, "it has no valid node_type"));
                 }
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
-                attributes
-                    .map_or(Ok(Attributes::new()), |value| self.typed("zarr.json", value))
-                    .map(Some)
+                let attributes = attributes.map(|value| self.typed("zarr.json", value));
+                let copies = object_at(group, "/consolidated_metadata/metadata");
+                Ok(Some((attributes.transpose()?.unwrap_or_default(), copies)))
             }
             ZarrFormat::V2 => match self.json(".zgroup").await? {
-                Some(_) => Ok(Some(self.json(".zattrs").await?.unwrap_or_default())),
+                Some(_) => Ok(Some((self.json(".zattrs").await?.unwrap_or_default(), None))),
                 None => Ok(None),
             },
         }
@@ -135,6 +134,7 @@ impl DocumentReader<'_> {
         &self,
         format: ZarrFormat,
         store: &Arc<dyn ObjectStore>,
+        mut copies: Option<Attributes>,
     ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
         let folders = if self.objects.can_list() {
             let listed = with_retries(|| async {
@@ -143,7 +143,8 @@ impl DocumentReader<'_> {
             });
             listed.await?.common_prefixes.into_iter().map(String::from).collect()
         } else {
-            self.consolidated_names(format).await?
+            self.read_copies(format, &mut copies).await?;
+            self.consolidated_names(format, copies.as_ref())?
         };
         let described = stream::iter(folders).map(|folder| async move {
             match self.array(format, &folder).await {
@@ -151,7 +152,14 @@ impl DocumentReader<'_> {
                 array => Ok((folder, array.transpose())),
             }
         });
-        let members: Vec<_> = described.buffered(CONCURRENT_METADATA_READS).try_collect().await?;
+        let mut members: BTreeMap<_, _> =
+            described.buffered(CONCURRENT_METADATA_READS).try_collect().await?;
+        // A dimension's coordinate may have lost its whole folder. Only a variable is removed so on
+        // purpose (journal 806).
+        let arrays = members.values().flatten().flatten();
+        for dim in arrays.flat_map(|array| array.dims.clone()).collect::<Vec<_>>() {
+            members.entry(dim).or_insert(None);
+        }
         let absent_document = |folder: &str, array: &Option<Result<ArrayDescription>>| match array {
             None => Some(array_key(format, folder)),
             Some(array) => {
@@ -159,8 +167,9 @@ impl DocumentReader<'_> {
                 documents.find(|(_, version)| *version == Version::ABSENT).map(|it| it.0.clone())
             }
         };
-        let lacks_any = members.iter().any(|(folder, it)| absent_document(folder, it).is_some());
-        let copies = if lacks_any { self.consolidated(format).await? } else { None };
+        if members.iter().any(|(folder, it)| absent_document(folder, it).is_some()) {
+            self.read_copies(format, &mut copies).await?;
+        }
         let checked = members.into_iter().filter_map(|(folder, array)| {
             let lost = absent_document(&folder, &array).filter(|key| {
                 let path = key.strip_suffix("/zarr.json").unwrap_or(key);
@@ -177,21 +186,23 @@ impl DocumentReader<'_> {
         Ok(checked.collect())
     }
 
-    /// The group's consolidated metadata, by paths in version 3 and by keys in version 2.
-    async fn consolidated(&self, format: ZarrFormat) -> Result<Option<Attributes>> {
-        let (key, pointer) = match format {
-            ZarrFormat::V3 => ("zarr.json", "/consolidated_metadata/metadata"),
-            ZarrFormat::V2 => (".zmetadata", "/metadata"),
-        };
-        let mut document = Value::from(self.json(key).await?);
-        Ok(document.pointer_mut(pointer).and_then(Value::as_object_mut).map(std::mem::take))
+    /// Reads the consolidated metadata of version 2, which is a document of its own, unless `copies`
+    /// has it. It goes by keys, and that of version 3 by paths.
+    async fn read_copies(&self, format: ZarrFormat, copies: &mut Option<Attributes>) -> Result<()> {
+        if format == ZarrFormat::V2 && copies.is_none() {
+            *copies = self.json(".zmetadata").await?.and_then(|all| object_at(all, "/metadata"));
+        }
+        Ok(())
     }
 
     /// The names of the group's members, from its consolidated metadata.
-    async fn consolidated_names(&self, format: ZarrFormat) -> Result<Vec<String>> {
+    fn consolidated_names(
+        &self,
+        format: ZarrFormat,
+        copies: Option<&Attributes>,
+    ) -> Result<Vec<String>> {
         let suffix = if format == ZarrFormat::V2 { "/.zarray" } else { "" };
-        let members = self.consolidated(format).await?;
-        let members = members.ok_or_else(|| SourceError::Unlisted(self.location.clone()))?;
+        let members = copies.ok_or_else(|| SourceError::Unlisted(self.location.clone()))?;
         let names = members.keys().filter_map(|path| path.strip_suffix(suffix));
         let is_child = |name: &&str| !name.contains('/') && !["", ".", ".."].contains(name);
         Ok(names.filter(is_child).map(String::from).collect())
@@ -266,6 +277,10 @@ impl DocumentReader<'_> {
         serde_json::from_value(value)
             .map_err(|error| SourceError::malformed(&self.location.join(key), error))
     }
+}
+
+fn object_at(document: Attributes, pointer: &str) -> Option<Attributes> {
+    Value::from(document).pointer_mut(pointer)?.as_object_mut().map(std::mem::take)
 }
 
 /// Rewrites what zarr-python writes and zarrs rejects, without changing what is read.
