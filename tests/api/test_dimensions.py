@@ -68,6 +68,38 @@ def test_points_may_lie_along_a_dimension_that_an_operand_has_dropped(both, code
     both.assert_same(code)
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "era.t.isel(time=9).map_blocks(lambda x, y: x - y.mean('time'), [held])",
+        "years.isel(year=1).map_blocks(lambda x, y: x - y.mean('time'), [held])",
+        "lib.apply_ufunc(lambda x, y: x - y.mean(-1), years, held, input_core_dims=[[], ['time']])",
+    ],
+)
+def test_an_argument_in_memory_has_all_of_a_dimension_that_the_lazy_ones_have_lost(both, code):
+    both.eager["held"] = both.lazy["held"] = both.eager["era"].t.isel(time=slice(4)).load()
+    both.run("years = era.t.groupby('time.year').max()")
+    both.assert_same(code)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "era.t.quantile([0.1, 0.9], 'time').sel(quantile=0.9).quantile(0.2, 'lat')",
+        "era.t.quantile([0.1, 0.9], 'time').sel(quantile=0.9).quantile([0.2, 0.4], 'lat')",
+        "(daily - daily.groupby('time.month').max().sel(month=7)).groupby('time.month').min()",
+    ],
+)
+def test_a_reduction_replaces_a_selected_label_of_the_same_name(both, code):
+    both.assert_same(code)
+
+
+@pytest.mark.parametrize("reduction", ["sum('lat')", "quantile([0.2, 0.4], 'lat')"])
+def test_a_variable_is_not_reduced_along_a_dimension_that_it_has_lost(both, reduction):
+    both.run("ds = era.assign(row=era.t.where(era.t > 0.5).isel(lat=0, drop=True))")
+    both.assert_same(f"ds.isel(time=slice(4)).{reduction}")
+
+
 def test_a_variable_without_its_time_is_static_in_a_dataset(both):
     both.run("ds = era.assign(lsm=era.lsm.isel(time=0, drop=True))")
     monthly = both.ours("ds.resample(time='MS').mean()")

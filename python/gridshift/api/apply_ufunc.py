@@ -280,12 +280,15 @@ class _Call:
     def _adapter(
         self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
     ) -> Any:
+        def name(dim: Any) -> str:
+            # An argument in memory may have a `time` of its own, beside the years of a groupby.
+            return self._stored.get(dim, f"in memory/{dim}")
+
         def described(arg: Any, core: Sequence[str]) -> tuple[Any, Any, Any]:
             if not hasattr(arg, "dims"):
                 return arg, None, ()
             is_lazy = isinstance(arg, DataArray)
-            dims = [*map(self._name, arg.sizes)]
-            return None if is_lazy else arg.values, dims, [*map(self._name, core)]
+            return None if is_lazy else arg.values, [*map(name, arg.sizes)], [*map(name, core)]
 
         def dims_of(number: int) -> tuple[list[str], Sequence[str]]:
             core = self._signature.outputs[number]

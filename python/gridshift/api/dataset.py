@@ -244,7 +244,8 @@ class Lazy(Shorthands, AlongSeries):
             warnings.warn(f"leaving out {missing}, which lack some of {over}", stacklevel=3)
             kept = self[having]
         reduced = kept._each(lambda own: own.aggregate(how, isinstance(self, Dataset)), how.node)
-        if self._joint is not None and self._joint.is_grouped():
+        scalars = {dim for own in self._variables.values() for dim in own.form.scalars}
+        if self._joint and (self._joint.is_grouped() or scalars & {*over, *how.new_coordinates()}):
             reduced._joint = None  # What the variables' own nodes read may have been rewritten.
         return Computation(reduced._variables, reduced._joint) if how.functions[1:] else reduced
 

@@ -39,9 +39,9 @@ class Take:
         match list(runs.items()):
             case [(dim, [[start, 1, count]])] if dim == self.dim and self.labels is None:
                 return variable.select(dim, {"indices": [start, start + count]})
-        if self.dim in form.scalars:  # The points take the name of a dimension that has gone.
-            variable = variable.with_quantity(variable, drop=[[self.dim]])
-            form = form.without([self.dim])
+        # The points may take the name of a dimension that has gone.
+        variable = variable.without_scalars([self.dim])
+        form = variable.form
         inputs = (variable.node, *([] if self.labels is None else [labels_of(self.labels)]))
         fields = {"positions": runs, "keeps_coordinates": self.keeps_coordinates or None}
         node = Node("take", {"dim": self.dim, **fields}, inputs)

@@ -33,6 +33,11 @@ class Aggregate:
         specs = [reductions().get(function["name"]) for function in self.functions]
         return any(spec and spec.gives_label for spec in specs)
 
+    def new_coordinates(self) -> set[str]:
+        """The names of the coordinates that it makes: its keys, and the level of a quantile."""
+        keys = self.grouped.keys if self.grouped else []
+        return {*keys, *(own["name"] for own in self.functions if own["name"] == "quantile")}
+
     def node(self, *inputs: Node) -> Node:
         grouping = self.grouped and {"dim": self.grouped.dim, **self.grouped.fields}
         fields = {"grouping": grouping, "over": self.over, "functions": self.functions}
@@ -100,6 +105,12 @@ class Variable:
         fields |= {"attributes": attributes or None, "keeps_quantity": has_quantity or None}
         return replace(self, node=Node("map", {"expr": [{"input": 0}], **fields}, inputs))
 
+    def without_scalars(self, dims: Collection[str]) -> Variable:
+        """The same values without those of `dims` of which one element was selected."""
+        if not (dropped := sorted(self.form.scalars.intersection(dims))):
+            return self
+        return replace(self.with_quantity(self, drop=[dropped]), form=self.form.without(dropped))
+
     def check_labels(self, dim: str, at: Any) -> None:
         """Refuses labels that the engine, which labels a year by its start, would misread."""
         if self.form.shown(dim) != dim and isinstance(at, Nearest):
@@ -111,6 +122,10 @@ class Variable:
     def aggregate(self, how: Aggregate, in_dataset: bool) -> Variable:
         """The reduced variable. In a Dataset, xarray orders its dimensions otherwise."""
         self._check_periods(how)
+        is_invariant = [function["name"] for function in how.functions] in (["sum"], ["quantile"])
+        if in_dataset and is_invariant and self.form.scalars.issuperset(how.over):
+            return self.without_scalars(how.over)  # xarray has no such dimension to reduce.
+        self = self.without_scalars(how.new_coordinates().difference(how.over))
         form = replace(
             self.form.without(how.over),
             dims=_reduced_dims(self.form.dims, how, in_dataset),

@@ -186,13 +186,15 @@ def blocks(
 
     Each of `inputs` is a value, or else a lazy object's coordinates, its variables, and what makes
     the object of a Dataset that has both.
-    `shown` has xarray's name for each of the engine's dimensions. `sizes` has the lengths of the
-    results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
+    `shown` has xarray's name for each of the engine's dimensions. It lacks those of which one
+    element was selected: another argument may have all of such a dimension. `sizes` has the lengths
+    of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
     `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
     """
     import xarray as xr
 
-    order, lazy, passed = [shown.get(dim, dim) for dim in region], iter(arguments), []
+    shown = {dim: shown.get(dim, f"selected/{dim}") for dim in region}
+    order, lazy, passed = list(shown.values()), iter(arguments), []
     cuts = dict(zip(order, region.values(), strict=True))
     for value, variables, finish in inputs:
         if isinstance(value, xr.DataArray | xr.Dataset):
@@ -205,7 +207,7 @@ def blocks(
             value = finish(value) if finish else value
         passed.append(value)
     returned = call_on_copies(func, kwargs, *passed)
-    kept = [shown.get(dim, dim) for dim in region if dim not in over]
+    kept = [shown[dim] for dim in region if dim not in over]
     sizes = {**sizes, **{dim: _length(cuts[dim]) for dim in kept}}
     results = []
     for name, new in outputs:
