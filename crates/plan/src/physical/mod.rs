@@ -299,7 +299,7 @@ impl PhysicalPlan {
     }
 
     /// The sub-shuffles that need the largest budgets. For each stage, they are those with the most
-    /// elements, the largest tile and the largest input chunk. If these fit, all do.
+    /// elements, the largest tile, the largest input chunk and the largest group of keys.
     pub fn largest(&self) -> Vec<SubShuffle> {
         let measures: [fn(&AxisSlice) -> u64; 3] = [
             |slice| length(&slice.indices),
@@ -309,6 +309,12 @@ impl PhysicalPlan {
         let mut indices = BTreeSet::new();
         for (stage, first) in self.stages.iter().zip(&self.firsts) {
             indices.extend(measures.map(|measure| first + stage.argmax(measure)));
+            // An owner holds all the windows of one group beside its tile (journal 981).
+            let group_then_tile = |slice: &AxisSlice| {
+                let lengths = slice.keys.iter().flat_map(|keys| &keys.lengths);
+                (lengths.max().copied(), slice.tiles.longest())
+            };
+            indices.insert(first + stage.argmax(group_then_tile));
         }
         indices.into_iter().map(|index| self.sub_shuffle(index)).collect()
     }

@@ -241,7 +241,7 @@ impl Stage {
 
     /// The number of the first sub-shuffle whose slice is, on every axis, the greatest by
     /// `measure`.
-    pub(super) fn argmax(&self, measure: fn(&AxisSlice) -> u64) -> u64 {
+    pub(super) fn argmax<T: Ord>(&self, measure: fn(&AxisSlice) -> T) -> u64 {
         ravel(self.order.iter().map(|axis| &self.axes[*axis]).map(|axis| {
             let best = (0..axis.slices()).min_by_key(|slice| Reverse(measure(&axis.slice(*slice))));
             (best.unwrap_or(0), axis.slices())

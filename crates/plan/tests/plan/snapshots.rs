@@ -1,7 +1,7 @@
 //! Whole plans, whose numbers were checked by hand.
 
 use gridshift_grid::{AxisChunks, Dataset};
-use gridshift_plan::PhysicalPlan;
+use gridshift_plan::{PhysicalPlan, SubShuffle};
 
 use crate::sources::{archive, labelled, period_edges, plan, source, times};
 
@@ -147,6 +147,17 @@ fn without_var_all_that_have_the_dimensions_are_planned() {
     let plan = plan(&dataset, "--reduce mean").unwrap();
     let labels: Vec<_> = plan.largest().into_iter().map(|sub| sub.label).collect();
     assert_eq!(labels, ["t2m", "tp"]);
+}
+
+#[test]
+fn the_largest_sub_shuffles_have_the_longest_group_of_windows() {
+    let days = times(0..830, "days since 1999-11-15", "standard");
+    let dataset = labelled(source(&[("time", 830, 9), ("x", 2, 2)]), "time", days);
+    let plan = plan(&dataset, "--by time.month:window=2 --reduce max").unwrap();
+    let longest_group = |sub: SubShuffle| sub.largest_tile().keys?.1.lengths.iter().max().copied();
+    let all = (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index));
+    let largest = plan.largest().into_iter();
+    assert_eq!(largest.map(longest_group).max(), all.map(longest_group).max());
 }
 
 #[test]
