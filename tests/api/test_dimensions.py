@@ -92,6 +92,7 @@ def test_an_argument_in_memory_has_all_of_a_dimension_that_the_lazy_ones_have_lo
 )
 def test_a_reduction_replaces_a_selected_label_of_the_same_name(both, code):
     both.assert_same(code)
+    assert eval(code, both.lazy).coords.equals(eval(code, both.eager).coords)
 
 
 @pytest.mark.parametrize("reduction", ["sum('lat')", "quantile([0.2, 0.4], 'lat')"])
