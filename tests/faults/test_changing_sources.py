@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import warnings
 
@@ -15,7 +16,7 @@ from support import chunk_hashes, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.data.cf_archive import cf_dataset, write_cf_archive
 from support.data.oracle import Request
-from support.faults import Held
+from support.faults import Held, exchange
 
 DAYS = 4380  # 2019 to 2030, whose labels take 34 KiB.
 MEDIAN = Request(reduce=("median",), by="year")
@@ -174,6 +175,26 @@ def test_a_copy_from_the_cache_checks_its_labels_too(tmp_path, new_cluster):
         relabel(source, MID_2028)
 
     assert f"the labels of {source}/time" in cluster.wait(job, status=1)["error"]
+    assert not chunk_hashes(tmp_path / "out")
+
+
+def test_a_source_that_is_rolled_back_while_its_labels_are_checked(tmp_path, cluster):
+    planned, moved = (archive(tmp_path / name, chunks=(DAYS,)) for name in ("planned", "moved"))
+    relabel(moved, MID_2028)
+    (latest := tmp_path / "latest").symlink_to(planned)
+    (other := tmp_path / "other").symlink_to(moved)
+    # The chunks are shared, so that the job can be held in one while the labels are exchanged.
+    (moved / "t2m").rename(tmp_path / "unused")
+    shutil.copytree(planned / "t2m", moved / "t2m", copy_function=os.link)
+    with Held(moved / "time/zarr.json") as labels:
+        with stuck_in_2028(cluster, latest, tmp_path / "out", YEAR_2028) as job:
+            exchange(latest, other)
+        labels.wait_for_reader()
+        shutil.copy(chunk := chunk_path(planned, MID_2028 // 73), tmp_path / "restored")
+        (tmp_path / "restored").replace(chunk)
+        exchange(latest, other)
+
+    assert "has changed" in cluster.wait(job, status=1)["error"]
     assert not chunk_hashes(tmp_path / "out")
 
 

@@ -186,3 +186,25 @@ def test_a_result_that_goes_just_after_its_check_is_not_opened(
     monkeypatch.setattr(package.engine, "call", check_and_lose_a_chunk)
     with pytest.raises(package.IncompleteResult if is_begun_anew else package.ResultReplaced):
         package.open(dest).load()
+
+
+def check_fails_without_its_labels(cluster, source, dest, labels):
+    with Held(chunk_path(source, 1)) as held:
+        job = cluster.submit(source, dest, *MONTHLY)
+        held.wait_for_reader()
+        labels.unlink()
+    assert "lat/c.0 was removed while the job ran" in cluster.wait(job, status=1)["error"]
+    cluster.run(source, dest, *MONTHLY)
+    assert labels.exists()
+
+
+def test_a_job_whose_result_has_lost_its_labels_fails_and_resumes(cluster, source, tmp_path):
+    check_fails_without_its_labels(cluster, source, tmp_path / "out", tmp_path / "out/lat/c.0")
+
+
+@pytest.mark.xfail(reason="only a file system is looked at again", raises=AssertionError)
+def test_a_job_in_a_bucket_notices_lost_labels_too(new_cluster, s3, source):
+    dest = f"{s3.bucket()}/out"
+    check_fails_without_its_labels(
+        new_cluster(1, env=s3.env), source, dest, s3.path(dest) / "lat/c.0"
+    )

@@ -200,8 +200,10 @@ impl LeaderDriver {
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
+                // The cache knows chunks by their indices, which may have other labels by now. So
+                // those are checked on both sides of its look at the chunks (journal 975).
+                inputs.check_metadata().await?;
                 let manifest = self.restore(&inputs, Some((&dest, claim))).await?;
-                // The cache knows chunks by their indices, which may have other labels by now.
                 inputs.check_metadata().await?;
                 (dest.commit(claim, manifest).await?, None)
             }
@@ -371,13 +373,17 @@ impl LeaderDriver {
             }
         };
         let unchanged = async {
-            self.check_upstream(inputs).await?;
+            // Between the two looks at the chunks, so that they had this meaning at one time.
+            let checked = try_join(self.check_upstream(inputs), inputs.check_metadata()).await;
+            if let Err(Outcome::Failed(_)) = checked {
+                // A chunk that has changed too is the better thing to name.
+                inputs.check(&versions).await?;
+            }
+            checked?;
             inputs.check(&versions).await?;
             Ok(inputs.with_contents(versions).await?)
         };
-        let source_unchanged = inputs.check_metadata();
-        let (versions, (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
-        Ok((receipts, versions))
+        try_join(unchanged, staged).map_ok(|(versions, receipts)| (receipts, versions)).await
     }
 
     /// Fails if a chunk that an earlier stage read has changed since. This runs between the two looks

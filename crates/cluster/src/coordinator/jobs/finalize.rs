@@ -11,8 +11,9 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
-use gridshift_storage::{Claim, Costs, Location, RecordBudget, panics};
+use gridshift_storage::{Claim, Costs, Destination, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -80,7 +81,8 @@ impl Finalizer {
         let Some(job) = self.snapshot(id) else { return };
         let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
         if reason.state == JobState::Committed && record.claim.is_some() {
-            reason = self.final_check.run(&job, &fence.manifests).await.err().unwrap_or(reason);
+            let checked = self.final_check.run(&job, &fence.manifests).await;
+            reason = checked.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
         }
         let is_complete = reason.state == JobState::Committed;
         let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };
@@ -98,6 +100,20 @@ impl Finalizer {
         if job.plan().has_tables() {
             reference_tables::remove_ended(&self.context.store, id).await;
         }
+    }
+
+    /// Why `job` fails if its result has lost metadata since that was written, as the job began. A
+    /// DEST that cannot tell fails no complete job.
+    async fn lost_metadata(&self, job: &Job) -> Option<EndReason> {
+        let record = job.record();
+        let dest = self.destination(&record.user, &record.submission.dest).ok()?;
+        let looking = panics::as_error(dest.lost_metadata(record.claim?.id), || "looking".into());
+        let looked: Result<_, gridshift_storage::Error> = looking.await;
+        let lost = looked.ok()??;
+        let problem = format!(
+            "{lost} was removed while the job ran\n  Run the same command again, which writes it anew."
+        );
+        Some(EndReason::failed(Failure::new(FailureKind::DamagedResult, problem).about(&lost)))
     }
 
     /// Removes what only the stages of `job` read. Its result must be complete.
@@ -170,8 +186,7 @@ impl Finalizer {
         claim: Option<Claim>,
     ) -> FenceResult {
         let Some(claim) = claim else { return FenceResult::default() };
-        let dest = match self.context.destination(location) {
-            Ok(dest) if location.is_confined() => dest.closing_within(self.manifest_budget(user)),
+        let dest = match self.destination(user, location) {
             Ok(dest) => dest,
             Err(error) => return FenceResult { manifests: Vec::new(), error: Some(error) },
         };
@@ -195,6 +210,19 @@ impl Finalizer {
         let manifests =
             timeout(patience, reading).await.ok().and_then(Result::ok).unwrap_or_default();
         FenceResult { manifests, error: Some(error) }
+    }
+
+    fn destination(
+        &self,
+        user: &str,
+        location: &Location,
+    ) -> Result<Destination, gridshift_storage::Error> {
+        let dest = self.context.destination(location)?;
+        Ok(if location.is_confined() {
+            dest.closing_within(self.manifest_budget(user))
+        } else {
+            dest
+        })
     }
 
     fn manifest_budget(&self, user: &str) -> Arc<RecordBudget> {

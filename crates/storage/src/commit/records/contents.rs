@@ -7,13 +7,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout;
 use crate::{
-    Destination, Error, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
+    Destination, Error, Location, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
     ResultMetadata,
     commit::client::{CONCURRENT_COMMIT_REQUESTS, each},
 };
 
 /// The most that is read of a record or a document whose length no plan limits.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
+/// The largest record of contents that a coordinator reads as a job ends. It lists 10,000 objects.
+const MAX_RECHECKED_BYTES: u64 = 1 << 20;
 
 /// A document in a user's DEST may grow to this many times its written length, because libraries
 /// indent it.
@@ -98,6 +100,27 @@ impl Destination {
         let key = layout::contents(id);
         let record = self.client.read(&key, MAX_RECORD_BYTES).await?;
         record.map(|record| self.client.decode(&key, &record)).transpose()
+    }
+
+    /// On a file system, a document or a chunk of a coordinate that is gone from the complete result
+    /// of the claim `id`.
+    pub async fn lost_metadata(&self, id: u64) -> Result<Option<Location>> {
+        if !self.client.is_file_system() {
+            return Ok(None);
+        }
+        let _room = self.closing.reserve(MAX_RECHECKED_BYTES).await;
+        let key = layout::contents(id);
+        let Some(record) = self.client.read(&key, MAX_RECHECKED_BYTES).await? else {
+            return Ok(None);
+        };
+        let contents: RecordedContents = self.client.decode(&key, &record)?;
+        let keys: Vec<_> = contents.objects.into_keys().collect();
+        let lost = each(&keys, CONCURRENT_COMMIT_REQUESTS, |key| async move {
+            Ok(self.client.len(&self.final_key(key)?).await?.is_none())
+        });
+        let Some(lost) = lost.await?.iter().position(|&is_lost| is_lost) else { return Ok(None) };
+        // A result that is being deleted was whole until then.
+        Ok(self.is_live(id).await?.then(|| self.location().join(&keys[lost])))
     }
 
     /// The metadata and coordinates that are absent or not as in `contents`. Unless `deep`, only
