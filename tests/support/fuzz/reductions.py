@@ -107,7 +107,7 @@ def call_a_function(r, v, values):
                 f"input_core_dims=[[{dim!r}]] * 2, output_core_dims=[[{dim!r}]])"
             ),
             lambda: (
-                f"chunk({v}, { ({own: 2 for own in v.x.dims[:2] if own != dim}) })"
+                f"chunk({v}, { ({own: 2 for own in v.x.dims[:2]} | {dim: -1}) })"
                 f".map_blocks(sent(rolled), kwargs={{'dim': {dim!r}}})"
             ),
         ]
