@@ -8,12 +8,14 @@ They now draw every index, with and without `skipna`, beside its definition in N
 | `flags.quantile(1, method="higher") + True` was 2. | A quantile that picks a boolean is a boolean, as an extreme is. |
 | `resample` of a selected step gave a result whose `dims` and `sizes` disagreed. | It is refused, as in xarray. |
 | `source` of cftime's dates with NaN among them ended in a traceback. | It is refused. |
+| `resample` of points along the time of another source panicked. | The points' labels were looked for in the source of their first dimension. They are those of the dimension whose name they have. |
 
-In four cases xarray's answer is an accident, and the programs are judged by another:
+In five cases xarray's answer is an accident, and the programs are judged by another:
 
 - `cov` of a series with an infinity is NaN, as in NumPy. xarray skips the NaN that it makes on the way, and gives an infinity.
 - One infinity makes xarray's `polyfit` NaN in every cell. Here only that cell is.
 - `any` of windows is true at the ends in xarray, which pads them with NaN. Here a window is cut short.
+- If float32 labels repeat, pandas leaves -0.1 out of `slice(-0.1, 0)`. Here it is in, as it is there without repeats. The programs can still draw that, and report it.
 - A Dataset in xarray keeps a dimension that no variable has any more.
 
-**The tests.** `test_a_quantile_that_picks_a_boolean_is_a_boolean`, `test_a_selected_step_cannot_be_resampled`, `test_dates_of_cftime_with_a_gap_are_refused_as_a_source`.
+**The tests.** `test_a_quantile_that_picks_a_boolean_is_a_boolean`, `test_a_selected_step_cannot_be_resampled`, `test_points_along_the_time_of_another_source_can_be_resampled`, `test_dates_of_cftime_with_a_gap_are_refused_as_a_source`.

@@ -343,3 +343,12 @@ def test_a_coordinate_about_which_operands_disagree_is_dropped(new_both, code):
 def test_a_selected_step_cannot_be_resampled(both):
     with pytest.raises(gridshift.RequestRefused, match="no dimension 'time'"):
         both.ours("era.t.isel(time=0).resample(time='D').max()")
+
+
+def test_points_along_the_time_of_another_source_can_be_resampled(new_both):
+    time = xr.date_range("2000", periods=2, calendar="noleap")
+    ds = xr.Dataset({"x": (("time", "lon"), np.eye(2, 3))}, {"time": time, "lon": [1, 2, 3]})
+    both = new_both(ds=ds, static=ds.max("time"))
+    both.run("steps, cells = (xr.DataArray(at, dims='time') for at in ([0, 1], [0, 2]))")
+    both.run("track = (static.x + ds.x.isel(lon=0)).isel(time=steps, lon=cells)")
+    both.assert_same("track.resample(time='D').min()")

@@ -436,7 +436,9 @@ impl<'a> Graph<'a> {
             AxisLabels::OtherSource(source) => Some(source),
             AxisLabels::Taken(id) => {
                 let Taken { from, named_by, .. } = &self.takes[*id];
-                self.source_of(named_by.as_ref().unwrap_or(&from[0].0))
+                // Points keep the labels of the dimension whose name they have.
+                let namesake = from.iter().map(|(own, _)| own).find(|own| own.dim == axis.dim);
+                self.source_of(named_by.as_ref().or(namesake).unwrap_or(&from[0].0))
             }
             AxisLabels::Periods(id) => self.period_sources.get(id),
             _ => None,
