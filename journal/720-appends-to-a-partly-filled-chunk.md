@@ -10,6 +10,6 @@ Having the leader read those chunks a second time before each commit would have 
 
 **Cost.** One hash of those elements, 8 bytes in each block's header, and after an append one more read of those chunks by one node. The protocol and the plan's format have new versions.
 
-**Still open.** A part that was derived from a larger cached result has read nothing, and has no hash. A later job that resumes has another shape, and so other partly filled chunks: it is refused as before.
+**Still open.** A part that was derived from a larger cached result has read nothing, and has no hash, but see [934](934-an-append-after-a-derived-part.md). Restarts went with [933](933-an-append-needs-no-restart.md). A later job that resumes has another shape, and so other partly filled chunks: it is refused as before.
 
 **Test.** `tests/faults/test_partly_filled_chunks.py`.

@@ -8,6 +8,6 @@
 
 **Cost.** Like any variable that lacks the reduced dimension, such a number is left out of a reduction, with a warning.
 
-**Still open.** The Zarr store itself holds the coordinate, since a plan cannot say that it is gone.
+**Later.** The Zarr store itself held the coordinate until [935](935-dropped-coordinates-in-a-store.md).
 
 **Test.** `test_a_dropped_coordinate_comes_back_only_with_another_operand` and `test_a_scalar_variable_is_kept`.

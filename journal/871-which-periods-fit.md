@@ -8,8 +8,8 @@
 the means of 1991 to 2020 and of 2021 are two baselines. Of attributes only `units` counts. A function's fingerprint now begins with a hash of its own bytecode, which the method includes.
 
 **Still open.** Two sources may be two models, or two years of one. A function's arguments and globals may be a threshold, or the year's weights, and its helpers are among its globals. Nothing in the request tells which,
-so refusing them would refuse everyday loops.
+so refusing them would refuse everyday loops. [930](930-what-a-function-is-given.md) and [931](931-two-models-under-one-pattern.md) tell most of them apart.
 
 **Cost.** Any edit of a function's code, or another minor version of Python, needs a new pattern.
 
-**Tests.** `test_netcdf_periods.py`. `test_another_model_adds_no_period` and `test_a_function_with_another_argument_adds_no_period` are expected to fail.
+**Tests.** `test_netcdf_periods.py`.

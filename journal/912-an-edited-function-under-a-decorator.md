@@ -6,8 +6,8 @@
 
 **Fix.** The hash follows `__wrapped__`, `np.vectorize`, a method's function and a class's `__call__`. Installed code behind those is left out, so that a new NumPy needs no new pattern.
 
-**Still open.** A loop whose baseline is a part of each year is refused, since the plan does not show that the part lies within the year.
+**Later.** [930](930-what-a-function-is-given.md) replaced this hash, and allows a loop whose baseline is a part of each year.
 
 **Cost.** None.
 
-**Tests.** `test_an_edited_function_adds_no_period_however_it_is_wrapped`. `test_a_loop_whose_baseline_is_a_part_of_each_year` is expected to fail.
+**Tests.** `test_an_edited_function_adds_no_period_however_it_is_wrapped`.

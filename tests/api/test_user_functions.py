@@ -238,12 +238,21 @@ def test_a_coordinate_that_a_function_drops_is_gone(archive, cluster):
     assert "lat" not in lazy.compute(cluster=cluster.location).coords
 
 
-@pytest.mark.xfail(reason="the engine copies its input's coordinates", raises=AssertionError)
 def test_a_coordinate_that_a_function_drops_is_not_stored(cluster, tmp_path):
     t2m = gridshift.source(weather(4).t2m.assign_coords(height=2.0))
     lazy = t2m.map_blocks(lambda block: block.drop_vars("height"))
     lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
     assert "height" not in gridshift.open(tmp_path / "out").coords
+
+
+def test_a_store_keeps_the_coordinates_that_any_of_its_variables_has(cluster, tmp_path):
+    t2m = weather(4).t2m.assign_coords(height=2.0, area=("lat", np.arange(1.0, 10)))
+    highs = gridshift.source(t2m).quantile(0.9, "time")
+    some = highs.map_blocks(lambda block: block.drop_vars(["area", "quantile"]))
+    none = highs.map_blocks(lambda block: block.reset_coords(drop=True))
+    both = gridshift.Dataset({"some": some, "none": none})
+    both.to_zarr(tmp_path / "out", cluster=cluster.location)
+    assert set(xr.open_zarr(tmp_path / "out").coords) == {"lat", "lon", "height"}
 
 
 def test_a_dropped_coordinate_comes_back_only_with_another_operand(cluster):

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import threading
 
 import numpy as np
@@ -10,7 +11,7 @@ import xarray as xr
 import zarr
 
 import gridshift as python_api
-from support import wait_until
+from support import gridshift, wait_until
 from support.data.archives import weather, write
 from support.faults import Held, Proxy
 
@@ -104,37 +105,66 @@ def test_an_append_while_the_last_chunk_is_read(cluster, tmp_path, corrected_day
     np.testing.assert_array_equal(xr.open_zarr(dest).t2m, expected)
 
 
-@pytest.mark.parametrize(
-    "cells",
-    [
-        slice(None),
-        pytest.param(
-            slice(2, 4),
-            marks=pytest.mark.xfail(
-                reason="no element was read to be hashed", raises=AssertionError
-            ),
-        ),
-    ],
-    ids=["the same result", "a part"],
-)
-def test_an_append_after_a_year_was_taken_from_the_cache(new_cluster, tmp_path, cells):
+@pytest.fixture
+def from_the_cache(new_cluster, tmp_path):
+    """Runs a job on some `cells` of cached results, and changes the source before its end."""
     cluster, source = new_cluster(1, "--cache=1GiB"), archive(tmp_path / "in")
-    cluster.run(source, tmp_path / "whole", "--var=t2m", *YEARLY_MAX)
-    wait_until(lambda: len(list(cluster.location.glob("cache/*/entry"))) == 2, "the cache")
-    lazy = python_api.source(source).t2m.isel(lon=cells).resample(time="YS").max()
+
+    def run(cells, change, cached=("0:6",)):
+        for number, own in enumerate(cached):
+            cluster.run(
+                source, tmp_path / f"{number}", "--var=t2m", f"--isel=lon={own}", *YEARLY_MAX
+            )
+        entries = 2 * len(cached)
+        wait_until(lambda: len([*cluster.location.glob("cache/*/entry")]) == entries, "the cache")
+        lazy = python_api.source(source).t2m.isel(lon=cells).resample(time="YS").max()
+        with before_the_end(cluster, source, tmp_path / "out", lazy) as job:
+            change(source, cluster)
+        outcome = cluster.wait(job, status=None)
+        assert outcome["sub_shuffles_reused"] == 2
+        return outcome["error"]
+
+    return run
+
+
+@pytest.mark.parametrize("corrected_day", [None, DAYS - 1], ids=["appended", "corrected too"])
+@pytest.mark.parametrize(
+    ("cells", "cached"),
+    [(slice(None), ["0:6"]), (slice(2, 4), ["0:6"]), (slice(2, 4), ["0:3", "3:6"])],
+    ids=["the same result", "a part", "parts of two"],
+)
+def test_an_append_after_a_year_was_taken_from_the_cache(
+    from_the_cache, cells, cached, corrected_day
+):
+    error = from_the_cache(cells, lambda source, _: append(source, corrected_day), cached)
+    assert "changed since" in error if corrected_day else not error
+
+
+def test_an_append_after_a_year_was_taken_from_statistics(new_cluster, tmp_path):
+    cluster, source = new_cluster(1, "--cache=1GiB"), archive(tmp_path / "in")
+    gridshift("precompute", cluster.location, source, "--var=t2m", "--by=year")
+    cluster.run(source, tmp_path / "first", "--var=t2m", *YEARLY_MAX)
+    lazy = python_api.source(source).t2m.isel(lon=slice(2, 4)).resample(time="YS").mean()
     with before_the_end(cluster, source, tmp_path / "out", lazy) as job:
         append(source)
 
-    outcome = cluster.wait(job, status=None)
-    assert not outcome["error"]
-    assert outcome["sub_shuffles_reused"] == 2
+    assert cluster.wait(job)["sub_shuffles_reused"] == 2
 
 
-@pytest.mark.xfail(reason="each restart is charged to the job", raises=AssertionError)
+@pytest.mark.xfail(reason="only the cache knows which elements were hashed", raises=AssertionError)
+def test_an_append_after_a_part_was_taken_from_a_result_that_is_gone(from_the_cache):
+    def append_and_evict(source, cluster):
+        append(source)
+        for entry in cluster.location.glob("cache/*/entry"):
+            shutil.rmtree(entry.parent)
+
+    assert not from_the_cache(slice(2, 4), append_and_evict)
+
+
 def test_an_append_during_each_attempt(s3, new_cluster, tmp_path):
     source, url = archive(tmp_path / "in"), f"{s3.bucket()}/in"
     s3.upload(source, url)
-    # A slow read is sent up to three times, so four attempts may use up twelve days.
+    # More than four attempts could use up, though a slow read is sent up to three times.
     days, one_at_a_time, client = list(range(DAYS, DAYS + 24)), threading.Lock(), s3.client()
 
     def append_a_day():
@@ -154,4 +184,6 @@ def test_an_append_during_each_attempt(s3, new_cluster, tmp_path):
         request = ("--var=t2m", "--reduce=max", "--over=time")
         outcome = cluster.run(url, tmp_path / "out", *request, status=None)
     assert not outcome["error"]
-    assert not days
+    assert 0 < len(days) < 24
+    expected = DATA.t2m[:DAYS].max("time")
+    np.testing.assert_array_equal(xr.open_zarr(tmp_path / "out").t2m, expected)

@@ -4,6 +4,8 @@ import functools
 import os
 import shutil
 import struct
+import sys
+import types
 import zlib
 
 import numpy as np
@@ -167,27 +169,136 @@ def test_an_edited_function_under_vectorize_adds_no_period(add):
         add(by_cell(lambda value: value * 3), "2021")
 
 
-@pytest.mark.xfail(reason="it is taken for a fixed baseline", raises=gridshift.DestinationInUse)
-def test_a_loop_whose_baseline_is_a_part_of_each_year(add):
-    for year in ("2019", "2020"):
-        add(anomalies(slice(f"{year}-06", f"{year}-08")), year)
+def summer_by_months(_):
+    return lambda _, own: own - own.sel(time=own["time"].dt.month.isin([6, 7, 8])).mean("time")
+
+
+@pytest.mark.parametrize(
+    "baseline",
+    [
+        lambda year: anomalies(slice(f"{year}-06", f"{year}-08")),
+        lambda year: anomalies(slice(f"{year - 1}-12", f"{year}-02")),
+        summer_by_months,
+    ],
+    ids=["summer", "winter", "by months"],
+)
+def test_a_loop_whose_baseline_is_a_part_of_each_year(add, baseline):
+    for year in (2020, 2021):
+        add(baseline(year), str(year))
+    with pytest.raises(gridshift.DestinationInUse, match="another way"):
+        add(anomalies(slice("2019-03", "2019-05")), "2019")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [lambda data: data + 2, lambda data: data.assign_coords(lon=data.lon + 0.3)],
+    ids=["warmer", "another grid"],
+)
+def test_another_model_adds_no_period(add, tmp_path, change):
+    add(maxima, "2019")
+    with pytest.raises(gridshift.DestinationInUse, match=r"in\.zarr, with other values"):
+        add(maxima, "2020", write(change(weather(1096)), tmp_path / "other", {"time": 100}))
+    assert os.listdir(tmp_path / "out") == ["p_2019.nc"]
+
+
+def test_a_file_that_was_named_in_full_is_a_period_too(add, source, cluster, tmp_path):
+    cluster.run(source, tmp_path / "out/p_2019.nc", "--var=t2m", "--sel=time=2019")
+    with pytest.raises(gridshift.DestinationInUse, match="another way"):
+        add(maxima, "2020")
+
+
+def test_the_command_line_tells_two_models_apart(cluster, tmp_path):
+    for year, status in ((2019, 0), (2020, 2)):
+        source = f"synth://?years=2019..2020&grid=2x3&seed={year}"
+        request = (f"--sel=time={year}", "--by=month", "--reduce=max")
+        outcome = cluster.run(source, tmp_path / "p_{year}-{month}.nc", *request, status=status)
+    assert "with other values" in outcome["error"]
+
+
+def test_a_longer_copy_of_the_source_adds_a_period(add, tmp_path):
+    add(maxima, "2019", write(weather(1096).sel(time="2019"), tmp_path / "first", {"time": 100}))
+    add(maxima, "2020")
+    packed = {"t2m": {"dtype": "i2", "scale_factor": 0.01, "add_offset": 280, "_FillValue": -32768}}
+    weather(1096).to_netcdf(tmp_path / "packed.nc", encoding=packed)
+    add(maxima, "2021", tmp_path / "packed.nc")
+
+
+def one_year(folder, year, offset=0, **attributes):
+    data = (weather(1096).sel(time=year) + offset).assign_attrs(attributes)
+    return write(data, folder / year, {"time": 100})
+
+
+def test_a_model_that_its_attributes_name_adds_only_to_its_own_periods(add, tmp_path):
+    add(maxima, "2019", one_year(tmp_path, "2019", source_id="A", experiment_id="historical"))
+    add(maxima, "2020", one_year(tmp_path, "2020", source_id="A", experiment_id="ssp245"))
+    with pytest.raises(gridshift.DestinationInUse, match="another way"):
+        add(maxima, "2021", one_year(tmp_path, "2021", source_id="B", experiment_id="ssp245"))
 
 
 @pytest.mark.xfail(reason="they may be two years of one model", raises=pytest.fail.Exception)
-def test_another_model_adds_no_period(add, tmp_path):
-    add(maxima, "2019")
+def test_another_model_without_a_name_or_a_common_year_adds_no_period(add, tmp_path):
+    add(maxima, "2019", one_year(tmp_path, "2019"))
     with pytest.raises(gridshift.DestinationInUse):
-        add(maxima, "2020", write(weather(1096) + 2, tmp_path / "warmer", {"time": 100}))
+        add(maxima, "2020", one_year(tmp_path, "2020", offset=2))
 
 
-@pytest.mark.xfail(reason="an argument may belong to the year", raises=pytest.fail.Exception)
-def test_a_function_with_another_argument_adds_no_period(add):
-    def scaled(block, factor):
-        return block * factor
+def scaled(block, factor=1, **_):
+    return block * factor
 
-    add(in_blocks(scaled, factor=2), "2019")
+
+def with_helper(helper):
+    return in_blocks(lambda block: helper(block))
+
+
+def with_global(factor):
+    return in_blocks(types.FunctionType((lambda block: block * pi).__code__, {"pi": factor}))  # noqa: F821
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (in_blocks(scaled, factor=2), in_blocks(scaled, factor=3)),
+        (in_blocks(scaled, base=1961), in_blocks(scaled, base=1991)),
+        (in_blocks(scaled, mask="land_2019.nc"), in_blocks(scaled, mask="sea_2020.nc")),
+        (with_global(0.5), with_global(0.6)),
+        (with_helper(lambda block: block * 2), with_helper(lambda block: block * 3)),
+    ],
+    ids=["argument", "base year", "file", "global", "helper"],
+)
+def test_a_function_with_another_argument_adds_no_period(add, first, second):
+    add(first, "2019")
+    with pytest.raises(gridshift.DestinationInUse, match="another way"):
+        add(second, "2020")
+
+
+@pytest.mark.xfail(reason="they may be the weights of two years", raises=pytest.fail.Exception)
+def test_a_function_with_another_climatology_adds_no_period(add):
+    add(in_blocks(scaled, climatology=np.zeros(365)), "2019")
     with pytest.raises(gridshift.DestinationInUse):
-        add(in_blocks(scaled, factor=3), "2020")
+        add(in_blocks(scaled, climatology=np.ones(365)), "2021")
+
+
+def test_a_function_may_be_given_what_belongs_to_its_year(add):
+    random = np.random.default_rng()
+    for year in np.arange(2019, 2022):
+        days = weather(1096).time.sel(time=str(year))
+        given = {"year": year, "base": 2019, "since": year - 30.0, "mask": f"land_{year}.nc"}
+        given |= {"days": days.size, "first": days[0], "months": days.dt.month[::30]}
+        add(in_blocks(scaled, weights=random.random(days.size), random=random, **given), str(year))
+
+
+def test_only_the_used_part_of_a_users_module_counts(add, tmp_path, monkeypatch):
+    def from_module(text):
+        module = types.ModuleType("helpers")
+        module.__file__ = str(tmp_path / "helpers.py")
+        exec(text, vars(module))
+        monkeypatch.setitem(sys.modules, "helpers", module)
+        return in_blocks(lambda block: module.scale(block))
+
+    add(from_module("K = 0.5\ndef scale(block): return block * K"), "2019")
+    add(from_module("K = 0.5\ndef scale(block): return block * K\ndef other(): pass"), "2020")
+    with pytest.raises(gridshift.DestinationInUse, match="another way"):
+        add(from_module("K = 0.6\ndef scale(block): return block * K"), "2021")
 
 
 def test_files_of_0_5_0_get_more_periods_and_are_replaced(add, tmp_path):

@@ -31,6 +31,8 @@ except gridshift.DestinationInUse:
     print("another request")
 except gridshift.FunctionFailed as error:
     print("failed:", error)
+except gridshift.RequestRefused as error:
+    print("refused:", error)
 """
 LEVEL = "def level(): return {k}\n"
 AT_TOP = "import {0}\ndef f(): return {0}.level()"
@@ -139,7 +141,23 @@ HIDDEN_SETTINGS = {
         "del model._OWN['k']",
         "_OWN = {'k': 2}\ndef scale(): return _OWN.get('k', 3)",
     ),
+    "removed from a dict that the package empties": (
+        "del model.OWN['k']",
+        "OWN = {'k': 2}\ndef scale(): return OWN.get('k', 3)\ndef reset(): OWN.clear()",
+    ),
+    "private attribute": (
+        "model.config._k = 3",
+        "class Config: pass\nconfig = Config()\nconfig._k = 2\ndef scale(): return config._k",
+    ),
 }
+COMPILED_MODEL = """
+import ctypes
+def _variable(): return ctypes.c_int.in_dll(ctypes.CDLL(None), "optind")
+def set_scale(k): _variable().value = k
+def scale(): return _variable().value
+"""
+"""It keeps its setting in a variable of the C library."""
+AFTER_SETTING = "import model\nmodel.set_scale(3)\ndef f(): return {}\n"
 LAZY_MODEL = """
 import functools
 {flag}, _table = False, {{}}
@@ -299,13 +317,46 @@ def f():
     assert project.run(f"import gridshift{script}", python=SCIENCE) == "280.0"
 
 
-@pytest.mark.xfail(reason="only data is compared with a fresh import", raises=AssertionError)
 @pytest.mark.parametrize("case", HIDDEN_SETTINGS)
 def test_a_setting_that_is_out_of_sight_reaches_the_nodes(project, case):
     setting, model = HIDDEN_SETTINGS[case]
     script = f"import model\n{setting}\ndef f(): return model.scale()"
 
     assert project.run(script, {"site-packages/model.py": model}) == "3.0"
+
+
+def test_a_setting_in_compiled_code_refuses_the_function(project):
+    files = {"site-packages/model.py": COMPILED_MODEL}
+    outside, inside = map(
+        AFTER_SETTING.format, ["model.scale()", "model.set_scale(3) or model.scale()"]
+    )
+
+    assert "other numbers in a new process" in project.run(outside, files)
+    assert project.run(inside, files) == "3.0"
+
+
+@pytest.mark.xfail(reason="no sample has the year in which it counts", raises=AssertionError)
+def test_a_hidden_setting_that_counts_only_for_some_blocks_is_noticed(project):
+    year = "sys._getframe(1).f_locals['block'].time.dt.year[0]"
+    script = "import sys\n" + AFTER_SETTING.format(f"model.scale() if {year} == 2020 else 3")
+    answer = project.run(script, {"site-packages/model.py": COMPILED_MODEL})
+    assert answer == "3.0" or "other numbers" in answer
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        "import random\ndef scale(): return random.random()",
+        "import random\n_own = random.Random(1)\ndef scale(): return _own.random()",
+        "import functools, random\nscale = functools.cache(lambda: random.random())",
+        "import os\ndef scale(): return os.getpid()",
+    ],
+    ids=["each call", "with a seed", "once", "process id"],
+)
+def test_a_function_whose_numbers_vary_is_not_refused(project, model):
+    script = "import model\nmodel.scale()\ndef f(): return model.scale()"
+
+    assert all(map(float, project.run(script, {"site-packages/model.py": model}).split()))
 
 
 def test_nodes_with_another_version_of_a_package_do_not_run_the_function(project):

@@ -95,7 +95,7 @@ impl RequestFlags {
         }
         let is_method_unused = self.method != QuantileMethod::default() && !self.takes("method");
         operators.push(Operator::Write(Write {
-            outputs: vec![WriteOutput { input: operators.len() - 1, name: None, group: None }],
+            outputs: vec![WriteOutput { input: operators.len() - 1, ..WriteOutput::default() }],
             layout: self.layout,
             codec: self.codec,
             compact: self.compact,

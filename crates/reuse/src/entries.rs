@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
+use gridshift_plan::SubShuffle;
 use gridshift_shuffle::{Inputs, Outcome, Reuse, Task};
 use gridshift_storage::{
     Cache, CacheEntry, CacheKey, Manifest, RecentSince, Version, VersionDigest,
 };
 
-use crate::{ResultDescription, copier::ShardCopier, derive::Derivation};
+use crate::{
+    ResultDescription,
+    copier::ShardCopier,
+    derive::{CachedSource, Derivation},
+};
 
 /// How many entries are read at once. Each lists its files, which takes up to 100 kB.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
@@ -83,6 +88,29 @@ impl CachedEntries {
     /// The input versions of each result. With its key, they decide all that a result holds.
     pub fn digests(&self) -> Vec<VersionDigest> {
         self.entries().into_iter().map(|entry| entry.versions).collect()
+    }
+
+    /// The hash of the elements in the inputs of `wanted` that are `partly_filled` (ascending). That of
+    /// containing results covers their other elements too, and so comes with their keys (journal 934).
+    pub fn element_hashes(
+        &self,
+        wanted: &SubShuffle,
+        partly_filled: &[u32],
+    ) -> Option<(u64, Vec<CacheKey>)> {
+        let sources = match self {
+            Self::Same(entry) => return Some((entry.versions.partly_filled?.elements, Vec::new())),
+            Self::Containing(_) if partly_filled.is_empty() => return None,
+            Self::Containing(derivation) => &derivation.sources,
+        };
+        let (mut sum, mut keys) = (0_u64, Vec::new());
+        for CachedSource { entry, description, .. } in sources {
+            let mut common = wanted.common_inputs(&description.sub_shuffle)?;
+            if common.any(|(ours, _)| partly_filled.binary_search(&ours).is_ok()) {
+                sum = sum.wrapping_add(entry.versions.partly_filled?.elements);
+                keys.push(entry.key);
+            }
+        }
+        (keys.len() <= Manifest::MAX_HASHED_WITH).then_some((sum, keys))
     }
 
     /// Fails unless each of the attempt's `inputs` is what it was when the results were computed.

@@ -67,13 +67,8 @@ impl CacheRestore<'_> {
                 (Counts { planned: all, read: all, received: all, valid }, valid_by_period)
             }
         };
-        // The hash of a containing result also covers elements that are not used here.
-        let elements = match &entries {
-            CachedEntries::Same(entry) => {
-                entry.versions.partly_filled.map_or(0, |own| own.elements)
-            }
-            CachedEntries::Containing(_) => 0,
-        };
+        let (elements, hashed_with) =
+            entries.element_hashes(sub_shuffle, &inputs.partly_filled().await).unwrap_or_default();
         let partly_filled = inputs.record_partly_filled(&versions, elements).await;
         Ok(Manifest {
             sub_shuffle: sub_shuffle.index,
@@ -85,6 +80,7 @@ impl CacheRestore<'_> {
             costs: Costs { bytes_written: files.iter().map(|f| f.len).sum(), ..Costs::default() },
             versions: VersionDigest::of(&versions, attempt.recent_since)
                 .with_partly_filled(partly_filled),
+            hashed_with,
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             files,
         })

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridshift_plan::SubShuffle;
 use gridshift_runtime::Rpc;
 use gridshift_shuffle::{Outcome, RestoreRequest, ResultCache, Task, Worker};
 use gridshift_storage::{Cache, CacheKey, Manifest, Version};
 use tokio::sync::oneshot;
 
 use crate::{
+    ResultDescription,
     copier::ShardCopier,
     entries,
     restore::CacheRestore,
@@ -67,6 +69,17 @@ impl ResultCache for CacheService {
         let restore = CacheRestore { copier: ShardCopier::new(&self.cache, context), gang, dest };
         Box::pin(async move { restore.stage(inputs).await })
     }
+
+    fn sub_shuffle_of<'a>(
+        &'a self,
+        key: CacheKey,
+        task: &'a Task,
+    ) -> BoxFuture<'a, Option<SubShuffle>> {
+        Box::pin(async move {
+            let cached = ResultDescription::load(&self.cache, key).await.ok()??;
+            ResultDescription::of(task)?.overlap(&cached).map(|_| cached.sub_shuffle)
+        })
+    }
 }
 
 /// Fails if a message has changed and the protocol's version has not.
@@ -76,7 +89,6 @@ mod schemas {
     use gridshift_schema::{SchemaSnapshot, WireFormat};
 
     use super::*;
-    use crate::ResultDescription;
 
     #[test]
     fn messages() {

@@ -6,12 +6,52 @@
 //! ```
 //!
 //! Readers hash the elements that they use of such a chunk, and the manifest keeps the sum. If no
-//! other input has a new version, those chunks are read again and the sums are compared.
+//! other input has a new version, those chunks are read again and the sums are compared. A leader
+//! does the same before it commits, if the append comes while its sub-shuffle runs (journal 933).
 
+use std::ops::Add;
+
+use bytemuck::{Pod, Zeroable};
 use gridshift_grid::index::{length, product, unravel};
+use gridshift_storage::Version;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::Task;
+use crate::{Task, receipts::version_hash};
+
+/// What readers add up for the pieces of partly filled inputs. It is 0 for all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct PartlyFilledHashes {
+    /// The sum of the [`element_hash`]es.
+    pub elements: u64,
+    /// The sum of each piece's [`without_version`].
+    pub without_versions: u64,
+}
+
+impl PartlyFilledHashes {
+    /// Those of the input with this `number` and `version`, which `decoded` begins with.
+    pub fn of(task: &Task, number: u32, version: Version, decoded: &[u8]) -> Self {
+        let elements = element_hash(task, number, decoded);
+        Self { elements, without_versions: without_version(number, version) }
+    }
+}
+
+impl Add for PartlyFilledHashes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            elements: self.elements.wrapping_add(other.elements),
+            without_versions: self.without_versions.wrapping_add(other.without_versions),
+        }
+    }
+}
+
+/// What must be added to an input's [`version_hash`] to give that of an absent one.
+pub(crate) fn without_version(number: u32, version: Version) -> u64 {
+    version_hash(number, Version::ABSENT).wrapping_sub(version_hash(number, version))
+}
 
 /// A hash of the selected elements of the input with this `number`, which `decoded` begins with.
 pub(crate) fn element_hash(task: &Task, number: u32, decoded: &[u8]) -> u64 {

@@ -9,10 +9,10 @@ use std::ops::AddAssign;
 use gridshift_grid::Region;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::TileCounts;
-use gridshift_storage::{Costs, Counts, Manifest, RecentSince, Staged, Version, VersionDigest};
+use gridshift_storage::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
-use crate::Attempt;
+use crate::{Attempt, appends::PartlyFilledHashes};
 
 /// What a reader counted in a block. Summaries add up.
 #[derive(
@@ -34,9 +34,7 @@ pub(crate) struct ReadSummary {
     /// The sum of the [`version_hash`]s of its pieces. It changes if a piece is left out, is counted
     /// twice, or comes from another version of its input.
     pub version_hashes: u64,
-    /// The sum of the [`element_hash`](crate::appends::element_hash)es of its pieces, for those of
-    /// partly filled inputs.
-    pub element_hashes: u64,
+    pub partly_filled: PartlyFilledHashes,
 }
 
 impl AddAssign for ReadSummary {
@@ -44,7 +42,7 @@ impl AddAssign for ReadSummary {
         self.elements += other.elements;
         self.valid += other.valid;
         self.version_hashes = self.version_hashes.wrapping_add(other.version_hashes);
-        self.element_hashes = self.element_hashes.wrapping_add(other.element_hashes);
+        self.partly_filled = self.partly_filled + other.partly_filled;
     }
 }
 
@@ -93,7 +91,6 @@ pub(crate) enum Unsealed {
 pub(crate) struct Sealed {
     counts: Counts,
     valid_by_period: Vec<u64>,
-    versions: VersionDigest,
     files: Vec<Staged>,
 }
 
@@ -102,7 +99,6 @@ pub(crate) fn seal(
     sub_shuffle: &SubShuffle,
     receipts: Vec<Receipt>,
     versions: &[Version],
-    recent_since: RecentSince,
 ) -> Result<Sealed, Unsealed> {
     let (mut counts, mut valid_by_period, mut files) = (Counts::default(), Vec::new(), Vec::new());
     let mut receipts = receipts.into_iter();
@@ -144,13 +140,18 @@ pub(crate) fn seal(
     if let Some(extra) = receipts.next() {
         return Err(Unsealed::Receipts(extra.shard));
     }
-    let versions = VersionDigest::of(versions, recent_since);
-    Ok(Sealed { counts, valid_by_period, versions, files })
+    Ok(Sealed { counts, valid_by_period, files })
 }
 
 impl Sealed {
-    pub fn into_manifest(self, attempt: &Attempt, write_id: u64, costs: Costs) -> Manifest {
-        let Self { counts, valid_by_period, versions, files } = self;
+    pub fn into_manifest(
+        self,
+        attempt: &Attempt,
+        versions: VersionDigest,
+        write_id: u64,
+        costs: Costs,
+    ) -> Manifest {
+        let Self { counts, valid_by_period, files } = self;
         let SubShuffle { index, label, .. } = &attempt.task.sub_shuffle;
         let (sub_shuffle, label) = (*index, label.clone());
         Manifest {
@@ -162,6 +163,7 @@ impl Sealed {
             valid_by_period,
             costs,
             versions,
+            hashed_with: Vec::new(),
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             files,
         }
@@ -214,7 +216,7 @@ mod tests {
         let version_hashes = version_hashes.into_iter().fold(0, u64::wrapping_add);
         let receipt = |shard| Receipt {
             shard,
-            read: ReadSummary { elements: 6, valid: 5, version_hashes, element_hashes: 0 },
+            read: ReadSummary { elements: 6, valid: 5, version_hashes, ..ReadSummary::default() },
             received: 6,
             valid: vec![5],
             files: vec![Staged { key: format!("c/{shard}"), writer: 1, len: 24, checksum: 0 }],
@@ -225,7 +227,7 @@ mod tests {
     async fn seal_after(tamper: impl FnOnce(&mut Vec<Receipt>)) -> Result<Sealed, Unsealed> {
         let (sub_shuffle, mut receipts, versions) = intact().await;
         tamper(&mut receipts);
-        seal(&sub_shuffle, receipts, &versions, RecentSince::NEVER)
+        seal(&sub_shuffle, receipts, &versions)
     }
 
     #[tokio::test]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridshift_plan::SubShuffle;
 use gridshift_runtime::{Peer, Priority, Scope};
 use gridshift_storage::{CacheKey, Claim, Destination, Manifest, Version};
 use tokio::sync::watch;
@@ -31,6 +32,13 @@ pub trait ResultCache: Send + Sync {
         &'a self,
         request: RestoreRequest<'a>,
     ) -> BoxFuture<'a, Result<Manifest, Outcome>>;
+
+    /// The sub-shuffle of the result under `key`, if that can be read and has cells of `task`.
+    fn sub_shuffle_of<'a>(
+        &'a self,
+        key: CacheKey,
+        task: &'a Task,
+    ) -> BoxFuture<'a, Option<SubShuffle>>;
 }
 
 /// One node's part in an attempt that copies from the cache.

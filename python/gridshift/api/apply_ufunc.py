@@ -17,7 +17,7 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import Function, function, stored_type
-from gridshift.udf.trial import Trial
+from gridshift.udf.trial import Sample, Trial
 
 
 def apply_ufunc(
@@ -201,7 +201,9 @@ class _Call:
         } | dict(signature.sizes)
         dtypes = signature.dtypes and [signature.dtypes[number] for number in numbers]
         is_known = dtypes and all(dim in sizes for dims in new.values() for dim in dims)
-        tried = None if is_known and udf.memory_bytes else self._try(over, new, sizes)
+        sample, tried = self._sample(), None
+        if not is_known or not udf.memory_bytes:
+            tried = udf.try_on_sample(self._adapter(over, new, {}), sample)
         if not is_known:
             dtypes = dtypes or [dtype for dtype, _ in self._results_of(tried, new, sizes)]
             for dims, (_, shape) in zip(
@@ -219,24 +221,25 @@ class _Call:
         if not signature.dtypes:
             stored = [output["dtype"] for output, _ in outputs]
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=stored)
+        given = (
+            [arg for arg in self._args if not isinstance(arg, DataArray)],
+            dict(signature.kwargs),
+        )
         variables = user_functions.call(
             self._variables,
             outputs,
             over=over,
             whole=sorted(map(self._name, kept)),
-            code=udf.code(user_functions.located(adapter, lazy), tried),
+            code=udf.code(user_functions.located(adapter, lazy), given, sample, tried),
         )
         is_bare = not signature.keeps_attrs
         return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]
 
-    def _try(
-        self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
-    ) -> Trial:
-        sample = {
+    def _sample(self) -> Sample:
+        sizes = {
             self._name(dim): size if dim in self._core else 1 for dim, size in self._sizes.items()
         }
-        dtypes = [array.dtype for array in self._lazy]
-        return self._signature.udf.try_on_sample(self._adapter(over, new, {}), dtypes, sample)
+        return Sample([array.dtype.name for array in self._lazy], sizes)
 
     def _results_of(
         self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]

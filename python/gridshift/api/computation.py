@@ -291,9 +291,9 @@ class Computation(Schema):
         outputs = []
         for path, variable in self._written.items():
             group, _, name = path.rpartition("/")
-            outputs.append(
-                (variable.node, {"group": group, "name": name != variable.name and name})
-            )
+            fields = {"group": group, "name": name != variable.name and name}
+            dropped = sorted(variable.form.removed)
+            outputs.append((variable.node, {**fields, "drop_coordinates": dropped}))
         return outputs
 
     def _template(self) -> Any:

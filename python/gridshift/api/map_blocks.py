@@ -18,7 +18,7 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import function, stored_type
-from gridshift.udf.trial import Trial
+from gridshift.udf.trial import Sample, Trial
 
 _UNNAMED = "__array__"
 
@@ -138,23 +138,27 @@ class MapBlocks:
             outputs=list(new.items()),
             over=over,
         )
-        tried = None
+        sample, tried = self._sample(kept), None
         if self._udf.memory_bytes is None or self._udf.dtype is None:
-            sample = {
-                self._stored[str(dim)]: 1 if dim in kept and not self._is_time(dim) else size
-                for dim, size in self._sizes.items()
-            }
-            tried = self._udf.try_on_sample(adapter, [own.dtype for _, own in self._lazy], sample)
+            tried = self._udf.try_on_sample(adapter, sample)
         dtypes = [stored_type(own, self._udf.name) for own in self._types(arrays.values(), tried)]
         if self._udf.dtype is None:
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
+        given = [arg for arg in self._args if not isinstance(arg, Computation)], dict(self._kwargs)
         return user_functions.call(
             with_xarrays_chunks([variable for variable, _ in self._lazy], over),
             [self._output(name, dtype, kept) for name, dtype in zip(names, dtypes, strict=True)],
             over=over,
             needs_exact_blocks=True,
-            code=self._udf.code(user_functions.located(adapter, self._lazy), tried),
+            code=self._udf.code(user_functions.located(adapter, self._lazy), given, sample, tried),
         )
+
+    def _sample(self, kept: frozenset[Hashable]) -> Sample:
+        sizes = {
+            self._stored[str(dim)]: 1 if dim in kept and not self._is_time(dim) else size
+            for dim, size in self._sizes.items()
+        }
+        return Sample([own.dtype.name for _, own in self._lazy], sizes)
 
     def _types(self, templates: Iterable[xr.DataArray], tried: Trial | None) -> list[Any]:
         """The results' types. As in xarray, a template's type does not narrow what is returned."""

@@ -21,6 +21,7 @@ from gridshift.api.variable import Variable, as_operand
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import function, stored_type
+from gridshift.udf.trial import Sample
 
 _MAX_SAMPLE_GROUP = 100
 _MAX_SENT_LABELS = 25_000
@@ -69,11 +70,12 @@ def _reduced(
         adapters.reduce, func=udf.func, kwargs=kwargs, dims=list(sizes), over=over
     )
     dtype, tried = udf.dtype, None
+    lengths = {dim: size if dim in over else 1 for dim, size in sizes.items()}
+    if grouping := fields["grouping"]:
+        lengths[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
+    sample = Sample([template.dtype.name], lengths)
     if dtype is None or udf.memory_bytes is None:
-        sample = {dim: size if dim in over else 1 for dim, size in sizes.items()}
-        if grouping := fields["grouping"]:
-            sample[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
-        tried = udf.try_on_sample(adapter, [template.dtype], sample)
+        tried = udf.try_on_sample(adapter, sample)
         if dtype is None:
             dtype = tried.results[0][0] if tried.results else np.float64
             dtypes = [stored_type(dtype, udf.name)]
@@ -81,7 +83,7 @@ def _reduced(
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     if mean.form.bare:
         output["attributes"] = {}
-    code = udf.code(located(adapter, [(variable, template)]), tried)
+    code = udf.code(located(adapter, [(variable, template)]), dict(kwargs), sample, tried)
     call = {"over": over, "grouping": fields["grouping"], "code": code}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
     return replace(mean, node=node, is_boolean=output["dtype"] == "bool")

@@ -20,7 +20,9 @@ import xarray as xr
 from gridshift import engine
 from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
+from gridshift.escape import escape
 from gridshift.netcdf import identity, labels, numbers, trailer, writer
+from gridshift.netcdf.sources import Sources
 from gridshift.result.store import StoredResult, planned_objects
 
 _ACCESS_ACL = "system.posix_acl_access"
@@ -67,15 +69,14 @@ class NetCdfExport:
     def __enter__(self) -> Self:
         planned, _ = planned_objects(self._source, self._plan)
         files = self._files(dataset := self._open(planned))
-        time = writer.time_dim(dataset)
-        self._request = identity.of(self._source, self._plan, time, len(files))
+        self._request = identity.of(self._source, self._plan, dataset, len(files))
         self.replaces = [str(file) for file in files if file.exists() and not file.is_symlink()]
         self._check_are_not_read({str(file) for file in files if file.exists()})
         for file in files:
             self._check_may_replace(file)
         with contextlib.ExitStack() as exits:
             exits.enter_context(self._locked())
-            self._check_other_periods(set(files), identity.has_own_baseline(self._plan, time))
+            self._check_other_periods(set(files), str(writer.time_dim(dataset)))
             self._exits = exits.pop_all()
         return self
 
@@ -91,7 +92,7 @@ class NetCdfExport:
             folder.mkdir(0o700)
             for file, dataset in files.items():
                 writer.write(dataset, folder / file.name, is_compressed)
-                trailer.append(folder / file.name, self._request)
+                trailer.append(folder / file.name, self._request_of(dataset))
                 _copy_permissions(file, folder / file.name)
                 self._keep_private(folder / file.name)
                 _sync(folder / file.name)
@@ -110,6 +111,14 @@ class NetCdfExport:
         finally:
             shutil.rmtree(folder, ignore_errors=True)
         return list(map(str, files))
+
+    def _request_of(self, part: xr.Dataset) -> trailer.Request:
+        """What the file with this `part` of the result records."""
+        if self._request.method is None or (dates := identity.dates_of(part)) is None:
+            return self._request
+        is_whole_year = set(_PERIOD_FIELD.findall(self._path.name)) <= {"year"}
+        period = f"{dates[0].year}" if is_whole_year else f"{dates[0].year}-{dates[0].month}"
+        return self._request._replace(method=self._request.method._replace(period=period))
 
     def _keep_private(self, file: Path) -> None:
         """Closes `file` to other accounts if the nodes have closed `staging`.
@@ -157,9 +166,8 @@ class NetCdfExport:
             raise RequestRefused("a period may be part of a file's name, but not of its folder's")
         if not fields:
             return {self._path: dataset}
-        time = writer.time_dim(dataset)
-        dates = None if time is None else labels.decoded(dataset.variables[time]).to_index()
-        if not hasattr(dates, "year"):
+        time, dates = writer.time_dim(dataset), identity.dates_of(dataset)
+        if dates is None:
             raise RequestRefused(f"the result has no dates to put in {self._path.name}")
         steps = defaultdict(list)
         periods = zip(*(getattr(dates, field) for field in fields), strict=True)
@@ -202,42 +210,49 @@ class NetCdfExport:
                 '  Choose another name, or replace it: --overwrite, or in Python mode="w".'
             )
 
-    def _check_other_periods(self, files: set[Path], has_own_baseline: bool) -> None:
+    def _check_other_periods(self, files: set[Path], time: str) -> None:
         """Refuses to leave files of another result under the pattern, which would pass for its own.
 
         Removing those could cost decades of a user who only meant to correct a year.
         """
         ours, parts = self._request, _PERIOD_FIELD.split(self._path.name)[::2]
-        if not parts[1:]:
+        if not parts[1:] or ours.method is None:
             return
         pattern = re.compile(r"-?\d+".join(map(re.escape, parts)))
-        replaced = set(map(trailer.recorded_request, files))
+        replaced = {own.whole for own in map(trailer.recorded_request, files) if own}
+        has_own_baseline = identity.has_own_baseline(self._plan, time)
+        sources = Sources(self._source, ours.method.scans, time)
         for file in sorted(set(self._path.parent.iterdir()) - files):
             theirs = trailer.recorded_request(file) if pattern.fullmatch(file.name) else None
             if theirs is None:
                 continue
-            if theirs.methods is None and not self.warnings:
+            if theirs.method is None and not self.warnings:
                 self.warnings.append(
                     f"{self._path} has other periods, such as {file.name}, from Gridshift 0.5.0 or "
                     "older, which gave wrong answers to some requests. See in "
                     "docs/wrong-answers.md whether to write those again."
                 )
             # The same request lacks a period if its source has lost it, and a baseline moves then.
-            may_have_moved = has_own_baseline and (len(files) > 1 or theirs.methods != ours.methods)
+            is_alike = theirs.method and theirs.method.readings == ours.method.readings
+            may_have_moved = has_own_baseline and (len(files) > 1 or not is_alike)
             if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:
                 continue
-            if not identity.have_one_method(theirs, ours):
-                raise DestinationInUse(
-                    f"{self._path} has periods that were computed in another way, such as "
-                    f"{file.name}\n  Choose another name, or remove those. To mix them all the "
-                    "same, name each file in full."
-                )
-            if theirs in replaced:
+            if theirs.method and not identity.compute_the_same(theirs.method, ours.method):
+                raise self._other_periods("were computed in another way", file)
+            if theirs.method and (other := sources.other_than_in(theirs.method)):
+                raise self._other_periods(f"come from {escape(other)}, with other values", file)
+            if theirs.whole in replaced:
                 raise DestinationInUse(
                     f"{self._path} is not overwritten: the earlier result has periods that this "
                     f"one lacks, such as {file.name}\n"
                     "  Remove all its files. To keep those periods, remove only those to replace."
                 )
+
+    def _other_periods(self, problem: str, file: Path) -> DestinationInUse:
+        return DestinationInUse(
+            f"{self._path} has periods that {problem}, such as {file.name}\n  Choose another name, "
+            "or remove those. To mix them all the same, name each file in full."
+        )
 
     @contextlib.contextmanager
     def _locked(self) -> Iterator[None]:

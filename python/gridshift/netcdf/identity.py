@@ -1,4 +1,4 @@
-"""The hashes that tell whether two requests' files belong together (journals 244, 661, 871)."""
+"""The hashes that tell whether two requests' files belong together (journals 244, 661, 930)."""
 
 from __future__ import annotations
 
@@ -8,31 +8,114 @@ import re
 from collections.abc import Callable, Hashable
 from typing import Any
 
-from gridshift.netcdf import trailer
-from gridshift.udf.function import CODE_DIGITS
+import xarray as xr
+
+from gridshift.errors import RequestRefused
+from gridshift.netcdf import labels, trailer, writer
+from gridshift.result.store import StoredResult, planned_objects
+from gridshift.udf import method
 
 _Operator = dict[str, Any]
 _NOT_OF_THE_METHOD = ("source", "absent_chunks", "codec", "layout", "compact", "history_note")
 """The fields of operators that say where values come from, or how they are stored."""
+_MODEL_ATTRIBUTES = (
+    *("source_id", "model_id", "driving_source_id", "driving_model_id"),
+    *("experiment_id", "realization_index", "realization"),
+)
+"""What CMIP and CORDEX name a model and its run by."""
+_FIXED = "fixed"
+_MAX_OFFSET_YEARS = 100
+"""A number so close to a file's year may be a year that moves with it, as a window's start does."""
 
 
-def of(source: str, plan: str, time: Hashable, files: int) -> trailer.Request:
-    """The identity of `plan`, whose result is cut along `time` into so many `files`."""
-    operators = json.loads(plan)["operators"]
+def of(source: str, plan: str, result: xr.Dataset, files: int) -> trailer.Request:
+    """The identity of `plan`, whose `result` is cut into so many `files`. It has no period yet."""
+    recipe = _hash(source, _without_periods(plan, writer.time_dim(result)))
+    return trailer.Request(_hash(source, plan), recipe, _method_of(source, plan, result, files))
+
+
+def _method_of(source: str, plan: str, result: xr.Dataset, files: int) -> trailer.Method:
+    operators, time = json.loads(plan)["operators"], writer.time_dim(result)
     steps, times = [_step(own, time) for own in operators], _times(operators, time)
-    fixed = _method(steps, time, lambda step: True)
-    moving = _method(steps, time, lambda step: files > 1 or _of_inputs(step, times) != times[-1])
-    methods = (_hash("", fixed)[: trailer.METHOD_BYTES], _hash("", moving)[: trailer.METHOD_BYTES])
-    return trailer.Request(
-        _hash(source, plan), _hash(source, _without_periods(plan, time)), methods
+    dates = dates_of(result)
+    calendar = [0] if dates is None else _calendar(dates[0])
+
+    def moving(step: _Operator) -> Any:
+        if files > 1:
+            return _FIXED
+        if _of_inputs(step, times) == times[-1]:
+            return None
+        if dates is None or dates[0].year != dates[-1].year:
+            return _FIXED
+        return _part_of_year(source, operators, _inputs(step)[0], time, calendar[0]) or _FIXED
+
+    readings = [_method(steps, time, lambda step: _FIXED), _method(steps, time, moving)]
+    fingerprints = [own["code"]["fingerprint"] for own in operators if own["op"] == "function"]
+    numbers = [int(it) for own in fingerprints for it in own.split("-")[1:] if it.isdecimal()]
+    model = {key: str(result.attrs[key]) for key in _MODEL_ATTRIBUTES if key in result.attrs}
+    if model.get("experiment_id", "").endswith(("historical", "hist")):  # A scenario continues it.
+        del model["experiment_id"]
+    scans = (own for own in operators if own["op"] == "scan")
+    read = [(own.get("source") or source, own.get("variables", [])) for own in scans]
+    return trailer.Method(readings, numbers, calendar, model, read, "")
+
+
+def dates_of(result: xr.Dataset) -> Any:
+    """The labels of `result` along time, or None if they are no dates."""
+    time = writer.time_dim(result)
+    dates = None if time is None else labels.decoded(result.variables[time]).to_index()
+    return dates if hasattr(dates, "year") else None
+
+
+def _calendar(date: Any) -> list[int]:
+    if date != date:  # NaT
+        return [0]
+    february = _month_days(date.replace(month=2, day=1))
+    return [date.year, date.month, date.day, _month_days(date), february, 337 + february]
+
+
+def _month_days(date: Any) -> int:
+    """The days of the month of a `date` of pandas or of cftime."""
+    return int(getattr(date, "days_in_month", None) or date.daysinmonth)
+
+
+def compute_the_same(first: trailer.Method, second: trailer.Method) -> bool:
+    """Whether both differ only in what belongs to their periods."""
+    calendars = set(zip(first.calendar, second.calendar, strict=False))
+    years = first.calendar[0], second.calendar[0]
+
+    def moves_with_the_period(pair: tuple[int, int]) -> bool:
+        offsets = {number - year for number, year in zip(pair, years, strict=True)}
+        return pair in calendars or (len(offsets) == 1 and abs(min(offsets)) <= _MAX_OFFSET_YEARS)
+
+    pairs = zip(first.numbers, second.numbers, strict=False)
+    return (
+        any(map(str.__eq__, first.readings, second.readings))
+        and all(pair[0] == pair[1] or moves_with_the_period(pair) for pair in pairs)
+        and all(second.model.get(key, own) == own for key, own in first.model.items())
     )
 
 
-def have_one_method(first: trailer.Request, second: trailer.Request) -> bool:
-    """Whether both compute the same, as far as they record it."""
-    if first.methods is None or second.methods is None:
-        return True
-    return any(map(bytes.__eq__, first.methods, second.methods))
+def _part_of_year(
+    source: str, operators: list[_Operator], last: int, time: Hashable, year: int
+) -> Any:
+    """The months and the end days of the operator `last`, if at most a year that ends in `year`."""
+    needed = {last}
+    for at in range(last, -1, -1):
+        needed.update(_inputs(operators[at]) if at in needed else ())
+    places = {at: place for place, at in enumerate(sorted(needed))}
+    write = {"op": "write", "outputs": [{"input": last}], "layout": "rectilinear"}
+    part = [_with_inputs(own, places) for own in [*map(operators.__getitem__, places), write]]
+    try:
+        objects, _ = planned_objects(source, json.dumps({"version": 2, "operators": part}))
+    except RequestRefused:  # Not all that can be reduced can be stored.
+        return None
+    groups = map(xr.open_dataset, StoredResult.groups(objects).values())
+    dates: Any = next((own.indexes[time] for own in groups if time in own.indexes), None)
+    if not hasattr(dates, "year") or dates[-1].year != year or (dates[-1] - dates[0]).days > 366:
+        return None
+    months = sorted({*zip((dates.year - year).tolist(), dates.month.tolist(), strict=True)})
+    return months, dates[0].day, min(dates[-1].day, 28)
 
 
 def has_own_baseline(plan: str, time: Hashable) -> bool:
@@ -43,11 +126,11 @@ def has_own_baseline(plan: str, time: Hashable) -> bool:
     return any(_removes(step, time) and _of_inputs(step, times) == times[-1] for step in steps)
 
 
-def _method(steps: list[_Operator], time: Hashable, is_fixed: Callable[[_Operator], bool]) -> str:
+def _method(steps: list[_Operator], time: Hashable, baseline: Callable[[_Operator], Any]) -> str:
     """What `steps` compute, whatever their source, their chunks and the times they are run for.
 
-    The times of a baseline do count, if it `is_fixed`. One that is taken over a single file's own
-    times may be meant to move with them, or to stay, so a request has a method for either meaning.
+    The times of a `baseline` do count if it is `_FIXED`, and else only what it says of them. One in
+    a single file's own year may be meant to move with that, or to stay, so there are two readings.
     """
     with_times, without_times = list[str](), list[str]()
     for step in steps:
@@ -60,8 +143,9 @@ def _method(steps: list[_Operator], time: Hashable, is_fixed: Callable[[_Operato
             without_times.append(without_times[_inputs(step)[0]])
         elif step["op"] == "literal" and time in step["dims"]:
             without_times.append(_name({"dims": step["dims"]}, []))
-        elif _removes(step, time) and is_fixed(step):
-            without_times.append(_name(step | {"is_fixed": True}, with_times))
+        elif _removes(step, time) and (times := baseline(step)):
+            names = with_times if times is _FIXED else without_times
+            without_times.append(_name(step | {"baseline": times}, names))
         else:
             without_times.append(_name(step, without_times))
     return without_times[-1]
@@ -95,7 +179,7 @@ def _step(operator: _Operator, time: Hashable) -> _Operator:
     # Other attributes, such as a title, may name the year.
     step["attributes"] = (step.get("attributes") or {}).get("units")
     if step["op"] == "function":  # The rest of its fingerprint holds the labels of its arguments.
-        step["code"] = step["code"]["name"], step["code"]["fingerprint"][:CODE_DIGITS]
+        step["code"] = step["code"]["name"], step["code"]["fingerprint"][: method.DIGITS]
     if step["op"] == "aggregate":
         grouping = step.get("grouping") or {}
         step["grouping"] = grouping | {"dim": grouping.get("dim") or time}
@@ -147,7 +231,7 @@ def _mixes_periods(operator: _Operator, time: Hashable) -> bool:
     return operator["op"] not in ("scan", "literal", "select", "rechunk", "map", "pick", "write")
 
 
-def _with_inputs(operator: _Operator, names: list[str]) -> dict[str, Any]:
+def _with_inputs(operator: _Operator, names: list[str] | dict[int, int]) -> dict[str, Any]:
     """`operator` with these `names` in the place of its inputs' numbers."""
     named = dict(operator)
     if "input" in named:

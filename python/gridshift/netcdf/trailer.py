@@ -6,6 +6,7 @@ trailer is not copied into a file that is derived from the result (journal 147).
 
 from __future__ import annotations
 
+import json
 import os
 import struct
 import zlib
@@ -17,10 +18,27 @@ HASH_BYTES = 16
 _TRAILER = struct.Struct(f"<16s{HASH_BYTES}s{HASH_BYTES}sI")
 """The magic, two hashes of the `Request`, and the CRC-32 of all bytes before the trailer."""
 _METHOD_MAGIC = b"gridshift method"
-METHOD_BYTES = 8
-_METHOD = struct.Struct(f"<16s{METHOD_BYTES}s{METHOD_BYTES}s")
-"""Another magic and the request's methods. It precedes the trailer, except in files of 0.5.0."""
+_METHOD = struct.Struct("<16sQ")
+"""Another magic, and the length of the `Method` before it, as JSON. Files of 0.5.0 have neither."""
+_MAX_METHOD_BYTES = 16 << 20
 _READ_BYTES = 1 << 20
+
+
+class Method(NamedTuple):
+    """What a request computes, from any source and for any times."""
+
+    readings: list[str]
+    """A hash if its baselines are meant to stay, and one if they move with the period."""
+    numbers: list[int]
+    """What its functions are given, and may be meant to move with the period."""
+    calendar: list[int]
+    """The year, month and day of its first date, and the days of that month, February and year."""
+    model: dict[str, str]
+    """The attributes that name a model and its run."""
+    scans: list[tuple[str, list[str]]]
+    """Each source that it reads, with the variables."""
+    period: str
+    """The year, or the month, in which this file begins."""
 
 
 class Request(NamedTuple):
@@ -29,15 +47,15 @@ class Request(NamedTuple):
     whole: bytes
     recipe: bytes
     """Of the request without its choice of periods."""
-    methods: tuple[bytes, ...] | None
-    """Of what it computes, from any source and for any times, in two readings."""
+    method: Method | None
 
 
 def append(path: Path, request: Request) -> None:
     """Marks the finished file at `path` as the result of `request`."""
     with path.open("r+b") as file:
-        methods = _METHOD.pack(_METHOD_MAGIC, *request.methods or ())
-        length = file.seek(0, os.SEEK_END) + file.write(methods)
+        method = json.dumps(request.method).encode()
+        method += _METHOD.pack(_METHOD_MAGIC, len(method))
+        length = file.seek(0, os.SEEK_END) + file.write(method)
         file.write(_TRAILER.pack(_MAGIC, request.whole, request.recipe, _checksum(file, length)))
 
 
@@ -57,12 +75,16 @@ def _read(path: Path, is_checked: bool) -> Request | None:
             return None
         with path.open("rb") as file:
             file.seek(length - _METHOD.size)
-            method_magic, *methods = _METHOD.unpack(file.read(_METHOD.size))
+            method_magic, method_bytes = _METHOD.unpack(file.read(_METHOD.size))
             magic, whole, recipe, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
             is_own = magic == _MAGIC and (not is_checked or checksum == _checksum(file, length))
-            recorded = tuple(methods) if method_magic == _METHOD_MAGIC else None
-            return Request(whole, recipe, recorded) if is_own else None
-    except (OSError, struct.error):
+            method = None
+            if is_own and method_magic == _METHOD_MAGIC and method_bytes <= _MAX_METHOD_BYTES:
+                file.seek(length - _METHOD.size - method_bytes)
+                fields = json.loads(file.read(method_bytes))
+                method = Method(*fields) if fields else None
+            return Request(whole, recipe, method) if is_own else None
+    except (OSError, TypeError, ValueError, struct.error):
         return None
 
 

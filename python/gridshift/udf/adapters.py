@@ -21,6 +21,7 @@ import numpy as np
 
 Region = Mapping[str, slice]
 Dims = Sequence[str]
+GENERATORS = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
 
 
 def located(
@@ -73,6 +74,10 @@ def _set(made: contextlib.ExitStack, holder: Any, steps: Sequence[Any], value: A
         _set(made, _inner(holder, step), further, value)
     elif step is None:
         made.callback(holder.reset, holder.set(value))
+    elif isinstance(step, int):
+        cell = holder.__closure__[step]
+        made.callback(setattr, cell, "cell_contents", cell.cell_contents)
+        cell.cell_contents = value
     elif isinstance(step, str) and inspect.ismemberdescriptor(getattr(type(holder), step, None)):
         made.callback(object.__setattr__, holder, step, getattr(holder, step))
         object.__setattr__(holder, step, value)
@@ -101,6 +106,8 @@ def _remove(made: contextlib.ExitStack, holder: Any, key: Any) -> None:
 def _inner(holder: Any, step: Any) -> Any:
     if isinstance(step, tuple):
         return holder[step[0]]
+    if isinstance(step, int):
+        return holder.__closure__[step].cell_contents
     return getattr(holder, step) if step else holder.get()
 
 
@@ -330,13 +337,12 @@ def fresh(value: Any) -> Any:
         return {key: fresh(item) for key, item in value.items()}
     if kind is functools.partial:
         return kind(value.func, *fresh(value.args), **fresh(value.keywords))
-    generators = np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random
-    if kind is object or callable(value) or isinstance(value, generators):
+    if kind is object or callable(value) or isinstance(value, GENERATORS):
         return value
     # SciPy's distributions hold one.
     held = getattr(value, "random_state", None)
     try:
-        return copy.deepcopy(value, {id(held): held} if isinstance(held, generators) else {})
+        return copy.deepcopy(value, {id(held): held} if isinstance(held, GENERATORS) else {})
     except TypeError:  # It holds a module, for example.
         return value
 

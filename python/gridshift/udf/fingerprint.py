@@ -11,7 +11,6 @@ import contextlib
 import dis
 import functools
 import hashlib
-import inspect
 import linecache
 import os
 import pickle
@@ -71,8 +70,8 @@ class Fingerprint:
         self._own_by_name: dict[str, bool] = {}
         self._loaded_bytes = 0
         self._is_certain = True
-        walked = self._digest((sys.version_info[:2], value))
-        digest = self._digest((walked, [self._package(name) for name in sorted(self.imported)]))
+        self._walked = self._digest((str(sys.version_info[:2]), value))
+        digest = self._digest((self._walked, [*map(self._package, sorted(self.imported))]))
         self.hex = (digest if self._is_certain else os.urandom(len(digest))).hex()
 
     def _digest(self, value: Any) -> bytes:
@@ -237,15 +236,6 @@ def _loads_unnamed_code(code: CodeType, steps: list[dis.Instruction]) -> bool:
     return not _DYNAMIC_NAMES.isdisjoint(names) or any(
         member in used or names.issuperset(member) for member in _DYNAMIC_MEMBERS
     )
-
-
-def own_code(function: Any) -> list[CodeType]:
-    """The code of `function`, and the user's behind its decorators, its method or its class."""
-    inner = inspect.unwrap(function.pyfunc if isinstance(function, np.vectorize) else function)
-    behind = [inner, getattr(inner, "__func__", None), type(inner).__call__]
-    codes = [own.__code__ for own in behind if type(own) is FunctionType and own is not function]
-    outer = [function.__code__] if type(function) is FunctionType else []
-    return outer + [code for code in codes if not _is_in_installation(Path(code.co_filename))]
 
 
 def _is_sent(module: ModuleType) -> bool:

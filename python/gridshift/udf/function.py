@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import re
 import subprocess
 import sys
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -14,16 +15,14 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import pickling, trial
-from gridshift.udf.fingerprint import Fingerprint, own_code
+from gridshift.udf import comparison, pickling, trial
+from gridshift.udf.method import Method
 
 _SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
 _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
 _SHOWN_LINES = 20
-CODE_DIGITS = 16
-"""So many digits at the start of a plan's fingerprint depend on the function's own code alone."""
 
 
 @dataclass(frozen=True)
@@ -40,19 +39,14 @@ class Function:
 
     @property
     def name(self) -> str:
-        return str(getattr(self._named, "__name__", type(self._named).__name__))
+        named = getattr(self.func, "func", self.func)  # A partial has no name.
+        return str(getattr(named, "__name__", type(named).__name__))
 
-    @property
-    def _named(self) -> Any:
-        return getattr(self.func, "func", self.func)  # A partial has no name.
-
-    def try_on_sample(
-        self, adapter: Any, dtypes: Sequence[np.dtype[Any]], sizes: Mapping[str, int]
-    ) -> trial.Trial:
-        """Calls `adapter`, which holds this function, on random arguments of these `sizes`."""
+    def try_on_sample(self, adapter: Any, sample: trial.Sample) -> trial.Trial:
+        """Calls `adapter`, which holds this function, on random arguments."""
         pickled = pickling.dumps(adapter, self.name).text
         try:
-            return trial.run(pickled, [dtype.name for dtype in dtypes], sizes, self.timeout_s)
+            return trial.run(pickled, sample, self.timeout_s)
         except subprocess.TimeoutExpired:
             problem = f"took more than {self.timeout_s} s"
         except subprocess.CalledProcessError as error:
@@ -63,24 +57,45 @@ class Function:
             "  There is no trial if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
 
-    def code(self, adapter: Any, tried: trial.Trial | None) -> dict[str, Any]:
-        """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given."""
+    def code(
+        self, adapter: Any, given: Any, sample: trial.Sample, tried: trial.Trial | None
+    ) -> dict[str, Any]:
+        """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given.
+
+        `given` is what the user passes to the function, apart from lazy arrays.
+        """
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
             assert tried is not None
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
-        pickled = pickling.dumps(adapter, self.name)
-        of_code = Fingerprint(own_code(self._named)).hex[:CODE_DIGITS]
+        pickled = self._with_hidden_settings(adapter, sample)
+        method = Method((given, self.func, pickled.settings))
         return {
             "name": self.name,
-            "fingerprint": of_code + pickled.fingerprint,
+            "fingerprint": "-".join([method.hex + pickled.fingerprint, *map(str, method.numbers)]),
             "pickle": pickled.text,
             "python": sys.executable,
             "memory_bytes": memory_bytes,
             "bytes_per_element": bytes_per_element,
             "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
         }
+
+    def _with_hidden_settings(self, adapter: Any, sample: trial.Sample) -> pickling.Pickled:
+        """The pickle of `adapter`, with what it needs to give on the nodes what it gives here."""
+        pickled = pickling.dumps(adapter, self.name)
+        packages = comparison.may_hide_settings(pickled.packages)
+        if not packages or not comparison.differs(pickled.text, sample):
+            return pickled
+        with contextlib.suppress(RequestRefused):
+            pickled = pickling.dumps(adapter, self.name, sends_all_state=True)
+            if comparison.agrees(pickled.text, sample):
+                return pickled
+        raise RequestRefused(
+            f"the function {self.name} gives other numbers in a new process than in this one, and "
+            f"so would on the nodes\n  If you have made a setting in {' or '.join(packages)}, make "
+            "it inside the function. If you have edited a package, start Python again."
+        )
 
 
 def function(

@@ -35,13 +35,17 @@ _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
 class Pickled(NamedTuple):
     fingerprint: str
     text: str
+    packages: set[str]
+    """Those that the nodes import by name."""
+    settings: settings.Settings
 
 
-def dumps(adapter: Any, name: str) -> Pickled:
+def dumps(adapter: Any, name: str, sends_all_state: bool = False) -> Pickled:
     """The pickle of `adapter`, which holds the function `name`, with all that is not installed."""
     try:
         fingerprint = Fingerprint(adapter)
-        if any(made := settings.changed(packages.with_required(fingerprint.imported))):
+        made = settings.changed(packages.with_required(fingerprint.imported), sends_all_state)
+        if any(made):
             adapter = functools.partial(adapters.with_settings, adapter=adapter, **made._asdict())
             fingerprint = Fingerprint(adapter)
         # A lazily opened array goes with the values that were hashed, if there is room for them.
@@ -63,7 +67,7 @@ def dumps(adapter: Any, name: str) -> Pickled:
             f"and may take {_MAX_PICKLE_CHARS:,}\n"
             "  Pass large arrays as lazy arguments, or read them inside the function."
         )
-    return Pickled(fingerprint.hex, text)
+    return Pickled(fingerprint.hex, text, fingerprint.imported, made)
 
 
 def _text(adapter: Any, fingerprint: Fingerprint, replaced: Mapping[int, Any]) -> str:

@@ -4,7 +4,8 @@ A setting is a value in a loaded module that differs from what a fresh process f
 same imports. That process runs this file, so it must import nothing of Gridshift (journal 721).
 
 A value is named by its path: the module, and then each step from there. A step is the name of an
-attribute, a key in a tuple of one, or None for the value of a `ContextVar`.
+attribute, a key in a tuple of one, the number of a closure's cell, or None for the value of a
+`ContextVar`.
 """
 
 from __future__ import annotations
@@ -36,7 +37,7 @@ _CONTEXTS = {
     "sklearn": ("get_config", "config_context"),
 }
 """For settings that no global holds: what returns them, and the context manager that makes them."""
-_LEFT_OUT_PACKAGES = "IPython _pytest dask distributed fsspec llvmlite matplotlib numba pytest"
+LEFT_OUT_PACKAGES = "IPython _pytest dask distributed fsspec llvmlite matplotlib numba pytest"
 """Their settings say where and how this process runs, and may hold credentials."""
 _LEFT_OUT_NAME = re.compile(
     r"(?i)^__|^display|^format_options$|cache|memo(?!ry)|registry|_lock$|_pid$"
@@ -71,18 +72,24 @@ class _Found(NamedTuple):
     """Equal in two processes for equal data. For other objects it is their kind, after a `<`."""
 
 
-def changed(packages: Collection[str]) -> Settings:
-    """The settings of these `packages`. Raises `SubprocessError` if the defaults cannot be had."""
-    wanted = set(packages).difference(_LEFT_OUT_PACKAGES.split())
+def changed(packages: Collection[str], takes_all: bool = False) -> Settings:
+    """The settings of these `packages`. Raises `SubprocessError` if the defaults cannot be had.
+
+    With `takes_all` any changed data counts, even in closures and private attributes. That may be a
+    package's own half-done work, so the caller must try the function with it (journal 932).
+    """
+    wanted = set(packages).difference(LEFT_OUT_PACKAGES.split())
     # A module that defines a value comes before those that import it.
     names = [name for name in list(sys.modules) if name.partition(".")[0] in wanted]
     names = [name for name in names if not name.startswith("numpy.f2py")]  # It notes the time.
     if not names:
         return Settings([], [], [])
-    found, fresh = _state(names), (tuple(sorted(names)), tuple(sys.path))
+    found, fresh = _state(names, takes_all), (tuple(sorted(names)), tuple(sys.path), takes_all)
     defaults = _defaults(*fresh)
-    paths = [path for path in found if _is_setting(path, found[path], defaults)]
+    counts = _is_changed if takes_all else _is_setting
+    paths = [path for path in found if counts(path, found[path], defaults)]
     removed = [path for path in defaults if _was_removed(path, found)]
+    removed = [path for path in removed if takes_all or not _may_be_worked_off(*path[:2])]
     # What two fresh processes disagree about, such as the time of the import, is no setting.
     again = _defaults(*fresh, delay_s=1) if paths or removed else {}
     paths = [path for path in paths if again.get(path) == defaults.get(path)]
@@ -101,18 +108,19 @@ def changed(packages: Collection[str]) -> Settings:
 
 
 def _was_removed(path: Path, found: dict[Path, _Found]) -> bool:
-    """Whether `path` names an item that a public dict no longer has."""
-    if not isinstance(path[-1], tuple) or path[1].startswith("_") or path[:-1] not in found:
+    """Whether `path` names an item that a dict no longer has."""
+    if not isinstance(path[-1], tuple) or path[:-1] not in found:
         return False
     holder = found[path[:-1]].value
-    is_gone = issubclass(type(holder), dict) and not dict.__contains__(holder, path[-1][0])
-    # A package may work off such a dict as it starts up, which the nodes have yet to do.
-    return is_gone and not _may_remove_from(path[0], path[1])
+    return issubclass(type(holder), dict) and not dict.__contains__(holder, path[-1][0])
 
 
-def _may_remove_from(module: str, name: str) -> bool:
-    """Whether a function of `module` that is no setter names the global, and removes any item."""
-    return any(
+def _may_be_worked_off(module: str, name: str) -> bool:
+    """Whether the global is private, or a function that is no setter names it and removes any item.
+
+    A package may empty such a dict as it starts up, which the nodes have yet to do.
+    """
+    return name.startswith("_") or any(
         name in code.co_names
         and not _SETTER_NAME.match(code.co_name)
         and any(kind == "DELETE_SUBSCR" or own in _REMOVERS for kind, own in _steps(code))
@@ -123,6 +131,13 @@ def _may_remove_from(module: str, name: str) -> bool:
 def _is_ready_flag(path: Path, value: Any) -> bool:
     is_named_so = value is True and len(path) == 2 and _READY_NAME.search(path[1])
     return bool(is_named_so) and any(_assigning(path[0], path[1]))
+
+
+def _is_changed(path: Path, found: _Found, defaults: dict[Path, str]) -> bool:
+    """Whether the value is a setting, or any data that a fresh process has otherwise."""
+    is_other_data = not found.text.startswith("<") and found.text != defaults.get(path)
+    has_a_place = path in defaults or defaults.get(path[:-1]) == "<dict"
+    return (is_other_data and has_a_place and path[1] != "()") or _is_setting(path, found, defaults)
 
 
 def _is_setting(path: Path, found: _Found, defaults: dict[Path, str]) -> bool:
@@ -225,7 +240,7 @@ def _steps(code: CodeType) -> list[tuple[str, Any]]:
     return [(step.opname, step.argval) for step in dis.get_instructions(code)]
 
 
-def _state(names: Collection[str]) -> dict[Path, _Found]:
+def _state(names: Collection[str], takes_all: bool) -> dict[Path, _Found]:
     """All that could be a setting in the modules with these `names`."""
     found: dict[Path, _Found] = {}
 
@@ -235,7 +250,7 @@ def _state(names: Collection[str]) -> dict[Path, _Found]:
             kind = f"{getattr(value, '__module__', '')} {getattr(value, '__qualname__', '')}"
         found[path] = _Found(holder, value, text or f"<{kind}{_checksum(value)}")
         if not text and len(path) <= _MAX_DEPTH:
-            for step, inner in _parts(path, value):
+            for step, inner in _parts(path, value, takes_all):
                 visit((*path, step), value, inner)
 
     for name in names:
@@ -249,7 +264,7 @@ def _state(names: Collection[str]) -> dict[Path, _Found]:
     return found
 
 
-def _parts(path: Path, value: Any) -> Iterator[tuple[Any, Any]]:
+def _parts(path: Path, value: Any, takes_all: bool) -> Iterator[tuple[Any, Any]]:
     """Each step from `value` that may lead to a setting, with what it leads to."""
     kind = type(value)
     if kind is ContextVar:
@@ -259,9 +274,13 @@ def _parts(path: Path, value: Any) -> Iterator[tuple[Any, Any]]:
         for key, item in list(dict.items(value)) if dict.__len__(value) <= _MAX_ITEMS else ():
             if type(key) in _SCALARS and not _LEFT_OUT_NAME.search(str(key)):
                 yield (key,), item
+    elif kind is FunctionType and takes_all:
+        for number, cell in enumerate(value.__closure__ or ()):
+            with contextlib.suppress(ValueError):  # The variable has no value yet.
+                yield number, cell.cell_contents
     elif _is_at_home(path, value):
         for key, item in _attributes(value).items():
-            if not str(key).startswith("_") and not _LEFT_OUT_NAME.search(str(key)):
+            if (takes_all or not str(key).startswith("_")) and not _LEFT_OUT_NAME.search(str(key)):
                 yield key, item
 
 
@@ -329,12 +348,12 @@ def _checksum(value: Any) -> str:
 
 @functools.lru_cache(maxsize=4)
 def _defaults(
-    names: tuple[str, ...], search_path: tuple[str, ...], delay_s: int = 0
+    names: tuple[str, ...], search_path: tuple[str, ...], takes_all: bool, delay_s: int = 0
 ) -> dict[Path, str]:
     """The text of each value that a fresh process has in these modules."""
     time.sleep(delay_s)
     with TemporaryFile() as exchange:
-        pickle.dump((names, search_path), exchange)
+        pickle.dump((names, search_path, takes_all), exchange)
         exchange.seek(0)
         command = [sys.executable, "-P", __file__, str(exchange.fileno())]
         quiet: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
@@ -348,12 +367,13 @@ def _defaults(
 
 def _main() -> None:
     with os.fdopen(int(sys.argv[1]), "r+b") as exchange:
-        names, sys.path[:] = pickle.load(exchange)
+        names, sys.path[:], takes_all = pickle.load(exchange)
         for name in names:
             with contextlib.suppress(Exception, SystemExit):
                 importlib.import_module(name)
         exchange.seek(0)
-        pickle.dump({path: found.text for path, found in _state(names).items()}, exchange)
+        state = _state(names, takes_all)
+        pickle.dump({path: found.text for path, found in state.items()}, exchange)
 
 
 if __name__ == "__main__":

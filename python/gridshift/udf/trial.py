@@ -22,7 +22,7 @@ import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _MAX_SAMPLE_ELEMENTS = 1 << 22
 _MAX_MEMORY_BYTES = 8 << 30
@@ -31,6 +31,25 @@ _ENVIRONMENT = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 """What a node sets for its children, as far as it changes their memory."""
+_RANGES = ((1, 100, 0), (230, 320, 0), (-2, 2, 0), (0, 30, 0.2))
+"""The least and the greatest value of each set of observed arguments, and the share of its gaps."""
+_MAX_OBSERVED_ELEMENTS = 1 << 12
+
+Observed = list[list[list[float] | None]]
+"""For each set of arguments, some values from each call. None for a call that raised."""
+
+
+class Sample(NamedTuple):
+    """The type of each argument, and the length of each dimension."""
+
+    dtypes: Sequence[str]
+    sizes: Mapping[str, int]
+
+    def limited(self) -> Sample:
+        sizes = dict(self.sizes)
+        while math.prod(sizes.values()) > _MAX_SAMPLE_ELEMENTS:
+            sizes[max(sizes, key=sizes.__getitem__)] //= 2
+        return Sample(self.dtypes, sizes)
 
 
 class Trial(NamedTuple):
@@ -41,19 +60,28 @@ class Trial(NamedTuple):
     error: str
 
 
-def run(pickled: str, dtypes: Sequence[str], sizes: Mapping[str, int], timeout_s: float) -> Trial:
-    """Calls an adapter with arguments of these `dtypes`. Raises `SubprocessError` if it cannot."""
-    sizes = dict(sizes)
-    while math.prod(sizes.values()) > _MAX_SAMPLE_ELEMENTS:
-        sizes[max(sizes, key=sizes.__getitem__)] //= 2
+def run(pickled: str, sample: Sample, timeout_s: float) -> Trial:
+    """Calls an adapter on a `sample`. Raises `SubprocessError` if it cannot."""
+    return Trial(*_in_new_process([pickled, sample, None], timeout_s, _ENVIRONMENT))
+
+
+def observe_in_new_process(
+    pickled: str, sample: Sample, repeats: int, timeout_s: float, is_as_on_a_node: bool = True
+) -> Observed:
+    """Like `observe`. Raises `SubprocessError` if it cannot."""
+    environment = _ENVIRONMENT if is_as_on_a_node else {}
+    return _in_new_process([pickled, sample, repeats], timeout_s, environment)
+
+
+def _in_new_process(request: list[Any], timeout_s: float, environment: dict[str, str]) -> list[Any]:
     # Files, because the workers of a pool that the function keeps would hold pipes open.
     with TemporaryFile("w+") as exchange, TemporaryFile("w+", errors="replace") as output:
-        json.dump([pickled, dtypes, sizes], exchange)
+        json.dump(request, exchange)
         exchange.seek(0)
         command = [sys.executable, "-P", "-X", "faulthandler", __file__, str(exchange.fileno())]
         with subprocess.Popen(
             command,
-            env=os.environ | _ENVIRONMENT,
+            env=os.environ | environment,
             stdin=subprocess.PIPE,
             stdout=output,
             stderr=output,
@@ -69,17 +97,49 @@ def run(pickled: str, dtypes: Sequence[str], sizes: Mapping[str, int], timeout_s
         output.seek(0)
         if status or not (report := exchange.read()):
             raise subprocess.CalledProcessError(status, command, stderr=output.read())
-    return Trial(*json.loads(report))
+    return list(json.loads(report))
 
 
-def _try(pickled: str, dtypes: Sequence[str], sizes: Mapping[str, int]) -> Trial:
+def observe(pickled: str, sample: Sample, repeats: int) -> Observed:
+    """Calls an adapter so many times on each of a few sets of arguments, which never change."""
     import numpy as np
 
-    adapter = pickle.loads(pickle.loads(zlib.decompress(base64.b64decode(pickled)))[-1])
+    adapter, (dtypes, sizes) = _load(pickled), sample.limited()
+    random, shape = np.random.default_rng(0), list(sizes.values())
+
+    def call(arguments: list[Any]) -> list[float] | None:
+        try:
+            returned = adapter([own.copy() for own in arguments], _region(sizes))
+            values = np.concatenate([np.ravel(own).astype("f8") for own in returned])
+        except Exception:
+            return None
+        return list(values[:: 1 + values.size // _MAX_OBSERVED_ELEMENTS].tolist())
+
+    observed = []
+    for low, high, gaps in _RANGES:
+        arguments = [random.uniform(low, high, shape).astype(dtype) for dtype in dtypes]
+        for own in (own for own in arguments if own.dtype.kind == "f"):
+            own[random.random(shape) < gaps] = np.nan
+        observed.append([call(arguments) for _ in range(repeats)])
+    return observed
+
+
+def _load(pickled: str) -> Any:
+    return pickle.loads(pickle.loads(zlib.decompress(base64.b64decode(pickled)))[-1])
+
+
+def _region(sizes: Mapping[str, int]) -> dict[str, slice]:
+    return {dim: slice(0, size) for dim, size in sizes.items()}
+
+
+def _try(pickled: str, wanted: Sample) -> Trial:
+    import numpy as np
+
+    adapter, (dtypes, sizes) = _load(pickled), wanted.limited()
     random, results, error = np.random.default_rng(0), None, ""
     sample = [random.uniform(1, 100, list(sizes.values())).astype(dtype) for dtype in dtypes]
     try:
-        returned = adapter(sample, {dim: slice(0, size) for dim, size in sizes.items()})
+        returned = adapter(sample, _region(sizes))
         results = [(result.dtype.name, list(result.shape)) for result in returned]
     except Exception as raised:
         error = f"{type(raised).__name__}: {raised}"
@@ -97,10 +157,14 @@ def _peak_memory_bytes() -> int:
     return (kib["Data"] + kib["Peak"] - kib["Size"]) << 10
 
 
+def forbid_core_files() -> None:
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
 def _main() -> None:
     with contextlib.suppress(ValueError):  # The limit is lower already.
         resource.setrlimit(resource.RLIMIT_DATA, (_MAX_MEMORY_BYTES, _MAX_MEMORY_BYTES))
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    forbid_core_files()
     # If the client is killed its pipe closes, and SIGIO then ends this process group.
     lifeline, own_id = os.dup(0), os.getpid()
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
@@ -108,10 +172,11 @@ def _main() -> None:
         fcntl.fcntl(lifeline, fcntl.F_SETOWN, -own_id)
         fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
     with os.fdopen(int(sys.argv[1]), "r+") as exchange:
-        request = json.load(exchange)
+        pickled, fields, repeats = json.load(exchange)
         exchange.seek(0)
         exchange.truncate()
-        tried = _try(*request)
+        sample = Sample(*fields)
+        tried = observe(pickled, sample, repeats) if repeats else _try(pickled, sample)
         if os.getpid() == own_id:  # A process that the function has forked may return too.
             json.dump(tried, exchange)
 

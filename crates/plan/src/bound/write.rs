@@ -77,6 +77,8 @@ pub(crate) struct BoundResult {
     pub arrays: Vec<Written>,
     pub groups: BTreeMap<String, GroupLabels>,
     pub views: BTreeMap<String, GroupView>,
+    /// The coordinates that each group leaves out.
+    pub dropped: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// An array on its way into a group, with the index of its entry in [`Write::outputs`].
@@ -135,7 +137,22 @@ pub(super) fn bind(
             advice,
         ));
     }
-    Ok(BoundResult { arrays, groups, views })
+    Ok(BoundResult { arrays, groups, views, dropped: dropped_by_group(graph, write, &placed) })
+}
+
+/// The coordinates that all arrays of each group drop, and that are no dimension of any.
+fn dropped_by_group(
+    graph: &Graph,
+    write: &Write,
+    placed: &[Placed],
+) -> BTreeMap<String, BTreeSet<String>> {
+    let mut dropped = BTreeMap::new();
+    for Placed { group, output, array } in placed {
+        let (own, axes) = (&write.outputs[*output].drop_coordinates, &graph.nodes[array.node].axes);
+        let common = dropped.entry(group.clone()).or_insert_with(|| own.clone());
+        common.retain(|name| own.contains(name) && axes.iter().all(|axis| axis.dim != *name));
+    }
+    dropped
 }
 
 /// Refuses a name that could not be a node of a Zarr hierarchy.

@@ -1,7 +1,7 @@
 //! The operators of a [`LogicalPlan`](super::LogicalPlan). Their fields are its JSON format, which
 //! `docs/reference.md` describes. An unknown field is refused, never ignored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
 use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
@@ -387,7 +387,7 @@ pub struct Write {
 }
 
 /// The arrays of one operator that a [`Write`] stores.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WriteOutput {
     /// The operator.
@@ -399,4 +399,8 @@ pub struct WriteOutput {
     /// dimension there. Each of them then gets a group that is named after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,
+    /// Coordinates that the arrays do not have. A dimension keeps its labels, and a group keeps what
+    /// any of its outputs has.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub drop_coordinates: BTreeSet<String>,
 }

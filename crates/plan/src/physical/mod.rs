@@ -60,6 +60,7 @@ pub struct PhysicalPlan {
     rechecked: Vec<BTreeSet<usize>>,
     groups: BTreeMap<String, GroupLabels>,
     views: BTreeMap<String, GroupView>,
+    dropped: BTreeMap<String, BTreeSet<String>>,
     derivations: Vec<Derivation>,
     history: String,
     warnings: BTreeSet<String>,
@@ -114,6 +115,7 @@ impl PhysicalPlan {
             firsts,
             groups: result.groups,
             views: result.views,
+            dropped: result.dropped,
             derivations: graph.derivations,
             warnings: graph.warnings,
         })
@@ -137,6 +139,11 @@ impl PhysicalPlan {
     /// The view of a named Zarr `group`, if its labels have gaps or lie in another source.
     pub fn view_of(&self, group: &str) -> Option<&GroupView> {
         self.views.get(group)
+    }
+
+    /// The coordinates that a named Zarr `group` leaves out.
+    pub fn dropped_coordinates(&self, group: &str) -> &BTreeSet<String> {
+        &self.dropped[group]
     }
 
     /// Where the attributes of the result's arrays come from.

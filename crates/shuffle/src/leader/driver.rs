@@ -6,7 +6,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{LongPolls, NodeId, Peer, Priority, Scope};
-use gridshift_storage::{Claim, Committed, Destination, Manifest, Slot, Version};
+use gridshift_storage::{Claim, Committed, Destination, Manifest, Slot, Version, VersionDigest};
 use gridshift_timing::Activity;
 use parking_lot::Mutex;
 use tokio::{
@@ -17,6 +17,7 @@ use tokio::{
 use super::{
     LeaderStatus, Outcome, Progress,
     inputs::Inputs,
+    partly_filled::{hashes_of, without},
     state::{Leader, LeaderAction, ShardSize},
 };
 use crate::{
@@ -275,8 +276,11 @@ impl LeaderDriver {
         self.start_state_machine().await;
         let first_look = OnceLock::new();
         let computing = async {
-            let (receipts, versions) = self.shuffle(inputs, actions, &first_look).await?;
-            Ok((self.seal(inputs, receipts, versions.clone()).await?, versions))
+            let (mut receipts, mut versions, appended) =
+                self.shuffle(inputs, actions, &first_look).await?;
+            let read_again =
+                Box::pin(inputs.adopt_append(&mut receipts, &mut versions, appended)).await?;
+            Ok((self.seal(inputs, receipts, &versions, &read_again).await?, versions))
         };
         match (computing.await, first_look.get()) {
             (Err(outcome), Some(listed)) => {
@@ -348,13 +352,14 @@ impl LeaderDriver {
     }
 
     /// Waits for every receipt. It looks up the inputs' versions as reading starts, and checks that
-    /// they are unchanged as it ends. Returns them as readers must have seen them.
+    /// they are unchanged as it ends. Returns them as readers must have seen them, and what
+    /// [`Inputs::check`] says of an append.
     async fn shuffle(
         &self,
         inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
         first_look: &OnceLock<Vec<Version>>,
-    ) -> Result<(Vec<Receipt>, Vec<Version>), Outcome> {
+    ) -> Result<(Vec<Receipt>, Vec<Version>, Option<Outcome>), Outcome> {
         let looking_up = inputs.listed().err_into().inspect_ok(|versions| {
             first_look.get_or_init(|| versions.clone());
             self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));
@@ -380,10 +385,10 @@ impl LeaderDriver {
                 inputs.check(&versions).await?;
             }
             checked?;
-            inputs.check(&versions).await?;
-            Ok(inputs.with_contents(versions).await?)
+            let appended = inputs.check(&versions).await?;
+            Ok((inputs.with_contents(versions).await?, appended))
         };
-        try_join(unchanged, staged).map_ok(|(versions, receipts)| (receipts, versions)).await
+        try_join(unchanged, staged).map_ok(|(seen, receipts)| (receipts, seen.0, seen.1)).await
     }
 
     /// Fails if a chunk that an earlier stage read has changed since. This runs between the two looks
@@ -400,7 +405,7 @@ impl LeaderDriver {
             let earlier = self.scope.blocking(make).await;
             let dest = Destination::new(host.store(dest)?, dest.clone());
             let manifest = dest.manifest(claim, index).await?;
-            inputs.of_upstream(&earlier)?.check_committed(&manifest.summary()).await
+            inputs.of_other(&earlier)?.check_committed(&manifest.summary()).await
         };
         let checks = stream::iter(plan.physical.rechecked_by(&task.sub_shuffle)).map(check);
         checks.buffered(CONCURRENT_UPSTREAM_CHECKS).try_collect().await
@@ -423,20 +428,19 @@ impl LeaderDriver {
         })
     }
 
-    /// Checks the receipts against the plan, and makes the manifest.
+    /// Checks the receipts against the plan, and makes the manifest. They lack the versions of `read_again`.
     async fn seal(
         &self,
         inputs: &Inputs<'_>,
         receipts: Vec<Receipt>,
-        versions: Vec<Version>,
+        versions: &[Version],
+        read_again: &[u32],
     ) -> Result<Manifest, Outcome> {
-        let elements =
-            receipts.iter().map(|own| own.read.element_hashes).fold(0, u64::wrapping_add);
-        let partly_filled = inputs.record_partly_filled(&versions, elements).await;
-        let attempt = self.attempt.clone();
-        let sealing = self.scope.blocking(move || {
-            seal(&attempt.task.sub_shuffle, receipts, &versions, attempt.recent_since)
-        });
+        let elements = hashes_of(&receipts).elements;
+        let partly_filled = inputs.record_partly_filled(versions, elements).await;
+        let (attempt, as_read) = (self.attempt.clone(), without(versions.to_vec(), read_again));
+        let sealing =
+            self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, &as_read));
         let sealed = sealing.await.map_err(|unsealed| {
             let label = &self.attempt.task.sub_shuffle.label;
             let kind = match unsealed {
@@ -453,8 +457,9 @@ impl LeaderDriver {
             Outcome::Failed(Failure::new(kind, format!("{label} was not committed: {unsealed}{advice}")))
         })?;
         let write_id = self.scope.host().random();
-        let manifest = sealed.into_manifest(&self.attempt, write_id, self.progress().costs);
-        Ok(Manifest { versions: manifest.versions.with_partly_filled(partly_filled), ..manifest })
+        let digest = VersionDigest::of(versions, self.attempt.recent_since);
+        let digest = digest.with_partly_filled(partly_filled);
+        Ok(sealed.into_manifest(&self.attempt, digest, write_id, self.progress().costs))
     }
 
     /// Commits `manifest`, and meanwhile completes the cache's entry. The entry is made from this

@@ -61,8 +61,8 @@ impl<'a> Inputs<'a> {
         Ok(Self { source, task, worker, scope, recent_since, priority })
     }
 
-    /// The inputs of `task`, which is upstream of the attempt's own.
-    pub(super) fn of_upstream(&self, task: &'a Task) -> Result<Self> {
+    /// The inputs of another `task` than the attempt's own.
+    pub(super) fn of_other(&self, task: &'a Task) -> Result<Self> {
         Ok(Self { source: self.worker.open_source(task, self.recent_since)?, task, ..*self })
     }
 
@@ -186,7 +186,7 @@ impl<'a> Inputs<'a> {
             return Ok(());
         }
         let now = self.versions_as_in(&versions).await?;
-        if !versions.matches(&now) && !Box::pin(self.were_only_appended_to(&versions)).await? {
+        if !versions.matches(&now) && !Box::pin(self.were_only_appended_to(manifest)).await? {
             let since = format!("{label} was committed");
             return Err(self.changed(versions.only_change(&now), &since, advice));
         }
@@ -244,14 +244,18 @@ impl<'a> Inputs<'a> {
         Ok(())
     }
 
-    /// Fails, naming a chunk, unless all inputs are still listed with these `versions`.
-    pub(super) async fn check(&self, versions: &[Version]) -> Result<(), Outcome> {
+    /// Fails, naming a chunk, unless all inputs are still listed with these `versions`. If the change
+    /// looks like an append it returns that failure, for the case that it is more.
+    pub(super) async fn check(&self, versions: &[Version]) -> Result<Option<Outcome>, Outcome> {
         let advice = "Run the same command again once the source is at rest.";
         let now = self.listed().await?;
-        match (0..now.len()).find(|&input| versions.get(input) != Some(&now[input])) {
-            None => Ok(()),
-            input => Err(self.changed(input, "the job began", advice)),
+        let input = (0..now.len()).find(|&input| versions.get(input) != Some(&now[input]));
+        if input.is_none() {
+            return Ok(None);
         }
+        let changed = self.changed(input, "the job began", advice);
+        let is_append = Box::pin(self.look_appended_to(versions, now)).await?;
+        if is_append { Ok(Some(changed)) } else { Err(changed) }
     }
 
     /// Returns once an input is missing, or no longer as it was `listed`, so that a long read does not

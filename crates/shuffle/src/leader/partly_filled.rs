@@ -1,15 +1,19 @@
 //! What a leader does about [partly filled inputs](crate::appends), which an append rewrites.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Add, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::read_chunks;
-use gridshift_storage::{PartlyFilled, Version, VersionDigest};
+use gridshift_storage::{ManifestSummary, PartlyFilled, Version};
 use tokio::time::timeout;
 
 use super::{Inputs, Outcome};
-use crate::appends::element_hash;
+use crate::{
+    Task,
+    appends::{PartlyFilledHashes, element_hash, without_version},
+    receipts::Receipt,
+};
 
 /// How long a node waits for the memory to read one input again, before another node is asked.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(30);
@@ -20,6 +24,11 @@ pub(super) fn without(mut versions: Vec<Version>, left_out: &[u32]) -> Vec<Versi
         versions[input as usize] = Version::ABSENT;
     }
     versions
+}
+
+/// The sum of the hashes in all `receipts`.
+pub(super) fn hashes_of(receipts: &[Receipt]) -> PartlyFilledHashes {
+    receipts.iter().map(|own| own.read.partly_filled).fold(PartlyFilledHashes::default(), Add::add)
 }
 
 impl Inputs<'_> {
@@ -37,17 +46,78 @@ impl Inputs<'_> {
         Some(PartlyFilled { other_versions: Version::digest(&others), elements })
     }
 
-    /// Whether only partly filled inputs have changed since `digest` was taken, and none in what was
+    /// Whether only partly filled inputs have changed since `manifest` was made, and none in what was
     /// used of it.
     pub(super) async fn were_only_appended_to(
         &self,
-        digest: &VersionDigest,
+        manifest: &ManifestSummary,
     ) -> Result<bool, Outcome> {
+        let digest = &manifest.versions;
         let Some(recorded) = digest.partly_filled else { return Ok(false) };
         let inputs = self.partly_filled().await;
         let others = self.other_versions_as_in(digest, &inputs).await?;
-        Ok(Version::digest(&others) == recorded.other_versions
-            && self.hash_elements(&inputs).await? == recorded.elements)
+        if Version::digest(&others) != recorded.other_versions {
+            return Ok(false);
+        }
+        if manifest.hashed_with.is_empty() {
+            return Ok(self.hash_elements(&inputs).await?.0 == recorded.elements);
+        }
+        let mut sum = 0_u64;
+        for &key in &manifest.hashed_with {
+            let Some(sub_shuffle) = self.worker.cache.sub_shuffle_of(key, self.task).await else {
+                return Ok(false);
+            };
+            let task = Task { sub_shuffle, ..self.task.clone() };
+            let cached = self.of_other(&task)?;
+            sum = sum.wrapping_add(cached.hash_elements(&cached.partly_filled().await).await?.0);
+        }
+        Ok(sum == recorded.elements)
+    }
+
+    /// If an append has come since the first read, reads the partly filled inputs again. It fails with
+    /// `appended` unless their elements are those that the readers had. Otherwise `versions` gets the
+    /// new ones, and the `receipts` count those inputs as absent. Returns their numbers.
+    pub(super) async fn adopt_append(
+        &self,
+        receipts: &mut [Receipt],
+        versions: &mut [Version],
+        appended: Option<Outcome>,
+    ) -> Result<Vec<u32>, Outcome> {
+        let read = hashes_of(receipts);
+        if read == PartlyFilledHashes::default() {
+            return appended.map_or(Ok(Vec::new()), Err);
+        }
+        let inputs = self.partly_filled().await;
+        // Readers may have begun before this leader first looked, and so before an append.
+        if appended.is_none()
+            && (read.without_versions == self.without_versions(&inputs, versions).await
+                || !self.has_new_metadata().await?)
+        {
+            return Ok(Vec::new());
+        }
+        let now = self.hash_elements(&inputs).await.ok().filter(|now| now.0 == read.elements);
+        let Some((_, now)) = now else { return appended.map_or(Ok(Vec::new()), Err) };
+        for (&input, version) in inputs.iter().zip(now) {
+            versions[input as usize] = version;
+        }
+        for Receipt { read, .. } in receipts {
+            read.version_hashes =
+                read.version_hashes.wrapping_add(read.partly_filled.without_versions);
+        }
+        Ok(inputs)
+    }
+
+    /// What readers add up as `without_versions`, if they read `inputs` in these `versions`.
+    async fn without_versions(&self, inputs: &[u32], versions: &[Version]) -> u64 {
+        let sub_shuffle = self.task.sub_shuffle.clone();
+        let inputs: Vec<_> = inputs.iter().map(|&at| (at, versions[at as usize])).collect();
+        let of_input = move |(number, version)| {
+            let tiles = sub_shuffle.tiles_of(number).count() as u64;
+            without_version(number, version).wrapping_mul(tiles)
+        };
+        self.scope
+            .blocking(move || inputs.into_iter().map(of_input).fold(0, u64::wrapping_add))
+            .await
     }
 
     /// What becomes of an attempt that has failed with `outcome`, and that first saw its inputs as
@@ -56,7 +126,7 @@ impl Inputs<'_> {
         match outcome {
             Outcome::Failed(why)
                 if why.kind == FailureKind::SourceChanged
-                    && matches!(self.look_appended_to(listed).await, Ok(true)) =>
+                    && matches!(self.check(listed).await, Ok(Some(_))) =>
             {
                 Outcome::Stalled(why)
             }
@@ -64,17 +134,19 @@ impl Inputs<'_> {
         }
     }
 
-    /// Whether only partly filled inputs differ from how they were `listed`, and the metadata has been
-    /// written to without a change of meaning.
-    async fn look_appended_to(&self, listed: &[Version]) -> Result<bool, Outcome> {
+    /// Whether only partly filled inputs differ `now` from how they were `listed`, with new metadata.
+    pub(super) async fn look_appended_to(
+        &self,
+        listed: &[Version],
+        now: Vec<Version>,
+    ) -> Result<bool, Outcome> {
         let inputs = self.partly_filled().await;
-        if inputs.is_empty() {
-            return Ok(false);
-        }
-        let now = self.listed().await?;
-        if now == listed || without(now, &inputs) != without(listed.to_vec(), &inputs) {
-            return Ok(false);
-        }
+        Ok(without(now, &inputs) == without(listed.to_vec(), &inputs)
+            && self.has_new_metadata().await?)
+    }
+
+    /// Whether the metadata has been written to. Fails if its meaning has changed.
+    async fn has_new_metadata(&self) -> Result<bool, Outcome> {
         for array in &self.task.arrays {
             if !array.is_untouched(self.scope.host().stores()).await? {
                 return self.check_metadata().await.map(|()| true);
@@ -84,7 +156,7 @@ impl Inputs<'_> {
     }
 
     /// The numbers of the partly filled inputs.
-    async fn partly_filled(&self) -> Vec<u32> {
+    pub async fn partly_filled(&self) -> Vec<u32> {
         let (source, sub_shuffle) = (self.source.clone(), self.task.sub_shuffle.clone());
         let is_partly_filled =
             move |input: &u32| source.is_partly_filled(&sub_shuffle.input(*input));
@@ -93,11 +165,12 @@ impl Inputs<'_> {
     }
 
     /// Reads `inputs` one by one, and adds up their element hashes as readers do: once for each tile.
-    async fn hash_elements(&self, inputs: &[u32]) -> Result<u64, Outcome> {
+    /// Also returns the versions that were read.
+    async fn hash_elements(&self, inputs: &[u32]) -> Result<(u64, Vec<Version>), Outcome> {
         let (task, budgets) = (Arc::new(self.task.clone()), &self.worker.budgets);
         let stride = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
         let bytes = stride + self.source.read_memory(1, stride).total_bytes(1);
-        let mut sum = 0_u64;
+        let (mut sum, mut versions) = (0_u64, Vec::new());
         for &number in inputs {
             let reserving = budgets.memory_queue.reserve(bytes, self.priority);
             let fits = bytes <= budgets.memory.capacity();
@@ -115,13 +188,15 @@ impl Inputs<'_> {
             let hash = move || {
                 let (_held, mut decoded) = ((room, permit), vec![0; stride as usize]);
                 let input = task.sub_shuffle.input(number);
-                read_chunks(&*source, &[input], &mut decoded, stride as usize).map(|_| {
+                read_chunks(&*source, &[input], &mut decoded, stride as usize).map(|read| {
                     let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
-                    element_hash(&task, number, &decoded).wrapping_mul(tiles)
+                    (element_hash(&task, number, &decoded).wrapping_mul(tiles), read)
                 })
             };
-            sum = sum.wrapping_add(self.scope.blocking(hash).await?);
+            let (hash, read) = self.scope.blocking(hash).await?;
+            sum = sum.wrapping_add(hash);
+            versions.extend(read);
         }
-        Ok(sum)
+        Ok((sum, versions))
     }
 }

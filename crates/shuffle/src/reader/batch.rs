@@ -22,6 +22,7 @@ use super::{
     round::RoundBuffer,
 };
 use crate::{
+    appends::PartlyFilledHashes,
     config::{Rounds, Sizing},
     receipts::ReadSummary,
     wire::{
@@ -53,8 +54,8 @@ struct TileSender {
     sender: Option<Box<dyn BlockSender>>,
     /// The sum of the version hashes of the inputs that the sender has been given.
     version_hashes: u64,
-    /// The sum of the element hashes of those inputs, as far as no block has reported them.
-    element_hashes: u64,
+    /// The sum for those inputs, as far as no block has reported them.
+    partly_filled: PartlyFilledHashes,
 }
 
 impl Batch {
@@ -99,7 +100,7 @@ impl Batch {
         for tile in &mut self.tiles {
             let present = self.round.present(&tile.route.pieces);
             let (chunks, hashes) = self.round.chunks(context, present);
-            tile.element_hashes = self.round.add_element_hashes(tile.element_hashes, present);
+            tile.partly_filled = tile.partly_filled + self.round.partly_filled(present);
             tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
             tile.sender(context).add(&chunks);
         }
@@ -195,7 +196,7 @@ impl Batch {
             (tile.route.tile, self.routes.ownerships[tile.route.ownership].number);
         let present = round.present(&tile.route.pieces);
         let (chunks, hashes) = round.chunks(context, present);
-        let element_hashes = round.add_element_hashes(mem::take(&mut tile.element_hashes), present);
+        let partly_filled = mem::take(&mut tile.partly_filled) + round.partly_filled(present);
         let inputs = BlockInputs {
             number: self.inputs.rounds[self.rounds_read - 1].block,
             chunks: &chunks,
@@ -222,14 +223,15 @@ impl Batch {
             inputs.is_last,
         );
         let (elements, valid) = (written.elements, written.valid);
-        let summary = ReadSummary { elements, valid, version_hashes, element_hashes };
+        let summary = ReadSummary { elements, valid, version_hashes, partly_filled };
         BlockHeader { ownership, tile: index, number: inputs.number, len: len as u64, summary }
     }
 }
 
 impl TileSender {
     fn all(routes: Vec<TileRoute>) -> Vec<Self> {
-        let new = |route| Self { route, sender: None, version_hashes: 0, element_hashes: 0 };
+        let partly_filled = PartlyFilledHashes::default();
+        let new = |route| Self { route, sender: None, version_hashes: 0, partly_filled };
         routes.into_iter().map(new).collect()
     }
 

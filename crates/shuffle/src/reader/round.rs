@@ -1,5 +1,7 @@
 //! The input chunks that a batch has in memory.
 
+use std::ops::Add;
+
 use gridshift_formats::ReadBuffers;
 use gridshift_grid::Input;
 use gridshift_reduce::Chunk;
@@ -7,7 +9,7 @@ use gridshift_runtime::{Buffer, Reservation};
 use gridshift_timing::{Activity, during};
 
 use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
-use crate::{appends::element_hash, receipts::version_hash};
+use crate::{appends::PartlyFilledHashes, receipts::version_hash};
 
 /// The decoded chunks of one round. The buffers are reused from round to round.
 pub(super) struct RoundBuffer {
@@ -15,8 +17,8 @@ pub(super) struct RoundBuffer {
     first: usize,
     /// The round's inputs, each with the hash of its version.
     inputs: Vec<(Input, u64)>,
-    /// The hash of the elements of each of those inputs. It is 0 unless the input is partly filled.
-    element_hashes: Vec<u64>,
+    /// The further hashes of each of those inputs.
+    partly_filled: Vec<PartlyFilledHashes>,
     /// The elements of the round's chunks. If chunks are fetched straight into place, this is the
     /// fetch's buffer, and `None` between rounds.
     elements: Option<Buffer>,
@@ -30,7 +32,7 @@ impl RoundBuffer {
         let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
         let elements = Some(buffer_pool.carve(&mut reservation, sizing.decoded_bytes));
         let scratch = buffer_pool.buffer(reservation, sizing.read_memory.scratch_bytes as usize);
-        Self { first: 0, inputs: Vec::new(), element_hashes: Vec::new(), elements, scratch }
+        Self { first: 0, inputs: Vec::new(), partly_filled: Vec::new(), elements, scratch }
     }
 
     /// Reads and decodes the round with this `index`, which has been `fetched` if the source needs
@@ -79,12 +81,12 @@ impl RoundBuffer {
         let hash = |(at, &number): (usize, &u32)| {
             let own = || &elements[at * sizing.stride_bytes as usize..];
             if is_partly_filled[at] {
-                element_hash(&context.attempt.task, number, own())
+                PartlyFilledHashes::of(&context.attempt.task, number, versions[at], own())
             } else {
-                0
+                PartlyFilledHashes::default()
             }
         };
-        self.element_hashes = numbers.clone().enumerate().map(hash).collect();
+        self.partly_filled = numbers.clone().enumerate().map(hash).collect();
         let hashes = numbers.zip(versions).map(|(&number, version)| version_hash(number, version));
         self.inputs = inputs.into_iter().zip(hashes).collect();
         self.first = batch.rounds[index].positions.start;
@@ -103,10 +105,10 @@ impl RoundBuffer {
         &pieces[before(self.first)..before(self.first + self.inputs.len())]
     }
 
-    /// `sum`, plus the hashes of the elements of the inputs at the `present` positions.
-    pub fn add_element_hashes(&self, sum: u64, present: &[u32]) -> u64 {
-        let each = present.iter().map(|&at| self.element_hashes[at as usize - self.first]);
-        each.fold(sum, u64::wrapping_add)
+    /// The sum for the inputs at the `present` positions.
+    pub fn partly_filled(&self, present: &[u32]) -> PartlyFilledHashes {
+        let each = present.iter().map(|&at| self.partly_filled[at as usize - self.first]);
+        each.fold(PartlyFilledHashes::default(), Add::add)
     }
 
     /// The chunks at the `present` positions, and the sum of the hashes of their versions.

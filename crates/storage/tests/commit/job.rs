@@ -90,6 +90,7 @@ pub async fn stage(
         sub_shuffle,
         label: label(sub_shuffle),
         write_id: writer,
+        hashed_with: Vec::new(),
         may_have_filled: false,
         versions: VersionDigest::of(
             &[Version::ABSENT, Version(u64::MAX)],

@@ -49,6 +49,7 @@ pub(super) async fn objects(
             name: &name,
             labels,
             view,
+            dropped: plan.dropped_coordinates(named),
             arrays: arrays.collect(),
             auxiliary: &auxiliary,
             read_dims: &read_dims,
@@ -126,6 +127,7 @@ struct ResultGroup<'a, 'b> {
     name: &'b str,
     labels: &'a GroupLabels,
     view: Option<&'a GroupView>,
+    dropped: &'a BTreeSet<String>,
     /// The group's arrays, each with its attributes.
     arrays: Vec<(Attributes, ZarrOutput<'a>)>,
     auxiliary: &'a BTreeSet<&'a str>,
@@ -206,8 +208,9 @@ impl<'a> ResultGroup<'a, '_> {
     /// the arrays, and the bounds and grid mappings that any of these name.
     fn carried_coordinates(&self) -> BTreeMap<&'a str, &'a Coordinate> {
         let kept = self.selection();
-        let all =
-            self.catalog.coordinates().iter().map(|(name, coordinate)| (name.as_str(), coordinate));
+        let all = self.catalog.coordinates().iter();
+        let all = all.map(|(name, coordinate)| (name.as_str(), coordinate));
+        let all = all.filter(|(name, _)| !self.dropped.contains(unqualified(name)));
         let (of_others, own): (Vec<_>, Vec<_>) = all.partition(|(name, _)| name.contains('/'));
         let unreduced = own.into_iter().filter(|(_, coordinate)| {
             coordinate.dims.iter().all(|dim| {
@@ -268,7 +271,8 @@ impl<'a> ResultGroup<'a, '_> {
     }
 
     fn add_quantiles(&self, hierarchy: &mut Hierarchy) -> Result<()> {
-        if let Some((dims, levels)) = self.quantiles() {
+        if let Some((dims, levels)) = self.quantiles().filter(|_| !self.dropped.contains(QUANTILE))
+        {
             let quantile = coordinates::floats(&dims, levels, Attributes::new());
             hierarchy.add_coordinate(self.name, QUANTILE, quantile.map_err(failed(QUANTILE))?)?;
         }

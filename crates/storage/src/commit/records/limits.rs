@@ -21,7 +21,7 @@ pub(crate) const MAX_PASSED_NAMES: u64 = 250_000;
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 
 /// The most that a stored manifest takes for its fixed fields.
-const MANIFEST_BASE_BYTES: u64 = 1152;
+const MANIFEST_BASE_BYTES: u64 = 1536;
 /// The most that a stored manifest takes for each period.
 const MANIFEST_PERIOD_BYTES: u64 = 21;
 /// The most that a stored manifest takes for each file, apart from its key.
@@ -62,6 +62,7 @@ impl ManifestLimits {
         *sub_shuffle < self.sub_shuffles
             && label.len() as u64 <= self.max_label_bytes
             && valid_by_period.len() as u64 <= self.max_periods
+            && manifest.hashed_with.len() <= Manifest::MAX_HASHED_WITH
             && files.len() as u64 <= self.max_files
             && files.iter().all(|file| file.key.len() as u64 <= self.max_key_bytes)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::envelope;
-use crate::VersionDigest;
+use crate::{CacheKey, VersionDigest};
 
 /// The record whose creation commits a sub-shuffle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct Manifest {
     pub costs: Costs,
     /// A digest of the versions in which the input chunks were read.
     pub versions: VersionDigest,
+    /// The cached results that it was derived from, if the digest has their hashes of partly filled inputs.
+    #[serde(default)]
+    pub hashed_with: Vec<CacheKey>,
     /// Whether absent input chunks, if there were any, were read as the fill value.
     #[serde(default)]
     pub may_have_filled: bool,
@@ -36,6 +39,9 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// The most keys in [`Self::hashed_with`].
+    pub const MAX_HASHED_WITH: usize = 8;
+
     /// The stored form: JSON under a checksum.
     pub fn encode(&self) -> Bytes {
         envelope::encode(self)
@@ -57,6 +63,7 @@ impl Manifest {
             counts,
             costs,
             versions,
+            hashed_with: self.hashed_with.clone(),
             may_have_filled,
             valid_by_period: self.valid_by_period.clone(),
         }
@@ -80,6 +87,8 @@ pub struct ManifestSummary {
     pub costs: Costs,
     /// A digest of the versions in which the input chunks were read.
     pub versions: VersionDigest,
+    /// See [`Manifest::hashed_with`].
+    pub hashed_with: Vec<CacheKey>,
     /// Whether absent input chunks, if there were any, were read as the fill value.
     pub may_have_filled: bool,
 }
