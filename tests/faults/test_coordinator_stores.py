@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from support import files, gridshift, wait_until
+from support.data import netcdf
 from support.data.archives import chunk_path, weather, write
 from support.faults import BadDisk, Held, Proxy
 from support.multi_user import MEAN, MultiUserCluster
@@ -63,11 +64,24 @@ def test_a_job_runs_though_the_coordinator_alone_cannot_use_its_bucket(
     assert len(cluster.events("coordinator_elected")) == 2, "the healthy node took over at once"
 
 
+def deny_listings(request: bytes):
+    return response("403 Forbidden") if re.match(rb"GET \S*list-type", request) else None
+
+
+def test_a_job_runs_though_the_coordinator_alone_cannot_list_its_files(tmp_path, s3, new_cluster):
+    netcdf.monthly(tmp_path / "in")
+    s3.upload(tmp_path / "in", folder := f"{s3.bucket()}/in")
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), deny_listings) as proxy:
+        cluster = new_cluster(0, env=s3.env)
+        cluster.add(1, NO_OTHER_FAILOVER, env=through(proxy))
+        cluster.add(1, NO_OTHER_FAILOVER)
+
+        cluster.run(f"{folder}/*.nc", tmp_path / "out", *MEAN)
+
+    assert len(cluster.events("coordinator_elected")) == 2
+
+
 @pytest.mark.long
-@pytest.mark.xfail(
-    reason="a planner that is stopped after a minute names no object that the probe could fetch",
-    raises=TimeoutError,
-)
 def test_a_job_runs_though_the_coordinator_alone_gets_no_answer_for_chunks(
     tmp_path, s3, new_cluster
 ):
@@ -80,17 +94,14 @@ def test_a_job_runs_though_the_coordinator_alone_gets_no_answer_for_chunks(
 
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), ignore_chunks) as proxy:
         cluster = new_cluster(0, env=s3.env)
-        cluster.add(1, NO_OTHER_FAILOVER, env=through(proxy))
-        cluster.add(1, NO_OTHER_FAILOVER)
+        cluster.add(1, "--silence=40s", env=through(proxy))
+        cluster.add(1, "--silence=40s")
         job = cluster.run(source, tmp_path / "out", *MEAN, "--patience=5m", status=None)
         has_ended.set()
 
-    if job.get("error") == f"cannot plan {source}: timed out":
-        raise TimeoutError(job["error"])
-    assert job["state"] == "committed"
+    assert job.get("state") == "committed", job
 
 
-@pytest.mark.xfail(reason="the probe of a folder reads no file", raises=AssertionError)
 def test_a_job_ends_well_though_the_coordinator_alone_cannot_read_its_dest(tmp_path, new_cluster):
     source, dest = write(weather(), tmp_path / "in", {"time": 400}), tmp_path / "out"
     disk, cluster = BadDisk(tmp_path, dest, "later-failing-reads"), new_cluster(0)

@@ -1,8 +1,11 @@
 """Requests on 45 years, whose tasks list many files, hours or weights, run within the budgets."""
 
 import base64
+import contextlib
 import json
+import resource
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -11,12 +14,13 @@ import xarray as xr
 import zarr
 
 import gridshift
+from support import gridshift as cli
 from support import wait_until
 from support.data import netcdf
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import Held, Proxy, Throttle
 from support.servers.s3 import free_port
-from support.watch import resident_bytes
+from support.watch import children, resident_bytes
 
 
 def submit(cluster, source, lazy, dest) -> str:
@@ -98,49 +102,82 @@ def test_a_formula_of_all_hours_stays_within_a_small_budget(tmp_path, budgeted):
         nodes.cluster.wait(submit(nodes.cluster, source, outliers, tmp_path / "out"))
 
 
-def test_an_append_fails_no_job_that_fills_a_small_node(tmp_path, new_cluster):
-    """Its leader needs more memory to read the labels again than the job has left unreserved."""
-    hours, source = 45 * 8760, tmp_path / "in"
+def archive_that_fills_a_small_node(source) -> tuple[zarr.Array, zarr.Array]:
+    """45 hourly years. The median of the first reserves the pool of a node of 40 MiB."""
+    hours = 45 * 8760
     group = zarr.create_group(source)
     times = group.create_array("time", data=np.arange(hours), chunks=(hours,), **dims("time"))
     times.attrs["units"] = "hours since 1981-01-01"
     layout = {"shape": (hours, 54, 54), "chunks": (240, 54, 54), **dims("time", "lat", "lon")}
     values = group.create_array("t2m", dtype="f4", fill_value=np.nan, **layout)
     values[:8760] = 280
-    cluster = new_cluster(1, "--memory=40MiB")
+    return times, values
 
+
+@contextlib.contextmanager
+def filling(cluster, source, dest):
     with Held(chunk_path(source, 3)) as held:
-        job = cluster.submit(source, tmp_path / "out", "--sel=time=1981", "--reduce=median")
+        job = cluster.submit(source, dest, "--sel=time=1981", "--reduce=median")
         held.wait_for_reader()
+        yield job
+
+
+def test_an_append_fails_no_job_that_fills_a_small_node(tmp_path, new_cluster):
+    """Its leader needs more memory to read the labels again than the job has left unreserved."""
+    times, values = archive_that_fills_a_small_node(source := tmp_path / "in")
+    cluster, (hours,) = new_cluster(1, "--memory=40MiB"), times.shape
+
+    with filling(cluster, source, tmp_path / "out") as job:
         times.append(np.array([hours]))
         values.resize((hours + 1, 54, 54))
     cluster.wait(job)
     assert (zarr.open_array(tmp_path / "out/t2m")[:] == 280).all()
 
 
+def test_a_planner_leaves_a_full_small_coordinator_the_memory_for_its_code(tmp_path, new_cluster):
+    """The job reserves over 19 MiB, and the node needs 13 itself, half of that for its code."""
+    archive_that_fills_a_small_node(source := tmp_path / "in")
+    small, cluster = write(weather(), tmp_path / "small", {}), new_cluster(1, "--memory=40MiB")
+    with ThreadPoolExecutor() as pool, filling(cluster, source, tmp_path / "out"):
+        with Held(small / "time/c/0") as held:
+            second = pool.submit(cluster.submit, small, tmp_path / "second", "--reduce=max")
+            held.wait_for_reader()
+            (planner,) = children(cluster.nodes[0].pid)
+            limit_bytes, _ = resource.prlimit(planner, resource.RLIMIT_DATA)
+        assert second.result()
+    assert limit_bytes <= (40 - 19 - 13) << 20
+
+
+@pytest.mark.xfail(reason="its planner needs memory that the job has", raises=AssertionError)
+def test_a_full_small_node_accepts_a_request_on_a_long_archive(tmp_path, new_cluster):
+    archive_that_fills_a_small_node(source := tmp_path / "in")
+    cluster = new_cluster(1, "--memory=40MiB")
+    with ThreadPoolExecutor() as pool, filling(cluster, source, tmp_path / "out"):
+        request = ("--sel=time=1981-01-01", "--reduce=max")
+        second = pool.submit(cluster.submit, source, tmp_path / "second", *request)
+        wait_until(lambda: second.done() or cluster.events("planning_awaits_memory"), "planning")
+        assert not cluster.events("planning_awaits_memory")
+
+
 def dims(*names: str) -> dict:
     return {"dimension_names": names}
 
 
+def uneven_source(path, steps: int):
+    """Its plan lists every step."""
+    uneven = np.cumsum(np.random.default_rng(0).integers(1, 3, steps))
+    times = pd.Timestamp("1900") + pd.to_timedelta(uneven, "h" if steps < 1e6 else "min")
+    data = xr.DataArray(np.ones((len(times), 1), "f4"), {"time": times}, ("time", "lat"))
+    return write(data.to_dataset(name="t2m"), path, {})
+
+
 @pytest.mark.parametrize(
-    ("jobs", "steps"),
-    [
-        (30, 394_000),
-        pytest.param(
-            1,
-            4_000_000,
-            marks=pytest.mark.xfail(reason="one plan is always loaded", raises=MemoryError),
-        ),
-    ],
-    ids=["many plans", "one huge plan"],
+    ("jobs", "steps"), [(30, 394_000), (1, 4_000_000)], ids=["many plans", "one huge plan"]
 )
 def test_a_small_successor_of_a_large_coordinator_stays_within_its_budget(
     tmp_path, new_cluster, jobs, steps
 ):
-    uneven = np.cumsum(np.random.default_rng(0).integers(1, 3, steps))
-    times = pd.Timestamp("1900") + pd.to_timedelta(uneven, "h" if jobs > 1 else "min")
-    data = xr.DataArray(np.ones((len(times), 1), "f4"), {"time": times}, ("time", "lat"))
-    source, cluster = write(data.to_dataset(name="t2m"), tmp_path / "in", {}), new_cluster(0)
+    source, cluster = uneven_source(tmp_path / "in", steps), new_cluster(0)
     (large,) = cluster.add(1, "--memory=6GiB")
     idle_bytes = resident_bytes(large.pid)
     with Held(source / "t2m/c/0/0"):
@@ -152,6 +189,30 @@ def test_a_small_successor_of_a_large_coordinator_stays_within_its_budget(
 
         if (taken_bytes := resident_bytes(small.pid, "VmHWM") - idle_bytes) > 40 << 20:
             raise MemoryError(f"the successor took {taken_bytes} bytes")
+
+
+@pytest.mark.parametrize(
+    "end", ["committed", "cancelled", pytest.param("failed", marks=pytest.mark.long)]
+)
+def test_a_job_whose_plan_is_too_large_for_the_successor_ends(tmp_path, new_cluster, end):
+    source, cluster = uneven_source(tmp_path / "in", 4_000_000), new_cluster(1, "--memory=6GiB")
+    run = (source, tmp_path / "out", "--reduce=median")
+    with Held(source / "t2m/c/0/0"):
+        job = cluster.submit(*run)
+        cluster.kill()
+    # A larger node is awaited for 30 times the silence.
+    cluster.add(1, "--memory=40MiB", "--silence=1s" if end == "failed" else "--silence=20s")
+
+    if end == "committed":
+        assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
+        cluster.add(1, "--memory=6GiB", "--silence=20s")
+    if end == "cancelled":
+        cli("cancel", cluster.location, job)
+
+    status = cluster.wait(job, status=None)
+    assert status["state"] == end
+    assert end != "failed" or "--memory" in status["error"]
+    assert end != "committed" or gridshift.open(tmp_path / "out").t2m.values == [1]
 
 
 def test_a_box_may_reach_into_the_files_of_another_sub_shuffle(tmp_path, cluster):

@@ -161,6 +161,13 @@ fn a_successor_waits_for_large_nodes_before_it_refuses_a_job() {
     assert_eq!(run(&Scenario::draw(1_150_932)).violation, None);
 }
 
+/// A job that waited for another's attempt added a silent node to it, each time that it was taken
+/// off (journal 955).
+#[test]
+fn a_waiting_job_brings_no_silent_node_back_into_a_gang() {
+    assert_eq!(run(&Scenario::draw_with_lasting_fault(21_100_488)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

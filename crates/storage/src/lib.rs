@@ -34,6 +34,7 @@ mod sha256;
 mod store_id;
 mod volume;
 mod watch;
+mod watched_store;
 mod web_aliases;
 
 pub use access::ReadAccess;
@@ -70,4 +71,5 @@ pub use volume::{
     disk_bytes, sum_until,
 };
 pub use watch::{Silence, StoreWatch, WatchedRequest};
+pub use watched_store::WatchedStore;
 pub use web_aliases::{MAX_COMPARED_CHUNKS, WebInputs, is_named_like_a_chunk};

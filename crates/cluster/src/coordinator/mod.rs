@@ -114,7 +114,7 @@ impl Coordinator {
             on_job_end,
         } = config;
         let planner = Arc::new(Planner::new(quota, sandbox, sharing.settle_time));
-        let (scope, guard) = node.child();
+        let ((scope, guard), capacity) = (node.child(), worker.budgets.capacity);
         let coordinator = Arc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
             let execute = move |action| this.upgrade().map_or((), |this| this.execute(action));
@@ -140,8 +140,13 @@ impl Coordinator {
             }
         });
         let Self { context, api, finalizer, .. } = &*coordinator;
-        let recovery =
-            JobRecovery::new(context.clone(), api.directory(), planner, finalizer.clone());
+        let recovery = JobRecovery::new(
+            context.clone(),
+            api.directory(),
+            planner,
+            finalizer.clone(),
+            capacity,
+        );
         let predecessor = Predecessor {
             node: predecessor,
             other_nodes: lease.nodes,

@@ -4,13 +4,19 @@
 //! should coordinate. A bucket that is closed to all is the job's problem, and no failover would help.
 //! A check at start-up cannot replace this, since each job names its own stores (journal 065).
 
+use std::{io, os::unix::fs::FileExt};
+
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use gridshift_failure::Failure;
 use gridshift_formats::ACCESS_PROBE_KEY;
 use gridshift_runtime::{Host, NodeId, Peer, Rpc};
 use gridshift_storage::{BOOKKEEPING, Error as StoreError, Location, panics};
 use gridshift_tuning::Timeouts;
-use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, PutPayload, path::Path as Key};
+use object_store::{
+    Error::{Generic, NotFound},
+    GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload,
+    path::Path as Key,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -20,9 +26,9 @@ use crate::{Error, Submission, protocol::CheckStoreAccess};
 pub(crate) const STORE_ACCESS_SAMPLE_NODES: usize = 32;
 /// How often in a row a coordinator must fail to use a store before it asks other nodes.
 const FAILED_PROBES: usize = 2;
-/// How much of an object is read to test its store: more than fits in a jumbo frame, and little enough
-/// for a slow link.
-const FETCHED_BYTES: usize = 16 << 10;
+/// How much of an object is read or written to test its store: more than fits in a jumbo frame, and
+/// little enough for a slow link.
+const PROBED_BYTES: usize = 16 << 10;
 
 /// What a coordinator needs of a store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +40,8 @@ pub(crate) enum StoreAccess {
     /// The first bytes of this object. A store may answer for metadata and not for chunks, and a path
     /// may lose only large packets.
     Fetch(Location),
+    /// The first page of this folder's listing, which may be large too.
+    List(Location),
 }
 
 impl StoreAccess {
@@ -44,8 +52,25 @@ impl StoreAccess {
     }
 
     pub fn location(&self) -> &Location {
-        let (Self::Read(location) | Self::Write(location) | Self::Fetch(location)) = self;
+        let (Self::Read(location)
+        | Self::Write(location)
+        | Self::Fetch(location)
+        | Self::List(location)) = self;
         location
+    }
+
+    /// What to test after `error` of work in `dest`. That includes what could not be read there.
+    pub fn in_dest(dest: &Location, error: &Failure) -> Vec<Self> {
+        let objects =
+            error.objects.iter().filter_map(|name| object_named(name, dest.is_confined()));
+        let unread = objects.filter(|object| object.is_within(dest)).take(1);
+        let reads = unread.flat_map(|object| [Self::Fetch(object.clone()), Self::List(object)]);
+        [Self::Write(dest.clone())].into_iter().chain(reads).collect()
+    }
+
+    /// Whether this repeats a request that has failed. The others test a store as a whole.
+    fn is_repeat(&self) -> bool {
+        matches!(self, Self::Fetch(_) | Self::List(_))
     }
 
     /// Makes the read that tests this need. An absent object is an answer too.
@@ -60,6 +85,11 @@ impl StoreAccess {
             let key = Key::parse(name)?;
             match self {
                 Self::Fetch(_) => read_start(&*store, &key).await,
+                // A file system would walk all the folders below.
+                Self::List(folder) if folder.as_path().is_some() => {
+                    store.list_with_delimiter(None).await.map(drop)
+                }
+                Self::List(_) => store.list(None).try_next().await.map(drop),
                 _ => store.head(&key).await.map(drop),
             }
         };
@@ -71,8 +101,12 @@ impl StoreAccess {
 
     async fn is_lacking(&self, host: &dyn Host) -> bool {
         match self {
+            // An error does not tell whether it names a file or a folder, and no node can read one as the other.
+            Self::Fetch(_) | Self::List(_) => {
+                self.try_read(host).await.is_err_and(|it| it.is_transient() || it.is_denial())
+            }
             _ if self.try_read(host).await.is_err() => true,
-            Self::Read(_) | Self::Fetch(_) => false,
+            Self::Read(_) => false,
             Self::Write(location) if location.as_path().is_some() => {
                 host.stores().is_read_only(location).await
             }
@@ -106,37 +140,61 @@ impl StoreNeeds {
 
     /// The object that a message calls `name`, with the job's rights. `None` if it lies in DEST.
     pub fn input_object(&self, name: &str) -> Option<Location> {
-        let object: Location =
-            name.parse().ok().filter(|_| name.starts_with('/') || name.contains("://"))?;
-        let is_in_dest = self.dest.as_ref().is_some_and(|dest| object.is_within(dest));
-        let is_confined = self.sources.iter().any(Location::is_confined);
-        (!is_in_dest).then(|| if is_confined { object.confined() } else { object })
+        let object = object_named(name, self.sources.iter().any(Location::is_confined))?;
+        self.dest.as_ref().is_none_or(|dest| !object.is_within(dest)).then_some(object)
     }
 
     /// Whether the job may read `object`. An error can name any that a user's metadata refers to.
     fn permits(&self, object: &Location) -> bool {
-        let folder = |source: &Location| source.split_glob().map_or(source.clone(), |glob| glob.0);
-        !object.is_confined() || self.sources.iter().any(|source| object.is_within(&folder(source)))
+        !object.is_confined()
+            || self.sources.iter().any(|source| object.is_within(&folder_of(source)))
     }
 
     /// What to test after `error`. Nothing is written to a DEST that the submission has not reached.
     pub fn after(self, error: &Error) -> Vec<StoreAccess> {
-        let objects = Failure::from(error).objects;
-        let mut inputs = objects.iter().filter_map(|name| self.input_object(name));
-        let unread = inputs.find(|object| self.permits(object));
-        let dest = self.dest.map(|dest| {
-            let has_failed = objects.iter().any(|object| object.starts_with(&dest.to_string()));
-            if has_failed { StoreAccess::Write(dest) } else { StoreAccess::Read(dest) }
+        let failure = Failure::from(error);
+        let named: Vec<_> = failure.objects.iter().filter_map(|it| self.input_object(it)).collect();
+        let unread = named.iter().find(|object| self.permits(object)).cloned();
+        // Other sources may need no listing, and so be closed to it.
+        let unlisted = self.sources.iter().filter(|source| {
+            source.can_list() && (source.split_glob().is_some() || named.contains(source))
         });
-        let sources = self.sources.into_iter().map(StoreAccess::Read);
-        sources.chain(dest).chain(unread.map(StoreAccess::Fetch)).collect()
+        let mut needs: Vec<_> = unlisted.map(folder_of).map(StoreAccess::List).collect();
+        needs.extend(unread.map(StoreAccess::Fetch));
+        needs.extend(self.sources.into_iter().map(StoreAccess::Read));
+        match self.dest {
+            Some(dest) if failure.objects.iter().any(|it| it.starts_with(&dest.to_string())) => {
+                needs.extend(StoreAccess::in_dest(&dest, &failure));
+            }
+            dest => needs.extend(dest.map(StoreAccess::Read)),
+        }
+        needs
     }
+}
+
+/// The object that a message calls `name`, if that is one.
+fn object_named(name: &str, is_confined: bool) -> Option<Location> {
+    let object: Location =
+        name.parse().ok().filter(|_| name.starts_with('/') || name.contains("://"))?;
+    Some(if is_confined { object.confined() } else { object })
+}
+
+/// The folder that holds all files of `source`.
+fn folder_of(source: &Location) -> Location {
+    source.split_glob().map_or(source.clone(), |glob| glob.0)
 }
 
 /// Asks for no range, which an empty object would not have.
 async fn read_start(store: &dyn ObjectStore, key: &Key) -> object_store::Result<()> {
-    let (mut body, mut bytes) = (store.get(key).await?.into_stream(), 0);
-    while bytes < FETCHED_BYTES
+    let (mut body, mut bytes) = match store.get(key).await?.payload {
+        GetResultPayload::Stream(body) => (body, 0),
+        GetResultPayload::File(file, _) => {
+            let read = panics::spawn_blocking(move || file.read_at(&mut vec![0; PROBED_BYTES], 0));
+            let failed = |error: io::Error| Generic { store: "file system", source: error.into() };
+            return read.await?.map(drop).map_err(failed);
+        }
+    };
+    while bytes < PROBED_BYTES
         && let Some(piece) = body.try_next().await?
     {
         bytes += piece.len();
@@ -146,14 +204,14 @@ async fn read_start(store: &dyn ObjectStore, key: &Key) -> object_store::Result<
 
 async fn write_and_delete(store: &dyn ObjectStore, random: u64) -> object_store::Result<()> {
     let key = format!("{BOOKKEEPING}/probe-{random:016x}").into();
-    store.put(&key, PutPayload::new()).await?;
+    store.put(&key, PutPayload::from(vec![0; PROBED_BYTES])).await?;
     store.delete(&key).await
 }
 
 /// If this node lacks any of `needs`, one of the `other_nodes` that has them all. Only the first few
 /// of those are asked. They are a fair sample, since ids are random.
 ///
-/// An object is fetched only if this node passes all other tests.
+/// A request is repeated only if this node passes all other tests.
 pub(crate) async fn better_coordinator(
     host: &dyn Host,
     needs: Vec<StoreAccess>,
@@ -170,7 +228,7 @@ pub(crate) async fn better_coordinator(
         true
     };
     let (objects, mut needs): (Vec<_>, Vec<_>) =
-        needs.into_iter().partition(|need| matches!(need, StoreAccess::Fetch(_)));
+        needs.into_iter().partition(StoreAccess::is_repeat);
     if !is_lacking(&needs).await {
         if !is_lacking(&objects).await {
             return None;

@@ -1,28 +1,44 @@
 //! Both ends of the pipe to a subprocess that handles one [`SandboxCall`].
 //!
 //! The parent writes the protocol's version, the limits and the request to the subprocess's stdin.
-//! The subprocess applies the limits to itself, and writes the response to its stdout.
+//! The subprocess applies the limits to itself, and writes the response to its stdout. If it is
+//! late, it writes to its stderr what it waits for.
 
 use std::{
     io::{self, ErrorKind, Read, Write},
     process::Stdio,
+    thread,
     time::Duration,
 };
 
 use bytes::Bytes;
+use gridshift_storage::{OsStores, StoreWatch};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{io::AsyncWriteExt, process::Command};
+use tokio::{io::AsyncWriteExt, process::Command, time::timeout};
 
 use super::crash;
 use crate::{PROTOCOL_VERSION, ProcessLimits, SandboxCall};
 
 /// How long a subprocess may take to respond.
 const SUBPROCESS_TIMEOUT: Duration = Duration::from_mins(1);
+/// How long the stderr of a subprocess that was killed may take to end.
+const KILL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Begins a line of stderr that names the object for which a late subprocess waits.
+const AWAITING: &str = "waiting for ";
+const WATCHDOG_STACK_BYTES: usize = 64 << 10;
 /// The exit status of a subprocess with another version of the protocol: `EX_PROTOCOL` of sysexits.h.
 const EXIT_OTHER_PROTOCOL: i32 = 76;
 
 /// The subcommand under which the program must call [`receive`] and [`respond`].
 pub const SUBCOMMAND: &str = "sandbox";
+
+/// A subprocess has not responded in time. This is the cause of an [`ErrorKind::TimedOut`].
+#[derive(Debug, thiserror::Error)]
+#[error("timed out{}", awaited.as_ref().map(|it| format!(" waiting for {it}")).unwrap_or_default())]
+pub struct TimedOut {
+    /// The object that it last waited for.
+    pub awaited: Option<String>,
+}
 
 /// In the parent: runs this program again to handle `request`, and returns the response.
 /// This implements [`Host::call_subprocess`](crate::Host::call_subprocess) on a real machine.
@@ -30,13 +46,23 @@ pub async fn call(request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
     let mut child = command()?.spawn()?;
     let input = postcard::to_extend(&(limits, request), PROTOCOL_VERSION.to_le_bytes().to_vec());
     let input = input.map_err(io::Error::other)?;
-    let output = tokio::time::timeout(SUBPROCESS_TIMEOUT, async {
+    let stderr = child.stderr.take().expect("it was piped");
+    let stderr = crash::read_tail(stderr, crash::MAX_STDERR_BYTES);
+    let output = async move {
         child.stdin.take().expect("it was piped").write_all(&input).await?;
-        let stderr =
-            crash::read_tail(child.stderr.take().expect("it was piped"), crash::MAX_STDERR_BYTES);
-        tokio::try_join!(child.wait_with_output(), stderr)
-    });
-    let (output, stderr) = output.await??;
+        child.wait_with_output().await
+    };
+    let (output, stderr) = tokio::join!(
+        timeout(SUBPROCESS_TIMEOUT, output),
+        timeout(SUBPROCESS_TIMEOUT + KILL_TIMEOUT, stderr)
+    );
+    let stderr = stderr.ok().and_then(Result::ok).unwrap_or_default();
+    let Ok(output) = output else {
+        let awaited = stderr.lines().rev().find_map(|line| line.strip_prefix(AWAITING));
+        let cause = TimedOut { awaited: awaited.map(Into::into) };
+        return Err(io::Error::new(ErrorKind::TimedOut, cause));
+    };
+    let output = output?;
     if output.status.success() {
         return Ok(output.stdout.into());
     }
@@ -93,10 +119,24 @@ pub fn receive() -> io::Result<Vec<u8>> {
 pub fn respond<C: SandboxCall>(call: &C) -> io::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.max_blocking_threads(4).enable_all().build()?;
-    io::stdout().write_all(&C::encode_response(
-        &runtime.block_on(call.execute(&gridshift_storage::OsStores)),
-    ))?;
+    let watch = StoreWatch::default();
+    let work = StoreWatch::over(Some(watch.clone()), call.execute(&OsStores));
+    // A thread, since a read of a file blocks the runtime.
+    let watchdog = thread::Builder::new().stack_size(WATCHDOG_STACK_BYTES);
+    watchdog.spawn(move || report_waits(&watch)).ok();
+    io::stdout().write_all(&C::encode_response(&runtime.block_on(work)))?;
     io::stdout().flush()
+}
+
+/// In the subprocess: once half of its time is up, keeps telling the parent what it waits for.
+fn report_waits(watch: &StoreWatch) {
+    thread::sleep(SUBPROCESS_TIMEOUT / 2);
+    loop {
+        if let Some(object) = watch.silence().awaited {
+            io::stderr().write_all(format!("{AWAITING}{object}\n").as_bytes()).ok();
+        }
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 fn limit_this_process(ProcessLimits { memory_bytes, cpu_s }: ProcessLimits) -> io::Result<()> {

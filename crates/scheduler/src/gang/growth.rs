@@ -42,7 +42,7 @@ pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awai
     }
     for offer in offers(state, job, position).into_iter().filter(Offer::is_spare) {
         let Some(id) = narrowest(state) else { return };
-        if state.attempts.get(id).is_some_and(|running| can_join(state, &offer, running)) {
+        if state.attempts.get(id).is_some_and(|running| can_spread(state, &offer, running)) {
             state.attempts.add_member(id, offer.id);
         }
     }
@@ -56,7 +56,7 @@ pub(crate) fn lacking_space_to_spread(
     gone: &[AttemptId],
 ) -> Vec<NodeId> {
     let Some(running) = narrowest(state, awaited) else { return Vec::new() };
-    let joins = |offer: &Offer| offer.is_spare() && can_join(state, offer, running);
+    let joins = |offer: &Offer| offer.is_spare() && can_spread(state, offer, running);
     let (now, then) = (offers(state, job, position), offers_without(state, job, position, gone));
     let joining = now.iter().filter(|offer| joins(offer)).count();
     let wanted = (max_readers(&running.attempt.task) - running.gang.len()).saturating_sub(joining);
@@ -72,6 +72,12 @@ fn narrowest<'a>(state: &'a ClusterState, awaited: &[AttemptId]) -> Option<&'a R
     };
     let running = awaited.iter().filter_map(|&id| state.attempts.get(id));
     running.filter(wants_readers).min_by_key(|running| running.gang.len())
+}
+
+/// The `offer` was made to a job that waits for `running`, which may be another job's (journal 955).
+fn can_spread(state: &ClusterState, offer: &Offer, running: &RunningAttempt) -> bool {
+    state.jobs.get(running.job()).is_none_or(|job| job.welcomes(offer.id))
+        && can_join(state, offer, running)
 }
 
 fn can_join(state: &ClusterState, offer: &Offer, running: &RunningAttempt) -> bool {

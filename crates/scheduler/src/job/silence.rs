@@ -7,9 +7,13 @@
 //! ```
 //!
 //! Only time in which a request waits in vain counts. So a job that waits its turn, computes, or
-//! moves bytes however slowly, has no deadline.
+//! moves bytes however slowly, has no deadline. Nor does the time count that was lost on a node which
+//! then fails a probe that others pass (journal 952).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
@@ -49,6 +53,11 @@ pub(crate) struct SilenceClock {
     do_others_answer: bool,
     /// The nodes that were taken off the job, and when.
     avoided: BTreeMap<NodeId, Instant>,
+    /// The nodes that were taken off together since the last progress, and their part of `lost`.
+    /// Each node is here only once, so that a job whose nodes are all sick still ends.
+    lost_on: Vec<(BTreeSet<NodeId>, Duration)>,
+    /// Whether no node that was asked has had an answer from DEST, up to the job's end.
+    is_dest_gone: bool,
 }
 
 impl Job {
@@ -63,6 +72,26 @@ impl Job {
     /// Whether `node` has been taken off the job, because it got no answer from a store.
     pub fn avoids(&self, node: NodeId) -> bool {
         self.silence.avoids(node)
+    }
+
+    /// Whether [`Self::skip_avoided`] keeps `node` beside any others.
+    pub(crate) fn welcomes(&self, node: NodeId) -> bool {
+        !self.avoids(node) && (self.may_use_coordinator || self.isolated_from != Some(node))
+    }
+
+    /// The nodes that were last taken off the job, unless it has got further since.
+    pub fn last_taken_off(&self) -> impl Iterator<Item = NodeId> {
+        self.silence.lost_on.last().into_iter().flat_map(|(nodes, _)| nodes).copied()
+    }
+
+    /// The job is about to fail, and several nodes have just asked its DEST in vain.
+    pub fn on_dest_gone(&mut self) {
+        self.silence.is_dest_gone = true;
+    }
+
+    /// Whether [`Self::on_dest_gone`] was called.
+    pub fn is_dest_gone(&self) -> bool {
+        self.silence.is_dest_gone
     }
 
     /// Removes from `candidates` the nodes that were taken off the job, and then the coordinator if
@@ -84,6 +113,7 @@ impl Job {
     /// Some nodes can use the job's stores, and the `sick` ones cannot. If the former even
     /// `have_read` the object that the job has waited for, its next silence is a node's fault too.
     pub fn on_nodes_probed(&mut self, now: Instant, sick: Vec<NodeId>, have_read: bool) {
+        self.silence.refund(&sick);
         self.silence.avoided.extend(sick.into_iter().map(|node| (node, now)));
         self.silence.do_others_answer = have_read;
     }
@@ -101,6 +131,8 @@ impl SilenceClock {
             has_moved_work,
             do_others_answer: false,
             avoided,
+            lost_on: Vec::new(),
+            is_dest_gone: false,
         }
     }
 
@@ -109,6 +141,7 @@ impl SilenceClock {
         if progress > self.best_progress {
             (self.best_progress, self.lost, self.counted_until) = (progress, Duration::ZERO, now);
             (self.combined, self.do_others_answer) = (Duration::ZERO, false);
+            self.lost_on.clear();
         }
         self.avoided.retain(|_, since| now - *since < AVOIDANCE);
     }
@@ -147,10 +180,24 @@ impl SilenceClock {
         }
     }
 
-    /// Keeps the job's work from `node` for a while.
-    pub fn avoid(&mut self, now: Instant, node: NodeId) {
+    /// Gives up the requests of `nodes` after this `silence`, and keeps the job's work from them for a while.
+    pub fn take_off(&mut self, now: Instant, nodes: &BTreeSet<NodeId>, silence: Duration) {
+        let lost_before = self.lost;
+        self.on_given_up(now, silence);
+        if self.lost_on.iter().all(|(earlier, _)| earlier.is_disjoint(nodes)) {
+            self.lost_on.push((nodes.clone(), self.lost.saturating_sub(lost_before)));
+        }
         (self.has_moved_work, self.do_others_answer) = (true, false);
-        self.avoided.insert(node, now);
+        self.avoided.extend(nodes.iter().map(|&node| (node, now)));
+    }
+
+    /// Takes back the time that was lost on `sick` nodes alone.
+    fn refund(&mut self, sick: &[NodeId]) {
+        for (nodes, lost) in &mut self.lost_on {
+            if nodes.iter().all(|node| sick.contains(node)) {
+                self.lost = self.lost.saturating_sub(std::mem::take(lost));
+            }
+        }
     }
 
     pub fn avoids(&self, node: NodeId) -> bool {
@@ -177,6 +224,19 @@ mod tests {
             }
         }
         clock.total(start + seconds(100), seconds(silences_s(100)[0])).as_secs()
+    }
+
+    #[test]
+    fn time_is_given_back_only_for_a_node_that_fails_its_probe_and_only_once() {
+        let (mut now, wait) = (Instant::now(), Duration::from_secs(20));
+        let mut clock = SilenceClock::new(now);
+        let mut lost_s = |node, sick| {
+            now += wait;
+            clock.take_off(now, &[NodeId(node)].into(), wait);
+            clock.refund(&[NodeId(sick)]);
+            clock.total(now, Duration::ZERO).as_secs()
+        };
+        assert_eq!([lost_s(1, 1), lost_s(2, 9), lost_s(3, 3), lost_s(1, 1)], [0, 20, 20, 40]);
     }
 
     #[test]

@@ -107,6 +107,12 @@ impl Membership {
         self.nodes.values().map(|node| &node.info.peer)
     }
 
+    /// The node with the largest memory budget of those that take new work, and that budget in bytes.
+    pub fn largest(&self) -> Option<(NodeId, u64)> {
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.is_draining);
+        nodes.map(|(&id, node)| (id, node.status.capacity.memory_bytes)).max_by_key(|node| node.1)
+    }
+
     /// The nodes that take new work and whose memory pools have at least `min_bytes`, in the order of their ids.
     pub(crate) fn with_memory(&self, min_bytes: u64) -> impl Iterator<Item = NodeId> {
         let nodes = self.nodes.iter().filter(|(_, node)| !node.is_draining);

@@ -65,11 +65,10 @@ impl Supervisor<'_> {
         let ClusterState { attempts, jobs, faults, .. } = self.state;
         let Some(job) = jobs.active_mut(job_id) else { return false };
         let waited = longest_silence(attempts.of_job(job.id()));
-        job.silence_mut().on_given_up(self.now, waited);
+        job.silence_mut().take_off(self.now, &silent, waited);
         let of_job: Vec<_> = attempts.of_job(job.id()).map(|running| running.attempt.id).collect();
         for node in silent {
             Event::NodeTakenOffJob { node: node.to_string(), job: job.id().to_string() }.emit();
-            job.silence_mut().avoid(self.now, node);
             for &attempt in &of_job {
                 attempts.remove_member(attempt, node);
             }

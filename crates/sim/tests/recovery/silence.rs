@@ -80,9 +80,7 @@ fn a_job_that_fails_takes_no_queued_job_along_whose_chunks_are_only_slow() {
     check_queued_jobs_await_slow_answers(FaultKind::SilentChunks);
 }
 
-/// A known issue: a longer wait would leave no time for closing a DEST that is silent.
 #[test]
-#[should_panic(expected = "a slow answer failed queued jobs")]
 fn a_job_that_fails_takes_no_queued_job_along_whose_metadata_is_only_slow() {
     check_queued_jobs_await_slow_answers(FaultKind::SilentSource);
 }
@@ -135,17 +133,22 @@ fn a_job_outlives_three_nodes_that_fall_silent_in_turn() {
     assert!(!has_failed, "three silent nodes failed a job that three others could do");
 }
 
-/// A known issue: from outside, this is a store that answers probes and no job's reads.
 #[test]
-#[should_panic(expected = "five silent nodes failed a job that others could do")]
-fn a_job_outlives_five_nodes_that_fall_silent_only_once_they_have_its_work() {
-    let silent = [0, 1, 2, 3, 4].map(|skip| {
-        for_good(FaultTarget::Actor, FaultKind::SilentSource, (FaultPhase::Opening, skip))
-    });
-    let report = run(&Scenario { nodes: 8, ..scenario(Workload { hours: 24, ..p90() }, &silent) });
-    assert_eq!(report.count(&pattern!(FaultInjected { .. })), 5);
-    let has_failed = report.has(&job_error("does not answer"));
-    assert!(!has_failed, "five silent nodes failed a job that others could do");
+fn a_job_outlives_many_nodes_that_fall_silent_only_once_they_have_its_work() {
+    let cases = [(5, 8), (12, 13)].into_iter();
+    let kinds = [FaultKind::SilentSource, FaultKind::SilentChunks];
+    for ((sick, nodes), kind) in cases.flat_map(|case| kinds.map(|kind| (case, kind))) {
+        let silent = |skip| for_good(FaultTarget::Actor, kind, (FaultPhase::Opening, skip));
+        let silent: Vec<_> = (0..sick).map(silent).collect();
+        // Faults are injected only until the last user has begun.
+        let jobs = [3.0, 400.0].map(|start_s| (start_s, Workload { hours: 24, ..p90() }));
+        let faults = silent.clone();
+        let report = run(&Scenario { nodes, faults, ..Scenario::of_jobs(0, jobs.into()) });
+        let struck_s = report.times_s(&pattern!(FaultInjected { .. }));
+        assert!(struck_s.len() == silent.len() && struck_s.iter().all(|&at_s| at_s < 400.0));
+        let has_failed = report.has(&job_error("does not answer"));
+        assert!(!has_failed, "{sick} silent nodes failed a job that others could do");
+    }
 }
 
 #[test]

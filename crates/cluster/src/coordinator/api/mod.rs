@@ -185,6 +185,10 @@ impl ClientApi {
         id: JobId,
         submission: JobId,
     ) -> Result<ClientResponse, Error> {
+        if self.directory.unloaded.is_unread(id) {
+            // The client asks again, until a larger node has taken over.
+            return Ok(ClientResponse::Pending);
+        }
         if self.directory.unloaded.ignores_withdrawal(id, caller, submission) {
             return self.watch(caller, id, WATCH_INTERVAL).await;
         }

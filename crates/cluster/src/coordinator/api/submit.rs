@@ -148,10 +148,11 @@ impl SubmissionPipeline {
                 return Err(Error::Overloaded);
             }
             let quota = this.planner.quota();
-            let needs = vec![StoreAccess::Write(dest.clone().confined())];
+            let probed = dest.clone().confined();
             let changed =
                 Box::pin(results::change(context, (&user, &policy), dest, change, quota)).await;
-            if changed.as_ref().is_err_and(|error| !error.is_refusal()) {
+            if let Some(error) = changed.as_ref().err().filter(|error| !error.is_refusal()) {
+                let needs = StoreAccess::in_dest(&probed, &error.into());
                 context.hand_over_if_lacking(needs, user.user()).await;
             }
             changed

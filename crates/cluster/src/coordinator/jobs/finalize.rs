@@ -75,7 +75,10 @@ impl Finalizer {
         let Some(job) = self.snapshot(id) else { return };
         let Some(reason) = self.record_reason(&job).await else { return };
         let record = job.record();
-        let fence = self.fence(id, &record.user, &record.submission.dest, record.claim).await;
+        let fence = match ClaimedDest::of(record) {
+            Some(claimed) if job.is_dest_gone() => self.put_off_fence(id, claimed).await,
+            _ => self.fence(id, &record.user, &record.submission.dest, record.claim).await,
+        };
 
         // A new snapshot, since the job's clock has run on.
         let Some(job) = self.snapshot(id) else { return };
@@ -196,20 +199,34 @@ impl Finalizer {
             Ok(manifests) => return FenceResult { manifests, error: None },
             Err(error) => error,
         };
-        let needs = vec![StoreAccess::Write(location.clone())];
-        self.context.hand_over_if_lacking(needs, location.is_confined().then_some(user)).await;
-        if unfenced::may_pass(&error) {
-            let (store, key) = (&self.context.store, records::unfenced_key(id));
-            let claimed = ClaimedDest { user: user.to_owned(), dest: location.clone(), claim };
-            self.context.retry(|| store.write(&key, &claimed)).await;
-            self.unfenced.notify_one();
-        }
+        let needs = StoreAccess::in_dest(location, &Failure::from(&error));
+        let handover =
+            self.context.hand_over_if_lacking(needs, location.is_confined().then_some(user));
         // A sub-shuffle that cannot be published is committed all the same.
         let reading = panics::as_error(dest.manifests_of(claim), doing);
         let patience = if error.is_transient() { MANIFESTS_TIMEOUT } else { Duration::MAX };
-        let manifests =
-            timeout(patience, reading).await.ok().and_then(Result::ok).unwrap_or_default();
+        let ((), manifests) = futures::join!(handover, timeout(patience, reading));
+        if unfenced::may_pass(&error) {
+            let claimed = ClaimedDest { user: user.to_owned(), dest: location.clone(), claim };
+            self.fence_later(id, &claimed).await;
+        }
+        let manifests = manifests.ok().and_then(Result::ok).unwrap_or_default();
         FenceResult { manifests, error: Some(error) }
+    }
+
+    /// For a DEST that several nodes have asked in vain until just now. One more try would take the
+    /// rest of the three minutes (journal 953).
+    async fn put_off_fence(&self, id: JobId, claimed: ClaimedDest) -> FenceResult {
+        self.fence_later(id, &claimed).await;
+        let cause = object_store::Error::Generic { store: "store", source: "no answer".into() };
+        let error = gridshift_storage::Error::store("close", claimed.dest, cause);
+        FenceResult { manifests: Vec::new(), error: Some(error) }
+    }
+
+    async fn fence_later(&self, id: JobId, claimed: &ClaimedDest) {
+        let (store, key) = (&self.context.store, records::unfenced_key(id));
+        self.context.retry(|| store.write(&key, claimed)).await;
+        self.unfenced.notify_one();
     }
 
     fn destination(

@@ -23,9 +23,9 @@ use crate::{
     protocol::CheckStoreAccess,
 };
 
-/// A location is gone if no node has an answer from it in this time.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The same for a chunk, which may be slow to come. A job's own request waits 30 s (journal 850).
+/// A location is gone if no node has an answer from it in this time. A job's own request waits 30 s.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(31);
+/// The same for a chunk, whose bytes take time too (journal 850).
 const CHUNK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(35);
 /// How often a submission that waits for its turn asks whether its own stores still answer.
 const SUBMISSION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -93,13 +93,17 @@ impl OutageCheck {
     }
 
     /// Asks the nodes for what the job `id` needs, after one has waited for the object `awaited` in
-    /// vain. If some have an answer, the job's work is kept from the others.
+    /// vain. If some have an answer, the job's work is kept from the others. The nodes that waited are
+    /// asked too, since their failure shows that the store was not to blame (journal 952).
     pub async fn probe_nodes(self: Arc<Self>, id: JobId, awaited: String) {
         let CoordinatorContext { scope, scheduler, .. } = &*self.context;
         let found = scheduler.read(|scheduler| {
             let job = scheduler.jobs().active(id)?;
             let nodes = scheduler.members().peers().filter(|peer| !job.avoids(peer.id));
-            let nodes: Vec<_> = nodes.take(STORE_ACCESS_SAMPLE_NODES).cloned().collect();
+            let waited = job.last_taken_off().filter_map(|node| scheduler.members().peer(node));
+            let nodes = nodes.take(STORE_ACCESS_SAMPLE_NODES);
+            let nodes: Vec<_> =
+                nodes.chain(waited.take(STORE_ACCESS_SAMPLE_NODES)).cloned().collect();
             Some((StoreNeeds::of(&job.record().submission), nodes))
         });
         let Some((needs, nodes)) = found.flatten() else { return };
@@ -130,14 +134,21 @@ impl OutageCheck {
             [all.collect(), read.collect::<Vec<_>>()]
         });
         let used = &used.unwrap_or_default();
-        let checks = suspects.into_iter().map(|store| async move {
+        let checks = suspects.into_iter().map(|store| {
             let [all, read] = used.each_ref().map(|used| {
                 used.iter().filter(|(_, at)| stores.store_id(at) == Some(store)).cloned().collect()
             });
-            let chunks = async { self.check(self.with_chunk_probes(read).await).await };
-            futures::join!(self.check(self.with_folder_probes(all)), chunks);
+            (self.with_folder_probes(all), read)
         });
-        join_all(checks).await;
+        let (folders, read): (Vec<_>, Vec<_>) = checks.unzip();
+        let folders = async {
+            let gone = join_all(folders.into_iter().map(|jobs| self.unanswered(jobs))).await;
+            self.fail(&gone.into_iter().flatten().collect::<Vec<_>>());
+        };
+        let chunks = read.into_iter().map(|read| async move {
+            self.fail(&self.unanswered(self.with_chunk_probes(read).await).await);
+        });
+        futures::join!(folders, join_all(chunks));
     }
 
     /// Has the locations that these jobs use asked for their metadata.
@@ -188,29 +199,42 @@ impl OutageCheck {
         source.object_of(&input).await
     }
 
-    /// Fails those `jobs` of one store whose probes get no answer, unless they make progress meanwhile.
-    async fn check(&self, jobs: Vec<AffectedJob>) {
+    /// Those `jobs` of one store whose probes get no answer, and that make no progress meanwhile.
+    async fn unanswered(&self, jobs: Vec<AffectedJob>) -> Vec<AffectedJob> {
         let mut probes = Vec::new();
-        for probe in jobs.iter().flat_map(|job| &job.probe) {
+        for probe in jobs.iter().filter_map(|job| job.probe.clone()) {
             if !probes.contains(&probe) {
                 probes.push(probe);
             }
         }
         let are_gone = probes.iter().map(|probe| is_gone(&self.context, probe, deadline_of(probe)));
         let are_gone = join_all(are_gone).await;
-        for AffectedJob { id, location, probe, bytes_done } in &jobs {
-            let own = probes.iter().position(|&probed| Some(probed) == probe.as_ref());
+        let is_unanswered = |job: &AffectedJob| {
+            let own = probes.iter().position(|probed| Some(probed) == job.probe.as_ref());
             let is_gone = own.map_or_else(|| !are_gone.contains(&false), |own| are_gone[own]);
-            if is_gone && self.bytes_done(*id) <= *bytes_done {
-                let location = probe.as_ref().map_or(location, StoreAccess::location);
-                let error = format!(
-                    "{location} does not answer any node that was asked\n  \
-                     Check that the store can be reached, and run the same command again."
-                );
-                let failure = Failure::new(FailureKind::StoreFailed, error).about(location);
-                let reason = EndReason::failed(failure);
-                self.context.scheduler.update(|scheduler, _| scheduler.end_job(*id, reason));
-            }
+            is_gone && self.bytes_done(job.id) <= job.bytes_done
+        };
+        jobs.into_iter().filter(is_unanswered).collect()
+    }
+
+    /// Fails `jobs`, each of which is listed for every location of its own that is gone.
+    fn fail(&self, jobs: &[AffectedJob]) {
+        for AffectedJob { id, location, probe, .. } in jobs {
+            let location = probe.as_ref().map_or(location, StoreAccess::location);
+            let error = format!(
+                "{location} does not answer any node that was asked\n  \
+                 Check that the store can be reached, and run the same command again."
+            );
+            let failure = Failure::new(FailureKind::StoreFailed, error).about(location);
+            self.context.scheduler.update(|scheduler, _| {
+                let job = scheduler.active_job_mut(*id)?;
+                let dest = &job.record().submission.dest;
+                if jobs.iter().any(|gone| gone.id == *id && gone.location == *dest) {
+                    job.on_dest_gone();
+                }
+                scheduler.end_job(*id, EndReason::failed(failure));
+                Some(())
+            });
         }
     }
 
@@ -246,8 +270,11 @@ fn deadline_of(probe: &StoreAccess) -> Duration {
 /// Whether no node that is asked has an answer to `probe` `within` this time.
 async fn is_gone(context: &CoordinatorContext, probe: &StoreAccess, within: Duration) -> bool {
     let others = context.scheduler.read(|scheduler| {
-        let peers = scheduler.members().peers();
-        let others = peers.filter(|peer| peer.id != context.lease.holder());
+        let others =
+            || scheduler.members().peers().filter(|peer| peer.id != context.lease.holder());
+        // Those that were taken off a job may be sick themselves.
+        let is_avoided = |peer: &&Peer| scheduler.jobs().iter().any(|job| job.avoids(peer.id));
+        let others = others().filter(|peer| !is_avoided(peer)).chain(others().filter(is_avoided));
         others.take(MAX_OTHER_NODES).cloned().map(Some).collect::<Vec<_>>()
     });
     let nodes = others.unwrap_or_default().into_iter().chain([None]);

@@ -9,7 +9,7 @@
 //!
 //! Reading the time axis of 45 hourly years takes 10 MB, for a plan of a few kilobytes.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,7 +20,7 @@ use gridshift_formats::{
     result_metadata,
 };
 use gridshift_plan::LogicalPlan;
-use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
+use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
 use gridshift_scheduler::JobPlan;
 use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider};
 use serde::{Deserialize, Serialize};
@@ -167,9 +167,7 @@ impl Planner {
                 Err(Error::Failed(failure))
             }
             Err(SandboxError::NoFreeMemory) => Err(Error::Overloaded),
-            Err(SandboxError::Process(error)) => {
-                Err(Error::failed(FailureKind::Internal, format!("cannot plan {source}: {error}")))
-            }
+            Err(SandboxError::Process(error)) => Err(Error::Failed(lost_planner(source, &error))),
             Err(too_large @ SandboxError::TooLarge(_)) => {
                 let remedy = if source.is_confined() {
                     "have the operator run it"
@@ -204,6 +202,19 @@ impl Planner {
                 outcome => return outcome,
             }
         }
+    }
+}
+
+/// The failure of a subprocess that has planned for `source`, and has not responded.
+fn lost_planner(source: &Location, error: &io::Error) -> Failure {
+    let problem = format!("cannot plan {source}: {error}");
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(TimedOut { awaited: Some(object) }) => {
+            let advice = "Check that the store can be reached, and run the same command again.";
+            let failure = Failure::new(FailureKind::StoreFailed, format!("{problem}\n  {advice}"));
+            failure.about(object).about(source)
+        }
+        _ => Failure::new(FailureKind::Internal, problem).about(source),
     }
 }
 

@@ -13,7 +13,8 @@ use std::{
 use futures::{FutureExt, StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord};
+use gridshift_runtime::Capacity;
+use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord, JobState};
 use gridshift_storage::ReadAccess;
 use gridshift_storage::panics;
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ use crate::{
 const CONCURRENT_JOB_RECOVERIES: usize = 16;
 /// Reading a record and saving it again takes about this many times its size.
 const RECORD_MEMORY_FACTOR: u64 = 4;
+/// A node whose budget is less than this many times a record's size has too little left for itself.
+const RECORD_BUDGET_FACTOR: u64 = 6;
 /// How long a job that was loaded beyond the quota, to be cancelled, has to end before the next is.
 const CANCELLATION_WAIT: Duration = Duration::from_secs(10);
 
@@ -50,6 +53,8 @@ pub(crate) struct JobRecovery {
     directory: Arc<JobDirectory>,
     planner: Arc<Planner>,
     finalizer: Arc<Finalizer>,
+    /// This node's size.
+    capacity: Capacity,
     /// The memory of the plans that were loaded at the takeover.
     loaded_bytes: Arc<Mutex<BTreeMap<JobId, u64>>>,
 }
@@ -60,8 +65,9 @@ impl JobRecovery {
         directory: Arc<JobDirectory>,
         planner: Arc<Planner>,
         finalizer: Arc<Finalizer>,
+        capacity: Capacity,
     ) -> Self {
-        Self { context, directory, planner, finalizer, loaded_bytes: Arc::default() }
+        Self { context, directory, planner, finalizer, capacity, loaded_bytes: Arc::default() }
     }
 
     /// The open jobs, oldest first. Those that cannot go on are failed. Those that are slow to read,
@@ -72,6 +78,11 @@ impl JobRecovery {
         let max_bytes = u32::try_from(self.planner.quota().bytes).unwrap_or(u32::MAX);
         let memory = &Semaphore::new(max_bytes as usize);
         let jobs = stream::iter(stored).map(|(id, since, record_bytes)| async move {
+            let budget_bytes = RECORD_BUDGET_FACTOR * record_bytes;
+            if budget_bytes > self.capacity.memory_bytes {
+                Box::pin(self.leave_to_larger_node(id, budget_bytes, (now, since))).await;
+                return None;
+            }
             let bytes = (RECORD_MEMORY_FACTOR * record_bytes).min(max_bytes.into());
             let _memory = memory.acquire_many(bytes as u32).await;
             self.recover_or_defer(now, id, since).await
@@ -123,6 +134,70 @@ impl JobRecovery {
         loaded_bytes == 0 || loaded_bytes + bytes <= self.planner.quota().bytes
     }
 
+    /// Does not read the record of the job `id`, which needs a budget of `bytes`: more than this node has
+    /// (journal 954). What is known of the job is what it has claimed.
+    async fn leave_to_larger_node(&self, id: JobId, bytes: u64, listed: (Instant, Duration)) {
+        let store = &self.context.store;
+        if self.context.retry(|| records::read_ending(store, id)).await.is_none() {
+            let status = blank_status(id, self.read_claim(id).await.as_ref());
+            self.load_later(UnloadedJob::unread(status, bytes, listed));
+        }
+    }
+
+    /// Hands over to a node that can read the record of `job`. Ends the job if it is cancelled, or no
+    /// such node comes. Returns whether it has ended.
+    async fn hand_over_or_end(&self, job: &UnloadedJob) -> bool {
+        let CoordinatorContext { scheduler, store, lease, timeouts, .. } = &*self.context;
+        let JobStatus { id, user, .. } = &job.status;
+        let largest = scheduler.read(|scheduler| scheduler.members().largest()).flatten();
+        let reason = if job.is_wanted {
+            EndReason::CANCELLED
+        } else if let Some((node, _)) = largest.filter(|node| node.1 >= job.bytes) {
+            // That node may hand back, if it cannot use a store.
+            if lease.delayed_handover_for(user).is_none_or(|due| due <= Instant::now()) {
+                lease.hand_over(node, Some(user)).await;
+            }
+            return false;
+        } else if job.listed.0.elapsed() < timeouts.node_absence() {
+            return false;
+        } else {
+            let problem = "no node is left that has the memory for this job's plan\n  Start a node with \
+                 as much --memory as the one that accepted it, and run the same command again.";
+            EndReason::failed(Failure::new(FailureKind::InsufficientResources, problem))
+        };
+        self.context.retry(|| lease.confirm()).await;
+        let earlier = self.context.retry(|| records::begin_closing(store, *id, &reason)).await;
+        match self.fence_unread(*id, earlier.unwrap_or(reason)).await {
+            Ok(status) => self.finalizer.record_ending(status).await,
+            Err(status) => self.finalizer.announce_ending(*status).await,
+        }
+        true
+    }
+
+    async fn read_claim(&self, id: JobId) -> Option<ClaimedDest> {
+        let key = records::claim_key(id);
+        self.context.retry(|| self.context.store.read(&key)).await?.ok()
+    }
+
+    /// Fences the job `id` without its record, and returns its final status. That is an error if no
+    /// other record names its DEST.
+    async fn fence_unread(
+        &self,
+        id: JobId,
+        reason: EndReason,
+    ) -> Result<JobStatus, Box<JobStatus>> {
+        let claimed = self.read_claim(id).await;
+        let blank = blank_status(id, claimed.as_ref());
+        let Some(ClaimedDest { user, dest, claim }) = claimed else {
+            let committed = "Its DEST could not be reached, since no other record names it.";
+            return Err(reason.complete(committed, blank).into());
+        };
+        let fence = self.finalizer.fence(id, &user, &dest, Some(claim)).await;
+        let is_cancelled = reason.state == JobState::Cancelled;
+        let reason = if is_cancelled { reason.after_fence(&fence, false) } else { reason };
+        Ok(fence.status_without_plan(&reason, blank))
+    }
+
     /// Leaves `job` in CLUSTER until there is memory for it.
     fn load_later(&self, job: UnloadedJob) {
         if self.directory.unloaded.add(job) {
@@ -134,7 +209,16 @@ impl JobRecovery {
     async fn load_as_jobs_end(self) {
         let (scheduler, unloaded) = (&self.context.scheduler, &self.directory.unloaded);
         scheduler.ready().await;
-        while let Some(UnloadedJob { status, bytes, is_wanted, listed, .. }) = unloaded.next() {
+        while let Some(job) = unloaded.next() {
+            if job.is_unread() {
+                if !self.hand_over_or_end(&job).await {
+                    sleep(LOAD_POLL_INTERVAL).await;
+                } else if !unloaded.remove(job.status.id) {
+                    return;
+                }
+                continue;
+            }
+            let UnloadedJob { status, bytes, is_wanted, listed, .. } = job;
             let loaded_bytes = scheduler
                 .read(|scheduler| scheduler.jobs().iter().map(|job| job.plan().memory_bytes).sum());
             if !is_wanted && !self.fits_beside(loaded_bytes.unwrap_or_default(), bytes) {
@@ -242,8 +326,7 @@ impl JobRecovery {
         if let Some(record) = stable.as_ref().and_then(|stable| stable.to_record(id)) {
             return Some(StoredJob { record, age: Duration::ZERO, plan: Vec::new() });
         }
-        let (store, claim_key) = (&self.context.store, records::claim_key(id));
-        let key = records::job_key(id);
+        let (store, key) = (&self.context.store, records::job_key(id));
         let reason = EndReason::failed(Failure::new(
             FailureKind::Incompatible,
             format!("the job's record cannot be used: {problem}"),
@@ -252,18 +335,15 @@ impl JobRecovery {
             let (user, dest) = (&stable.user, &stable.submission.dest);
             let fence = self.finalizer.fence(id, user, dest, stable.claim).await;
             fence.status_without_plan(&reason, stable.blank_status(id))
-        } else if let Some(Ok(ClaimedDest { user, dest, claim })) =
-            self.context.retry(|| store.read(&claim_key)).await
-        {
-            let fence = self.finalizer.fence(id, &user, &dest, Some(claim)).await;
-            let blank = JobStatus { id, user, dest: dest.to_string(), ..JobStatus::default() };
-            fence.status_without_plan(&reason, blank)
         } else {
-            let committed = "Its DEST could not be reached, since no other record names it.";
-            let blank = JobStatus { id, user: OPERATOR.into(), ..JobStatus::default() };
-            store.report_left(&key, &problem);
-            self.finalizer.announce_ending(reason.complete(committed, blank)).await;
-            return None;
+            match self.fence_unread(id, reason).await {
+                Ok(status) => status,
+                Err(status) => {
+                    store.report_left(&key, &problem);
+                    self.finalizer.announce_ending(*status).await;
+                    return None;
+                }
+            }
         };
         store.keep_damaged_copy(&key, &problem).await;
         self.finalizer.record_ending(status).await;
@@ -313,4 +393,11 @@ impl JobRecovery {
             )
         })
     }
+}
+
+/// The status of the job `id`, of which no more is known than what it has `claimed`.
+fn blank_status(id: JobId, claimed: Option<&ClaimedDest>) -> JobStatus {
+    let user = claimed.map_or(OPERATOR, |claimed| &claimed.user).to_owned();
+    let dest = claimed.map(|claimed| claimed.dest.to_string()).unwrap_or_default();
+    JobStatus { id, user, dest, ..JobStatus::default() }
 }

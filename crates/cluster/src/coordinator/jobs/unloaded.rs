@@ -27,20 +27,31 @@ pub(super) struct UnloadedJob {
     /// When its record was listed, and how long before that it was saved.
     pub listed: (Instant, Duration),
     arrival: (u64, u64),
-    subscribers: Subscribers,
+    /// `None` if the record is too large to be read on this node.
+    subscribers: Option<Subscribers>,
 }
 
 impl UnloadedJob {
     /// A job that was `age` old when its `record` was saved.
     pub fn new(record: &JobRecord, age: Duration, bytes: u64, listed: (Instant, Duration)) -> Self {
+        let status = JobStatus { wall_s: age.as_secs_f64(), ..record.blank_status() };
+        let (arrival, subscribers) = (record.arrival, Some(record.subscribers.clone()));
+        Self { arrival, subscribers, ..Self::unread(status, bytes, listed) }
+    }
+
+    /// A job whose record cannot be read, since that needs a budget of `bytes`. It goes before all others.
+    pub fn unread(status: JobStatus, bytes: u64, listed: (Instant, Duration)) -> Self {
         let status = JobStatus {
             state: JobState::Queued,
             waiting_for: Some("the coordinator's memory".into()),
-            wall_s: (age + listed.1).as_secs_f64(),
-            ..record.blank_status()
+            wall_s: status.wall_s + listed.1.as_secs_f64(),
+            ..status
         };
-        let (arrival, subscribers) = (record.arrival, record.subscribers.clone());
-        Self { status, bytes, is_wanted: false, listed, arrival, subscribers }
+        Self { status, bytes, is_wanted: false, listed, arrival: (0, 0), subscribers: None }
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.subscribers.is_none()
     }
 
     fn current_status(&self) -> JobStatus {
@@ -66,8 +77,14 @@ impl UnloadedJobs {
     /// it then would let any user fill the coordinator's memory.
     pub fn ignores_withdrawal(&self, id: JobId, caller: &Caller, submission: JobId) -> bool {
         self.0.lock().iter().find(|job| job.status.id == id).is_some_and(|job| {
-            !job.subscribers.clone().withdraw(caller, submission, (id, &job.status.user))
+            let first = (id, job.status.user.as_str());
+            job.subscribers.clone().is_some_and(|mut all| !all.withdraw(caller, submission, first))
         })
+    }
+
+    /// Whether the job `id` is here, and it is not known who else wants it.
+    pub fn is_unread(&self, id: JobId) -> bool {
+        self.0.lock().iter().any(|job| job.status.id == id && job.is_unread())
     }
 
     /// Has the job `id` loaded next, even beyond the quota. Returns false if it is not here.
@@ -120,7 +137,7 @@ mod tests {
             is_wanted: false,
             listed: (Instant::now(), Duration::ZERO),
             arrival: (0, 0),
-            subscribers,
+            subscribers: Some(subscribers),
         });
         let ignores = |user: &str, submission| {
             jobs.ignores_withdrawal(id, &Caller::User(user.into()), submission)

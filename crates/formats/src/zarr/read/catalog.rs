@@ -14,7 +14,7 @@ use gridshift_grid::{
     Labels, Region, Variable,
     index::{product, unravel},
 };
-use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
+use gridshift_storage::{Location, ObjectReader, StoreProvider, WatchedStore, with_retries};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use zarrs::array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata, ArraySubset};
@@ -78,8 +78,9 @@ impl ZarrCatalog {
         location: &Location,
         query: &CatalogQuery,
     ) -> Result<Self> {
+        let store = WatchedStore { store: stores.store(location)?, location: location.clone() };
         // Versions come from the same kind of reader as on the nodes, so that they can be compared.
-        Self::read(stores.store(location)?, stores.reader(location)?, query).await
+        Self::read(Arc::new(store), stores.reader(location)?, query).await
     }
 
     /// Like [`Self::open`], given the source's store and a reader of the same objects.
