@@ -4,7 +4,7 @@
 
 **Cause.** The [probe](850-slow-chunks-in-an-outage.md) could wait no longer, since the rest of the three minutes went into closing a DEST that was silent too.
 
-**Fix.** The probe waits 31 s. A DEST that it has just found gone is not asked for another half minute: the job is recorded in `unfenced/` at once, and says that DEST could not be reached.
+**Fix.** The probe waits 31 s, and is sent again for the last 20 s, in case the first was lost. A DEST that it has just found gone is not asked for another half minute: the job is recorded in `unfenced/` at once, and says that DEST could not be reached.
 For any other DEST that fails, the probes for a handover and the last look for manifests now run side by side.
 
 **Cost.** Queued jobs whose source alone is gone fail 11 s later, after about 145 s.

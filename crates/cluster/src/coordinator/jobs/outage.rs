@@ -27,6 +27,9 @@ use crate::{
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(31);
 /// The same for a chunk, whose bytes take time too (journal 850).
 const CHUNK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(35);
+/// Each node asks anew this long before such a time is up. A store that is back does not answer the
+/// requests that it has lost.
+const LAST_PROBE_TIME: Duration = Duration::from_secs(20);
 /// How often a submission that waits for its turn asks whether its own stores still answer.
 const SUBMISSION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// How long it waits for that answer: as long as its planner would, for a request and its retry.
@@ -278,13 +281,18 @@ async fn is_gone(context: &CoordinatorContext, probe: &StoreAccess, within: Dura
         others.take(MAX_OTHER_NODES).cloned().map(Some).collect::<Vec<_>>()
     });
     let nodes = others.unwrap_or_default().into_iter().chain([None]);
-    let until_answered = |node: Option<Peer>| async move {
+    let delays = [Duration::ZERO, within.saturating_sub(LAST_PROBE_TIME)];
+    let askers = nodes.flat_map(|node| delays.map(|delay| (node.clone(), delay)));
+    let until_answered = |(node, delay): (Option<Peer>, Duration)| async move {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         while !answers(context, probe, node.as_ref()).await {
             sleep(context.timeouts.rpc()).await;
         }
     };
     let started = Instant::now();
-    let any_answer = select_all(nodes.map(|node| until_answered(node).boxed()));
+    let any_answer = select_all(askers.map(|asker| until_answered(asker).boxed()));
     // A coordinator that was paused has not been asking.
     timeout(within, any_answer).await.is_err()
         && started.elapsed() < within + context.timeouts.own_pause()
