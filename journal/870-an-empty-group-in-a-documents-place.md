@@ -1,5 +1,7 @@
 # 870: An empty group in a withheld document's place
 
+*Continued in [924](924-a-changed-group-in-a-documents-place.md).*
+
 **How it showed.** `zarr.open(DEST)` or `zarr.open(DEST/t2m)` while a job of integers ran. The job was reported committed without that document, so `verify` failed and the array could not be read. After a failure, the same look made the resume fail.
 
 **Cause.** By default zarr creates a group where it finds no document, and since [660](660-absent-chunks-that-read-as-data.md) it finds none. The job's end skipped every document that existed.

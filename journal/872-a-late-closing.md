@@ -1,5 +1,7 @@
 # 872: A late taking back closes the repeated submission's claim
 
+*Continued in [923](923-a-repeat-or-a-taking-back.md).*
+
 **How it shows.** A coordinator fails to save a job, and stalls while it closes the claim. The client repeats the submission to the successor, which gives it the same generation. When the closing arrives,
 the job can fail on the fence, or the next coordinator takes its record for one that was taken back. It is never reported committed with data missing.
 

@@ -1,5 +1,7 @@
 # 881: A web server that invents dates
 
+*Continued in [921](921-every-chunk-on-the-web.md).*
+
 **How it showed.** An overwrite replaced its own input if a server showed DEST's arrays without the claim, and with a `Last-Modified` of its own, as a proxy may.
 
 **Cause.** [680](680-inputs-on-the-web.md) took equal bytes with another date for a copy.

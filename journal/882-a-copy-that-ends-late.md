@@ -1,5 +1,7 @@
 # 882: A copy that the store finishes late
 
+*Continued in [920](920-copies-under-a-record.md).*
+
 **How it showed.** One of two gateways of versitygw stalled for 20 s in a copy, after it had opened the staged file. Its sender was killed, the result deleted, and another committed through the other gateway. The copy then replaced a chunk of that one, which `verify` reported as damaged.
 
 **Cause.** Publishing in a bucket is fenced by removing the copy's source. That stops a copy that has not begun. [The guarantees](../docs/guarantees.md) assume that a copy is atomic, and this server's is two steps.

@@ -1,5 +1,7 @@
 # 915: A deleter that wakes and finds no claim
 
+*Continued in [922](922-deletes-by-etag-on-s3.md).*
+
 **How it showed.** A `delete` on Azure was paused, and another finished the deletion. A user then wrote a Zarr store of their own there. The first woke, removed that store's documents, and ended with status 0.
 
 **Cause.** The check of the claim passed where there was none. So the ETags of [880](880-no-delete-rests-on-time.md) could be read long after the result had gone. On a file system, the deleter that finishes takes the others' right away.

@@ -249,6 +249,10 @@ MUTANTS = {
         DEST_REUSE,
         [("storage/src/commit/pending.rs", "!unanswered.is_zero()", "OLD && !ON")],
     ),
+    "repeated-copy-passes-for-the-first": Mutant(
+        DEST_REUSE,
+        [("storage/src/commit/copies.rs", "if is_repeated {", "if is_repeated && !ON {")],
+    ),
     "versions-are-deleted-under-any-claim": Mutant(
         DEST_REUSE,
         [("storage/src/commit/conditional.rs", "!check_claim().await?", "!ON && OLD")],

@@ -102,12 +102,15 @@ def test_a_result_whose_keys_fill_a_large_request_is_deleted_from_a_bucket(s3):
     assert not files(s3.path(url))
 
 
-@pytest.mark.parametrize("deletes", [0, 1, 3])
+@pytest.mark.parametrize("deletes", [0, 1, 3, 9])
 def test_a_new_coordinator_finishes_a_deletion_in_a_bucket(s3, new_cluster, source, deletes):
     dest, nodes = s3.path(url := f"{s3.bucket()}/out.zarr"), new_cluster(0)
     gridshift("run", source, url, *MONTHLY, env=s3.env)
     whole = tree_hashes(dest)
-    with Gate(s3, rb"POST \S*delete", letting=deletes) as gate, ThreadPoolExecutor() as pool:
+    with (
+        Gate(s3, rb"DELETE |POST \S*delete", letting=deletes) as gate,
+        ThreadPoolExecutor() as pool,
+    ):
         (coordinator,) = nodes.add(1, env=gate.node_env())
         nodes.add(1, env=s3.env)
         deleting = pool.submit(gridshift, "delete", url, f"--cluster={nodes.location}")
@@ -208,3 +211,10 @@ def test_a_job_in_a_bucket_notices_lost_labels_too(new_cluster, s3, source):
     check_fails_without_its_labels(
         new_cluster(1, env=s3.env), source, dest, s3.path(dest) / "lat/c.0"
     )
+
+
+def test_a_result_that_was_copied_into_a_gateways_folder_is_deleted(s3, source, tmp_path):
+    gridshift("run", source, local := tmp_path / "local.zarr", *MONTHLY)
+    shutil.copytree(local, s3.path(url := f"{s3.bucket()}/out.zarr"))  # So nothing has an ETag.
+    assert gridshift("delete", url, env=s3.env)["deleted"]
+    assert not files(s3.path(url))

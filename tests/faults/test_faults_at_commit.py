@@ -335,7 +335,6 @@ def test_a_taking_back_sends_nothing_that_could_strike_the_repeated_submission(s
     assert not removed
 
 
-@pytest.mark.xfail(reason="the repeat is given the same generation", raises=pytest.fail.Exception)
 def test_a_late_taking_back_leaves_the_claim_of_the_repeated_submission(s3, new_cluster, tmp_path):
     late, has_ended = [], threading.Event()
 
@@ -367,3 +366,29 @@ def test_a_late_taking_back_leaves_the_claim_of_the_repeated_submission(s3, new_
             has_ended.set()
             client.kill()
             client.communicate()
+
+
+def test_a_taking_back_that_begins_late_does_not_fail_the_repeat(s3, new_cluster, tmp_path):
+    def refuse_the_save(data: bytes) -> bytes | None:
+        if re.match(rb"PUT \S*/jobs/", data):
+            return b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n"
+
+    source = archives.write(archives.weather(40), tmp_path / "in.zarr", {"time": 40})
+    cluster = new_cluster(0, location=f"{(bucket := s3.bucket())}/cluster", env=s3.env)
+    with (
+        Gate(s3, rb"PUT \S*/generations/0\.") as gate,
+        ThreadPoolExecutor() as pool,
+        contextlib.ExitStack() as stack,
+    ):
+        port = int(gate.node_env()["AWS_ENDPOINT_URL"].rpartition(":")[2])
+        proxy = stack.enter_context(Proxy(("127.0.0.1", 0), ("127.0.0.1", port), refuse_the_save))
+        held = stack.enter_context(Held(source / "t2m/c/0/0/0"))
+        (first,) = cluster.add(1, env=env_through(proxy, s3))
+        running = pool.submit(cluster.run, source, f"{bucket}/out", "--var=t2m", "--reduce=max")
+        gate.wait_for_sender()
+        first.kill()
+        cluster.add(1)
+        held.wait_for_reader()
+        assert gate.replay() == {412}
+        stack.close()
+        assert running.result()["state"] == "committed"

@@ -1,5 +1,6 @@
 """A step that removes or replaces something touches no later result, however late it runs."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -16,7 +17,9 @@ from support.data.archives import weather, write
 from support.faults import Gate, Proxy
 
 OLD, NEW = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
+ONE_YEAR = (*OLD, "--sel=time=2019-01-01..2019-12-31")
 EXPECTED = {
+    ONE_YEAR: weather().t2m.sel(time="2019").resample(time="MS").min(),
     OLD: weather().t2m.resample(time="MS").min(),
     NEW: weather().t2m.resample(time="MS").max(),
 }
@@ -76,7 +79,7 @@ def test_a_late_tombstone_does_not_replace_the_next_claim(s3, source, pool):
 def test_a_bucket_takes_no_new_result_while_a_delete_is_on_its_way(s3, source, pool):
     url = f"{s3.bucket()}/out.zarr"
     gridshift("run", source, url, *OLD, env=s3.env)
-    with Gate(s3, rb"POST \S*delete", letting=3) as gate:
+    with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
         sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
         gate.wait_for_sender()
         gridshift("delete", url, env=s3.env)
@@ -155,17 +158,27 @@ def test_a_deleter_that_wakes_on_azure_spares_what_a_user_has_written_since(azur
     assert azure.keys(url) == own
 
 
-@pytest.mark.xfail(reason="S3 deletes whatever has the key", raises=FileNotFoundError)
-def test_a_late_delete_on_s3_spares_what_a_user_has_written_since(s3, source, pool):
-    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    with Gate(s3, rb"POST \S*delete", letting=1) as gate:  # The second names the root.
+def write_while_a_delete_is_late(s3, source, pool, edit) -> bool:
+    """Whether the root's document stays, if a user writes it again once it has been deleted."""
+    gridshift("run", source, url := f"{(bucket := s3.bucket())}/out.zarr", *OLD, env=s3.env)
+    own = edit((root := s3.path(url) / "zarr.json").read_bytes())
+    with Gate(s3, rb"DELETE \S*/out.zarr/zarr.json") as gate:
         sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
         gate.wait_for_sender()
         gridshift("delete", url, env=s3.env)
-        (own := s3.path(url) / "zarr.json").write_text("{}")
+        s3.client().put_object(Bucket=bucket[len("s3://") :], Key="out.zarr/zarr.json", Body=own)
         gate.deliver()
         sleeper.result()
-    assert own.read_text() == "{}"
+    return root.read_bytes() == own
+
+
+def test_a_late_delete_on_s3_spares_what_a_user_has_written_since(s3, source, pool):
+    assert write_while_a_delete_is_late(s3, source, pool, lambda _: b"{}")
+
+
+@pytest.mark.xfail(reason="equal bytes have equal ETags", raises=FileNotFoundError)
+def test_a_late_delete_on_s3_spares_a_file_that_a_user_has_restored(s3, source, pool):
+    assert write_while_a_delete_is_late(s3, source, pool, lambda document: document)
 
 
 def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source):
@@ -213,21 +226,77 @@ def test_a_late_upload_to_azure_replaces_no_chunk(azure, source, pool, tmp_path)
     assert_holds(azure.download(url, tmp_path / "copy"), NEW)
 
 
-@pytest.mark.xfail(reason="a copy is fenced only until it begins", raises=AssertionError)
-def test_a_copy_that_the_store_finishes_late_replaces_no_chunk(s3, source):
-    url = f"{s3.bucket()}/out.zarr"
-    with Gate(s3, rb"PUT \S*/out.zarr/t2m/c/.*x-amz-copy-source") as gate:
-        with start("run", source, url, *OLD, env=gate.node_env()) as killed:
+CHUNK_COPY = rb"PUT \S*/out.zarr/t2m\w*/c/.*x-amz-copy-source"
+
+
+def kill_a_copier(s3, gate, source, url):
+    """Kills a job of one sub-shuffle, once the gate holds a copy of each of its chunks."""
+    with start("run", source, url, *ONE_YEAR, env=gate.node_env()) as killed:
+        try:
             gate.wait_for_sender()
+            staged = [file for file in files(s3.path(url)) if "staging" in file.parts]
+            wait_until(lambda: len(gate.held) == len(staged) - 1, "all copies")  # One is an intent.
+        finally:
             os.killpg(killed.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_copy_that_the_store_finishes_late_replaces_no_chunk(s3, source, resumes):
+    url = f"{s3.bucket()}/out.zarr"
+    with Gate(s3, CHUNK_COPY) as gate:
+        kill_a_copier(s3, gate, source, url)
         # The test plays a store that has opened the source, and is slow to write the target.
         names = re.match(r"(?is)PUT /(\S+).*x-amz-copy-source: /?(\S+)", gate.held[0].decode())
         target, staged = (s3.folder / unquote(name) for name in names.groups())
         opened = staged.read_bytes()
-        gridshift("delete", url, env=s3.env)
-        gridshift("run", source, url, *NEW, env=s3.env)
-        target.write_bytes(opened)
+    if resumes:
+        gridshift("run", source, url, *ONE_YEAR, env=s3.env)
+        assert_holds(s3.path(url), ONE_YEAR)
+        gridshift("run", source, url, *NEW, "--overwrite", env=s3.env, status=2)
+    assert "is closed" in gridshift("delete", url, env=s3.env).stderr
+    assert all("__gridshift" in file.parts for file in files(s3.path(url)))
+    assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
+    target.parent.mkdir(parents=True, exist_ok=True)
+    target.write_bytes(opened)
+
+    gridshift("delete", "--force", url, env=s3.env)
+    assert not files(s3.path(url))
+    gridshift("run", source, url, *NEW, env=s3.env)
     assert_holds(s3.path(url), NEW)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_killed_node_whose_copies_have_arrived_closes_no_dest(s3, source, resumes):
+    url = f"{s3.bucket()}/out.zarr"
+    with Gate(s3, CHUNK_COPY) as gate:
+        kill_a_copier(s3, gate, source, url)
+        assert gate.replay() == {200}
+    gridshift(*(("run", source, url, *ONE_YEAR) if resumes else ("delete", url)), env=s3.env)
+    gridshift("run", source, url, *NEW, *["--overwrite"] * resumes, env=s3.env)
+    assert_holds(s3.path(url), NEW)
+
+
+@pytest.mark.parametrize(("status", "is_closed"), [(b"503", False), (b"504", True)])
+def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(s3, source, status, is_closed):
+    url = f"{s3.bucket()}/out.zarr"
+    replies = [b"HTTP/1.1 %s No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status]
+
+    def inspect(data: bytes) -> bytes | None:
+        with contextlib.suppress(IndexError):
+            return replies.pop() if re.match(b"(?is)" + CHUNK_COPY, data) else None
+
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
+        gridshift("run", source, url, *OLD, env=s3.env_through(proxy.server_address[1]))
+    assert not replies
+    assert_holds(s3.path(url), OLD)
+    assert ("is closed" in gridshift("delete", url, env=s3.env).stderr) == is_closed
+
+
+@pytest.mark.xfail(reason="the killed node's copy may still arrive", raises=AssertionError)
+def test_a_result_on_s3_is_overwritten_after_a_node_was_killed_before_its_copies(s3, source):
+    with Gate(s3, CHUNK_COPY) as gate:
+        kill_a_copier(s3, gate, source, url := f"{s3.bucket()}/out.zarr")
+    gridshift("run", source, url, *NEW, "--overwrite", env=s3.env)
 
 
 def test_an_overwrite_puts_no_other_result_in_place_than_its_own(s3, source, pool):
@@ -307,7 +376,7 @@ def test_a_result_on_azure_is_deleted_after_a_node_was_killed(azure, new_cluster
 def kill_a_deleter(s3, source) -> str:
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with (
-        Gate(s3, rb"POST \S*delete", letting=3) as gate,
+        Gate(s3, rb"DELETE \S*/t2m/c/") as gate,
         subprocess.Popen([BINARY, "delete", url], env=os.environ | gate.node_env()) as deleter,
     ):
         gate.wait_for_sender()

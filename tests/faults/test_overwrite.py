@@ -192,7 +192,7 @@ def test_a_link_stays_a_link_and_no_source_is_replaced(cluster, source, dest, tm
     ("request_held", "letting", "seen"),
     [
         (rb"PUT \S*/out.zarr/__gridshift/claim", 0, OLD),
-        (rb"POST \S*delete", 3, None),
+        (rb"DELETE \S*/out.zarr/t2m/c/", 0, None),
         (rb"PUT \S*/out.zarr/__gridshift/claim", 1, None),
         (rb"PUT \S*/out.zarr/t2m/c/", 2, None),
         (rb"PUT \S*/out.zarr/zarr.json", 0, None),
@@ -210,7 +210,7 @@ def test_a_kill_in_a_bucket_leaves_no_mixture(s3, new_cluster, source, request_h
         client.kill()
         client.communicate()
     assert (held_request(dest) if (dest / "zarr.json").exists() else None) == seen
-    if b"delete" in request_held:  # Nobody can tell whether that request will still arrive.
+    if b"claim" not in request_held:  # Nobody can tell whether that request will still arrive.
         assert "--force" in gridshift(*run, *NEW, env=s3.env, status=2)["error"]
         gridshift("delete", "--force", url, env=s3.env)
 

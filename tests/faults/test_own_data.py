@@ -167,9 +167,9 @@ def test_a_page_that_the_web_shows_for_any_name_is_no_other_claim(cluster, daily
         assert "reads it" in cluster.run(web.origin, daily, *MEAN, "--overwrite", status=2)["error"]
 
 
-@pytest.mark.xfail(reason="only an array's first 64 chunks are compared", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore")
-def test_no_chunk_that_the_web_shows_late_in_an_array_is_overwritten(cluster, tmp_path):
+@pytest.mark.parametrize("is_copied", [False, True], ids=["by the engine", "by xarray"])
+def test_no_chunk_that_the_web_shows_late_in_an_array_is_overwritten(cluster, tmp_path, is_copied):
     shown = write(weather(70), tmp_path / "shown.zarr", {"time": 1})
     zarr.consolidate_metadata(shown)
     cluster.run(shown, dest := tmp_path / "out.zarr", "--chunks=time=1")
@@ -178,7 +178,11 @@ def test_no_chunk_that_the_web_shows_late_in_an_array_is_overwritten(cluster, tm
     for day in range(69):
         chunk_path(dest, day).unlink()  # Equal bytes would give these away.
     with WebServer(files_in(shown)) as web:
-        assert "reads it" in cluster.run(web.origin, dest, *MEAN, "--overwrite", status=2)["error"]
+        if is_copied:
+            check_is_kept_from_a_copy(xr.open_zarr(web.origin).t2m, dest)
+        else:
+            refusal = cluster.run(web.origin, dest, *MEAN, "--overwrite", status=2)
+            assert "reads it" in refusal["error"]
 
 
 def test_equal_chunks_of_another_result_on_the_web_are_no_obstacle(

@@ -281,3 +281,28 @@ def test_the_empty_group_that_a_reader_creates_gives_way_to_the_result(
 
     gridshift("verify", dest)
     np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"], stored["t2m"])
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("has_attributes", [False, True], ids=["consolidated", "attributes"])
+def test_a_group_that_a_user_has_changed_does_not_pass_for_the_result(
+    tmp_path, cluster, has_attributes
+):
+    stored = weather(8).fillna(0).astype("i2")
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    lazy = package.source(source)["t2m"].chunk(time=3)
+    with Held(chunk_path(source, 7)) as held:
+        job = lazy.submit(dest, cluster=cluster.location)
+        held.wait_for_reader()
+        zarr.open_group(dest).attrs.update({"note": "mine"} if has_attributes else {})
+        zarr.consolidate_metadata(dest)
+    if has_attributes:
+        with pytest.raises(package.GridshiftError, match=r"zarr\.json is damaged"):
+            job.result()
+        assert zarr.open_group(dest).attrs["note"] == "mine"
+        (dest / "zarr.json").unlink()
+        job = lazy.submit(dest, cluster=cluster.location)
+    job.result()
+
+    gridshift("verify", dest)
+    np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"], stored["t2m"])

@@ -87,8 +87,8 @@ impl InputSearch {
             return Ok(None);
         }
         let objects = catalog.coordinate_objects();
-        let on_web = web_inputs(stores, (sources, &objects), arrays).await?;
-        if let Some(place) = Box::pin(on_web.find_in(stores, places)).await? {
+        let on_web = find_on_web(stores, (sources, &objects), arrays, places);
+        if let Some(place) = Box::pin(on_web).await? {
             return Ok(Some(place));
         }
         let own = places.to_vec();
@@ -100,11 +100,13 @@ impl InputSearch {
     }
 }
 
-async fn web_inputs(
+/// One of `places` that a web server shows as any input. A link may take the place of any chunk.
+async fn find_on_web(
     stores: &dyn StoreProvider,
     (sources, coordinates): (&[Location], &[Location]),
     arrays: &[(&SourceArray, Region)],
-) -> Result<WebInputs> {
+    places: &[Location],
+) -> Result<Option<Location>> {
     let mut inputs = WebInputs::default();
     for source in sources {
         inputs.add_folders_of(&source.join("zarr.json"));
@@ -117,19 +119,21 @@ async fn web_inputs(
         }
     }
     for (array, region) in arrays {
-        let is_zarr = matches!(array, SourceArray::Zarr(_));
-        if is_zarr && array.location().can_list() {
-            continue;
-        }
-        let mut names = array.input_names(stores, region)?;
+        let mut names = match array {
+            SourceArray::Zarr(_) if array.location().can_list() => continue,
+            SourceArray::Zarr(zarr) => zarr.chunk_names(region)?,
+            _ => array.input_names(stores, region)?,
+        };
         while let Some(name) = names.try_next().await? {
-            // A Zarr array also names its folder and its metadata.
-            if !is_zarr || is_named_like_a_chunk(&name) {
-                inputs.add(&name);
+            inputs.add(&name);
+            if inputs.is_full()
+                && let Some(place) = std::mem::take(&mut inputs).find_in(stores, places).await?
+            {
+                return Ok(Some(place));
             }
         }
     }
-    Ok(inputs)
+    Ok(inputs.find_in(stores, places).await?)
 }
 
 enum Searched {

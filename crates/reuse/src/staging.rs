@@ -77,8 +77,8 @@ impl ShardCopier {
         let Self { worker, scope, attempt, .. } = self;
         let entries = CachedEntries::load(self).await?;
         let claim = attempt.claim.filter(|_| entries.digests() == digests);
-        let dest = Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
-            .copying_within(worker.copy_budget.clone());
+        let dest =
+            scope.host().destination(&attempt.dest)?.copying_within(worker.copy_budget.clone());
         self.stage(&entries, &dest, claim.ok_or(Outcome::CacheMiss)?, shards).await
     }
 

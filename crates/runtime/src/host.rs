@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_storage::{Error as StoreError, Location, StoreProvider};
+use gridshift_storage::{Destination, Error as StoreError, Location, StoreProvider};
 use object_store::ObjectStore;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -33,7 +33,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// # use std::io;
 /// # use bytes::Bytes;
 /// # use futures::future::BoxFuture;
-/// # use gridshift_storage::{OsStores, StoreProvider};
+/// # use gridshift_storage::{Destination, OsStores, StoreProvider};
 /// use gridshift_runtime::{Host, SpillFile, Stream, compute_pool};
 ///
 /// /// A machine with neither a network nor a scratch disk.
@@ -125,6 +125,11 @@ pub trait Host: Send + Sync + 'static {
     /// Opens the store that is rooted at `location`. Short for [`StoreProvider::store`].
     fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError> {
         self.stores().store(location)
+    }
+
+    /// Opens the DEST at `location`.
+    fn destination(&self, location: &Location) -> Result<Destination, StoreError> {
+        Ok(Destination::new(self.store(location)?, location.clone()).seeded(self.random()))
     }
 }
 

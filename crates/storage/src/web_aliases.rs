@@ -6,21 +6,30 @@
 //! - each input, with the results' files of the same size. That finds a server which shows only a
 //!   part of a result, or hides its claim.
 
-use std::{collections::BTreeMap, iter::successors};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 
 use crate::{
     BOOKKEEPING, ByteSpan, Error, Location, Result, Sha256, StoreProvider,
-    commit::records::{envelope, layout},
+    commit::{
+        client::each,
+        records::{envelope, layout},
+    },
     error::StoreErrorKind,
     retry::{Patience, with_deadline},
     with_retries,
 };
 
-/// How many chunks of one Zarr array on the web are compared. The others lie in the same folder.
-pub const MAX_COMPARED_CHUNKS: u64 = 64;
+/// How many inputs are worth comparing in one go. Each batch takes a listing of the results.
+const BATCH_INPUTS: usize = 8192;
 /// How much of the end of an object is compared. A NetCDF result has its checksum there.
 const COMPARED_BYTES: u64 = 64 << 10;
 const CONCURRENT_REQUESTS: usize = 32;
@@ -28,8 +37,8 @@ const CONCURRENT_REQUESTS: usize = 32;
 /// What a request reads from web servers.
 #[derive(Debug, Default)]
 pub struct WebInputs {
-    /// The folders above the inputs, and how many chunks of each are among `objects`.
-    folders: BTreeMap<Location, u64>,
+    /// The folders above the inputs.
+    folders: BTreeSet<Location>,
     objects: Vec<Location>,
     ignores_errors: bool,
 }
@@ -54,20 +63,17 @@ impl WebInputs {
             return;
         }
         self.add_folders_of(input);
-        if let Some(chunks) = array_of(input).and_then(|array| self.folders.get_mut(&array)) {
-            *chunks += 1;
-            if *chunks > MAX_COMPARED_CHUNKS {
-                return;
-            }
-        }
         self.objects.push(input.clone());
     }
 
     /// Adds an `input` whose bytes prove nothing, such as a chunk of labels, which many stores have alike.
     pub fn add_folders_of(&mut self, input: &Location) {
-        for folder in folders_above(input).filter(|_| !input.can_list()) {
-            self.folders.entry(folder).or_default();
-        }
+        self.folders.extend(folders_above(input).filter(|_| !input.can_list()));
+    }
+
+    /// Whether a caller with little memory should search these inputs before it adds more.
+    pub fn is_full(&self) -> bool {
+        self.objects.len() >= BATCH_INPUTS
     }
 
     /// One of `places` that a server shows as an input. A copy that has the same claim, or the same
@@ -77,11 +83,11 @@ impl WebInputs {
         stores: &dyn StoreProvider,
         places: &[Location],
     ) -> Result<Option<Location>> {
-        if self.folders.is_empty() {
+        if self.folders.is_empty() || !has_any_file(stores, places).await? {
             return Ok(None);
         }
         let own = claims_of(stores, places.to_vec()).await;
-        let shown = claims_of(stores, self.folders.into_keys().collect()).await;
+        let shown = claims_of(stores, self.folders.into_iter().collect()).await;
         if let Some((place, _)) =
             own.iter().find(|(_, claim)| shown.values().any(|it| it == *claim))
         {
@@ -93,8 +99,7 @@ impl WebInputs {
             Err(_) if self.ignores_errors => Ok(None),
             outcome => outcome,
         };
-        let heads: Vec<_> = self.objects.iter().map(look).collect();
-        let heads: Vec<_> = stream::iter(heads).buffered(CONCURRENT_REQUESTS).try_collect().await?;
+        let heads = each(&self.objects, CONCURRENT_REQUESTS, look).await?;
         let mut by_size = BTreeMap::<u64, Vec<Candidate>>::new();
         for (address, head) in self.objects.iter().zip(heads) {
             if let Some(ObjectMeta { size: size @ 1.., last_modified, .. }) = head {
@@ -116,20 +121,40 @@ impl WebInputs {
     }
 }
 
+type Files = BoxStream<'static, object_store::Result<ObjectMeta>>;
+
+/// The files of `place`, which is a file or a folder.
+async fn files_of(stores: &dyn StoreProvider, place: &Location) -> Result<Files> {
+    Ok(match head(stores, place).await? {
+        Some(file) => stream::iter([Ok(ObjectMeta { location: Path::default(), ..file })]).boxed(),
+        None => stores.store(place)?.list(None),
+    })
+}
+
+async fn next_file(files: &mut Files, place: &Location) -> Result<Option<ObjectMeta>> {
+    let next = with_deadline(Patience::USUAL, place, files.try_next()).await;
+    Ok(unless_absent(next, place)?.flatten())
+}
+
+async fn has_any_file(stores: &dyn StoreProvider, places: &[Location]) -> Result<bool> {
+    for place in places {
+        let first = || async { next_file(&mut files_of(stores, place).await?, place).await };
+        if with_retries(first).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether `place`, a file or a folder, has the bytes of one of the candidates.
 async fn holds_any(
     stores: &dyn StoreProvider,
     place: &Location,
     by_size: &BTreeMap<u64, Vec<Candidate<'_>>>,
 ) -> Result<bool> {
-    let mut files = match head(stores, place).await? {
-        Some(file) => stream::iter([Ok(ObjectMeta { location: Path::default(), ..file })]).boxed(),
-        None => stores.store(place)?.list(None),
-    };
-    let mut ends = BTreeMap::new();
+    let (mut files, mut ends) = (files_of(stores, place).await?, BTreeMap::new());
     loop {
-        let next = with_deadline(Patience::USUAL, place, files.try_next()).await;
-        let Some(file) = unless_absent(next, place)?.flatten() else { return Ok(false) };
+        let Some(file) = next_file(&mut files, place).await? else { return Ok(false) };
         let key = file.location.as_ref();
         if key.starts_with(BOOKKEEPING) || key.ends_with("zarr.json") {
             continue;

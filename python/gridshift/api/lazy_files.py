@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 import os
 from collections.abc import Collection, Iterable, Iterator
@@ -95,26 +96,26 @@ def _addresses(file: LazyFile) -> Iterator[str]:
             name = bucket.config.get("bucket") or bucket.config.get("container_name")
             yield "/".join(filter(None, [f"{scheme}://{name}", bucket.prefix, file.path]))
         elif url := getattr(bucket, "url", None):
-            yield from _first_chunk(file, f"{url.rstrip('/')}/{file.path}")
+            yield from _chunks(file, f"{url.rstrip('/')}/{file.path}")
     elif isinstance(store, FsspecStore):
         system = getattr(store.fs, "sync_fs", store.fs)
         path = f"{store.path.rstrip('/')}/{file.path}"
         if system.protocol == "reference":
             yield from _targets(system, path.strip("/"))
         elif path.startswith(_WEB):
-            yield from _first_chunk(file, path)
+            yield from _chunks(file, path)
         else:
             yield from _with_links(system.unstrip_protocol(path).removeprefix("file://"))
 
 
-def _first_chunk(array: StorePath, url: str) -> Iterator[str]:
-    """The address of a chunk of the `array` at `url`, which stands for them all."""
-    try:
-        metadata = zarr.open_array(array, mode="r").metadata
-        key = metadata.encode_chunk_key((0,) * metadata.ndim)
-    except Exception:  # Each library has its own errors.
-        key = "zarr.json"
-    yield f"{url.rstrip('/')}/{key}"
+def _chunks(array: StorePath, url: str) -> Iterator[str]:
+    """The address of each chunk of the `array` at `url`. A link may take the place of any."""
+    yield f"{url.rstrip('/')}/zarr.json"
+    with contextlib.suppress(Exception):  # Each library has its own errors.
+        stored = zarr.open_array(array, mode="r")
+        steps = zip(stored.shape, stored.shards or stored.chunks, strict=True)
+        for index in itertools.product(*(range(-(-length // step)) for length, step in steps)):
+            yield f"{url.rstrip('/')}/{stored.metadata.encode_chunk_key(index)}"
 
 
 def _with_links(folder: str) -> Iterator[str]:

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use gridshift_runtime::Host;
 use gridshift_scheduler::{EndReason, FenceResult, Job};
-use gridshift_storage::{Destination, StoreProvider};
+use gridshift_storage::StoreProvider;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -68,7 +68,7 @@ async fn cancel(
     };
     let fencing = async {
         let Some(claim) = claim else { return Ok(Vec::new()) };
-        Destination::new(host.store(&dest)?, dest.clone()).close(claim).await
+        host.destination(&dest)?.close(claim).await
     };
     let manifests = fencing.await.map_err(|error| unconfirmed(&error))?;
     let fence = FenceResult { manifests, error: None };

@@ -35,8 +35,8 @@ pub(crate) struct CoordinatorContext {
 
 impl CoordinatorContext {
     pub fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
-        Ok(Destination::new(self.scope.host().store(dest)?, dest.clone())
-            .with_max_server_copy(self.tuning.max_server_copy_bytes))
+        let dest = self.scope.host().destination(dest)?.in_term(self.lease.term());
+        Ok(dest.with_max_server_copy(self.tuning.max_server_copy_bytes))
     }
 
     /// Repeats a `request` to CLUSTER until it succeeds. This needs no deadline: a coordinator that

@@ -186,7 +186,8 @@ impl LeaderDriver {
         };
         let mut committing = timer.waiting(Activity::Committing);
         host.check_shared(&attempt.dest).await?;
-        let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone())
+        let dest = host
+            .destination(&attempt.dest)?
             .with_max_server_copy(attempt.tuning.max_server_copy_bytes)
             .copying_within(self.worker.copy_budget.clone());
         let index = sub_shuffle.index;
@@ -403,7 +404,7 @@ impl LeaderDriver {
             let make =
                 move || plan.task(plan.physical.sub_shuffle(index), Some((&location, claim)));
             let earlier = self.scope.blocking(make).await;
-            let dest = Destination::new(host.store(dest)?, dest.clone());
+            let dest = host.destination(dest)?;
             let manifest = dest.manifest(claim, index).await?;
             inputs.of_other(&earlier)?.check_committed(&manifest.summary()).await
         };

@@ -49,7 +49,9 @@ impl OwnerContext {
         let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         Ok(Self {
             fields: task.pipeline.outputs(),
-            dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
+            dest: scope
+                .host()
+                .destination(&attempt.dest)?
                 .copying_within(worker.copy_budget.clone()),
             memory: OwnerMemory {
                 inbound: sub_pool(sizing.frame_reservation_bytes()),

@@ -61,14 +61,14 @@ impl<'a> StagingWrites<'a> {
     }
 }
 
-/// Publishes `committed`. Uploads outlive the scope, because one that is given up before its answer
-/// keeps DEST closed (journal 601).
+/// Publishes `committed`. In a bucket that outlives the scope, because a request that is given up
+/// before its answer keeps DEST closed (journal 601).
 pub async fn publish(
     scope: &Scope,
     dest: &Destination,
     committed: &Committed,
 ) -> gridshift_storage::Result<()> {
-    if !dest.publishes_by_upload(committed) {
+    if !dest.must_finish_publishing(committed) {
         return dest.publish(committed).await;
     }
     let (dest, committed) = (dest.clone(), committed.clone());

@@ -82,6 +82,8 @@ pub(crate) enum DestKey {
     Chunk,
     /// A chunk that only later stages read.
     Intermediate,
+    /// A record of copies that may be under way, or the mark of repeated ones.
+    Copies,
 }
 
 impl DestKey {
@@ -89,6 +91,7 @@ impl DestKey {
         let record = |folder, slot| format!("{BOOKKEEPING}/{folder}/slots/{slot}");
         match key.split('/').collect::<Vec<_>>()[..] {
             [BOOKKEEPING, "claim.json"] => Self::Claim,
+            [BOOKKEEPING, "pending" | "repeated", _] => Self::Copies,
             [BOOKKEEPING, folder, "slots", slot] => Self::Slot(record(folder, slot)),
             [BOOKKEEPING, _, "staging", _, "intent"] => Self::Intent,
             [BOOKKEEPING, folder, "staging", slot, _] => Self::Staged(record(folder, slot)),

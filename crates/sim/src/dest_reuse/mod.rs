@@ -2,8 +2,8 @@
 //!
 //! Each actor is the commit protocol's own code, with no cluster around it. The seed decides when it
 //! starts, whether it is killed, and which of its requests are paused or arrive after their retry.
-//! A rerun writes the same bytes. Half the stores honour `If-Match`, which only Azure's is sent.
-//! The others ignore every condition but put-if-absent.
+//! A rerun writes the same bytes. Half the stores honour `If-Match`, and the others ignore every
+//! condition but put-if-absent. A copy takes two steps. One request withholds its documents.
 
 mod checker;
 mod store;
@@ -26,6 +26,8 @@ const DEST: &str = "dest";
 /// Where an overwrite's job writes.
 const HIDDEN: &str = "hidden";
 const ROOT: &str = "zarr.json";
+const DOCUMENTS: [&str; 2] = ["x/zarr.json", ROOT];
+const WITHHOLDING_REQUEST: u64 = 3;
 const ACTORS: u64 = 14;
 /// Actors start within this time.
 const START_PERIOD_MS: u64 = 60_000;
@@ -51,7 +53,7 @@ pub fn reuse_dest(seed: u64) -> DestReuseReport {
     let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
     runtime.block_on(async {
         let bucket = if seed % 2 == 1 { "az://bucket" } else { "s3://bucket" };
-        let store = LateStore::new(seed, seed % 4 >= 2);
+        let store = LateStore::new(seed, seed % 4 >= 2, seed.is_multiple_of(2));
         let folder = Folder { store: store.clone(), location: bucket.parse().expect("a URL") };
         join_all((1..=ACTORS).map(|id| folder.act(id))).await;
 
@@ -83,9 +85,8 @@ impl Folder {
     }
 
     fn destination(&self, store: Arc<dyn ObjectStore>, location: Location) -> Destination {
-        let is_azure = location.to_string().starts_with("az:");
-        let deletes = is_azure.then(|| Arc::new(self.store.clone()) as _);
-        Destination::new(store, location).deleting_with(deletes)
+        let dest = Destination::new(store, location).seeded(self.store.draw(u64::MAX));
+        dest.deleting_with(Some(Arc::new(self.store.clone())))
     }
 
     /// Waits for its turn, and then runs a job, deletes or overwrites, until it ends or is killed.
@@ -158,9 +159,12 @@ async fn run_job(dest: &Destination, request: u64, job: u64) -> Result<bool> {
         max_label_bytes: 8,
         max_key_bytes: 20,
     };
-    let objects = ["x/zarr.json", ROOT].map(|key| (key.to_owned(), content(request))).into();
+    let objects = DOCUMENTS.map(|key| (key.to_owned(), content(request))).into();
+    let withheld = DOCUMENTS.iter().filter(|_| request == WITHHOLDING_REQUEST);
+    let withheld = withheld.map(|&key| (key.to_owned(), 0..1)).collect();
+    let labels = vec!["all".into()];
     let metadata =
-        ResultMetadata { objects, labels: vec!["all".into()], limits, ..ResultMetadata::default() };
+        ResultMetadata { objects, withheld, labels, limits, ..ResultMetadata::default() };
     let claim = dest.claim(request.into(), &metadata, job, &Format).await?;
     let committed = match dest.open(claim, 0).await? {
         Slot::Committed(committed) => committed,

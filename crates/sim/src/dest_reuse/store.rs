@@ -1,7 +1,7 @@
 //! A bucket whose requests are sometimes held for long, and sometimes carried out after their sender
 //! has seen its connection break.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -30,20 +30,32 @@ pub(super) struct LateStore(Arc<Shared>);
 
 struct Shared {
     objects: InMemory,
+    /// The bytes of every version that has been written, by its `ETag`.
+    versions: Mutex<BTreeMap<String, Bytes>>,
     checker: Mutex<Checker>,
     random: Mutex<StdRng>,
     /// One request in this many is held, and as many are late. `None` once faults have stopped.
     fault_odds: Mutex<Option<u64>>,
     /// Whether it honours `If-Match`.
     is_strict: bool,
+    /// Whether a conditional delete takes equal bytes for the same version, as on S3.
+    compares_bytes: bool,
 }
 
 impl LateStore {
-    pub fn new(seed: u64, is_strict: bool) -> Self {
+    pub fn new(seed: u64, is_strict: bool, compares_bytes: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let fault_odds = Mutex::new(Some(random.random_range(15..200)));
-        let (objects, checker) = Default::default();
-        Self(Arc::new(Shared { objects, checker, random: random.into(), fault_odds, is_strict }))
+        let (objects, checker, versions) = Default::default();
+        Self(Arc::new(Shared {
+            objects,
+            checker,
+            random: random.into(),
+            fault_odds,
+            is_strict,
+            compares_bytes,
+            versions,
+        }))
     }
 
     pub fn draw(&self, end: u64) -> u64 {
@@ -87,8 +99,14 @@ impl Shared {
             how.mode = PutMode::Overwrite;
         }
         let put = resolve_now(self.objects.put_opts(key, bytes.clone().into(), how))?;
+        self.versions.lock().insert(put.e_tag.clone().unwrap_or_default(), bytes.clone());
         self.checker.lock().observe(key.as_ref(), Some(bytes));
         Ok(put)
+    }
+
+    fn is_same(&self, one: &str, other: &str) -> bool {
+        let versions = self.versions.lock();
+        one == other || self.compares_bytes && versions.get(one) == versions.get(other)
     }
 
     fn remove(&self, key: Path) -> Result<Path> {
@@ -107,12 +125,15 @@ impl ObjectStore for LateStore {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
-        let (from, to) = (from.clone(), to.clone());
-        self.request(move |bucket| {
-            let bytes = resolve_now(resolve_now(bucket.objects.get(&from))?.bytes())?;
-            bucket.write(&to, &bytes, PutOptions::default()).map(drop)
-        })
-        .await
+        let (this, from, to) = (self.clone(), from.clone(), to.clone());
+        // The store opens the source, and may stall before it writes the target.
+        let copy = async move {
+            let open =
+                move |bucket: &Shared| resolve_now(resolve_now(bucket.objects.get(&from))?.bytes());
+            let bytes = this.request(open).await?;
+            this.request(move |bucket| bucket.write(&to, &bytes, PutOptions::default())).await
+        };
+        tokio::spawn(copy).await?.map(drop)
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
@@ -163,9 +184,12 @@ impl ConditionalDeletes for LateStore {
     }
 
     async fn delete(&self, url: &str, e_tag: &str) -> Result<()> {
-        let (key, e_tag) = (Path::parse(url)?, Some(e_tag.to_owned()));
+        let (key, e_tag) = (Path::parse(url)?, e_tag.to_owned());
         self.request(move |bucket| match resolve_now(bucket.objects.head(&key)) {
-            Ok(object) if bucket.is_strict && object.e_tag != e_tag => {
+            Ok(object)
+                if bucket.is_strict
+                    && !bucket.is_same(object.e_tag.as_deref().unwrap_or_default(), &e_tag) =>
+            {
                 Err(Error::Precondition { path: key.into(), source: "another version".into() })
             }
             _ => bucket.remove(key).map(drop),

@@ -151,8 +151,8 @@ impl Destination {
         format: &dyn MetadataFormat,
         may_take_over: impl Fn() -> Answer,
     ) -> Result<Claim, E> {
-        let (id, resumed) = match self.inspect(request_hash).await? {
-            Some(id) => (id, true),
+        let ((id, is_creator), resumed) = match self.inspect(request_hash).await? {
+            Some(id) => ((id, false), true),
             None => (self.create_claim(request_hash, metadata, job).await?, false),
         };
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
@@ -177,7 +177,7 @@ impl Destination {
         if let Some(earlier) = claim.generation.checked_sub(1) {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
-        self.publish_metadata(id, &staged).await?;
+        self.publish_metadata(id, &staged, is_creator).await?;
         Box::pin(self.publish_blanks(id, &format.readable_groups(metadata))).await?;
         Ok(claim)
     }
@@ -339,12 +339,13 @@ impl Destination {
         Ok(None)
     }
 
+    /// Returns the claim's id, and whether this call is known to have created it.
     async fn create_claim(
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
         job: u64,
-    ) -> Result<u64> {
+    ) -> Result<(u64, bool)> {
         let key = layout::claim();
         let ours = ClaimRecord {
             id: job,
@@ -355,8 +356,10 @@ impl Destination {
             is_deleted: false,
             is_copy: false,
         };
-        let held = self.client.create(&key, envelope::encode(&ours), MAX_CLAIM_BYTES).await?;
-        self.join(&self.decode_claim_record(&held)?, request_hash)
+        match self.client.create_or_read(&key, &envelope::encode(&ours), MAX_CLAIM_BYTES).await? {
+            Some(held) => Ok((self.join(&self.decode_claim_record(&held)?, request_hash)?, false)),
+            None => Ok((job, true)),
+        }
     }
 
     fn join(&self, claim_record: &ClaimRecord, request_hash: u128) -> Result<u64> {
@@ -463,8 +466,8 @@ impl Destination {
             if let Some(generation) = taken.iter().rposition(|&is_ours| is_ours) {
                 // A submission that was taken back may come again, if its client heard no answer.
                 let generation = generation as u32;
-                let closed = layout::closed(Claim { id, generation, ..Claim::default() });
-                if generation + 1 < first || self.client.len(&closed).await?.unwrap_or(0) == 0 {
+                let claim = Claim { id, generation, ..Claim::default() };
+                if generation + 1 < first || self.keep(claim).await? {
                     first = generation;
                 }
             }

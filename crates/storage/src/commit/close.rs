@@ -39,20 +39,12 @@ impl Destination {
         self.close_with(claim, Bytes::new()).await
     }
 
-    /// Closes the claim of a job that was never accepted. Unlike one that has ended, that job gets a
-    /// new claim if it is submitted again.
-    pub async fn take_back(&self, claim: Claim) -> Result<()> {
-        self.close_with(claim, Bytes::from_static(b"taken back")).await.map(drop)
-    }
-
-    /// Whether `claim` was [taken back](Self::take_back), and no job has come since.
-    pub async fn is_taken_back(&self, claim: Claim) -> Result<bool> {
-        let next = layout::generation(claim.id, claim.generation.saturating_add(1));
-        let has_note = self.client.len(&layout::closed(claim)).await?.is_some_and(|len| len > 0);
-        Ok(has_note && self.client.len(&next).await?.is_none())
-    }
-
-    async fn close_with(&self, claim: Claim, note: Bytes) -> Result<Vec<ManifestSummary>> {
+    /// Like [`Self::close`], with a `note` in the fence.
+    pub(super) async fn close_with(
+        &self,
+        claim: Claim,
+        note: Bytes,
+    ) -> Result<Vec<ManifestSummary>> {
         self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
         self.client.write(&layout::closed(claim), note).await?;
         let unswept = self.abort_open_slots(claim).await?;

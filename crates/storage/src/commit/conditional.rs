@@ -4,12 +4,14 @@
 //!   reads each object's ETag ► checks the claim ► deletes each, if it still has that ETag
 //! ```
 //!
-//! A later result's objects are written after that check, and so have other `ETag`s. Nothing here
-//! depends on time, and no [pending record](super::pending) is needed.
+//! A later result's objects are written after that check, and so on Azure have other `ETag`s. Nothing
+//! here depends on time, and no [pending record](super::pending) is needed. On S3 equal bytes have
+//! equal `ETag`s, so there this spares only what differs, and the record is needed too (journal 922).
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use object_store::{Error as StoreError, ObjectStoreExt, path::Path};
 
 use super::{
@@ -18,7 +20,7 @@ use super::{
     probe::probe_key,
     records::layout,
 };
-use crate::{ConditionalDeletes, Result};
+use crate::{ConditionalDeletes, Result, error::StoreErrorKind, remote::Service};
 
 /// How often an object may be written again while it is being deleted.
 const MAX_ROUNDS: usize = 8;
@@ -30,8 +32,12 @@ pub(super) struct ConditionalSender {
 }
 
 impl ConditionalSender {
-    /// `None` unless the store of `dest` shows that it spares an object which has been written again,
-    /// with the same bytes.
+    /// Whether a sender for `dest` spares an object that has been written again with the same bytes.
+    pub fn is_fence_in(dest: &Destination) -> bool {
+        dest.location().is_in(Service::Azure)
+    }
+
+    /// `None` unless the store of `dest` shows that it spares an object which has been written again.
     pub async fn of(dest: &Destination) -> Result<Option<Self>> {
         let Some(bucket) = dest.conditional_deletes.clone() else { return Ok(None) };
         let (client, key) = (&dest.client, probe_key());
@@ -42,11 +48,13 @@ impl ConditionalSender {
         let sender = Self { dest: dest.clone(), bucket };
         client.write(&key, Bytes::new()).await?;
         let Some(first) = sender.e_tag(&key).await? else { return Ok(None) };
-        client.write(&key, Bytes::new()).await?;
+        client
+            .write(&key, if Self::is_fence_in(dest) { Bytes::new() } else { "other".into() })
+            .await?;
         let is_honoured = || async {
             match sender.bucket.delete(&url, &first).await {
                 Err(StoreError::Precondition { .. }) => Ok(true),
-                Err(StoreError::PermissionDenied { .. }) => Ok(false),
+                Err(error) if StoreErrorKind::of(&error) != StoreErrorKind::Transient => Ok(false),
                 outcome => outcome.map(|()| false),
             }
         };
@@ -71,8 +79,12 @@ impl ConditionalSender {
                 return Ok(());
             }
             let seen = keys.into_iter().zip(urls).zip(e_tags);
-            let seen: Vec<_> =
-                seen.filter_map(|((key, url), tag)| Some((key, url, tag?))).collect();
+            let (untagged, seen): (Vec<_>, Vec<_>) = seen
+                .filter_map(|((key, url), tag)| Some((key, url, tag?)))
+                .partition(|(_, _, e_tag)| e_tag.is_empty());
+            client
+                .remove(&Path::default(), untagged.into_iter().map(|(key, ..)| key).collect())
+                .await?;
             let changed = each(&seen, CONCURRENT_COMMIT_REQUESTS, |(key, url, e_tag)| async move {
                 Ok((!self.delete_version(key, url, e_tag).await?).then(|| key.clone()))
             });
@@ -84,23 +96,31 @@ impl ConditionalSender {
         Err(client.damaged(&keys[0], "it has a lease, or its ETag keeps changing"))
     }
 
+    /// `None` if there is no object. Empty for a file that was put straight into a gateway's folder.
     async fn e_tag(&self, key: &Path) -> Result<Option<String>> {
         let client = &self.dest.client;
         let head = || async { found(client.store.head(key).await) };
         let object = client.retry("look for", key, 0, head).await?;
-        object.map(|it| it.e_tag.ok_or_else(|| client.damaged(key, "it has no ETag"))).transpose()
+        let e_tag = object.map(|object| object.e_tag.unwrap_or_default());
+        if e_tag.as_deref() == Some("") && Self::is_fence_in(&self.dest) {
+            return Err(client.damaged(key, "it has no ETag"));
+        }
+        Ok(e_tag)
     }
 
     /// False if `key` holds another version.
     async fn delete_version(&self, key: &Path, url: &str, e_tag: &str) -> Result<bool> {
         let delete = || async {
-            match self.bucket.delete(url, e_tag).await {
+            let is_deleted = self.bucket.delete(url, e_tag).map(|outcome| match outcome {
                 Err(StoreError::Precondition { .. }) => Ok(false),
+                outcome => outcome.map(|()| true),
+            });
+            match self.dest.client.unanswered.track(is_deleted).await {
                 // A URL is not valid before the time of its signing, and this clock may be ahead.
                 Err(StoreError::PermissionDenied { source, .. }) => {
                     Err(StoreError::Generic { store: "store", source })
                 }
-                outcome => outcome.map(|()| true),
+                outcome => outcome,
             }
         };
         self.dest.client.retry("delete", key, 0, delete).await

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BOOKKEEPING, Destination, Manifest,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
-    client::{DELETE_BATCH, each},
+    client::{DELETE_BATCH, each, listing::ListedChild},
     conditional::ConditionalSender,
     is_bookkeeping,
     pending::{Harmless, PendingKind},
@@ -35,6 +35,8 @@ use crate::{
     fs::{CONCURRENT_DELETES, MAX_KEY_DEPTH, OpenRoot, PathHandle, Trash, if_found},
 };
 
+/// The most manifests that are listed in a user's DEST, if they are to stay.
+const MAX_KEPT_MANIFESTS: u64 = 1 << 14;
 const REPLACED: &str = "was deleted, and holds a new result by now";
 
 /// What [`Destination::delete`] has done.
@@ -138,8 +140,8 @@ impl Destination {
         }
         if id.is_some() && !is_forced {
             // An upload that arrived after its manifest was deleted would pass for a user's file.
-            let kind = Some(PendingKind::Delete);
-            self.check_nothing_pending(Harmless { kind, creating, uploads_of: None }).await?;
+            let kinds = &[PendingKind::Delete, PendingKind::Copy];
+            self.check_nothing_pending(Harmless { kinds, creating, uploads_of: None }).await?;
         }
         let may_have_strays = is_forced || creating.is_some();
         let strays = &if may_have_strays { self.pending_keys().await? } else { BTreeSet::new() };
@@ -150,18 +152,23 @@ impl Destination {
         if !self.client.is_file_system() {
             let is_empty = id.is_none()
                 && strays.is_empty()
-                && (deleter(self.clone(), Right::Announced).list(&layout::bookkeeping()).await?)
+                && (deleter(self.clone(), Right::Announced(None))
+                    .list(&layout::bookkeeping())
+                    .await?)
                     .is_empty();
             if is_empty {
                 return Ok(());
             }
             // The next result may keep a late upload that has the right bytes, and so its `ETag`.
-            if strays.is_empty()
-                && let Some(sender) = ConditionalSender::of(self).await?
-            {
+            let may_fence = ConditionalSender::is_fence_in(self) && strays.is_empty();
+            if may_fence && let Some(sender) = ConditionalSender::of(self).await? {
                 return deleter(self.clone(), Right::Conditional(&sender)).run().await;
             }
-            let delete = |dest| async move { deleter(dest, Right::Announced).run().await };
+            let delete = |dest: Self| async move {
+                let sender = if may_fence { None } else { ConditionalSender::of(&dest).await? };
+                let right = Right::Announced(sender.as_ref());
+                Deleter { dest, right, id, strays, options }.run().await
+            };
             return self.announced(id.unwrap_or(0), PendingKind::Delete, Vec::new(), delete).await;
         }
         let spare = id.map(|id| layout::generations(id).to_string());
@@ -202,8 +209,9 @@ enum Right<'a> {
     Trash(&'a Arc<Trash>),
     /// In a bucket that deletes only the version of an object that was seen.
     Conditional(&'a ConditionalSender),
-    /// In any other bucket. One pending record covers the whole deletion.
-    Announced,
+    /// In any other bucket. One pending record covers the whole deletion. That does not hold off
+    /// other programs, so files outside the bookkeeping are deleted by their `ETag`s if they can be.
+    Announced(Option<&'a ConditionalSender>),
 }
 
 /// A deletion that has its right to remove files.
@@ -220,13 +228,23 @@ struct Deleter<'a> {
 impl Deleter<'_> {
     async fn run(&self) -> Result<()> {
         if let Some(id) = self.id {
-            self.delete_files(id).await?;
+            for staging in [layout::incoming(id), layout::metadata_staging(id), layout::staging(id)]
+            {
+                self.delete_bookkeeping(&staging).await?;
+            }
+            // No copy can begin now. One that has begun may bring its file back, and then the records
+            // must tell that from a user's.
+            let keeps_records = self.may_have_late_copies().await?;
+            self.delete_files(id, keeps_records).await?;
+            if keeps_records {
+                return Ok(());
+            }
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
         let strays = self.strays.iter().map(|key| self.dest.final_key(key));
         self.delete_keys(strays.collect::<Result<_>>()?).await?;
-        self.delete_bookkeeping(&layout::bookkeeping(), false).await?;
+        self.delete_bookkeeping(&layout::bookkeeping()).await?;
         self.tidy(if self.id.is_some() { "" } else { BOOKKEEPING }).await?;
         self.delete_keys(self.id.iter().map(|_| layout::claim()).collect()).await
     }
@@ -240,11 +258,19 @@ impl Deleter<'_> {
         self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
     }
 
-    /// Deletes what is staged or published under the claim `id`, and its manifests.
-    async fn delete_files(&self, id: u64) -> Result<()> {
-        for staging in [layout::incoming(id), layout::metadata_staging(id), layout::staging(id)] {
-            self.delete_bookkeeping(&staging, false).await?;
+    async fn may_have_late_copies(&self) -> Result<bool> {
+        if self.options.is_forced {
+            return Ok(false);
         }
+        let kinds = &[PendingKind::Delete, PendingKind::Upload, PendingKind::Create];
+        match self.dest.check_nothing_pending(Harmless { kinds, ..Harmless::default() }).await {
+            Err(Error::RequestsPending { .. }) => Ok(true),
+            outcome => outcome.map(|()| false),
+        }
+    }
+
+    /// Deletes what is published under the claim `id`, and its manifests unless it `keeps_records`.
+    async fn delete_files(&self, id: u64, keeps_records: bool) -> Result<()> {
         let (dest, max_record_bytes) = (&self.dest, self.options.max_record_bytes);
         // The files that a damaged record names cannot be told from the user's own, and so they stay.
         let contents = dest.client.read(&layout::contents(id), max_record_bytes).await?;
@@ -259,7 +285,19 @@ impl Deleter<'_> {
             let keys = objects.into_iter().map(|(key, _)| dest.final_key(key));
             self.delete_keys(keys.collect::<Result<_>>()?).await?;
         }
-        self.delete_bookkeeping(&layout::slots(id), true).await
+        if !keeps_records {
+            return self.delete_records(&layout::slots(id), true).await;
+        }
+        let manifest = |child| match child {
+            ListedChild::Object { key, len: 1.. } => Some(key),
+            _ => None,
+        };
+        let slots = dest.client.list(&layout::slots(id), MAX_KEPT_MANIFESTS, manifest).await?;
+        if slots.len() as u64 == MAX_KEPT_MANIFESTS {
+            return Err(Error::RequestsPending { dest: dest.location().clone() });
+        }
+        each(&slots, 1, |slot| self.delete_chunks(slot)).await?;
+        self.delete_bookkeeping(&layout::intermediates(id)).await
     }
 
     /// Deletes the files that the manifest in `slot` names.
@@ -271,9 +309,13 @@ impl Deleter<'_> {
         self.delete_keys(keys.collect::<Result<_>>()?).await
     }
 
-    /// Deletes the protocol's own files under `folder`. If they `are_manifests`, the files that they
-    /// name are deleted first.
-    async fn delete_bookkeeping(&self, folder: &Path, are_manifests: bool) -> Result<()> {
+    /// Deletes the protocol's own files under `folder`.
+    async fn delete_bookkeeping(&self, folder: &Path) -> Result<()> {
+        self.delete_records(folder, false).await
+    }
+
+    /// The same. If they `are_manifests`, the files that they name are deleted first.
+    async fn delete_records(&self, folder: &Path, are_manifests: bool) -> Result<()> {
         let mut previous = Vec::new();
         loop {
             let keys = self.list(folder).await?;
@@ -302,11 +344,19 @@ impl Deleter<'_> {
     async fn delete_keys(&self, keys: Vec<Path>) -> Result<()> {
         let client = &self.dest.client;
         for batch in keys.chunks(DELETE_BATCH) {
-            if let Right::Conditional(sender) = self.right {
+            let is_visible = |key: &Path| !key.prefix_matches(&layout::bookkeeping());
+            let sender = match self.right {
+                Right::Conditional(sender) => Some(sender),
+                Right::Announced(sender) => sender.filter(|_| batch.iter().any(is_visible)),
+                Right::Trash(_) => None,
+            };
+            if let Some(sender) = sender {
                 sender.delete(batch.to_vec(), || self.check_claim()).await?;
                 continue;
             }
-            self.check_claim().await?;
+            if !self.check_claim().await? && batch.iter().any(is_visible) {
+                return Ok(());
+            }
             let Right::Trash(trash) = self.right else {
                 client.retry("delete", &batch[0], 0, || client.delete(batch.to_vec())).await?;
                 continue;
@@ -331,7 +381,7 @@ impl Deleter<'_> {
                 let bytes = self.dest.client.blocking("read", &layout::claim(), read).await?;
                 bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?
             }
-            Right::Conditional(_) | Right::Announced => self.dest.claim_record().await?,
+            Right::Conditional(_) | Right::Announced(_) => self.dest.claim_record().await?,
         };
         if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
             return Err(self.dest.occupied(REPLACED.into()));

@@ -3,20 +3,20 @@
 //! A reader that finds an array takes each absent chunk for the fill value. Where that could pass for
 //! data, the documents that lead to the array are *withheld*: they wait in a record until its chunks
 //! are all there (journal 660). A document is only ever added. It replaces nothing but a *blank*: the
-//! empty group that `zarr.open` creates where it finds no document (journal 870), and that stands in
+//! empty group that `zarr.open` creates where it finds no document (journals 870, 924), and that stands in
 //! for a withheld group whose other arrays can be read (journal 942).
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use super::{
     BOOKKEEPING, Claim, Destination, ManifestSummary, MetadataFormat, ResultFile, ResultMetadata,
     Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
-    records::{envelope, layout},
+    copies::Publisher,
+    records::{contents::max_edited_len, envelope, layout},
 };
 use crate::{Error, Result};
 
@@ -26,8 +26,6 @@ const WITHHELD_TOLERANCE_BYTES: u64 = 64 << 10;
 /// How often withheld documents are staged, because each process that ends a job sweeps their folder.
 const RELEASE_ATTEMPTS: usize = 8;
 const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
-/// No longer document is read to see whether it is a blank.
-const MAX_BLANK_BYTES: u64 = 256;
 
 /// One item of the record of withheld documents. The Python package reads these too.
 #[derive(Serialize, Deserialize)]
@@ -76,11 +74,17 @@ impl Destination {
 
     /// Moves `staged` metadata to its keys, the last after all others. The claim `id` must have been
     /// checked since it was staged.
-    pub(super) async fn publish_metadata(&self, id: u64, staged: &[Staged]) -> Result<()> {
+    pub(super) async fn publish_metadata(
+        &self,
+        id: u64,
+        staged: &[Staged],
+        is_first: bool,
+    ) -> Result<()> {
         let Some((root, rest)) = staged.split_last() else { return Ok(()) };
         let folder = layout::metadata_staging(id);
+        let publisher = Publisher { claim: id, folder: &folder, is_first };
         for files in [rest.iter().collect(), vec![root]] {
-            self.move_into_place(id, &folder, &files, CONCURRENT_COMMIT_REQUESTS).await?;
+            self.move_into_place(publisher, &files, CONCURRENT_COMMIT_REQUESTS).await?;
         }
         if !self.client.is_file_system() {
             let copied = staged.iter().map(|file| layout::staged(&folder, file));
@@ -109,7 +113,7 @@ impl Destination {
             });
             let needed: Vec<_> = needed.await?.into_iter().flatten().collect();
             self.check_claim_has(id, &layout::contents(id)).await?;
-            self.publish_metadata(id, &needed).await
+            self.publish_metadata(id, &needed, false).await
         };
         match publish.await {
             // A job that has ended meanwhile has swept the staging.
@@ -149,7 +153,7 @@ impl Destination {
             let lacking = self.lacking_documents(&due).await?;
             let staged = self.stage_metadata(claim.id, rand::random(), &lacking, false).await?;
             self.check_claim_has(claim.id, &generation).await?;
-            self.publish_metadata(claim.id, &staged).await?;
+            self.publish_metadata(claim.id, &staged, false).await?;
             self.client.remove_tree(&layout::metadata_staging(claim.id)).await?;
             match self.lacking_documents(&due).await?.first() {
                 Some((key, _)) => Err(Error::DamagedMetadata { object: self.location().join(key) }),
@@ -183,20 +187,26 @@ impl Destination {
     }
 
     /// Whether `key` holds nothing, or a blank that `document` is to replace. A blank is an error where
-    /// that takes an upload, which could arrive late and strike the next result.
+    /// that takes an upload, which could arrive late and strike the next result. So is a reader's group
+    /// to which a user has added attributes, which replacing it would lose.
     pub(super) async fn awaits_document(&self, key: &str, document: &Bytes) -> Result<bool> {
-        let path = self.final_key(key)?;
+        let (path, len) = (self.final_key(key)?, document.len() as u64);
         let found = match self.client.len(&path).await? {
-            Some(..=MAX_BLANK_BYTES) => self.client.read(&path, MAX_BLANK_BYTES).await?,
-            Some(_) => return Ok(false),
+            Some(found) if found > max_edited_len(len) => return Ok(false),
+            Some(_) => self.client.read(&path, max_edited_len(len)).await?,
             None => None,
         };
-        match found {
-            Some(found) if found == document || !is_blank(&found) => Ok(false),
-            Some(_) if self.client.needs_client_copy(document.len() as u64) => {
+        let Some(found) = found else { return Ok(true) };
+        let parse = |bytes: &[u8]| serde_json::from_slice::<Node>(bytes).ok();
+        let ours = parse(document).unwrap_or_default();
+        match parse(&found).filter(|_| found != document) {
+            Some(found) if found.stands_in_for(&ours) => {
+                if found.attributes.is_empty() && !self.client.needs_client_copy(len) {
+                    return Ok(true);
+                }
                 Err(Error::DamagedMetadata { object: self.location().join(key) })
             }
-            _ => Ok(true),
+            _ => Ok(false),
         }
     }
 
@@ -221,10 +231,36 @@ impl Destination {
     }
 }
 
-fn is_blank(document: &[u8]) -> bool {
-    serde_json::from_slice::<Value>(document).is_ok_and(|document| {
-        document["node_type"] == "group"
-            && document["attributes"] == json!({})
-            && document["consolidated_metadata"].is_null()
-    })
+/// As much of a Zarr document as tells a reader's group from the result's own.
+#[derive(Default, Deserialize)]
+struct Node {
+    #[serde(rename = "node_type")]
+    kind: String,
+    #[serde(default)]
+    #[allow(clippy::zero_sized_map_values, reason = "it is read from a JSON object")]
+    attributes: BTreeMap<String, IgnoredAny>,
+    consolidated_metadata: Option<Consolidated>,
+}
+
+#[derive(Deserialize)]
+struct Consolidated {
+    metadata: BTreeMap<String, ListedNode>,
+}
+
+#[derive(Deserialize, PartialEq)]
+struct ListedNode {
+    node_type: String,
+}
+
+impl Node {
+    /// Whether this is an empty group, or one that hides the array `ours` or a node which `ours` lists.
+    fn stands_in_for(&self, ours: &Self) -> bool {
+        let listed = |path| self.consolidated_metadata.as_ref()?.metadata.get(path);
+        let mut below = ours.consolidated_metadata.iter().flat_map(|nodes| &nodes.metadata);
+        let is_empty = self.attributes.is_empty() && self.consolidated_metadata.is_none();
+        self.kind == "group"
+            && (is_empty
+                || ours.kind != "group"
+                || below.any(|(path, node)| listed(path) != Some(node)))
+    }
 }

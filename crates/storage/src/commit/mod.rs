@@ -23,15 +23,16 @@
 //!    that wakes afterwards has nothing to move.
 //!
 //! Deleting and overwriting keep one more rule: **a step that removes or replaces anything touches
-//! only what belongs to the claim under which it was decided, however late it runs.** See `delete.rs`
-//! and `pending.rs`.
+//! only what belongs to the claim under which it was decided, however late it runs.** See `delete.rs`,
+//! `pending.rs` and `copies.rs`.
 //!
 //! Every step is idempotent: anyone may repeat it at any time.
 
 mod claim;
-mod client;
+pub(crate) mod client;
 mod close;
 mod conditional;
+mod copies;
 mod delete;
 mod metadata;
 mod metadata_format;
@@ -41,12 +42,13 @@ mod publish;
 pub(crate) mod records;
 mod repair;
 mod replace;
+mod resubmission;
 mod share;
 mod slot;
 mod tombstone;
 mod verify;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use object_store::ObjectStore;
 
@@ -77,6 +79,10 @@ pub struct Destination {
     /// Whom a new claim names as the result's owner.
     user: Option<String>,
     conditional_deletes: Option<Arc<dyn ConditionalDeletes>>,
+    /// The number of the next pending record. It starts at random.
+    next_number: Arc<AtomicU64>,
+    /// The term of the coordinator that claims DEST.
+    term: u64,
 }
 
 impl Destination {
@@ -85,13 +91,33 @@ impl Destination {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
         let client = DestClient::new(store, location, budget());
-        Self { client, closing: budget(), user: None, conditional_deletes: None }
+        let next_number = Arc::new(rand::random::<u64>().into());
+        Self {
+            client,
+            closing: budget(),
+            user: None,
+            conditional_deletes: None,
+            next_number,
+            term: 0,
+        }
+    }
+
+    /// The same, with the caller's `random` number in the names of pending records.
+    #[must_use]
+    pub fn seeded(self, random: u64) -> Self {
+        Self { next_number: Arc::new(random.into()), ..self }
     }
 
     /// The same, but it deletes a result with the [`ConditionalDeletes`] of its bucket, if there are any.
     #[must_use]
     pub fn deleting_with(self, conditional_deletes: Option<Arc<dyn ConditionalDeletes>>) -> Self {
         Self { conditional_deletes, ..self }
+    }
+
+    /// The same, for the coordinator of `term`.
+    #[must_use]
+    pub fn in_term(self, term: u64) -> Self {
+        Self { term, ..self }
     }
 
     /// Makes a new claim name `user` as the result's [owner](Self::owner).

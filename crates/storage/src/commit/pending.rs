@@ -9,9 +9,10 @@
 //! ```
 //!
 //! At least one of the two sees the other. The record of a sender that was killed, or missed an
-//! answer, stays until a user [removes it](Destination::delete_and_reopen).
+//! answer, stays until a user [removes it](Destination::delete_and_reopen), unless it is for
+//! [copies](super::copies) that are seen to have arrived.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use object_store::path::Path;
@@ -53,10 +54,12 @@ pub(super) enum PendingKind {
     Upload,
     /// They upload the objects that the record lists, by put-if-absent.
     Create,
+    /// They have the store copy staged files to their keys.
+    Copy,
 }
 
 impl PendingKind {
-    fn is_of(self, record: &Path) -> bool {
+    pub fn is_of(self, record: &Path) -> bool {
         record.extension() == Some(self.name())
     }
 
@@ -65,6 +68,7 @@ impl PendingKind {
             Self::Delete => "delete",
             Self::Upload => "upload",
             Self::Create => "create",
+            Self::Copy => "copy",
         }
     }
 }
@@ -72,8 +76,8 @@ impl PendingKind {
 /// Which pending requests can do no harm to the step that asks.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Harmless<'a> {
-    /// All of this kind.
-    pub kind: Option<PendingKind>,
+    /// All of these kinds.
+    pub kinds: &'a [PendingKind],
     /// The uploads under this claim.
     pub uploads_of: Option<u64>,
     /// A put-if-absent of these keys, which will all be taken before a reader can open DEST.
@@ -90,17 +94,30 @@ impl Destination {
         keys: Vec<&str>,
         work: impl FnOnce(Self) -> F,
     ) -> Result<T> {
-        let _keeps_process = ANNOUNCING.read().await;
-        let record = layout::pending(id, rand::random(), kind.name());
         let keys = if kind == PendingKind::Create { envelope::encode(&keys) } else { Bytes::new() };
+        self.under_record(layout::pending(id, self.next_number(), kind.name()), keys, work).await
+    }
+
+    pub(super) fn next_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Relaxed)
+    }
+
+    /// Writes `record`, does `work`, and removes the record if all requests have had an answer.
+    pub(super) async fn under_record<T, F: Future<Output = Result<T>>>(
+        &self,
+        record: Path,
+        content: Bytes,
+        work: impl FnOnce(Self) -> F,
+    ) -> Result<T> {
+        let _keeps_process = ANNOUNCING.read().await;
         let (mut tracked, unanswered) = (self.clone(), Unanswered::default());
         tracked.client.unanswered = unanswered.clone();
-        let outcome = match self.client.write(&record, keys).await {
+        let outcome = match self.client.write(&record, content).await {
             Ok(()) => Box::pin(work(tracked)).await,
             Err(error) => Err(error),
         };
         if !unanswered.is_zero() {
-            tracing::warn!(dest = %self.location(), "a request got no answer, so DEST stays closed");
+            tracing::warn!(dest = %self.location(), "a request got no answer, so DEST may stay closed");
             return outcome;
         }
         let removed = self.client.remove(&layout::pending_records(), vec![record]).await;
@@ -117,10 +134,10 @@ impl Destination {
         self.check_nothing_pending(harmless).await
     }
 
-    /// Refuses a DEST that no overwrite could replace at present. Writes nothing.
+    /// Refuses a DEST that no overwrite could replace at present.
     pub async fn check_can_be_replaced(&self) -> Result<()> {
-        let kind = Some(PendingKind::Create);
-        self.check_nothing_pending(Harmless { kind, ..Harmless::default() }).await
+        let kinds = &[PendingKind::Create];
+        self.check_nothing_pending(Harmless { kinds, ..Harmless::default() }).await
     }
 
     /// Fails with [`Error::RequestsPending`] if DEST holds no result, and can take none at present.
@@ -149,7 +166,7 @@ impl Destination {
         if keys.is_empty() {
             return Ok(None);
         }
-        let record = layout::pending(0, rand::random(), PendingKind::Create.name());
+        let record = layout::pending(0, self.next_number(), PendingKind::Create.name());
         self.client.write(&record, envelope::encode(&keys)).await.map(|()| Some(record))
     }
 
@@ -158,6 +175,7 @@ impl Destination {
             if !self.is_any_pending(harmless).await? {
                 return Ok(());
             }
+            self.settle_copies("").await?;
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
         Err(Error::RequestsPending { dest: self.location().clone() })
@@ -166,7 +184,7 @@ impl Destination {
     pub(super) async fn is_any_pending(&self, harmless: Harmless<'_>) -> Result<bool> {
         let is_harmless = |record: &Path| {
             let is_own = harmless.uploads_of.is_some_and(|id| layout::is_pending_of(id, record));
-            harmless.kind.is_some_and(|kind| kind.is_of(record))
+            harmless.kinds.iter().any(|kind| kind.is_of(record))
                 || is_own && !PendingKind::Delete.is_of(record)
         };
         for record in &self.pending_records(|record| !is_harmless(record)).await? {

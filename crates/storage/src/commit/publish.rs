@@ -8,6 +8,7 @@ use object_store::path::Path;
 use super::{
     Committed, Destination, Manifest, Staged,
     client::{IfTaken, each, listing::ListedChild, multipart::PART_BYTES},
+    copies::Publisher,
     pending::PendingKind,
     records::layout::{self, SlotId},
 };
@@ -25,9 +26,16 @@ impl Destination {
         self.publish_by(committed, 2 * CONCURRENT_COMMIT_REQUESTS).await
     }
 
-    /// Whether this process must read and upload a file of `committed` to publish it.
-    pub fn publishes_by_upload(&self, committed: &Committed) -> bool {
-        committed.manifest.files.iter().any(|file| self.client.needs_client_copy(file.len))
+    /// Whether DEST may stay closed if the publishing of `committed` is given up halfway.
+    pub fn must_finish_publishing(&self, committed: &Committed) -> bool {
+        let is_unfenced = |file| self.is_unfenced(committed.slot.claim, file);
+        committed.manifest.files.iter().any(is_unfenced)
+    }
+
+    /// Whether a request that publishes `file` under the claim `id` could strike a later result.
+    /// Removing the staged file stops neither a copy that has begun, nor an upload of what was read.
+    fn is_unfenced(&self, id: u64, file: &Staged) -> bool {
+        !self.client.is_file_system() && !is_under_claim(id, file)
     }
 
     /// Reads the published files of `committed`, and fails if one lacks its checksum. The stages
@@ -47,7 +55,7 @@ impl Destination {
 
     /// Like [`Self::publish`], with `concurrency` requests in flight.
     pub(super) async fn publish_by(&self, committed: &Committed, concurrency: usize) -> Result<()> {
-        let Committed { slot, manifest } = committed;
+        let Committed { slot, manifest, first } = committed;
         let (folder, record) = (slot.staging(), slot.record());
         let ((mut left, may_be_cut_short), durable, ()) = try_join!(
             self.list_staging(*slot, manifest),
@@ -70,7 +78,8 @@ impl Destination {
             }
             waiting.push(file);
         }
-        self.move_into_place(slot.claim, &folder, &waiting, concurrency).await?;
+        let publisher = Publisher { claim: slot.claim, folder: &folder, is_first: first.take() };
+        self.move_into_place(publisher, &waiting, concurrency).await?;
         self.confirm_all(*slot, moved, concurrency).await?;
         if may_be_cut_short {
             return self.client.remove_tree(&folder).await;
@@ -95,22 +104,24 @@ impl Destination {
         Ok((listing.into_iter().collect(), may_be_cut_short))
     }
 
-    /// Moves `files` from a staging `folder` of the claim `id` to their final keys, unless another
-    /// publisher already has.
+    /// Moves staged `files` to their final keys, unless another publisher already has.
     pub(super) async fn move_into_place(
         &self,
-        id: u64,
-        folder: &Path,
+        publisher: Publisher<'_>,
         files: &[&Staged],
         concurrency: usize,
     ) -> Result<()> {
+        let id = publisher.claim;
+        let is_copied =
+            |file: &&Staged| self.is_unfenced(id, file) && !self.client.needs_client_copy(file.len);
+        let (copies, files): (Vec<_>, Vec<_>) = files.iter().copied().partition(is_copied);
+        Box::pin(self.copy_into_place(publisher, copies, concurrency)).await?;
+
+        let files = &files;
         let move_all = |dest: Self| async move {
-            each(files, concurrency, |file| dest.move_one(id, folder, file)).await.map(drop)
+            each(files, concurrency, |file| dest.move_one(publisher, file)).await.map(drop)
         };
-        // Removing the staged file does not stop an upload of what has been read from it.
-        let is_unfenced =
-            |file: &&&Staged| self.client.needs_client_copy(file.len) && !is_under_claim(id, file);
-        let uploads: Vec<_> = files.iter().filter(is_unfenced).collect();
+        let uploads: Vec<_> = files.iter().filter(|file| self.is_unfenced(id, file)).collect();
         let kind = match uploads.iter().map(|file| file.len).max() {
             None => return move_all(self.clone()).await,
             Some(..=PART_BYTES) => PendingKind::Create,
@@ -124,7 +135,8 @@ impl Destination {
         .await
     }
 
-    async fn move_one(&self, id: u64, folder: &Path, file: &Staged) -> Result<()> {
+    pub(super) async fn move_one(&self, publisher: Publisher<'_>, file: &Staged) -> Result<()> {
+        let Publisher { claim: id, folder, .. } = publisher;
         let if_taken = if is_under_claim(id, file) {
             IfTaken::Replace
         } else if *folder == layout::metadata_staging(id) {
@@ -141,7 +153,7 @@ impl Destination {
     }
 
     /// Fails unless `file` is durably at `key`, with its committed length.
-    async fn expect_arrived(&self, key: &Path, file: &Staged) -> Result<()> {
+    pub(super) async fn expect_arrived(&self, key: &Path, file: &Staged) -> Result<()> {
         let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
@@ -178,7 +190,8 @@ impl Destination {
         }
         // The listing may have been cut short or, on a network file system, out of date.
         if self.client.len(&layout::staged(folder, file)).await? == Some(file.len) {
-            return self.move_into_place(slot.claim, folder, &[file], 1).await;
+            let publisher = Publisher { claim: slot.claim, folder, is_first: false };
+            return self.move_into_place(publisher, &[file], 1).await;
         }
         self.expect_arrived(&key, file).await
     }

@@ -18,6 +18,7 @@ use super::{
     Destination, Staged,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
     client::{CONCURRENT_COMMIT_REQUESTS, IfTaken, each, listing::LISTING_BYTES},
+    copies::Publisher,
     delete::DeleteOptions,
     pending::Harmless,
     records::{contents::ExpectedObject, envelope, layout},
@@ -142,15 +143,17 @@ impl Destination {
         let kept = self.keep_pending_keys().await?;
         let options = DeleteOptions { spared, creating, ..DeleteOptions::new(u64::MAX) };
         self.delete_claim(tombstone, options).await?;
+        self.check_nothing_pending(harmless).await?;
         let ours = envelope::encode(&claim);
         if self.client.create(&layout::claim(), ours.clone(), MAX_CLAIM_BYTES).await? != ours {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));
         }
         self.exclude_earlier_claims(harmless).await?;
+        let publisher = Publisher { claim: id, folder: &folder, is_first: true };
         for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
             self.check_claim(id).await?;
             let due: Vec<_> = in_steps(step..=step).collect();
-            self.move_into_place(id, &folder, &due, CONCURRENT_COMMIT_REQUESTS).await?;
+            self.move_into_place(publisher, &due, CONCURRENT_COMMIT_REQUESTS).await?;
         }
         // A file that was found in place may be a later result's.
         self.check_claim(id).await?;

@@ -7,6 +7,7 @@ use object_store::path::Path;
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
     client::{DestClient, IfTaken},
+    copies::FirstPublisher,
     records::layout::{self, SlotId},
 };
 use crate::{
@@ -33,6 +34,8 @@ pub enum Slot {
 pub struct Committed {
     pub(super) slot: SlotId,
     pub(super) manifest: Box<Manifest>,
+    /// Whoever has filled the slot is its first publisher.
+    pub(super) first: FirstPublisher,
 }
 
 impl Committed {
@@ -140,16 +143,19 @@ impl Destination {
         let Some(Uploaded { len, checksum }) = uploading.await.map_err(failed)? else {
             return Ok(None);
         };
-        let staged = Staged { key, writer, len, checksum };
-        let name = layout::staged(&folder, &staged);
-        // If a move took effect but reported an error, its retry finds nothing to move.
-        if client.place(&streamed, &name, len, IfTaken::Replace).await?
-            || client.durable_len(&name).await? == Some(len)
-        {
-            return Ok(Some(staged));
-        }
+        let (folder, streamed, key) = (&folder, &streamed, &key);
+        let rename = |client: DestClient, attempt: u64| async move {
+            let writer = writer ^ attempt.reverse_bits();
+            let staged = Staged { key: key.clone(), writer, len, checksum };
+            let name = layout::staged(folder, &staged);
+            // If a move took effect but reported an error, its retry finds nothing to move.
+            let is_there = client.place(streamed, &name, len, IfTaken::Replace).await?
+                || client.durable_len(&name).await? == Some(len);
+            Ok(is_there.then_some(staged))
+        };
         let source = "it was removed while it was written".into();
-        Err(failed(object_store::Error::Generic { store: "store", source }))
+        let removed = || failed(object_store::Error::Generic { store: "store", source });
+        client.until_answered(folder, rename).await?.ok_or_else(removed).map(Some)
     }
 
     /// Removes files that were staged after their slot was filled. A node stages and *then* calls
@@ -162,8 +168,24 @@ impl Destination {
             SlotContent::Nothing | SlotContent::Abort => {
                 self.client.remove_tree(&slot.staging()).await
             }
-            SlotContent::Manifest(committed) => self.publish(&committed).await,
+            SlotContent::Manifest(committed) => self.sweep_committed(&committed).await,
         }
+    }
+
+    /// Removes what is staged beside the files of `committed`. While the slot's intent stands, those
+    /// are left to their publisher: a second one could leave a bucket's DEST closed.
+    async fn sweep_committed(&self, committed: &Committed) -> Result<()> {
+        let (slot, folder) = (committed.slot, committed.slot.staging());
+        if self.must_finish_publishing(committed) {
+            let (mut surplus, _) = self.list_staging(slot, &committed.manifest).await?;
+            if surplus.remove(&slot.intent()).is_some() {
+                for file in &committed.manifest.files {
+                    surplus.remove(&layout::staged(&folder, file));
+                }
+                return self.client.remove(&folder, surplus.into_keys().collect()).await;
+            }
+        }
+        self.publish(committed).await
     }
 
     /// Whether DEST has been deleted since `claim` was made, so that nothing can commit under it.
@@ -198,10 +220,11 @@ impl Destination {
             // Nobody would read it back, so the sub-shuffle could never be published.
             return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
-        let held = self.client.create(&slot.record(), ours.clone(), max_bytes).await?;
-        if held == ours {
-            return Ok(Committed { slot, manifest: manifest.into() });
-        }
+        let theirs = self.client.create_or_read(&slot.record(), &ours, max_bytes).await?;
+        let first = FirstPublisher::new(theirs.is_none());
+        let Some(held) = theirs.filter(|held| *held != ours) else {
+            return Ok(Committed { slot, manifest: manifest.into(), first });
+        };
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
             None => Err(self.discard_staging(claim, slot).await),
@@ -266,7 +289,8 @@ impl Destination {
         if !limits.allow(&manifest) {
             return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
-        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into() }))
+        let first = FirstPublisher::new(false);
+        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into(), first }))
     }
 
     /// Returns an earlier generation's manifest. If there is none, aborts all earlier slots, so

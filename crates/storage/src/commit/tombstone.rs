@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    error::is_full,
+    error::{StoreErrorKind, is_full},
     fs::{OpenRoot, if_found},
 };
 
@@ -29,7 +29,7 @@ impl Destination {
         // Releases that know no tombstone take this one for the claim of another request.
         let tombstone =
             envelope::encode(&ClaimRecord { is_deleted: true, request_hash: 0, ..claim });
-        if self.client.needs_client_copy(0) {
+        if !self.client.is_file_system() {
             return self.upload_tombstone(id, tombstone).await;
         }
         // It is staged while the claim is live, so whoever deletes the result removes it from there.
@@ -37,9 +37,7 @@ impl Destination {
         for _ in 0..TOMBSTONE_ATTEMPTS {
             let file = ResultFile::new(key.as_ref(), tombstone.clone());
             let staged = match self.stage_in(&folder, rand::random(), file).await {
-                Err(Error::Store { cause, .. })
-                    if is_full(&cause) && self.client.is_file_system() =>
-                {
+                Err(Error::Store { cause, .. }) if is_full(&cause) => {
                     return self.lengthen_claim(id).await;
                 }
                 // Another process may have removed the folder, in deleting the result.
@@ -57,35 +55,51 @@ impl Destination {
         Err(self.occupied("was not deleted: jobs keep running there".into()))
     }
 
-    /// The tombstone of Azure, where nothing is moved. It replaces only the version of the claim that
+    /// The tombstone of a bucket, where a copy could end late. It replaces only the version of the claim that
     /// was read, unless the store ignores that condition.
     async fn upload_tombstone(&self, id: u64, tombstone: Bytes) -> Result<()> {
         let (client, key, unused) = (&self.client, layout::claim(), probe_key());
-        if self.put_if_match(&unused, Bytes::new(), Some("\"0x1\"".into())).await? {
+        let absent = UpdateVersion { e_tag: Some("\"0x1\"".into()), version: Some("1".into()) };
+        let is_ignored = match self.put_if_match(&unused, Bytes::new(), absent).await {
+            Err(Error::Store { cause, .. })
+                if StoreErrorKind::of(&cause) == StoreErrorKind::Unsupported =>
+            {
+                true
+            }
+            outcome => outcome?,
+        };
+        if is_ignored {
             client.remove(&layout::bookkeeping(), vec![unused]).await?;
-            let write = |dest: Self| async move {
-                if dest.is_live(id).await? {
-                    dest.client.write(&layout::claim(), tombstone).await?;
-                }
-                Ok(())
-            };
-            return self.announced(id, PendingKind::Delete, Vec::new(), write).await;
+            return self.announce_tombstone(id, tombstone).await;
         }
         for _ in 0..TOMBSTONE_ATTEMPTS {
             let head = || async { found(client.store.head(&key).await) };
             let Some(seen) = client.retry("look for", &key, 0, head).await? else { return Ok(()) };
-            if !self.is_live(id).await?
-                || self.put_if_match(&key, tombstone.clone(), seen.e_tag).await?
-            {
+            if seen.e_tag.as_deref().is_none_or(str::is_empty) {
+                return self.announce_tombstone(id, tombstone).await;
+            }
+            let seen = UpdateVersion { e_tag: seen.e_tag, version: seen.version };
+            if !self.is_live(id).await? || self.put_if_match(&key, tombstone.clone(), seen).await? {
                 return Ok(());
             }
         }
         Err(client.damaged(&key, "its ETag keeps changing"))
     }
 
+    /// Writes the tombstone without a condition, and so under a pending record.
+    async fn announce_tombstone(&self, id: u64, tombstone: Bytes) -> Result<()> {
+        let write = |dest: Self| async move {
+            if dest.is_live(id).await? {
+                dest.client.write(&layout::claim(), tombstone).await?;
+            }
+            Ok(())
+        };
+        self.announced(id, PendingKind::Delete, Vec::new(), write).await
+    }
+
     /// Returns whether this call is known to have replaced the object.
-    async fn put_if_match(&self, key: &Path, bytes: Bytes, e_tag: Option<String>) -> Result<bool> {
-        let mode = PutMode::Update(UpdateVersion { e_tag, version: None });
+    async fn put_if_match(&self, key: &Path, bytes: Bytes, seen: UpdateVersion) -> Result<bool> {
+        let mode = PutMode::Update(seen);
         let put = || async {
             match self.client.store.put_opts(key, bytes.clone().into(), mode.clone().into()).await {
                 Err(object_store::Error::Precondition { .. }) => Ok(false),

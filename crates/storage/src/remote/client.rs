@@ -8,7 +8,7 @@ use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, Htt
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{BucketTraffic, Unanswered};
+use super::{BucketTraffic, SingleCopy, Unanswered};
 
 /// The longest random delay after a first "slow down" response. It doubles with each.
 const FIRST_THROTTLE_DELAY: Duration = Duration::from_millis(50);
@@ -36,7 +36,10 @@ impl HedgingClient {
 impl HttpService for HedgingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
-            return Unanswered::track_attempt(self.inner.execute(request)).await;
+            let is_copy =
+                request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
+            let attempt = Unanswered::track_attempt(self.inner.execute(request));
+            return if is_copy { SingleCopy::track_attempt(attempt).await } else { attempt.await };
         }
         let BucketTraffic { window, reads, listings } = &*self.traffic;
         let query = request.uri().query().unwrap_or_default();

@@ -5,17 +5,17 @@ use std::{fmt, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use http::{Method, StatusCode, header::IF_MATCH};
 use object_store::{
-    Error, Result,
-    client::{HttpClient, HttpRequestBody},
+    ClientOptions, Error, Result,
+    client::{HttpClient, HttpConnector, HttpRequestBody},
     path::Path,
     signer::Signer,
 };
+use tokio::sync::OnceCell;
 
 /// It allows for a slow link, and for a clock that is far behind.
 const URL_LIFETIME: Duration = Duration::from_hours(1);
 
-/// A bucket that gives every write a new `ETag`, and can delete by it. S3 is none: there equal
-/// bytes have equal `ETag`s.
+/// A bucket that may be able to delete an object by its `ETag`.
 #[async_trait]
 pub trait ConditionalDeletes: fmt::Debug + Send + Sync {
     /// The URL that deletes each of `keys`, which are from the bucket's root.
@@ -26,11 +26,14 @@ pub trait ConditionalDeletes: fmt::Debug + Send + Sync {
     async fn delete(&self, url: &str, e_tag: &str) -> Result<()>;
 }
 
-/// The conditional deletes of Azure.
+/// The conditional deletes of Azure and S3.
 #[derive(Debug)]
 pub(super) struct SignedUrls {
     pub signer: Arc<dyn Signer>,
-    pub http: HttpClient,
+    pub connector: Box<dyn HttpConnector>,
+    pub options: ClientOptions,
+    /// Made at the first delete, since most buckets are only read.
+    pub http: OnceCell<HttpClient>,
 }
 
 #[async_trait]
@@ -45,7 +48,9 @@ impl ConditionalDeletes for SignedUrls {
         let failed = |source| Error::Generic { store: "store", source };
         let request = http::Request::delete(url).header(IF_MATCH, e_tag);
         let request = request.body(HttpRequestBody::empty());
-        let response = self.http.execute(request.map_err(|error| failed(error.into()))?).await;
+        let http =
+            self.http.get_or_try_init(async || self.connector.connect(&self.options)).await?;
+        let response = http.execute(request.map_err(|error| failed(error.into()))?).await;
         let status = response.map_err(|error| failed(error.into()))?.status();
         let (path, source) = (String::new(), format!("the store answers {status}").into());
         match status {

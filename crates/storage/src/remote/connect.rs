@@ -12,6 +12,7 @@ use object_store::{
     signer::Signer,
 };
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::{
     Bucket, BucketTraffic, ConditionalDeletes, Service,
@@ -137,7 +138,8 @@ impl Bucket<'_> {
         }
         Ok(match self.service {
             Service::S3 => {
-                plain(configured!(AmazonS3Builder::new()).with_bucket_name(self.name).build()?)
+                let builder = configured!(AmazonS3Builder::new()).with_bucket_name(self.name);
+                signing(builder.build()?, options, &connector)
             }
             Service::Gcs => {
                 let builder = configured!(GoogleCloudStorageBuilder::new());
@@ -149,7 +151,7 @@ impl Bucket<'_> {
                 if let Some(account) = account {
                     builder = builder.with_account(account);
                 }
-                signing(builder.with_container_name(container).build()?, options, &connector)?
+                signing(builder.with_container_name(container).build()?, options, &connector)
             }
             Service::Web => {
                 let client = ClientOptions::new().with_allow_http(self.scheme == "http");
@@ -164,26 +166,22 @@ fn plain(store: impl ObjectStore) -> Client {
     Client { store: Arc::new(store), conditional_deletes: None }
 }
 
-/// The clients of a `store` on Azure, which signs URLs unless its `options` forbid that.
-fn signing(
-    store: impl ObjectStore + Signer,
-    options: &Options,
-    connector: &Connector,
-) -> object_store::Result<Client> {
+/// The clients of a `store` on Azure or S3, which signs URLs unless its `options` forbid that.
+fn signing(store: impl ObjectStore + Signer, options: &Options, connector: &Connector) -> Client {
     if options.iter().any(|(name, value)| name.ends_with("skip_signature") && value != "false") {
-        return Ok(plain(store));
+        return plain(store);
     }
     let mut client = ClientOptions::new();
     for (name, value) in options {
-        if let Ok(AzureConfigKey::Client(key)) = name.parse() {
+        let own_name = name.strip_prefix("aws_").or(name.strip_prefix("azure_"));
+        if let Ok(key) = own_name.unwrap_or(name).parse() {
             client = client.with_config(key, value);
         }
     }
-    let (store, http) = (Arc::new(store), connector.connect(&client)?);
-    Ok(Client {
-        store: store.clone(),
-        conditional_deletes: Some(Arc::new(SignedUrls { signer: store, http })),
-    })
+    let (store, connector) = (Arc::new(store), Box::new(connector.clone()));
+    let urls =
+        SignedUrls { signer: store.clone(), connector, options: client, http: OnceCell::new() };
+    Client { store, conditional_deletes: Some(Arc::new(urls)) }
 }
 
 fn is_key<Key: FromStr>(name: &str, prefix: &str) -> bool {

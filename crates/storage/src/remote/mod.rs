@@ -33,7 +33,7 @@ pub(crate) use self::{
     guard::Unservable,
     hedging::Hedging,
     trickle::Trickle,
-    unanswered::Unanswered,
+    unanswered::{SingleCopy, Unanswered},
     window::RequestWindow,
 };
 pub use self::{conditional::ConditionalDeletes, window::RequestPermit};

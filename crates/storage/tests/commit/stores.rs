@@ -161,7 +161,8 @@ async fn a_tiny_job_takes_few_round_trips() {
     let published = start.elapsed().as_secs();
     dest.close(claim).await.unwrap();
     let round_trips = [claimed, published - claimed, start.elapsed().as_secs() - published];
-    assert_eq!(round_trips, [8, 8, 6]);
+    // Each of the three batches of copies writes and removes a pending record.
+    assert_eq!(round_trips, [12, 10, 6]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -251,7 +251,7 @@ pub(crate) async fn remove_job(store: &MetaStore, job: JobId) {
 }
 
 /// Fails if the open job `id` was taken back, which its recovery misses if DEST is slow. Such a job can
-/// only fail, so its repeated submission is not acknowledged.
+/// only fail, so its repeated submission is not acknowledged. Otherwise no taking back can follow.
 pub(crate) async fn check_not_taken_back(
     context: &CoordinatorContext,
     id: JobId,
@@ -261,15 +261,19 @@ pub(crate) async fn check_not_taken_back(
     let dest = context.destination(&dest)?;
     let look = async {
         loop {
-            match dest.is_taken_back(claim).await {
+            match dest.keep(claim).await {
                 Err(error) if error.is_transient() => {
                     sleep(context.timeouts.store_retry_interval()).await;
                 }
-                seen => return seen.unwrap_or(false),
+                is_kept => return !is_kept.unwrap_or(true),
             }
         }
     };
     if timeout(context.timeouts.job_recovery(), look).await == Ok(true) {
+        // Whoever began to take it back may have died.
+        if dest.is_taken_back(claim).await.is_ok_and(|is_closed| !is_closed) {
+            Box::pin(dest.take_back(claim)).await.ok();
+        }
         let problem = format!(
             "job {id} could not be saved in CLUSTER, and will not run\n  Run the same command again."
         );
@@ -293,7 +297,8 @@ pub(crate) async fn take_back(
     if let Some(claim) = record.claim {
         let close = async { context.destination(dest)?.take_back(claim).await };
         match panics::as_error(Box::pin(close), || "closing DEST".into()).await {
-            Ok(()) => return error,
+            Ok(true) => return error,
+            Ok(false) => {}
             Err(cause) => unclosed = format!("\n  DEST could not be closed either: {cause}"),
         }
     }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridshift_grid::Region;
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, MAX_COMPARED_CHUNKS, ObjectReader, StoreProvider};
+use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zarrs::array::Array;
@@ -63,21 +63,22 @@ impl ZarrArray {
         Ok(ChunkSource { partly_filled_from, ..ChunkSource::new(objects, chunks, fill) })
     }
 
-    /// The array's folder and metadata. Where links are followed, also each chunk in `region`,
-    /// and on a web server the first few.
+    /// The array's folder and metadata. Where links are followed, also each chunk in `region`.
     pub(crate) fn input_names(&self, region: &Region) -> Result<InputNames<'_>> {
-        let (chunks, _) = self.chunks()?;
-        let follows_links = self.location.as_path().is_some() && !self.location.is_confined();
-        let numbers = chunks.stored_in(region);
-        let on_web = if self.location.can_list() { 0 } else { MAX_COMPARED_CHUNKS };
-        let positions = 0..numbers.elements().min(if follows_links { u64::MAX } else { on_web });
-        let chunk_keys =
-            positions.map(move |at| chunks.stored_key(&ZarrChunks::index_at(&numbers, at)));
         let keys = self.fingerprint.document_keys().chain([self.folder.as_str()]);
-        let keys: Vec<_> = keys.map(String::from).collect();
-        Ok(stream::iter(keys.into_iter().chain(chunk_keys))
-            .map(|key| Ok(self.location.join(&key)))
-            .boxed())
+        let names: Vec<_> = keys.map(|key| Ok(self.location.join(key))).collect();
+        let follows_links = self.location.as_path().is_some() && !self.location.is_confined();
+        let chunks = self.chunk_names(region)?.take(if follows_links { usize::MAX } else { 0 });
+        Ok(stream::iter(names).chain(chunks).boxed())
+    }
+
+    /// Each stored chunk in `region`.
+    pub(crate) fn chunk_names(&self, region: &Region) -> Result<InputNames<'_>> {
+        let (chunks, _) = self.chunks()?;
+        let numbers = chunks.stored_in(region);
+        let keys = (0..numbers.elements())
+            .map(move |at| chunks.stored_key(&ZarrChunks::index_at(&numbers, at)));
+        Ok(stream::iter(keys).map(|key| Ok(self.location.join(&key))).boxed())
     }
 
     /// How the array's chunks are stored, and its fill value.

@@ -26,7 +26,7 @@ use crate::{
     fs::{Links, OpenRoot, SyncBeforeRead},
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
-    remote::Unanswered,
+    remote::{SingleCopy, Unanswered},
     retry::{Patience, while_bucket_answers, within},
 };
 
@@ -211,11 +211,21 @@ impl DestClient {
     /// response looks like a race that was lost to oneself, and needs no special handling. Another
     /// writer's object counts as damaged if it has more than `max_bytes`.
     pub async fn create(&self, key: &Path, bytes: Bytes, max_bytes: u64) -> Result<Bytes> {
-        if self.put_if_absent(key, &bytes).await? {
-            return Ok(bytes);
+        Ok(self.create_or_read(key, &bytes, max_bytes).await?.unwrap_or(bytes))
+    }
+
+    /// Like [`Self::create`], but `None` if this very call is known to have created the object.
+    pub async fn create_or_read(
+        &self,
+        key: &Path,
+        bytes: &Bytes,
+        max_bytes: u64,
+    ) -> Result<Option<Bytes>> {
+        if self.put_if_absent(key, bytes).await? {
+            return Ok(None);
         }
         let (held, _) = futures::try_join!(self.read(key, max_bytes), self.durable_len(key))?;
-        held.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+        held.map(Some).ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
     }
 
     /// Writes an empty object unless there is one at `key`, of any length. Reads nothing.
@@ -255,6 +265,21 @@ impl DestClient {
             })
         };
         Ok(self.retry("publish", to, unseen_bytes(&self.location, len), place).await?.is_some())
+    }
+
+    /// Like [`Self::place`] in a bucket, but sends no copy while an earlier one may be under way.
+    /// `None` if it has stopped for that reason.
+    pub async fn copy_once(&self, from: &Path, to: &Path, len: u64) -> Result<Option<bool>> {
+        let single = SingleCopy::new(&self.unanswered);
+        let copy = || async {
+            if single.may_be_under_way() {
+                return Ok(None);
+            }
+            let copy = single.track(self.store.copy(from, to));
+            let copied = found(while_bucket_answers(&*self.store, from, len, copy).await)?;
+            Ok(Some(copied.is_some()))
+        };
+        self.retry("publish", to, unseen_bytes(&self.location, len), copy).await
     }
 
     /// Deletes `keys`, and then their `folder` if the store has folders and this one is empty.

@@ -23,6 +23,11 @@ const MAX_DOCUMENT_GROWTH: u64 = 4;
 /// How much more a document in a user's DEST may grow by added attributes.
 const MAX_ADDED_ATTRIBUTE_BYTES: u64 = 256 << 10;
 
+/// The most that a node reads of a document that was written with `len` bytes.
+pub(crate) fn max_edited_len(len: u64) -> u64 {
+    len.saturating_mul(MAX_DOCUMENT_GROWTH).saturating_add(MAX_ADDED_ATTRIBUTE_BYTES)
+}
+
 /// What a whole result consists of, so that it can be verified without its source.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ResultContents {
@@ -166,8 +171,7 @@ impl Destination {
             },
             ExpectedObject::Document { len, .. } => {
                 let max_bytes = if self.location().is_confined() {
-                    len.saturating_mul(MAX_DOCUMENT_GROWTH)
-                        .saturating_add(MAX_ADDED_ATTRIBUTE_BYTES)
+                    max_edited_len(len)
                 } else {
                     MAX_RECORD_BYTES
                 };

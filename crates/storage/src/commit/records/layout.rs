@@ -6,6 +6,7 @@
 //!                withheld.json              documents that wait for their arrays' chunks
 //!                generations/1              the job that took generation 1
 //!                generations/1.closed       that job has ended, or if this is not empty, was taken back
+//!                generations/1.0            its submission was repeated, or if this is empty, taken back
 //!                slots/7.1                  sub-shuffle 7 in generation 1: its manifest,
 //!                                           or an empty file, which is an abort record
 //!                staging/7.1/intent         a leader may fill that slot
@@ -14,7 +15,9 @@
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //!                intermediate/0.1/...       output 1 of stage 0, until the result is complete
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
-//! __gridshift/pending/ID.NUMBER.KIND        in a bucket, requests that may still arrive
+//! __gridshift/pending/ID.NUMBER.KIND        in a bucket, requests that may still arrive. For copies
+//!                                           the ID is followed by their sub-shuffle
+//! __gridshift/repeated/ID-7                 in a bucket, sub-shuffle 7's files were copied twice
 //! __gridshift/trash-NUMBER/                 on a file system, a deleter's right to remove files
 //! ```
 //!
@@ -39,8 +42,9 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "claim closed contents create delete generations intent json new outline \
-                         pending probe published slots staged staging trash upload withheld zarr";
+    const WORDS: &str = "claim closed contents copy create delete generations intent json new \
+                         outline pending probe published repeated slots staged staging trash \
+                         upload withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
     };
@@ -84,7 +88,27 @@ pub(crate) fn pending(id: u64, number: u64, kind: &str) -> Path {
 }
 
 pub(crate) fn is_pending_of(id: u64, record: &Path) -> bool {
-    record.filename().is_some_and(|name| name.starts_with(&format!("{id:016x}.")))
+    record.filename().is_some_and(|name| name.starts_with(&format!("{id:016x}")))
+}
+
+/// Names the files of `sub_shuffle` under the claim `id`, or with `None` its other files. No such name
+/// is the start of another.
+pub(crate) fn copy_group(id: u64, sub_shuffle: Option<u64>) -> String {
+    format!("{id:016x}-{:016x}", sub_shuffle.unwrap_or(u64::MAX))
+}
+
+pub(crate) fn pending_copies(group: &str, number: u64) -> Path {
+    pending_records().join(format!("{group}.{number:016x}.copy"))
+}
+
+/// The group in the name of a record of [`pending_copies`].
+pub(crate) fn group_of(record: &Path) -> &str {
+    record.filename().and_then(|name| name.split('.').next()).unwrap_or_default()
+}
+
+/// The mark which says that a file of `group` may have been copied more than once.
+pub(crate) fn repeated(group: &str) -> Path {
+    bookkeeping().join("repeated").join(group)
 }
 
 /// The key that the record `key` of the claim `from` has in a copy whose claim is `to`. `None` for
@@ -139,6 +163,10 @@ pub(crate) fn generation(id: u64, generation: u32) -> Path {
 
 pub(crate) fn closed(claim: Claim) -> Path {
     generations(claim.id).join(format!("{}.closed", claim.generation))
+}
+
+pub(crate) fn turn(claim: Claim, turn: u32) -> Path {
+    generations(claim.id).join(format!("{}.{turn}", claim.generation))
 }
 
 pub(crate) fn slots(id: u64) -> Path {
