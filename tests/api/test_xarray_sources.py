@@ -311,12 +311,51 @@ def test_a_scalar_variable_that_its_file_names_as_a_coordinate(tmp_path, cluster
         assert (found["height"], len(copies)) == (height, copied)
 
 
-@pytest.mark.parametrize(("name", "copied"), [("lat", 0), ("height", 1)])
+@pytest.mark.parametrize(("name", "copied"), [("lat", 0), ("height", 1), ("lon", 1)])
 def test_corrected_units_of_a_coordinate_are_kept(tmp_path, cluster, copies, name, copied):
-    data = weather(2).assign_coords(height=2.0)
+    data = weather(2).assign_coords(height=2.0, width=lambda it: it["lon"] + 1)
     data[name].attrs["units"] = "km"
     data = xr.open_dataset(netcdf.write_file(data, tmp_path / "in.nc"))
     data[name].attrs["units"] = "m"
     found = gridshift.source(data).compute(cluster=cluster.location)
     xr.testing.assert_equal(found, data)
     assert (found[name].attrs["units"], len(copies)) == ("m", copied)
+
+
+@pytest.mark.parametrize("name", ["u/v", "u\\v"])
+def test_a_name_that_zarr_takes_for_a_path_is_refused(name):
+    data = weather(2)
+    for given_data in (data.assign({name: data["t2m"]}), data.assign_coords({name: 2.0})):
+        with pytest.raises(gridshift.RequestRefused, match="Rename it"):
+            gridshift.source(given_data)
+
+
+@pytest.mark.parametrize(
+    ("name", "attrs"),
+    [
+        ("lat", {"scale_factor": 2.0}),
+        ("height", {"missing_value": 2.0}),
+        ("kind", {"dtype": "bool"}),
+    ],
+)
+def test_a_copy_is_not_decoded_again(cluster, name, attrs):
+    data = weather(2).assign_coords(height=2.0)
+    data["kind"] = xr.full_like(data["t2m"], 3, "i1")
+    data[name].attrs |= attrs
+    assert_same(data, cluster)
+    assert attrs.items() <= data[name].attrs.items()
+
+
+def test_other_coordinates_that_were_dropped_stay_away(tmp_path, cluster, copies):
+    data = weather(2).assign_coords(height=2.0, width=lambda it: it["lon"] + 1)
+    data = xr.open_dataset(netcdf.write_file(data, tmp_path / "in.nc"))
+    assert_same(data.drop_vars("height"), cluster)
+    assert_same(data["t2m"].drop_vars("width"), cluster)
+    assert not copies
+
+
+def test_a_coordinate_that_was_dropped_is_not_stored(tmp_path, cluster):
+    path = netcdf.write_file(weather(2).assign_coords(height=2.0), tmp_path / "in.nc")
+    lazy = gridshift.source(xr.open_dataset(path).drop_vars("height"))
+    lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
+    assert "height" not in gridshift.open(tmp_path / "out").coords

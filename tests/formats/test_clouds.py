@@ -190,19 +190,28 @@ def test_a_store_without_put_if_absent_is_refused(tmp_path, s3, archives):
     assert not objects
 
 
+def lacking(header, folder):
+    def respond(request):
+        del request.headers[header]
+        status, headers, body = files_in(folder)(request)
+        return status, {name: it for name, it in headers.items() if name != header}, body
+
+    return respond
+
+
+def test_a_partly_filled_chunk_of_labels_needs_no_ranges(tmp_path, cluster):
+    data = weather(8).assign_coords(lead=("time", range(1, 9)))
+    data.to_zarr(tmp_path / "in", encoding={"time": {"chunks": 3}, "lead": {"chunks": 5}})
+    with WebServer(lacking("Range", tmp_path)) as web:
+        cluster.run(f"{web.origin}/in", tmp_path / "out", "--isel=time=4:8")
+    xr.testing.assert_equal(python_api.open(tmp_path / "out"), data.isel(time=slice(4, 8)))
+
+
 def test_what_a_web_server_lacks_is_named(tmp_path, archives):
-    def lacking(header):
-        def respond(request):
-            del request.headers[header]
-            status, headers, body = files_in(archives)(request)
-            return status, {name: it for name, it in headers.items() if name != header}, body
-
-        return respond
-
     write(weather(), tmp_path / "plain", {})
     for respond, source, problem in [
-        (lacking("ETag"), "v3", "no ETag or Last-Modified"),
-        (lacking("Range"), "net cdf/2019.nc", "Range request not supported"),
+        (lacking("ETag", archives), "v3", "no ETag or Last-Modified"),
+        (lacking("Range", archives), "net cdf/2019.nc", "Range request not supported"),
         (files_in(archives), "net cdf/*.nc", "cannot list"),
         (files_in(tmp_path), "plain", "no consolidated metadata"),
     ]:

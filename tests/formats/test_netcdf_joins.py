@@ -164,6 +164,44 @@ def test_a_file_that_was_never_closed_is_not_passed_over(tmp_path, cluster):
     assert all(words in error for words in ("1.nc", "never closed")), error
 
 
+def test_records_that_were_appended_and_never_counted(tmp_path, cluster):
+    path = write_file(year(2000), tmp_path / "in.nc", "NETCDF3_CLASSIC")
+    whole = path.read_bytes()
+    path.write_bytes(whole[:4] + (2).to_bytes(4) + whole[8:])
+    assert "never closed" in cluster.run(path, tmp_path / "out", status=1)["error"]
+
+    sound = {
+        "one unfinished record": (whole[:4] + (3).to_bytes(4) + whole[8:], 3),
+        "padded with zeros": (whole + bytes(len(whole)), 4),
+    }
+    for name, (contents, steps) in sound.items():
+        path.write_bytes(contents)
+        cluster.run(path, tmp_path / name)
+        assert open_zarr(tmp_path / name).sizes["time"] == steps
+
+
+def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_path, cluster):
+    for number in (2000, 2002):
+        path = write_file(year(number), tmp_path / f"in/{number}.nc")
+        year(number).to_netcdf(path, mode="a", group="raw")
+    year(2001).rename(t2m="other").to_netcdf(tmp_path / "in/other.nc", group="raw")
+    cluster.run(tmp_path / "in", tmp_path / "roots", "--reduce=max")
+
+    year(2001).to_netcdf(tmp_path / "in/2001.nc", group="model/raw")
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=2)["error"]
+    assert all(words in error for words in ("2001.nc", "below its root group")), error
+
+
+def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, cluster):
+    write_file(year(2000), tmp_path / "in/2000/t2m.nc")
+    (tmp_path / "in/2001").symlink_to(tmp_path / "disk")
+    error = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=1)["error"]
+    assert "in/2001: it is a link" in error
+
+    (tmp_path / "disk").mkdir()
+    cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out")
+
+
 def test_other_projections_are_refused(tmp_path, cluster):
     files = projected(year(2000), 9), projected(year(2001), 15)
     assert "differ in crs" in refusal(cluster, tmp_path, *files)

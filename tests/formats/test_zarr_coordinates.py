@@ -140,6 +140,27 @@ def test_an_omitted_label_among_months_or_uneven_labels(tmp_path, cluster, label
     assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
+@pytest.mark.parametrize(("labels", "units"), [([0, 2, 3, 4], "m"), ([0], "Pa")])
+def test_an_omitted_label_that_is_in_doubt_may_be_filled(tmp_path, cluster, labels, units):
+    data = weather(3).expand_dims(level=labels)
+    data["level"].attrs["units"] = units
+    data.to_zarr(tmp_path / "in", encoding={"level": {"chunks": 1}})
+    error = cluster.run(tmp_path / "in", tmp_path / "out", status=1)["error"]
+    assert "--absent-chunks fill" in error
+    cluster.run(tmp_path / "in", tmp_path / "out", "--absent-chunks=fill")
+    xr.testing.assert_equal(open_zarr(tmp_path / "out"), data)
+
+
+@pytest.mark.parametrize("labels", [[0, 50, 60, 70], [5, 0, 7, 9]], ids=str)
+def test_any_other_omitted_label_must_be_stored(tmp_path, cluster, labels):
+    source = without_label(tmp_path / "in", labels)
+    error = cluster.run(source, tmp_path / "out", "--absent-chunks=fill", status=1)["error"]
+    assert "write_empty_chunks=True" in error
+    xr.open_zarr(source)[["lon"]].to_zarr(source, mode="a", write_empty_chunks=True)
+    cluster.run(source, tmp_path / "out")
+    assert list(open_zarr(tmp_path / "out")["lon"]) == labels
+
+
 @pytest.mark.xfail(reason="a store that has lost a 40 there is the same", raises=AssertionError)
 def test_an_omitted_label_far_from_the_others(tmp_path, cluster):
     source = without_label(tmp_path / "in", [0, 50, 60, 70])

@@ -142,7 +142,8 @@ pub enum SourceError {
     #[error(
         "input chunk {0} is missing\n  \
          It holds a dimension's labels, which no fill value can stand for. Restore the chunk and \
-         run the same command again."
+         run the same command again. If zarr omitted it for holding only 0, write that coordinate \
+         again with write_empty_chunks=True."
     )]
     AbsentLabels(Location),
 

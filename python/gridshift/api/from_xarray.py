@@ -10,7 +10,7 @@ import math
 import os
 import posixpath
 import warnings
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -40,6 +40,7 @@ _DECODING = (
     "scale_factor",
     "add_offset",
     "_Unsigned",
+    "dtype",
     *_VALID_RANGE,
 )
 
@@ -53,10 +54,13 @@ def from_xarray(
     """The lazy counterpart of `given`. `source` is `gridshift.source`, for locations."""
     name = isinstance(given, xr.DataArray) and str(_UNNAMED if given.name is None else given.name)
     data = given.to_dataset(name=name) if isinstance(given, xr.DataArray) else given
+    for key in data.variables:
+        if {"/", "\\"}.intersection(str(key)):
+            raise RequestRefused(f"Zarr takes the name {key} for a path\n  Rename it first.")
     origins = {key: Origin.of(data[key]) for key in _data_names(data)}
     numbers = [key for key in _without_auxiliary(data) if not data[key].ndim]
     try:
-        lazy = _from_files({key: data[key] for key in _data_names(data)}, source)
+        lazy = _from_files(data, source)
         for key in numbers:
             if key in lazy.coords and not lazy.coords[key].variable.equals(data[key].variable):
                 raise NotFromFiles(f"its variable {key} is not the coordinate of its files")
@@ -88,6 +92,11 @@ def from_xarray(
     return lazy[name] if name else lazy
 
 
+def _final(attrs: Mapping[Any, Any]) -> dict[Any, Any]:
+    """`attrs` without those by which values that are final would be decoded once more."""
+    return {key: it for key, it in attrs.items() if key not in _DECODING}
+
+
 def _without_auxiliary(data: xr.Dataset) -> list[Hashable]:
     """Without the bounds and grid mappings, which the engine carries along as coordinates."""
     described = [it.attrs | it.encoding for it in data.variables.values()]
@@ -102,10 +111,10 @@ def _data_names(data: xr.Dataset) -> list[Hashable]:
 def _copy(data: xr.Dataset, folder: Location | None) -> str:
     """Writes `data` to a store that lasts as long as this process."""
     data, encoding = data.compute().as_numpy().drop_encoding(), {}
+    for array in data.variables.values():
+        array.attrs = _final(array.attrs)
     for name in _data_names(data):
         array = data.variables[name]
-        # The values are final. With these attributes they would be masked or scaled once more.
-        array.attrs = {key: it for key, it in array.attrs.items() if key not in _DECODING}
         chunks, room = [], _COPY_CHUNK_BYTES // array.dtype.itemsize
         for length in reversed(array.shape):
             chunks.append(max(1, min(length, room)))
@@ -124,7 +133,7 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
     return location
 
 
-def _from_files(arrays: dict[Hashable, xr.DataArray], source: Callable[..., Any]) -> Any:
+def _from_files(data: xr.Dataset, source: Callable[..., Any]) -> Any:
     """Each variable is read from its own files alone, since others may hold one of its name."""
 
     @functools.cache
@@ -136,13 +145,13 @@ def _from_files(arrays: dict[Hashable, xr.DataArray], source: Callable[..., Any]
             warnings.simplefilter("ignore")  # About variables that were not asked for.
             return source(locations if others else first.location, **first.options)
 
-    if not arrays:
+    if not (names := _data_names(data)):
         raise NotFromFiles("it has no variables")
     opened, lazy = functools.cache(_open_again), {}
-    for name, array in arrays.items():
-        selection = _Selection(array, opened)
+    for name in names:
+        selection = _Selection(data[name], opened)
         stored = source_of(*(part.place for part in selection.parts))
-        lazy[name] = selection.of(stored)
+        lazy[name] = selection.of(stored, data.variables.keys())
     return type(stored)(lazy)
 
 
@@ -213,7 +222,7 @@ def _is_stale(opened: zarr.Array[Any]) -> bool:
     """Whether xarray has other metadata than the engine would read: an old consolidated copy."""
 
     def meaning(array: zarr.Array[Any]) -> str:
-        keys = (*_DECODING, "units", "calendar", "dtype", "_ARRAY_DIMENSIONS")
+        keys = (*_DECODING, "units", "calendar", "_ARRAY_DIMENSIONS")
         attributes = [array.attrs.get(key) for key in keys]
         return repr(array.metadata.to_dict() | {"attributes": attributes})
 
@@ -306,8 +315,11 @@ class _Selection:
             raise NotFromFiles("its files are not joined whole, in the order of their dates")
         self._sizes[dim] += later.stored.sizes[dim]
 
-    def of(self, source: Any) -> Any:
-        """The same box of the lazy Dataset `source`, once the labels are found to be equal."""
+    def of(self, source: Any, kept: Collection[Hashable]) -> Any:
+        """The same box of the lazy Dataset `source`, once the labels are found to be equal.
+
+        It has only those coordinates whose names are `kept`.
+        """
         first = self.parts[0]
         lazy = source[first.stored.name]
         if list(lazy.sizes.items()) != list(self._sizes.items()):
@@ -326,10 +338,15 @@ class _Selection:
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
             units = {str(it.attrs["units"]) for it in (own, labels[name]) if "units" in it.attrs}
             if len(units) > 1:
-                if name not in lazy.dims:
+                # New labels would drop the other coordinates along their dimension.
+                along = [key for key, it in labels.items() if name in it.dims]
+                if along != [name]:
                     raise NotFromFiles(f"its coordinate {name} has other units than in its files")
-                lazy = lazy.assign_coords({name: own})
-        attrs = {key: it for key, it in self._array.attrs.items() if key not in _DECODING}
+                lazy = lazy.assign_coords({name: own.drop_attrs().assign_attrs(_final(own.attrs))})
+        if gone := set(labels).difference(kept):
+            variables = lazy._variables.items()
+            lazy = lazy._of({key: own.without_coordinates(gone) for key, own in variables})
+        attrs = _final(self._array.attrs)
         if str(attrs.get("units")) != str(first.stored.attrs.get("units")):
             # The climate indices convert their thresholds by the units.
             if "units" not in attrs:

@@ -12,10 +12,10 @@ use super::{
     NetCdfArray,
     file::{FileCoordinate, NetCdfFile, Unreadable},
     index::NetCdfIndexer,
-    join::{Joined, Part},
+    join::{Joined, Part, conflict},
 };
 use crate::{
-    Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
+    Catalog, CatalogQuery, CoordinateValues, Error, Result, SourceArray, SourceError, SourceSchema,
     cf::{labels, mask},
     files::{FileList, FileSource, index_files},
 };
@@ -62,7 +62,12 @@ impl NetCdfCatalog {
             let outcome = match unsuitable(name, holders, &files) {
                 Some(problem) if query.names(name) => Err(holders[0].unsupported(name, &problem)),
                 Some(problem) => Ok(_ = catalog.schema.left_out.insert((*name).into(), problem)),
-                None => catalog.add_variable((&list.source, &objects), name, holders, query).await,
+                None => match lost_in_group(name, holders, &files) {
+                    Some(fault) => Err(fault),
+                    None => {
+                        catalog.add_variable((&list.source, &objects), name, holders, query).await
+                    }
+                },
             };
             match outcome {
                 Err(fault) if !query.includes(name) => {
@@ -170,6 +175,16 @@ fn unsuitable(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Opti
     }
     let other = files.iter().find(|file| file.coordinates.contains_key(name))?;
     Some(format!("it is a coordinate in {}, whose time steps would be missing", other.address))
+}
+
+/// The refusal of `name`, if it has dates and one of the `files` has it only below its root group.
+fn lost_in_group(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Option<Error> {
+    let (file, variable) = (holders[0], holders[0].variables[name].as_ref().ok()?);
+    Part { file, variable, skipped: 0 }.date_axes().first()?;
+    let has_it_below =
+        |other: &&NetCdfFile| other.in_groups.contains(name) && !other.variables.contains_key(name);
+    let difference = "the second has it only below its root group, which alone is read";
+    Some(conflict(name, file, files.iter().find(has_it_below)?, difference))
 }
 
 #[async_trait]

@@ -1,6 +1,9 @@
 //! All that planning needs of one file: its variables, and the values of its coordinates.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use gridshift_grid::{Dtype, Encoding, Labels, Times, index::product};
 use gridshift_storage::{Location, Version};
@@ -27,6 +30,8 @@ pub(super) struct NetCdfFile {
     pub attributes: Attributes,
     pub variables: BTreeMap<String, Result<Box<FileVariable>, Unreadable>>,
     pub coordinates: BTreeMap<String, Result<Arc<FileCoordinate>, String>>,
+    /// The names of the variables in other groups, which are not read.
+    pub in_groups: BTreeSet<String>,
 }
 
 /// Why a data variable cannot be read.

@@ -3,7 +3,9 @@
 //! The structures are in the [HDF5 file format
 //! specification](https://support.hdfgroup.org/documentation/hdf5/latest/_f_m_t3.html).
 
-use hdf5_reader::{Attribute, Dataset, Datatype, Hdf5File, storage::Storage};
+use std::collections::BTreeSet;
+
+use hdf5_reader::{Attribute, Dataset, Datatype, Hdf5File, group::Group, storage::Storage};
 use netcdf_reader::{
     NcAttrValue, NcAttribute, NcGroup, NcMetadataMode,
     nc4::{attributes::is_internal_attribute, groups::build_root_group_metadata},
@@ -21,6 +23,8 @@ const CONTINUATION_MESSAGE: u64 = 0x10;
 const SHARED_MESSAGE: u64 = 0x02;
 /// The most blocks of one object's header that are searched. A damaged header may be a loop.
 const MAX_HEADER_BLOCKS: usize = 4096;
+/// The most groups of one file that are searched. Their links too may be a loop.
+const MAX_GROUPS: usize = 64;
 
 /// The root group of `file`, which has these `datasets`.
 pub(super) fn root_group(file: &Hdf5File, datasets: &[Dataset]) -> Result<NcGroup, String> {
@@ -33,7 +37,7 @@ pub(super) fn root_group(file: &Hdf5File, datasets: &[Dataset]) -> Result<NcGrou
     // The parser names a dimension by its scale's label, and NetCDF by its dataset.
     let scales: Vec<_> = (datasets.iter().filter(|dataset| is_scale(dataset)))
         .map(|scale| {
-            let name = scale.name().rsplit('/').next().unwrap_or_default();
+            let name = own_name(scale);
             let label = text(scale, "NAME").filter(|label| !label.starts_with(DIMENSION_ONLY));
             (label.unwrap_or_else(|| name.into()), name)
         })
@@ -54,6 +58,22 @@ pub(super) fn root_group(file: &Hdf5File, datasets: &[Dataset]) -> Result<NcGrou
         }
     }
     Ok(group)
+}
+
+/// The names of the datasets in `groups` and below. A group that cannot be parsed is passed over.
+pub(super) fn names_in(mut groups: Vec<Group>) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for _ in 0..MAX_GROUPS {
+        let Some(group) = groups.pop() else { break };
+        let (inner, datasets) = group.members().unwrap_or_default();
+        groups.extend(inner);
+        names.extend(datasets.iter().map(|dataset| own_name(dataset).into()));
+    }
+    names
+}
+
+fn own_name(dataset: &Dataset) -> &str {
+    dataset.name().rsplit('/').next().unwrap_or_default()
 }
 
 fn text(dataset: &Dataset, attribute: &str) -> Option<String> {

@@ -4,13 +4,13 @@
 //! The formats are in the [NetCDF user's
 //! guide](https://docs.unidata.ucar.edu/nug/current/file_format_specifications.html).
 
-use std::fmt::Display;
+use std::{collections::BTreeSet, fmt::Display};
 
 use gridshift_grid::Dtype;
 use hdf5_reader::{
     ByteOrder, Dataset, Datatype, Hdf5File,
     messages::{HdfMessage, filter_pipeline::FilterDescription, layout::DataLayout},
-    storage::DynStorage,
+    storage::{DynStorage, Storage},
 };
 use netcdf_reader::{
     NcAttribute, NcFormat, NcType, NcVariable,
@@ -19,7 +19,7 @@ use netcdf_reader::{
 
 use super::hdf5;
 use crate::{
-    cf::decode::bits_of,
+    cf::{decode::bits_of, scalar::StoredNumber},
     references::{ChunkIndex, Filter, StoredArray},
 };
 
@@ -34,6 +34,8 @@ pub(super) struct Header {
     pub attributes: Vec<NcAttribute>,
     /// Each variable with its values, or with the reason why they cannot be read.
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
+    /// The names of the variables in the groups below it.
+    pub in_groups: BTreeSet<String>,
 }
 
 /// The values of a variable, or where they lie.
@@ -49,9 +51,9 @@ pub(super) enum Contents {
 pub(super) fn parse(file: DynStorage) -> Result<Header, String> {
     let signature = file.read_range(0, file.len().min(8) as usize).map_err(damaged)?;
     match &*signature {
-        [b'C', b'D', b'F', 1, ..] => classic(file, NcFormat::Classic),
-        [b'C', b'D', b'F', 2, ..] => classic(file, NcFormat::Offset64),
-        [b'C', b'D', b'F', 5, ..] => classic(file, NcFormat::Cdf5),
+        [b'C', b'D', b'F', 1, ..] => classic(&file, NcFormat::Classic),
+        [b'C', b'D', b'F', 2, ..] => classic(&file, NcFormat::Offset64),
+        [b'C', b'D', b'F', 5, ..] => classic(&file, NcFormat::Cdf5),
         HDF5_SIGNATURE => hdf5(file),
         [b'G', b'R', b'I', b'B', ..] => {
             Err("it is a GRIB file, among NetCDF files or named like one".into())
@@ -119,17 +121,13 @@ fn contiguous(
     }
 }
 
-fn classic(file: DynStorage, format: NcFormat) -> Result<Header, String> {
+fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     let file_bytes = file.len();
-    let group = ClassicFile::from_storage(file, format).map_err(damaged)?.root_group().clone();
+    let group =
+        ClassicFile::from_storage(file.clone(), format).map_err(damaged)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
-    // The library counts the records in the header only when the file is synced or closed.
-    let records = || group.variables.iter().filter(|variable| variable.is_record_var);
-    if let Some(start) = records().map(|variable| variable.data_offset).min()
-        && records().all(|variable| variable.shape().first() == Some(&0))
-        && file_bytes.saturating_sub(start) >= record_bytes.max(1)
-    {
-        return Err("it holds records, but its header counts none: it was never closed".into());
+    if has_uncounted_records(&**file, &group.variables, record_bytes) == Some(true) {
+        return Err("it holds more records than its header counts: it was never closed".into());
     }
     let describe = |variable: NcVariable| {
         let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;
@@ -138,7 +136,34 @@ fn classic(file: DynStorage, format: NcFormat) -> Result<Header, String> {
         Ok((variable, Ok(Contents::Stored(stored))))
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
-    checked(Header { attributes: group.attributes, variables })
+    checked(Header { attributes: group.attributes, variables, in_groups: BTreeSet::new() })
+}
+
+/// The library counts the records in the header only when a file is synced or closed. Some writers pad
+/// a file, so what follows the counted records must have labels that go on rising. One more is no
+/// loss: that is the record which a writer that syncs after each has not finished (journal 811).
+fn has_uncounted_records(
+    file: &dyn Storage,
+    variables: &[NcVariable],
+    record_bytes: u64,
+) -> Option<bool> {
+    let mut records = variables.iter().filter(|variable| variable.is_record_var);
+    let first = records.clone().min_by_key(|variable| variable.data_offset)?;
+    let held = file.len().saturating_sub(first.data_offset).checked_div(record_bytes)?;
+    let Some(last) = first.shape().first()?.checked_sub(1) else { return Some(held > 0) };
+    if held.saturating_sub(last) < 3 {
+        return Some(false);
+    }
+    let labels = records.find(|variable| variable.is_coordinate_variable())?;
+    let dtype = element_type(labels)?;
+    let label = |record: u64| {
+        let at = labels.data_offset.checked_add(record * record_bytes)?;
+        let bytes = file.read_range(at, dtype.bytes()).ok()?;
+        let bits = bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        (bits != default_fill(dtype)).then(|| StoredNumber::of(dtype, bits).float())
+    };
+    let next = label(last + 1)?;
+    Some(label(last)? < next && next < label(last + 2)?)
 }
 
 fn hdf5(file: DynStorage) -> Result<Header, String> {
@@ -151,7 +176,7 @@ fn hdf5(file: DynStorage) -> Result<Header, String> {
     if superblock.offset_size != 8 || superblock.base_address != 0 {
         return Err("its HDF5 addresses are not those that the NetCDF library writes".into());
     }
-    let datasets = file.root_group().and_then(|root| root.datasets()).map_err(damaged)?;
+    let (groups, datasets) = file.root_group().and_then(|root| root.members()).map_err(damaged)?;
     let group = hdf5::root_group(&file, &datasets)?;
     let describe = |mut variable: NcVariable| {
         let dataset = datasets.iter().find(|dataset| dataset.address() == variable.data_offset);
@@ -172,7 +197,7 @@ fn hdf5(file: DynStorage) -> Result<Header, String> {
         Ok((variable, contents))
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
-    checked(Header { attributes: group.attributes, variables })
+    checked(Header { attributes: group.attributes, variables, in_groups: hdf5::names_in(groups) })
 }
 
 /// Fails if the file is truncated, and marks the variables whose layout makes no sense.

@@ -29,8 +29,8 @@ use crate::{
 /// A coordinate is read whole, so a larger one is not read.
 const MAX_COORDINATE_ELEMENTS: u64 = 1 << 27;
 
-/// The [`Indexer`] of NetCDF files. An index has the global attributes, and then two parts for each
-/// array: its name with its [`Member`], and its attributes.
+/// The [`Indexer`] of NetCDF files. An index has the global attributes, the names in other groups,
+/// and then two parts for each array: its name with its [`Member`], and its attributes.
 #[derive(Clone, Default)]
 pub(super) struct NetCdfIndexer {
     /// As in xarray, the dataset has the attributes of its first file.
@@ -55,7 +55,7 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    const FORMAT: &str = "NetCDF 4";
+    const FORMAT: &str = "NetCDF 5";
     type File = NetCdfFile;
 
     /// Starts again if the file changes meanwhile.
@@ -64,7 +64,7 @@ impl Indexer for NetCdfIndexer {
     }
 
     fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<NetCdfFile> {
-        let (attributes, members) = index.parts.split_first()?;
+        let ([attributes, in_groups], members) = index.parts.split_first_chunk()?;
         let mut file = NetCdfFile {
             key: key.into(),
             address: objects.address(key),
@@ -76,6 +76,7 @@ impl Indexer for NetCdfIndexer {
             },
             variables: BTreeMap::new(),
             coordinates: BTreeMap::new(),
+            in_groups: in_groups.decode()?,
         };
         for [member, attributes] in members.as_chunks().0 {
             let hashes = (member.hash, attributes.hash);
@@ -138,7 +139,7 @@ async fn read_index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
     let referenced: BTreeSet<String> =
         all.iter().chain([&global]).flat_map(decode::coordinate_names).map(String::from).collect();
     inherit_date_units(&header, &mut all);
-    let mut parts = vec![encode_attributes(&global)];
+    let mut parts = vec![encode_attributes(&global), Part::of(&header.in_groups)];
     for ((variable, contents), mut attributes) in header.variables.into_iter().zip(all) {
         let name = &variable.name;
         let is_text_of_dimension = variable.dtype == NcType::Char

@@ -20,11 +20,13 @@ const MAX_STEP_RATIO: f64 = 1.125;
 
 /// The first of the `absent` chunks of a dimension's coordinate that cannot have been omitted.
 /// `labels` are all that was read of it. Labels are distinct, so only one can be the fill value.
+/// If the user `fills` absent chunks, its spacing and the attributes do not count against it.
 pub(super) fn lost_chunk<'a>(
     array: &LabelArray,
     coordinate: &Coordinate,
     labels: &ArrayBytes,
     absent: &'a [Vec<u64>],
+    fills: bool,
 ) -> Option<&'a Vec<u64>> {
     let [chunk] = absent else { return absent.last() };
     let is_omitted = || {
@@ -35,9 +37,9 @@ pub(super) fn lost_chunk<'a>(
         let number = |element| StoredNumber::of(dtype, bits_of(element)).float();
         let numbers: Vec<_> = bytes.chunks_exact(dtype.bytes()).map(number).collect();
         let at = held.start()[0] as usize;
-        let is_in_line = fits_among(&numbers, at) && !displaces_a_label(&numbers, at);
         let is_denied = numbers.len() < 3 && denies_fill_value(array, coordinate);
-        Some((is_in_line || fills_a_gap(&numbers, at)) && !is_denied)
+        let is_doubtful = !fills && (is_denied || displaces_a_label(&numbers, at));
+        Some(fits_among(&numbers, at) && !is_doubtful || fills_a_gap(&numbers, at))
     };
     (is_omitted() != Some(true)).then_some(chunk)
 }

@@ -17,13 +17,13 @@ use gridshift_grid::{
 use gridshift_storage::{Location, ObjectReader, StoreProvider, WatchedStore, with_retries};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use zarrs::array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata, ArraySubset};
+use zarrs::array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata};
 use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     ZarrArray, absent_labels,
     chunks::{ChunkLayout, numeric_type},
-    coordinate_digests::{CoordinateDigests, LabelArray},
+    coordinate_digests::{CoordinateDigests, LabelArray, read_region},
     fingerprint::ArrayFingerprint,
     metadata::{self, ArrayDescription},
 };
@@ -215,9 +215,13 @@ async fn read_labels(
     let all = Region(array.subset_all().to_ranges());
     let (digests, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, dim)).await?;
-    if let Some(chunk) = absent_labels::lost_chunk(array, coordinate, &bytes, &absent) {
+    let lost = |fills| absent_labels::lost_chunk(array, coordinate, &bytes, &absent, fills);
+    if let Some(chunk) = lost(query.fills_absent_chunks) {
         let chunk = objects.address(array.chunk_key(chunk).as_str());
-        return Err(SourceError::AbsentLabels(chunk).into());
+        return Err(match lost(true) {
+            Some(_) => SourceError::AbsentLabels(chunk).into(),
+            None => SourceError::Absent(chunk.to_string()).into(),
+        });
     }
     stored.fingerprint.labels = digests;
     labels::decode(coordinate, stored.values(bytes), &address, query)
@@ -244,7 +248,7 @@ async fn is_one_label_omitted(
     let all = Region(array.subset_all().to_ranges());
     let (_, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, name)).await?;
-    Ok(absent_labels::lost_chunk(array, coordinate, &bytes, &absent).is_none())
+    Ok(absent_labels::lost_chunk(array, coordinate, &bytes, &absent, false).is_none())
 }
 
 #[async_trait]
@@ -257,8 +261,7 @@ impl Catalog for ZarrCatalog {
         let stored @ StoredCoordinate { array, fingerprint } = &self.coordinates[name];
         if fingerprint.labels != CoordinateDigests::default() {
             // It labels a dimension, so it was fingerprinted when the catalog was opened.
-            let subset = ArraySubset::new_with_ranges(&region.0);
-            let bytes = array.async_retrieve_array_subset(&subset).await;
+            let bytes = read_region(array, region).await;
             let bytes =
                 bytes.map_err(|error| SourceError::reading(&self.objects.address(name), error))?;
             return Ok(stored.values(bytes));

@@ -10,7 +10,7 @@ use gridshift_storage::{ObjectReader, Version, key_in, panics};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 use zarrs::{
-    array::{Array, ArrayBytes, ArrayError, ArraySubset, ChunkKeyEncoding},
+    array::{Array, ArrayBytes, ArrayError, ArraySubset, ChunkKeyEncoding, CodecError},
     storage::AsyncReadableStorageTraits,
 };
 
@@ -65,7 +65,7 @@ impl CoordinateDigests {
         let versions = whole.versions(objects, &stored).await?;
         // zarrs panics on some damaged chunks, such as a string whose length passes the end.
         let decoding = async {
-            let labels = array.async_retrieve_array_subset(&subset(held)).await;
+            let labels = read_region(array, held).await;
             labels.map_err(|error| match chunk_named_in(&error, array, &stored) {
                 Some(chunk) => SourceError::reading(&objects.address(folder).join(&chunk), error),
                 None => failed(error),
@@ -105,7 +105,7 @@ impl CoordinateDigests {
     /// Whether `array` still has these labels.
     pub async fn match_labels_of(&self, array: &LabelArray) -> Result<bool, ArrayError> {
         let Some(held) = self.hull(|digest| &digest.indices) else { return Ok(true) };
-        let labels = array.async_retrieve_array_subset(&subset(&held)).await?;
+        let labels = read_region(array, &held).await?;
         for RangeDigest { indices, labels_hash, .. } in &self.ranges {
             if hash_labels(array, &labels, &held, indices)? != *labels_hash {
                 return Ok(false);
@@ -130,6 +130,26 @@ impl CoordinateDigests {
         let keys = chunks.map(|chunk| key_in(&self.folder, encoding.encode(&chunk).as_str()));
         Ok(objects.versions(keys.collect()).await?)
     }
+}
+
+/// The values of `array` in `region`. zarrs asks for a range of a chunk that it needs only in part, and
+/// takes a failure of that request for the codec's. So such chunks are then read whole (journal 813).
+pub(super) async fn read_region(
+    array: &LabelArray,
+    region: &Region,
+) -> Result<ArrayBytes<'static>, ArrayError> {
+    let error = match array.async_retrieve_array_subset(&subset(region)).await {
+        Err(error @ ArrayError::CodecError(CodecError::StorageError(_))) => error,
+        outcome => return outcome,
+    };
+    let whole = array.chunks_subset(&subset(&chunks_of(array, region)?))?;
+    let width = array.data_type().fixed_size().unwrap_or(size_of::<usize>()) as u64;
+    if product(whole.shape().iter().copied()).saturating_mul(width) > MAX_CLAIMED_BYTES {
+        return Err(error);
+    }
+    let values: ArrayBytes = array.async_retrieve_array_subset(&whole).await?;
+    let part = subset(region).relative_to(whole.start())?;
+    Ok(values.extract_array_subset(&part, whole.shape(), array.data_type())?.into_owned())
 }
 
 /// The key of the one of these `chunks` that a store's `error` is about. zarrs keeps only its text.
