@@ -81,7 +81,9 @@ MUTANTS = {
                 "storage/src/commit/slot.rs",
                 "let ours = manifest.encode();",
                 """for file in manifest.files.iter().filter(|_| ON) {
-                    self.move_into_place(claim.id, &slot.staging(), &[file], 1).await?;
+                    let (claim, folder) = (claim.id, &slot.staging());
+                    let publisher = super::copies::Publisher { claim, folder, is_first: false };
+                    self.move_one(publisher, file).await?;
                 }
                 OLD""",
             ),
