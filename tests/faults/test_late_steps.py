@@ -276,20 +276,70 @@ def test_a_killed_node_whose_copies_have_arrived_closes_no_dest(s3, source, resu
     assert_holds(s3.path(url), NEW)
 
 
-@pytest.mark.parametrize(("status", "is_closed"), [(b"503", False), (b"504", True)])
-def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(s3, source, status, is_closed):
-    url = f"{s3.bucket()}/out.zarr"
-    replies = [b"HTTP/1.1 %s No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status]
+@contextlib.contextmanager
+def answering_once(s3, request: bytes, status: int, body=b"", missing_bytes=0):
+    """The environment of a process whose first such `request` gets this answer."""
+    head = b"HTTP/1.1 %d No\r\nContent-Length: %d\r\nConnection: close\r\n\r\n"
+    replies = [head % (status, len(body) + missing_bytes) + body]
 
     def inspect(data: bytes) -> bytes | None:
         with contextlib.suppress(IndexError):
-            return replies.pop() if re.match(b"(?is)" + CHUNK_COPY, data) else None
+            return replies.pop() if re.match(b"(?is)" + request, data) else None
 
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
-        gridshift("run", source, url, *OLD, env=s3.env_through(proxy.server_address[1]))
+        yield s3.env_through(proxy.server_address[1])
     assert not replies
+
+
+@pytest.mark.parametrize(
+    ("reply", "is_marked", "is_closed"),
+    [
+        ((503,), False, False),
+        ((500,), True, False),
+        ((200, b"<Error><Code>InternalError</Code></Error>"), True, False),
+        ((200, b" ", 100), True, True),
+        ((504,), True, True),
+    ],
+    ids=["503", "500", "an error after 200", "nothing after 200", "504"],
+)
+def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(
+    s3, source, reply, is_marked, is_closed
+):
+    with answering_once(s3, CHUNK_COPY, *reply) as env:
+        gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=env)
     assert_holds(s3.path(url), OLD)
+    assert any(s3.path(url).glob("__gridshift/repeated/*")) == is_marked
     assert ("is closed" in gridshift("delete", url, env=s3.env).stderr) == is_closed
+
+
+@pytest.mark.parametrize(("status", "is_closed"), [(503, False), (500, False), (504, True)])
+def test_only_a_delete_without_the_stores_answer_closes_dest(s3, source, status, is_closed):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with answering_once(s3, rb"DELETE \S*/t2m/c/", status) as env:
+        assert ("is closed" in gridshift("delete", url, env=env).stderr) == is_closed
+    assert bool(files(s3.path(url))) == is_closed
+
+
+@pytest.mark.parametrize("probe", [rb"DELETE .*if-match", rb"PUT .*if-match"])
+def test_a_store_that_does_not_implement_if_match_deletes_a_result(s3, source, probe):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with answering_once(s3, probe, 501) as env:
+        gridshift("delete", url, env=env)
+    assert not files(s3.path(url))
+
+
+def test_a_coordinator_that_is_stopped_finishes_its_copies(s3, new_cluster, tmp_path):
+    source = write(weather(8).fillna(0).astype("i2"), tmp_path / "in", {"time": 8})
+    with Gate(s3, rb"PUT \S*/out.zarr/t2m/zarr.json") as gate:  # It is withheld until the end.
+        nodes = new_cluster(1, env=gate.node_env())
+        nodes.submit(source, url := f"{s3.bucket()}/out.zarr", "--chunks=time=4")
+        gate.wait_for_sender()
+        (node,) = nodes.nodes
+        node.terminate()
+        wait_until(lambda: nodes.events("coordinator_stepped_down"), "it to leave")
+        gate.deliver()
+        node.wait()
+    gridshift("run", source, url, "--reduce=max", "--overwrite", env=s3.env)
 
 
 @pytest.mark.xfail(reason="the killed node's copy may still arrive", raises=AssertionError)
@@ -297,6 +347,15 @@ def test_a_result_on_s3_is_overwritten_after_a_node_was_killed_before_its_copies
     with Gate(s3, CHUNK_COPY) as gate:
         kill_a_copier(s3, gate, source, url := f"{s3.bucket()}/out.zarr")
     gridshift("run", source, url, *NEW, "--overwrite", env=s3.env)
+
+
+def test_an_overwrite_passes_over_a_hidden_result_whose_copies_may_still_arrive(s3, source):
+    bucket = s3.bucket()
+    with Gate(s3, rb"PUT \S*/t2m\w*/c/.*x-amz-copy-source") as gate:
+        kill_a_copier(s3, gate, source, f"{bucket}/.out.zarr.gridshift-new")
+    outcome = gridshift("run", source, url := f"{bucket}/out.zarr", *NEW, "--overwrite", env=s3.env)
+    assert any("--force" in warning for warning in outcome["warnings"])
+    assert_holds(s3.path(url), NEW)
 
 
 def test_an_overwrite_puts_no_other_result_in_place_than_its_own(s3, source, pool):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import time
 from unittest.mock import Mock
@@ -183,6 +184,25 @@ def test_no_chunk_that_the_web_shows_late_in_an_array_is_overwritten(cluster, tm
         else:
             refusal = cluster.run(web.origin, dest, *MEAN, "--overwrite", status=2)
             assert "reads it" in refusal["error"]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_large_array_on_the_web_is_compared_by_one_planner_after_another(cluster, tmp_path):
+    shown = tmp_path / "shown.zarr"
+    array = zarr.open_group(shown).create_array(
+        "t2m", shape=(4200,), chunks=(1,), dtype="f4", dimension_names=["cell"]
+    )
+    array[4096] = 1
+    zarr.consolidate_metadata(shown)
+    cluster.run(shown, dest := tmp_path / "out.zarr", "--isel=cell=4096:4097", "--chunks=cell=1")
+    (shown / "t2m/c/4096").unlink()
+    (shown / "t2m/c/4096").symlink_to(dest / "t2m/c/0")
+    with WebServer(files_in(shown)) as web:
+        refusal = cluster.run(web.origin, dest, "--chunks=cell=4200", "--overwrite", status=2)
+    assert "reads it" in refusal["error"]
+    # Each planner has a minute, and begins by reading the root.
+    rounds = "".join(web.seen).split("GET /zarr.json")
+    assert max(len(set(re.findall(r"HEAD /t2m/c/\d+", seen))) for seen in rounds) <= 4096
 
 
 def test_equal_chunks_of_another_result_on_the_web_are_no_obstacle(

@@ -16,7 +16,8 @@ use futures::{
 };
 use gridshift_grid::Region;
 use gridshift_storage::{
-    Location, Places, StoreProvider, WebInputs, is_named_like_a_chunk, is_same_result, panics,
+    Location, Places, StoreProvider, WebInputs, has_any_file, is_named_like_a_chunk,
+    is_same_result, panics,
 };
 
 use crate::{Catalog, Result, SourceArray, virtual_zarr::cover};
@@ -28,6 +29,14 @@ const CONCURRENT_TASKS: usize = 16;
 
 /// Objects that an array reads, or folders that hold them, as the array names them.
 pub(crate) type InputNames<'a> = BoxStream<'a, Result<Location>>;
+
+/// The answer of [`InputSearch::find_while_planning`].
+pub enum AlsoRead {
+    /// One of the places that the job reads, if there is any.
+    Known(Option<Location>),
+    /// So many names have been compared, and another call must go on from there.
+    NotAmong(usize),
+}
 
 /// Searches the inputs of one job.
 #[derive(Default)]
@@ -76,26 +85,29 @@ impl InputSearch {
     }
 
     /// Like [`Self::find_in`], for what only a new job is asked: where the coordinates of `catalog` lie,
-    /// and what web servers show as its `sources` and `arrays`, whatever their names.
+    /// and what web servers show as its `sources` and `arrays`, whatever their names. Earlier calls
+    /// have compared the first `compared` names of those.
     pub async fn find_while_planning(
         stores: &dyn StoreProvider,
         (sources, catalog): (&[Location], &dyn Catalog),
         arrays: &[(&SourceArray, Region)],
         places: &[Location],
-    ) -> Result<Option<Location>> {
+        compared: usize,
+    ) -> Result<AlsoRead> {
         if places.is_empty() {
-            return Ok(None);
+            return Ok(AlsoRead::Known(None));
         }
         let objects = catalog.coordinate_objects();
-        let on_web = find_on_web(stores, (sources, &objects), arrays, places);
-        if let Some(place) = Box::pin(on_web).await? {
-            return Ok(Some(place));
+        let on_web = find_on_web(stores, (sources, &objects), arrays, places, compared);
+        match Box::pin(on_web).await? {
+            AlsoRead::Known(None) => {}
+            answer => return Ok(answer),
         }
         let own = places.to_vec();
         let places = blocking(has_paths(places), move || Arc::new(Places::new(&own))).await;
         Ok(match search(stores, stream::iter(objects).map(Ok).boxed(), &places).await? {
-            Searched::Found(place) => Some(place),
-            Searched::Roots(_) => None,
+            Searched::Found(place) => AlsoRead::Known(Some(place)),
+            Searched::Roots(_) => AlsoRead::Known(None),
         })
     }
 }
@@ -106,8 +118,9 @@ async fn find_on_web(
     (sources, coordinates): (&[Location], &[Location]),
     arrays: &[(&SourceArray, Region)],
     places: &[Location],
-) -> Result<Option<Location>> {
-    let mut inputs = WebInputs::default();
+    compared: usize,
+) -> Result<AlsoRead> {
+    let (mut inputs, mut seen) = (WebInputs::default(), 0);
     for source in sources {
         inputs.add_folders_of(&source.join("zarr.json"));
     }
@@ -125,15 +138,19 @@ async fn find_on_web(
             _ => array.input_names(stores, region)?,
         };
         while let Some(name) = names.try_next().await? {
-            inputs.add(&name);
-            if inputs.is_full()
-                && let Some(place) = std::mem::take(&mut inputs).find_in(stores, places).await?
-            {
-                return Ok(Some(place));
+            seen += 1;
+            if seen > compared {
+                inputs.add(&name);
+            }
+            if inputs.is_full() {
+                return Ok(match inputs.find_in(stores, places).await? {
+                    None if has_any_file(stores, places).await? => AlsoRead::NotAmong(seen),
+                    found => AlsoRead::Known(found),
+                });
             }
         }
     }
-    Ok(inputs.find_in(stores, places).await?)
+    Ok(AlsoRead::Known(inputs.find_in(stores, places).await?))
 }
 
 enum Searched {

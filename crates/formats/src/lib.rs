@@ -45,7 +45,7 @@ pub use cf::attributes::OWN_LABEL;
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
 pub use files::local_files;
-pub use inputs::InputSearch;
+pub use inputs::{AlsoRead, InputSearch};
 pub use mapped::MappedSource;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};

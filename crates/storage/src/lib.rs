@@ -72,4 +72,4 @@ pub use volume::{
 };
 pub use watch::{Silence, StoreWatch, WatchedRequest};
 pub use watched_store::WatchedStore;
-pub use web_aliases::{WebInputs, is_named_like_a_chunk};
+pub use web_aliases::{WebInputs, has_any_file, is_named_like_a_chunk};

@@ -28,8 +28,8 @@ use crate::{
     with_retries,
 };
 
-/// How many inputs are worth comparing in one go. Each batch takes a listing of the results.
-const BATCH_INPUTS: usize = 8192;
+/// How many inputs a planner compares in one call, whose time is limited (journal 927).
+const BATCH_INPUTS: usize = 4096;
 /// How much of the end of an object is compared. A NetCDF result has its checksum there.
 const COMPARED_BYTES: u64 = 64 << 10;
 const CONCURRENT_REQUESTS: usize = 32;
@@ -71,7 +71,7 @@ impl WebInputs {
         self.folders.extend(folders_above(input).filter(|_| !input.can_list()));
     }
 
-    /// Whether a caller with little memory should search these inputs before it adds more.
+    /// Whether a caller with little time should search these inputs before it adds more.
     pub fn is_full(&self) -> bool {
         self.objects.len() >= BATCH_INPUTS
     }
@@ -136,7 +136,8 @@ async fn next_file(files: &mut Files, place: &Location) -> Result<Option<ObjectM
     Ok(unless_absent(next, place)?.flatten())
 }
 
-async fn has_any_file(stores: &dyn StoreProvider, places: &[Location]) -> Result<bool> {
+/// Whether there is anything in `places` that a server could show.
+pub async fn has_any_file(stores: &dyn StoreProvider, places: &[Location]) -> Result<bool> {
     for place in places {
         let first = || async { next_file(&mut files_of(stores, place).await?, place).await };
         if with_retries(first).await?.is_some() {

@@ -20,8 +20,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use object_store::path::Path;
+use tokio::runtime::Handle;
 
 use super::{
     Destination, Staged,
@@ -87,9 +91,9 @@ impl Destination {
         let mut is_first = publisher.is_first;
         while is_first && !files.is_empty() {
             let batch = files.drain(..concurrency.min(MAX_BATCH).min(files.len())).collect();
-            let unanswered = self.copy_once(publisher, batch).await?;
-            is_first = unanswered.is_empty();
-            files.extend(unanswered);
+            let failed = self.copy_batch(publisher, batch, concurrency).await?;
+            is_first = failed.is_empty();
+            files.extend(failed);
         }
         if files.is_empty() {
             return Ok(());
@@ -102,33 +106,69 @@ impl Destination {
             tokio::time::sleep(ARRIVAL_POLL_INTERVAL).await;
         }
         self.client.write(&layout::repeated(&group), Bytes::new()).await?;
-        let record = layout::pending_copies(&group, self.next_number());
-        self.under_record(record, Bytes::new(), |dest| async move {
-            each(&files, concurrency, |file| dest.move_one(publisher, file)).await.map(drop)
-        })
-        .await
+        for batch in files.chunks(MAX_BATCH) {
+            self.copy_batch(Publisher { is_first, ..publisher }, batch.into(), concurrency).await?;
+        }
+        Ok(())
     }
 
-    /// Sends one copy for each of `files`, and returns those that got no answer.
-    async fn copy_once<'a>(
+    /// Copies `files` under one record, and returns those that the first publisher has to repeat.
+    async fn copy_batch<'a>(
         &self,
-        publisher: Publisher<'_>,
+        Publisher { claim, folder, is_first }: Publisher<'_>,
         files: Vec<&'a Staged>,
+        concurrency: usize,
     ) -> Result<Vec<&'a Staged>> {
+        let (dest, folder) = (self.clone(), folder.clone());
+        let own: Vec<Staged> = files.iter().copied().cloned().collect();
+        let batch: BoxFuture<'static, _> = Box::pin(async move {
+            let publisher = Publisher { claim, folder: &folder, is_first };
+            if is_first {
+                return dest.copy_once(publisher, &own).await;
+            }
+            dest.copy_again(publisher, &own, concurrency).await.map(|()| Vec::new())
+        });
+        let failed = if self.finishes_copies { run_to_end(batch).await } else { batch.await }?;
+        Ok(failed.into_iter().map(|index| files[index]).collect())
+    }
+
+    /// Sends one copy for each of `files`, and returns the indices of those that may not have arrived.
+    async fn copy_once(&self, publisher: Publisher<'_>, files: &[Staged]) -> Result<Vec<usize>> {
         let keys: Vec<_> = files.iter().map(|file| (&file.key, file.len)).collect();
         let record = layout::pending_copies(&publisher.group(), self.next_number());
         self.under_record(record, envelope::encode(&keys), |dest| async move {
-            let copies = files.into_iter().map(async |file| {
+            let copies = (0..files.len()).map(async |index| {
+                let file = &files[index];
                 let (from, to) =
                     (layout::staged(publisher.folder, file), dest.final_key(&file.key)?);
                 match dest.client.copy_once(&from, &to, file.len).await? {
                     Some(true) => Ok(None),
                     Some(false) => dest.expect_arrived(&to, file).await.map(|()| None),
-                    None => Ok(Some(file)),
+                    None => Ok(Some(index)),
                 }
             });
             // A copy that is given up has no answer, so one failure does not end the others.
             join_all(copies).await.into_iter().filter_map(Result::transpose).collect()
+        })
+        .await
+    }
+
+    /// Copies `files`, whose mark has been written. Only an outage gives up the other copies.
+    async fn copy_again(
+        &self,
+        publisher: Publisher<'_>,
+        files: &[Staged],
+        concurrency: usize,
+    ) -> Result<()> {
+        let record = layout::pending_copies(&publisher.group(), self.next_number());
+        self.under_record(record, Bytes::new(), |dest| async move {
+            let copies = each(files, concurrency, |file| {
+                dest.move_one(publisher, file).map(|outcome| match outcome {
+                    Err(error) if error.is_transient() => Err(error),
+                    outcome => Ok(outcome),
+                })
+            });
+            copies.await?.into_iter().collect()
         })
         .await
     }
@@ -174,4 +214,23 @@ impl Destination {
         });
         Ok(!found.await?.contains(&false))
     }
+}
+
+/// Awaits `work`, which goes on in a task of its own if its caller stops waiting.
+async fn run_to_end<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
+    struct Unfinished<T: Send + 'static>(Option<BoxFuture<'static, T>>);
+
+    impl<T: Send + 'static> Drop for Unfinished<T> {
+        fn drop(&mut self) {
+            let work = self.0.take().filter(|_| !std::thread::panicking());
+            if let Some((work, runtime)) = work.zip(Handle::try_current().ok()) {
+                runtime.spawn(work);
+            }
+        }
+    }
+
+    let mut unfinished = Unfinished(None);
+    let outcome = unfinished.0.insert(work).await;
+    unfinished.0 = None;
+    outcome
 }

@@ -83,6 +83,8 @@ pub struct Destination {
     next_number: Arc<AtomicU64>,
     /// The term of the coordinator that claims DEST.
     term: u64,
+    /// Whether a batch of copies outlives its caller.
+    finishes_copies: bool,
 }
 
 impl Destination {
@@ -99,6 +101,7 @@ impl Destination {
             conditional_deletes: None,
             next_number,
             term: 0,
+            finishes_copies: false,
         }
     }
 
@@ -112,6 +115,13 @@ impl Destination {
     #[must_use]
     pub fn deleting_with(self, conditional_deletes: Option<Arc<dyn ConditionalDeletes>>) -> Self {
         Self { conditional_deletes, ..self }
+    }
+
+    /// The same, but a batch of copies whose caller stops waiting goes on in a Tokio task. One that is
+    /// given up would keep DEST closed (journal 926).
+    #[must_use]
+    pub fn finishing_copies(self) -> Self {
+        Self { finishes_copies: true, ..self }
     }
 
     /// The same, for the coordinator of `term`.

@@ -38,7 +38,15 @@ impl HttpService for HedgingClient {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
             let is_copy =
                 request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
-            let attempt = Unanswered::track_attempt(self.inner.execute(request));
+            let attempt = Unanswered::track_attempt(async {
+                let response = self.inner.execute(request).await?;
+                if !(is_copy && response.status().is_success()) {
+                    return Ok(response);
+                }
+                // S3 sends this status while it still copies. The body is its answer.
+                let (parts, body) = response.into_parts();
+                Ok(HttpResponse::from_parts(parts, body.bytes().await?.into()))
+            });
             return if is_copy { SingleCopy::track_attempt(attempt).await } else { attempt.await };
         }
         let BucketTraffic { window, reads, listings } = &*self.traffic;

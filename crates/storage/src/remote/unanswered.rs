@@ -3,7 +3,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
 
 use http::StatusCode;
@@ -14,7 +14,7 @@ use crate::error::StoreErrorKind;
 
 tokio::task_local! {
     /// Lets the HTTP client count the attempts that `object_store` repeats by itself.
-    static TRACKED: Unanswered;
+    static TRACKED: Tracked;
     /// Lets the HTTP client stop those attempts.
     static SINGLE: SingleCopy;
 }
@@ -22,6 +22,14 @@ tokio::task_local! {
 /// How many of the tracked requests may still take effect. One that is dropped counts for good.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Unanswered(Arc<AtomicUsize>);
+
+/// One tracked request.
+#[derive(Clone)]
+struct Tracked {
+    unanswered: Unanswered,
+    /// Whether its latest attempt is over, and has failed.
+    has_failed: Arc<AtomicBool>,
+}
 
 impl Unanswered {
     pub fn is_zero(&self) -> bool {
@@ -33,9 +41,11 @@ impl Unanswered {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> object_store::Result<T> {
         self.0.fetch_add(1, SeqCst);
-        let outcome = TRACKED.scope(self.clone(), request).await;
+        let tracked = Tracked { unanswered: self.clone(), has_failed: Arc::default() };
+        let outcome = TRACKED.scope(tracked.clone(), request).await;
         let is_answered = match &outcome {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => true,
+            Err(_) if tracked.has_failed.load(SeqCst) => true,
             Err(error) => StoreErrorKind::of(error) != StoreErrorKind::Transient,
         };
         self.0.fetch_sub(is_answered.into(), SeqCst);
@@ -46,18 +56,25 @@ impl Unanswered {
     pub(super) async fn track_attempt(
         attempt: impl Future<Output = Result<HttpResponse, HttpError>>,
     ) -> Result<HttpResponse, HttpError> {
-        let Ok(Self(count)) = TRACKED.try_with(Self::clone) else { return attempt.await };
-        count.fetch_add(1, SeqCst);
+        let Ok(tracked) = TRACKED.try_with(Tracked::clone) else { return attempt.await };
+        tracked.unanswered.0.fetch_add(1, SeqCst);
         let outcome = attempt.await;
-        let is_answered = is_refused(&outcome)
-            || outcome.as_ref().is_ok_and(|response| !response.status().is_server_error());
-        count.fetch_sub(is_answered.into(), SeqCst);
+        let is_success = outcome.as_ref().is_ok_and(|response| response.status().is_success());
+        tracked.has_failed.store(is_over(&outcome) && !is_success, SeqCst);
+        tracked.unanswered.0.fetch_sub(is_over(&outcome).into(), SeqCst);
         outcome
     }
 }
 
-/// Whether the store has certainly not begun a request. "Slow down" is a refusal. A gateway's other
-/// errors say nothing of the store behind it.
+/// Whether a request can have no further effect. A store's own error ends it, whatever it has done by
+/// then. A gateway's errors, such as 502 and 504, say nothing of the store behind it (journal 925).
+fn is_over(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    let is_the_stores =
+        |response: &HttpResponse| matches!(response.status().as_u16(), 100..=500 | 507);
+    is_refused(outcome) || outcome.as_ref().is_ok_and(is_the_stores)
+}
+
+/// Whether the store has certainly not begun a request. "Slow down" is a refusal.
 fn is_refused(outcome: &Result<HttpResponse, HttpError>) -> bool {
     match outcome.as_ref().map(HttpResponse::status) {
         Ok(status) => status.is_client_error() || status == StatusCode::SERVICE_UNAVAILABLE,
@@ -74,11 +91,19 @@ pub(crate) struct SingleCopy {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CopyState {
-    /// It has not been sent, was refused, or has had its answer.
+    /// It has not been sent, or was refused.
     Idle,
     /// The store's client has it, and no HTTP request has been seen.
     Requested,
     Sent,
+    /// It has had its answer. After an error it may have been carried out all the same.
+    Over,
+}
+
+impl CopyState {
+    fn may_be_under_way(self) -> bool {
+        matches!(self, Self::Requested | Self::Sent)
+    }
 }
 
 impl SingleCopy {
@@ -87,16 +112,14 @@ impl SingleCopy {
         Self { state: Arc::new(CopyState::Idle.into()), unanswered: unanswered.clone() }
     }
 
-    pub fn may_be_under_way(&self) -> bool {
-        *self.state.lock() != CopyState::Idle
+    pub fn may_be_sent(&self) -> bool {
+        *self.state.lock() == CopyState::Idle
     }
 
-    /// Returns the state that it had.
-    fn set(&self, state: CopyState) -> CopyState {
+    fn set(&self, state: CopyState) {
         let was = std::mem::replace(&mut *self.state.lock(), state);
-        self.unanswered.0.fetch_add((state != CopyState::Idle).into(), SeqCst);
-        self.unanswered.0.fetch_sub((was != CopyState::Idle).into(), SeqCst);
-        was
+        self.unanswered.0.fetch_add(state.may_be_under_way().into(), SeqCst);
+        self.unanswered.0.fetch_sub(was.may_be_under_way().into(), SeqCst);
     }
 
     pub async fn track(
@@ -106,23 +129,24 @@ impl SingleCopy {
         self.set(CopyState::Requested);
         let outcome = SINGLE.scope(self.clone(), copy).await;
         if !outcome.as_ref().is_err_and(|it| StoreErrorKind::of(it) == StoreErrorKind::Transient) {
-            self.set(CopyState::Idle);
+            self.set(CopyState::Over);
         }
         outcome
     }
 
-    /// Sends one attempt of a copy, unless that is a single one which may be under way.
+    /// Sends one attempt of a copy, unless that is a single one which may have been begun.
     pub(super) async fn track_attempt(
         attempt: impl Future<Output = Result<HttpResponse, HttpError>>,
     ) -> Result<HttpResponse, HttpError> {
         let Ok(single) = SINGLE.try_with(Self::clone) else { return attempt.await };
-        if single.set(CopyState::Sent) == CopyState::Sent {
-            let cause = std::io::Error::other("the copy got no answer");
+        if matches!(*single.state.lock(), CopyState::Sent | CopyState::Over) {
+            let cause = std::io::Error::other("the copy has failed, or got no answer");
             return Err(HttpError::new(HttpErrorKind::Unknown, cause));
         }
+        single.set(CopyState::Sent);
         let outcome = attempt.await;
-        if is_refused(&outcome) {
-            single.set(CopyState::Idle);
+        if is_over(&outcome) {
+            single.set(if is_refused(&outcome) { CopyState::Idle } else { CopyState::Over });
         }
         outcome
     }

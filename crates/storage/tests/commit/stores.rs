@@ -152,6 +152,21 @@ async fn a_store_that_is_gone_or_silent_gives_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_owners_sweep_leaves_the_publishing_in_a_bucket_to_the_leader() {
+    let place = Ground::memory().place();
+    let (dest, claim) = (&place.dest, job::claim(&place.dest, 1).await);
+    let committed = dest.commit(claim, job::prepare(dest, claim, 0, 10).await).await.unwrap();
+    let before = place.keys().await;
+
+    dest.stage(claim, 0, 20, job::file(0, 0, 20)).await.unwrap();
+    dest.sweep_if_settled(claim, 0).await.unwrap();
+
+    assert_eq!(place.keys().await, before);
+    dest.publish(&committed).await.unwrap();
+    assert!(!place.keys().await.iter().any(|key| key.contains("repeated")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tiny_job_takes_few_round_trips() {
     let (dest, _) = Ground::memory().place().with(Fault::Latency(Duration::from_secs(1)));
     let start = Instant::now();

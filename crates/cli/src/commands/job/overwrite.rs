@@ -76,23 +76,23 @@ impl Overwrite {
         Ok(this)
     }
 
-    /// Numbers the hidden folder if a killed process has left it closed (journal 600). If all are
-    /// closed, the job is refused in the last.
-    async fn pass_over_closed_staging(&mut self) -> Result<()> {
-        let first = self.staging.clone();
-        let (parent, name) = first.split_name().expect("it was joined to its parent");
-        for number in 2..=MAX_UNDELETED {
+    /// Numbers the hidden folder if a killed process has left it closed (journal 600), and returns
+    /// whether it has. If all are closed, the job is refused in the last.
+    pub async fn pass_over_closed_staging(&mut self) -> Result<bool> {
+        let (parent, name) = self.dest.split_name().expect("`begin` has split it");
+        let passed = self.warnings.len();
+        for number in passed + 2..=MAX_UNDELETED {
             let closed = match destination(&self.staging)?.check_is_not_closed().await {
                 Err(Error::RequestsPending { dest }) => dest,
-                outcome => return Ok(outcome?),
+                outcome => return Ok(outcome.map(|()| self.warnings.len() > passed)?),
             };
             self.warnings.push(format!(
                 "an earlier overwrite has left {closed}: 15 minutes after it has ended, \
                  `gridshift delete --force {closed}` removes that"
             ));
-            self.staging = parent.join(&format!("{name}{number}"));
+            self.staging = parent.join(&format!(".{name}.gridshift-new{number}"));
         }
-        Ok(())
+        Ok(self.warnings.len() > passed)
     }
 
     /// What [`Self::finish`] will delete, and so the job must not read.

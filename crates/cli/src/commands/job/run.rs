@@ -163,8 +163,17 @@ impl Runner {
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
         let dest = submission.dest.to_string();
         let mut overwrite = Overwrite::begin(&submission).await?;
-        let staged = Submission { dest: overwrite.staging.clone(), ..submission };
-        let mut status = self.run_in_staging(staged, overwrite.replaced()).await?;
+        let mut status = loop {
+            let staged = Submission { dest: overwrite.staging.clone(), ..submission.clone() };
+            let ending = self.run_in_staging(staged, overwrite.replaced()).await;
+            // A hidden folder may show that it is closed only once its result has been deleted.
+            let is_conflict = |error| failure_of(error, "").kind == FailureKind::DestConflict;
+            if !(ending.as_ref().is_err_and(is_conflict)
+                && overwrite.pass_over_closed_staging().await?)
+            {
+                break ending?;
+            }
+        };
         status.warnings.append(&mut overwrite.warnings);
         if status.state == JobState::Committed {
             status.warnings.extend(overwrite.finish(status.id.0).await?);

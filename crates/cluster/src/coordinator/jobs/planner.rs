@@ -16,8 +16,8 @@ use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{
-    CatalogQuery, Error as FormatError, InputSearch, SourceError, open_catalog, request_hash,
-    result_metadata,
+    AlsoRead, CatalogQuery, Error as FormatError, InputSearch, SourceError, open_catalog,
+    request_hash, result_metadata,
 };
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
@@ -50,6 +50,8 @@ pub(crate) struct PlanRequest {
     pub tables: Location,
     /// What the client will remove or replace, with its links resolved.
     pub replaced: Vec<Location>,
+    /// How many inputs earlier calls have compared with those places.
+    pub compared: usize,
     /// How long a file must have been at rest before its index is cached.
     pub settle_time: Duration,
 }
@@ -76,6 +78,14 @@ pub(crate) enum PlanError {
     Unfinished(Failure),
 }
 
+/// What one call to a subprocess has achieved.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Planning {
+    Done(Box<PlannedJob>),
+    /// Another call must compare the inputs after this many (journal 927).
+    Compared(usize),
+}
+
 impl From<Error> for PlanError {
     fn from(error: Error) -> Self {
         let failure = Failure::from(&error);
@@ -91,7 +101,7 @@ impl From<Error> for PlanError {
 
 impl Rpc for PlanRequest {
     const METHOD: u8 = 20;
-    type Response = Result<PlannedJob, PlanError>;
+    type Response = Result<Planning, PlanError>;
 }
 
 impl SandboxCall for PlanRequest {
@@ -151,13 +161,14 @@ impl Planner {
             access,
             tables,
             replaced,
+            compared: 0,
             settle_time: self.settle_time,
         };
         let has_store = host.stores().store_id(source).is_some();
         let is_waiting = || has_store && self.sandbox.is_contended();
         let outcome = tokio::select! {
             biased;
-            outcome = self.run(host, &call).boxed() => outcome,
+            outcome = self.run(host, call).boxed() => outcome,
             error = until_gone(context, source, is_waiting).boxed() => return Err(error),
         };
         match outcome {
@@ -185,21 +196,24 @@ impl Planner {
         }
     }
 
-    /// Runs `call` until it has had memory, and has indexed all files.
+    /// Runs `call` until it has had memory, has indexed all files, and has compared all inputs.
     async fn run(
         &self,
         host: &dyn Host,
-        call: &PlanRequest,
+        mut call: PlanRequest,
     ) -> Result<Result<PlannedJob, PlanError>, SandboxError> {
         let (mut waits, mut rounds) = (1, 1);
         loop {
-            match self.sandbox.run(host, call).await {
+            match self.sandbox.run(host, &call).await {
                 Err(SandboxError::NoFreeMemory) if waits < PLANNER_MEMORY_WAITS => {
                     Event::PlanningAwaitsMemory {}.emit();
                     waits += 1;
                 }
                 Ok(Err(PlanError::Unfinished(_))) if rounds < MAX_INDEX_ROUNDS => rounds += 1,
-                outcome => return outcome,
+                Ok(Ok(Planning::Compared(count))) => call.compared = count,
+                Ok(Ok(Planning::Done(planned))) => return Ok(Ok(*planned)),
+                Ok(Err(error)) => return Ok(Err(error)),
+                Err(error) => return Err(error),
             }
         }
     }
@@ -220,8 +234,8 @@ fn lost_planner(source: &Location, error: &io::Error) -> Failure {
 
 impl PlanRequest {
     /// Runs in the subprocess.
-    async fn plan(&self, stores: &dyn StoreProvider) -> Result<PlannedJob, Error> {
-        let Self { job, source, request, quota, access, tables, replaced, settle_time } = self;
+    async fn plan(&self, stores: &dyn StoreProvider) -> Result<Planning, Error> {
+        let Self { job, source, request, quota, access, tables, replaced, settle_time, .. } = self;
         let query = CatalogQuery {
             access: access.clone(),
             indexes_in_rounds: Some(job.0),
@@ -256,8 +270,15 @@ impl PlanRequest {
             (&sources, &*catalog),
             &plan.arrays_read(),
             replaced,
+            self.compared,
         )
         .await?;
-        Ok(PlannedJob { plan: plan.encode().into(), metadata, request_hash, also_read })
+        Ok(match also_read {
+            AlsoRead::NotAmong(count) => Planning::Compared(count),
+            AlsoRead::Known(also_read) => {
+                let plan = plan.encode().into();
+                Planning::Done(PlannedJob { plan, metadata, request_hash, also_read }.into())
+            }
+        })
     }
 }

@@ -267,12 +267,12 @@ impl DestClient {
         Ok(self.retry("publish", to, unseen_bytes(&self.location, len), place).await?.is_some())
     }
 
-    /// Like [`Self::place`] in a bucket, but sends no copy while an earlier one may be under way.
+    /// Like [`Self::place`] in a bucket, but sends no copy once an earlier one may have been begun.
     /// `None` if it has stopped for that reason.
     pub async fn copy_once(&self, from: &Path, to: &Path, len: u64) -> Result<Option<bool>> {
         let single = SingleCopy::new(&self.unanswered);
         let copy = || async {
-            if single.may_be_under_way() {
+            if !single.may_be_sent() {
                 return Ok(None);
             }
             let copy = single.track(self.store.copy(from, to));
