@@ -15,7 +15,7 @@ In five cases xarray's answer is an accident, and the programs are judged by ano
 - `cov` of a series with an infinity is NaN, as in NumPy. xarray skips the NaN that it makes on the way, and gives an infinity.
 - One infinity makes xarray's `polyfit` NaN in every cell. Here only that cell is.
 - `any` of windows is true at the ends in xarray, which pads them with NaN. Here a window is cut short.
-- If float32 labels repeat, pandas leaves -0.1 out of `slice(-0.1, 0)`. Here it is in, as it is there without repeats. The programs can still draw that, and report it.
+- If float32 labels repeat, pandas leaves -0.1 out of `slice(-0.1, 0)`. Here it is in, as it is there without repeats. pandas finds it by `sel(lat=-0.1)` either way, so for such labels the programs give it the ends as float32.
 - A Dataset in xarray keeps a dimension that no variable has any more.
 
 **The tests.** `test_a_quantile_that_picks_a_boolean_is_a_boolean`, `test_a_selected_step_cannot_be_resampled`, `test_points_along_the_time_of_another_source_can_be_resampled`, `test_dates_of_cftime_with_a_gap_are_refused_as_a_source`.

@@ -9,7 +9,7 @@ import pytest
 
 from support import chunk_hashes, files, folder_bytes, gridshift, wait_until
 from support.clients.wire import OK, PROBE, PROTOCOL, UNIMPLEMENTED, Channel
-from support.faults import Held, pause
+from support.faults import BadDisk, Held, pause
 from support.multi_user import MultiUserCluster
 
 TINY = ("synth://?years=2000..2000&grid=2x2", "--reduce=max")
@@ -82,6 +82,13 @@ def test_a_damaged_job_record_fails_only_its_job(stranded):
     run_tiny_job(cluster)
     assert "damaged" in cluster.wait(job, status=1)["error"]
     assert is_reported(cluster, f"jobs/{job}")
+
+
+def test_a_job_that_fails_without_its_plan_says_if_it_could_not_be_fenced(stranded, tmp_path):
+    cluster, job = stranded
+    (cluster.location / "jobs" / job).write_bytes(b"")
+    cluster.add(1, env=BadDisk(tmp_path, tmp_path / "out", "read-only").env)
+    assert "more of it may yet commit" in cluster.wait(job, status=1)["error"]
 
 
 def test_the_record_of_a_submission_that_was_taken_back_is_no_job(stranded, source, tmp_path):

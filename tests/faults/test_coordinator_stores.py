@@ -3,6 +3,7 @@
 import contextlib
 import re
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -79,6 +80,25 @@ def test_a_job_runs_though_the_coordinator_alone_cannot_list_its_files(tmp_path,
         cluster.run(f"{folder}/*.nc", tmp_path / "out", *MEAN)
 
     assert len(cluster.events("coordinator_elected")) == 2
+
+
+def test_nodes_that_lack_different_things_do_not_hand_over_for_ever(tmp_path, s3, new_cluster):
+    """Each passes the probe that the other has failed."""
+    s3.upload(write(weather(), tmp_path / "in", {"time": 400}), source := f"{s3.bucket()}/in")
+    cluster = new_cluster(0, env=s3.env)
+
+    def elections() -> int:
+        return len(cluster.events("coordinator_elected"))
+
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as proxies:
+        for fault in (deny_listings, deny_chunks):
+            proxy = proxies.enter_context(Proxy(("127.0.0.1", 0), (s3.host, s3.port), fault))
+            cluster.add(1, "--silence=20s", env=through(proxy))
+        run = pool.submit(cluster.run, source, tmp_path / "out", *MEAN, status=1)
+        wait_until(lambda: run.done() or elections() > 10, "the request to end", timeout_s=400)
+        assert 2 <= elections() <= 10
+
+    assert "403" in run.result()["error"]
 
 
 @pytest.mark.long

@@ -49,9 +49,19 @@ def slope(x, dim):
     return wide.differentiate(dim).assign_coords({dim: labels})
 
 
+def sliced(x, **slices):
+    """`x.sel` of one slice. pandas rounds its ends to float32 labels only if none repeats."""
+    ((dim, at),) = slices.items()
+    if x[dim].dtype == "f4" and not x.get_index(dim).is_unique:
+        ends = [end if end is None else np.float32(end) for end in (at.start, at.stop)]
+        at = slice(*ends, at.step)
+    return x.sel({dim: at})
+
+
 def for_xarray(code):
     """A window is cut short at the ends. xarray pads it with NaN, which `any` takes for true."""
     code = re.sub(r"construct\('w'(?=.*\.any\()", r"\g<0>, fill_value=False", code)
+    code = re.sub(r"^(\w+)\.sel\((?=\w+=slice\()", r"sliced(\1, ", code)
     return re.sub(r"(\w+)\.differentiate\(", r"slope(\1, ", code)
 
 
@@ -63,7 +73,7 @@ def evaluate(name, code, kind, values, scope):
         return None
     plain = {"use_bottleneck": False, "use_flox": False, "use_opt_einsum": False}
     with xr.set_options(use_numbagg="fill(" in code, **plain), np.errstate(all="ignore"):
-        x = eval(for_xarray(code), scope | {"slope": slope})
+        x = eval(for_xarray(code), scope | {"slope": slope, "sliced": sliced})
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):

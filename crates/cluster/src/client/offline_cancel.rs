@@ -79,7 +79,7 @@ async fn cancel(
             job.add_manifests(&fence.manifests, |manifest| manifest.costs);
             job.final_status(Instant::now(), &reason, false)
         }
-        None => fence.status_without_plan(&reason.after_fence(&fence, false), blank),
+        None => fence.status_without_plan(reason, blank),
     };
     let earlier = records::write_ending(store, &status).await?;
     records::remove_job(store, id).await;

@@ -76,8 +76,16 @@ impl CoordinatorContext {
     }
 
     /// Hands over, and never returns, if this node lacks any of `needs` and another has them all. The
-    /// needs are those of a job of `user`, who holds a token, or else the operator's.
-    pub async fn hand_over_if_lacking(&self, needs: Vec<StoreAccess>, user: Option<&str>) {
+    /// needs are those of the request `id` of `user`, who holds a token, or else the operator's.
+    pub async fn hand_over_if_lacking(
+        &self,
+        needs: Vec<StoreAccess>,
+        user: Option<&str>,
+        id: Option<JobId>,
+    ) {
+        if id.is_some_and(|id| !self.lease.may_hand_over_for(user, id)) {
+            return;
+        }
         let due = user.and_then(|user| self.lease.delayed_handover_for(user));
         // A web server may be the user's own, and fail whichever node it likes.
         if due.is_some() && needs.iter().any(|need| !need.location().can_list()) {
@@ -96,7 +104,7 @@ impl CoordinatorContext {
         if let Some(due) = due {
             sleep_until(due).await;
         }
-        self.lease.hand_over(successor, user).await;
+        self.lease.hand_over(successor, user, id).await;
     }
 
     /// If this node lacks any of `needs`, another that has them all.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Lease, LeaseState};
-use crate::{Error, meta_store::MetaStore};
+use crate::{Error, JobId, meta_store::MetaStore};
 
 /// How often coordinators hand over at once for one user's jobs, until one has lasted for
 /// [`Timeouts::handover_memory`]. A user's own server can fail whichever node it likes (journal 411).
@@ -22,6 +22,13 @@ const PROMPT_HANDOVERS_PER_USER: usize = 2;
 /// For the next one a coordinator must have lasted for [`Timeouts::peer`]. That time doubles with each
 /// further one, up to this many times (journal 743).
 const MAX_HANDOVER_DOUBLINGS: usize = 5;
+/// How often coordinators hand over for one request. Nodes that lack different things each pass the
+/// other's probe, and would take turns for ever (journal 957).
+const MAX_HANDOVERS_PER_REQUEST: usize = 4;
+/// For how many of the last handovers the lease names the request.
+const REMEMBERED_REQUESTS: usize = 64;
+/// Stands between the user and the id in a request's name.
+const REQUEST_SEPARATOR: char = '/';
 /// How many other nodes the lease names at a time.
 const RELAYS_PER_RENEWAL: usize = 4;
 
@@ -40,8 +47,20 @@ pub(crate) struct LeaseHolder {
     stepped_down_at: Mutex<Option<Instant>>,
     /// [`Lease::handed_over_for`], as this term began.
     handed_over_for: Vec<String>,
-    /// The node that the holder is handing over to, and the user for whose job.
-    handover: OnceLock<(NodeId, Option<String>)>,
+    handover: OnceLock<Handover>,
+}
+
+/// To which node the holder is handing over, and why.
+struct Handover {
+    successor: NodeId,
+    user: Option<String>,
+    /// A [`request_name`].
+    request: Option<String>,
+}
+
+/// Clients choose their ids, so the user is part of it.
+fn request_name(user: Option<&str>, id: JobId) -> String {
+    format!("{}{REQUEST_SEPARATOR}{id}", user.unwrap_or_default())
 }
 
 impl LeaseHolder {
@@ -105,8 +124,13 @@ impl LeaseHolder {
         if is_recent { &self.handed_over_for } else { &[] }
     }
 
-    fn handovers_for(&self, user: &str) -> usize {
-        self.recent_handovers().iter().filter(|other| *other == user).count()
+    fn handovers_for(&self, name: &str) -> usize {
+        self.recent_handovers().iter().filter(|other| *other == name).count()
+    }
+
+    /// Whether the request or job `id` of `user` has a handover left.
+    pub fn may_hand_over_for(&self, user: Option<&str>, id: JobId) -> bool {
+        self.handovers_for(&request_name(user, id)) < MAX_HANDOVERS_PER_REQUEST
     }
 
     /// When a job of `user` may make this coordinator hand over. `None` if it may at once.
@@ -115,10 +139,11 @@ impl LeaseHolder {
         Some(self.acquired_at + self.timeouts.peer() * (1 << doublings.min(MAX_HANDOVER_DOUBLINGS)))
     }
 
-    /// Resigns in favour of `successor`, for a job of `user` if any, and abstains from the next
-    /// election. Never returns: the caller's task is ended.
-    pub async fn hand_over(&self, successor: NodeId, user: Option<&str>) {
-        self.handover.get_or_init(|| (successor, user.map(Into::into)));
+    /// Resigns in favour of `successor`, for the request `id` of `user` if any, and abstains from the
+    /// next election. Never returns: the caller's task is ended.
+    pub async fn hand_over(&self, successor: NodeId, user: Option<&str>, id: Option<JobId>) {
+        let request = id.map(|id| request_name(user, id));
+        self.handover.get_or_init(|| Handover { successor, user: user.map(Into::into), request });
         *self.stepped_down_at.lock() = Some(Instant::now());
         self.resign();
         std::future::pending::<()>().await;
@@ -186,15 +211,23 @@ impl LeaseHolder {
         if is_resigning {
             lease.state = final_state;
         }
-        if let (LeaseState::Resigned, Some((successor, user))) = (lease.state, self.handover.get())
-        {
-            lease.successor = Some(*successor);
-            let max_counted = PROMPT_HANDOVERS_PER_USER + MAX_HANDOVER_DOUBLINGS;
-            let counted = user.clone().filter(|user| self.handovers_for(user) < max_counted);
-            lease.handed_over_for.extend(counted);
+        if let (LeaseState::Resigned, Some(handover)) = (lease.state, self.handover.get()) {
+            self.note_handover(handover, lease);
         }
         lease.renew(store).await?;
         Ok(lease.state == LeaseState::Held)
+    }
+
+    fn note_handover(&self, Handover { successor, user, request }: &Handover, lease: &mut Lease) {
+        lease.successor = Some(*successor);
+        let max_counted = PROMPT_HANDOVERS_PER_USER + MAX_HANDOVER_DOUBLINGS;
+        let counted = user.clone().filter(|user| self.handovers_for(user) < max_counted);
+        let names = &mut lease.handed_over_for;
+        names.extend(counted.into_iter().chain(request.clone()));
+        let mut requests = (0..names.len()).filter(|&at| names[at].contains(REQUEST_SEPARATOR));
+        if let Some(forgotten) = requests.nth_back(REMEMBERED_REQUESTS) {
+            names.remove(forgotten);
+        }
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) struct Lease {
     /// The node that the holder has resigned in favour of. Others give it a head start.
     #[serde(default)]
     pub successor: Option<NodeId>,
-    /// The user for whose job each of the last holders has handed over.
+    /// The users for whose jobs the last holders have handed over, and the requests, as `USER/ID`.
     #[serde(default)]
     pub(super) handed_over_for: Vec<String>,
     /// The addresses of a few other nodes, for clients that cannot reach the holder. All take turns.

@@ -106,15 +106,17 @@ impl FenceResult {
         self.error.is_some() && self.manifests.is_empty()
     }
 
-    /// The final status of a job whose plan cannot be read. `blank` says whose job it is.
-    pub fn status_without_plan(&self, reason: &EndReason, blank: JobStatus) -> JobStatus {
+    /// The final status of a job whose plan cannot be read, and which ends early for `reason`. `blank`
+    /// says whose job it is.
+    pub fn status_without_plan(&self, reason: EndReason, blank: JobStatus) -> JobStatus {
         let count = self.manifests.len() as u64;
         let committed = if self.may_lack_manifests() {
             "DEST could not be reached or read, so what is committed is not known.".into()
         } else {
             format!("{count} sub-shuffles are committed.")
         };
-        reason.complete(&committed, JobStatus { sub_shuffles_committed: count, ..blank })
+        let status = JobStatus { sub_shuffles_committed: count, ..blank };
+        reason.after_fence(self, false).complete(&committed, status)
     }
 }
 

@@ -153,7 +153,7 @@ impl SubmissionPipeline {
                 Box::pin(results::change(context, (&user, &policy), dest, change, quota)).await;
             if let Some(error) = changed.as_ref().err().filter(|error| !error.is_refusal()) {
                 let needs = StoreAccess::in_dest(&probed, &error.into());
-                context.hand_over_if_lacking(needs, user.user()).await;
+                context.hand_over_if_lacking(needs, user.user(), Some(id)).await;
             }
             changed
         };
@@ -239,7 +239,7 @@ impl SubmissionPipeline {
         let job = panics::as_error(accepting, || "accepting the job".into()).await;
         self.reserved.lock().remove(&id);
         if let Some(error) = job.as_ref().err().filter(|error| !error.is_refusal()) {
-            self.context.hand_over_if_lacking(needs.after(error), user.as_deref()).await;
+            self.context.hand_over_if_lacking(needs.after(error), user.as_deref(), Some(id)).await;
         }
         job
     }
@@ -252,7 +252,7 @@ impl SubmissionPipeline {
             Err(error) => error,
         };
         self.context
-            .hand_over_if_lacking(vec![StoreAccess::Read(store.location.clone())], None)
+            .hand_over_if_lacking(vec![StoreAccess::Read(store.location.clone())], None, None)
             .await;
         if *caller != Caller::Operator {
             return Err(error);

@@ -200,8 +200,8 @@ impl Finalizer {
             Err(error) => error,
         };
         let needs = StoreAccess::in_dest(location, &Failure::from(&error));
-        let handover =
-            self.context.hand_over_if_lacking(needs, location.is_confined().then_some(user));
+        let token_holder = location.is_confined().then_some(user);
+        let handover = self.context.hand_over_if_lacking(needs, token_holder, Some(id));
         // A sub-shuffle that cannot be published is committed all the same.
         let reading = panics::as_error(dest.manifests_of(claim), doing);
         let patience = if error.is_transient() { MANIFESTS_TIMEOUT } else { Duration::MAX };

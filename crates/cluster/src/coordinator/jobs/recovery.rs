@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Capacity;
-use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord, JobState};
+use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord};
 use gridshift_storage::ReadAccess;
 use gridshift_storage::panics;
 use parking_lot::Mutex;
@@ -155,7 +155,7 @@ impl JobRecovery {
         } else if let Some((node, _)) = largest.filter(|node| node.1 >= job.bytes) {
             // That node may hand back, if it cannot use a store.
             if lease.delayed_handover_for(user).is_none_or(|due| due <= Instant::now()) {
-                lease.hand_over(node, Some(user)).await;
+                lease.hand_over(node, Some(user), None).await;
             }
             return false;
         } else if job.listed.0.elapsed() < timeouts.node_absence() {
@@ -193,9 +193,7 @@ impl JobRecovery {
             return Err(reason.complete(committed, blank).into());
         };
         let fence = self.finalizer.fence(id, &user, &dest, Some(claim)).await;
-        let is_cancelled = reason.state == JobState::Cancelled;
-        let reason = if is_cancelled { reason.after_fence(&fence, false) } else { reason };
-        Ok(fence.status_without_plan(&reason, blank))
+        Ok(fence.status_without_plan(reason, blank))
     }
 
     /// Leaves `job` in CLUSTER until there is memory for it.
@@ -314,7 +312,7 @@ impl JobRecovery {
             .fence(record.id, &record.user, &record.submission.dest, record.claim)
             .await;
         let reason = EndReason::failed(error);
-        let status = fence.status_without_plan(&reason, record.blank_status());
+        let status = fence.status_without_plan(reason, record.blank_status());
         self.finalizer.record_ending(status).await;
     }
 
@@ -334,7 +332,7 @@ impl JobRecovery {
         let status = if let Some(stable) = stable {
             let (user, dest) = (&stable.user, &stable.submission.dest);
             let fence = self.finalizer.fence(id, user, dest, stable.claim).await;
-            fence.status_without_plan(&reason, stable.blank_status(id))
+            fence.status_without_plan(reason, stable.blank_status(id))
         } else {
             match self.fence_unread(id, reason).await {
                 Ok(status) => status,
