@@ -7,6 +7,6 @@ After a rewrite from float32 to float64, `compute` rounded a maximum to float32.
 
 **Fix.** A scan remembers the units and types that `source` found. A request with a function or with stated units compares them as it starts. Other requests get both from the engine, and still run. `compute` asks for its types anew.
 
-**Cost.** One more reading of the metadata for such requests. A saved plan holds its thresholds as plain numbers, like a command line.
+**Cost.** One more reading of the metadata for such requests. For saved plans, see [journal 983](983-units-of-a-saved-plan.md).
 
 **Tests.** `test_an_index_does_not_keep_the_threshold_of_other_units`, `test_a_result_is_not_rounded_to_the_type_that_its_source_once_had`.

@@ -97,6 +97,24 @@ def test_an_index_does_not_keep_the_threshold_of_other_units(tmp_path, cluster):
     assert gridshift.climate.su(gridshift.source(file).x).compute(cluster=cluster.location) == 365
 
 
+@pytest.mark.parametrize("is_own_source", [True, False])
+def test_a_saved_plan_of_an_index_runs_only_on_its_units(tmp_path, cluster, is_own_source):
+    store_days(file := tmp_path / "days.nc", 303.0, "K")
+    store_days(other := tmp_path / "other.nc", 0.0, "K")
+    days = gridshift.climate.su(gridshift.source(file).x)
+    if not is_own_source:
+        days = (gridshift.source(other).x.max() + days).rename("su")
+    days.plan().save(plan := tmp_path / "plan.json")
+    source, options = file if is_own_source else other, ["--cluster", cluster.location]
+    cli("run", source, tmp_path / "kelvin", "--plan", plan, *options)
+    assert gridshift.open(tmp_path / "kelvin").su == 365
+
+    store_days(file, 30.0, "degC")
+    refused = cli("run", source, tmp_path / "celsius", "--plan", plan, *options, status=2)
+    assert "has the units `degC`, and the plan was made for `K`" in refused["error"]
+    assert not (tmp_path / "celsius").exists()
+
+
 def test_a_result_is_not_rounded_to_the_type_that_its_source_once_had(tmp_path, cluster):
     store_days(file := tmp_path / "days.nc", np.float32(1), "K")
     largest = gridshift.source(file).x.max()

@@ -304,6 +304,14 @@ def test_a_year_is_missing_if_one_of_its_days_has_no_percentile(cluster):
     assert bootstrapped.compute(cluster=cluster.location).isnull().all()
 
 
+def test_a_day_that_equals_its_stretched_percentile_does_not_exceed_it(cluster):
+    """Rounding in xclim's interpolation counts some of these days."""
+    values = np.tile(np.random.default_rng(0).normal(290, 3, 64), (1461, 1))
+    days = xr.DataArray(values, {"time": xr.date_range("2000", periods=1461)}, ("time", "cell"))
+    warm = climate.tx90p(gridshift.source(days), slice("2000-01", "2001-06"))
+    assert (warm.compute(cluster=cluster.location) == 0).all()
+
+
 def test_a_bootstrap_without_a_leap_year_spreads_its_percentiles_only_for_leap_years(
     archives, cluster
 ):

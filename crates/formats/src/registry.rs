@@ -48,6 +48,7 @@ pub async fn open_catalog(
         && query.literals.is_empty()
         && query.label_operands.is_empty()
     {
+        own.schema().check_units(query)?;
         return Ok(own);
     }
     let mut joined = JoinedCatalog::new(own);
@@ -64,6 +65,7 @@ pub async fn open_catalog(
         let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
         joined.add(&labels.source(), Box::new(LiteralCatalog::new(&literal, location)?));
     }
+    joined.schema().check_units(query)?;
     Ok(Box::new(joined))
 }
 

@@ -109,7 +109,7 @@ impl RequestFlags {
     fn add_arrays(&self, operators: &mut Vec<Operator>) -> Result<Vec<OperatorId>, InvalidRequest> {
         let (variables, absent_chunks) = (self.vars.clone(), self.absent_chunks);
         match &self.expr {
-            None => operators.push(Operator::Scan(Scan { variables, absent_chunks, source: None })),
+            None => operators.push(Operator::Scan(Scan::new(variables, absent_chunks))),
             Some(expr) if variables.is_empty() => _ = expr.add_to(operators, absent_chunks),
             Some(_) => {
                 return Err(InvalidRequest::option(

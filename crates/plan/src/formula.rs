@@ -50,9 +50,7 @@ impl Formula {
         let first = operators.len();
         operators.extend(self.operands.iter().map(|name| match name.strip_prefix("coords.") {
             Some(dim) => Operator::Labels(CoordinateLabels { dim: dim.into() }),
-            None => {
-                Operator::Scan(Scan { variables: vec![name.clone()], absent_chunks, source: None })
-            }
+            None => Operator::Scan(Scan::new(vec![name.clone()], absent_chunks)),
         }));
         let map = Map::new((first..operators.len()).collect(), self.expr.clone());
         operators.push(Operator::Map(Map { name: self.name.clone(), ..map }));

@@ -16,7 +16,7 @@ from gridshift import engine, stores
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
-from gridshift.api.opened import check_have_their_units
+from gridshift.api.opened import check_have_their_units, required_units
 from gridshift.api.operands import check_labels_are_alike, in_one_source
 from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
@@ -108,7 +108,8 @@ class Computation(Schema):
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
-        plan, node_flags = self._split(options)
+        nodes = logical_plan.with_all_inputs(node for node, _ in self._outputs())
+        plan, node_flags = self._split(options, required_units(nodes))
         return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
 
     def compute(
@@ -290,11 +291,16 @@ class Computation(Schema):
             return [(self._joint, {})]
         outputs = []
         for path, variable in self._written.items():
-            group, _, name = path.rpartition("/")
+            group, name = self._place(path)
             fields = {"group": group, "name": name != variable.name and name}
             dropped = sorted(variable.form.removed)
             outputs.append((variable.node, {**fields, "drop_coordinates": dropped}))
         return outputs
+
+    def _place(self, path: str) -> tuple[str, str]:
+        """The group and the name under which the variable `path` is stored."""
+        group, _, name = path.rpartition("/")
+        return group, name
 
     def _template(self) -> Any:
         return self._unwrap(self._describe().template)
@@ -347,7 +353,7 @@ class Computation(Schema):
         """
         places, requested = {}, {}
         for path, variable in self._written.items():
-            group, _, name = path.rpartition("/")
+            group, name = self._place(path)
             # Variables that disagree about a dimension each have a group of their own.
             group = group if group in stored and stored[group].data_vars else name
             functions = variable.node.fields.get("functions", ())
@@ -378,11 +384,13 @@ class Computation(Schema):
         """What `compute` returns."""
         return combined
 
-    def _split(self, options: Options) -> tuple[str, list[str]]:
+    def _split(
+        self, options: Options, units: logical_plan.Units | None = None
+    ) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags."""
         of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
         for_nodes = {name: it for name, it in options.items() if name not in of_write}
-        plan = logical_plan.to_json(self._outputs(), **of_write)
+        plan = logical_plan.to_json(self._outputs(), units, **of_write)
         return plan, engine.flags(for_nodes)
 
 

@@ -1,14 +1,18 @@
-"""The coordinates that xarray drops from a function of several operands, because they disagree."""
+"""Coordinates in conflict: with those of another operand, or with the name of their array."""
 
 from __future__ import annotations
 
+import contextlib
+import functools
 from collections.abc import Hashable, Sequence
 from typing import Any
 
 import xarray as xr
 
 from gridshift.api.computation import Computation
+from gridshift.api.expressions import agree
 from gridshift.api.grouping import GroupBy
+from gridshift.api.operands import LITERAL_NAME
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -34,24 +38,37 @@ def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
         str(name)
         for coordinates in each
         for name, own in coordinates.items()
-        if own is not first[name] and not _agree(own, first[name])
+        if own is not first[name] and not agree(own, first[name])
     )
+
+
+def stored_name(name: str, array: Variable) -> str:
+    """The name in a store of an `array` that xarray calls `name`, as it may call a coordinate too.
+
+    `where(x.lat > 0, x, 0)` is named lat. Only an xarray operand passes on such a name.
+    """
+    is_dim = array.has(name) or name in map(array.form.shown, array.form.dims)
+    is_taken = is_dim or (array.name == LITERAL_NAME != name and _has_coordinate(array, name))
+    return f"{name}_values" if is_taken else name
+
+
+@functools.lru_cache(maxsize=1)
+def _has_coordinate(array: Variable, name: str) -> bool:
+    with contextlib.suppress(RequestRefused, ValueError):  # The request itself will say why.
+        return name in Computation({f"{name}_values": array}).coords
+    return False
 
 
 def _have_one_origin(variables: Sequence[Variable]) -> bool:
     """Whether all have the same elements of one source, so that no metadata need be read."""
     scalars = {dim for own in variables for dim in own.form.scalars}
     dims = {dim for own in variables for dim in own.form.dims}
+    # The level of a single quantile is a coordinate of the engine's, and a selected one is not.
+    if len({"quantile" in own.form.scalars for own in variables}) > 1:
+        return False
     return len({own.source for own in variables} - {""}) < 2 and not scalars & dims
 
 
 def _auxiliary(operand: Any) -> dict[Hashable, xr.Variable]:
     coords = (operand._template() if isinstance(operand, Computation) else operand).coords
     return {name: own for name, own in coords.variables.items() if name not in coords.dims}
-
-
-def _agree(one: xr.Variable, other: xr.Variable) -> bool:
-    try:
-        return bool(one.broadcast_equals(other))  # type: ignore[no-untyped-call]
-    except TypeError:  # Such as dates of two calendars.
-        return False

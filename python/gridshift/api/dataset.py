@@ -30,6 +30,7 @@ from gridshift.api.reductions import Dims, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.schema import ArraySchema
+from gridshift.api.selections import years_need_numbers
 from gridshift.api.shorthands import ArrayShorthands, Shorthands
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -271,7 +272,7 @@ class Lazy(Shorthands, AlongSeries):
         is_ufunc = named == "first" and function not in ("where", "mask")
         datasets = [operand for operand in operands if isinstance(operand, Dataset)]
         lazies = [operand for operand in operands if isinstance(operand, Lazy)]
-        if any(own.has("year") for lazy in lazies for own in lazy._variables.values()):
+        if years_need_numbers([own for lazy in lazies for own in lazy._variables.values()]):
             operands = [o._with_numbered_years() if isinstance(o, Lazy) else o for o in operands]
 
         def of_variable(name: str) -> Variable:
@@ -345,8 +346,11 @@ class DataArray(Lazy, ArrayShorthands, ArraySchema):
             raise RequestRefused("a lazy array has no positional indexing\n  Use isel or sel.")
         return self._coordinate(key)
 
+    def _place(self, path: str) -> tuple[str, str]:
+        return "", coordinates.stored_name(path, self._written[path])
+
     def _unwrap(self, combined: xr.Dataset) -> xr.DataArray:
-        array = combined[next(iter(self._variables))]
+        array = combined[self._place(next(iter(self._variables)))[1]]
         array.name = self.name
         return array
 

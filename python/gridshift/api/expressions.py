@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import re
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.computation import Computation
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.operands import in_one_source
 from gridshift.api.variable import Variable, as_operand
 from gridshift.errors import RequestRefused
@@ -98,10 +99,15 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
 
     own_labels = frozenset().union(*(form.own_labels for form in forms))
 
+    @functools.cache
     def disagree(dim: str) -> bool:
         labels = {label for own, label in own_labels if own == dim}
         selected = [own for own in variables if labels and dim in own.form.scalars]
-        return len(selections(dim)) > 1 or len(labels | {_label(dim, it) for it in selected}) > 1
+        return (
+            len(selections(dim)) > 1
+            or len(labels | {_label(dim, it) for it in selected}) > 1
+            or _have_other_labels(dim, [own for own in variables if dim in own.form.scalars])
+        )
 
     # As in xarray, a scalar coordinate is kept only if all operands that have it agree.
     drop = [sorted(filter(disagree, form.scalars)) for form in forms]
@@ -142,6 +148,40 @@ def _removed_from_all(variables: Sequence[Variable]) -> frozenset[str]:
     for own in (own for own in variables if own.source and removed - own.form.removed):
         removed = removed.difference(Computation({own.name: own}).coords)
     return removed
+
+
+def agree(one: xr.Variable, other: xr.Variable) -> bool:
+    """Whether two coordinates are equal, once they are broadcast."""
+    try:
+        return bool(one.broadcast_equals(other))  # type: ignore[no-untyped-call]
+    except TypeError:  # Such as dates of two calendars.
+        return False
+
+
+def _have_other_labels(dim: str, variables: Sequence[Variable]) -> bool:
+    """Whether one selection, such as that of the last time, gave `variables` different labels."""
+    by_origin = {_origin_of_labels(dim, own): own for own in variables} if variables[1:] else {}
+    if len(by_origin) < 2:
+        return False
+    labels = []
+    for own in by_origin.values():
+        stored = Form(own.form.dims, own.form.scalars)
+        with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
+            labels.append(_template(replace(own, form=stored))[dim].variable)
+    return not all(agree(own, labels[0]) for own in labels[1:])
+
+
+def _origin_of_labels(dim: str, variable: Variable) -> frozenset[str]:
+    """The sources, groupings and quantiles that may have given `variable` its labels of `dim`."""
+    origins = set()
+    for node in with_all_inputs([variable.node]):
+        if node.op == "scan":
+            origins.add(node.fields.get("source") or variable.source)
+        elif (grouping := node.fields.get("grouping")) and grouping["dim"] == dim:
+            origins.add(repr(grouping))
+        elif dim == "quantile" == _function(node):
+            origins.add(repr(node.fields["functions"]))
+    return frozenset(origins)
 
 
 def _label(dim: str, variable: Variable) -> Any:

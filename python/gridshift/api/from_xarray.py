@@ -20,7 +20,7 @@ from zarr.storage import FsspecStore, LocalStore
 
 from gridshift import stores
 from gridshift.api.open_files import is_still_at
-from gridshift.api.operands import scalar
+from gridshift.api.operands import check_are_plain, scalar
 from gridshift.api.origins import Origin
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
 from gridshift.engine.units import size
@@ -57,6 +57,8 @@ def from_xarray(
     for key in data.variables:
         if {"/", "\\"}.intersection(str(key)):
             raise RequestRefused(f"Zarr takes the name {key} for a path\n  Rename it first.")
+    for key, coordinate in data.coords.variables.items():
+        check_are_plain(key, coordinate)
     origins = {key: Origin.of(data[key]) for key in _data_names(data)}
     numbers = [key for key in _without_auxiliary(data) if not data[key].ndim]
     try:

@@ -41,7 +41,8 @@ def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: D
         a, b = a._with_numbered_years(), b._with_numbered_years()
     product: DataArray = a * b
     how = Aggregate([function], product._reduced_dims(dim))
-    return product._changed(lambda *_: reduce_pair(a._operand(""), b._operand(""), how))
+    reduced = reduce_pair(a._operand(""), b._operand(""), how)
+    return product._changed(lambda _, own: reduced.without_coordinates(own.form.removed))
 
 
 def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:

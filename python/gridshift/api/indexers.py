@@ -6,6 +6,7 @@ Only what a logical plan cannot express is refused here. The engine checks the r
 from __future__ import annotations
 
 import datetime
+import re
 from dataclasses import dataclass
 from typing import Any
 
@@ -39,6 +40,15 @@ def has_gaps(at: Any) -> bool:
     if isinstance(at, slice):
         return at.step not in (None, 1) or datetime.time in (type(at.start), type(at.stop))
     return np.ndim(at) > 0 or isinstance(at, datetime.time)
+
+
+def may_be_duration(at: Any) -> bool:
+    """Whether the label `at`, or an end of that slice, is a duration or text such as "6h"."""
+    if isinstance(at, slice):
+        return may_be_duration(at.start) or may_be_duration(at.stop)
+    if isinstance(at, str):
+        return bool(re.match(r"-?[\d.]+ ?[a-zA-Z]|\d+:\d", at))
+    return isinstance(at, datetime.timedelta) or np.asarray(at).dtype.kind == "m"
 
 
 def label_selector(at: Any) -> dict[str, Any]:

@@ -58,6 +58,10 @@ class Node:
         return replace(self, inputs=(self.inputs[0].scanning(variables),))
 
 
+Units = Mapping[Node, Mapping[str, str]]
+"""For some scans, the units that their variables must have."""
+
+
 def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
     """`nodes`, and all that they read."""
     pending, seen = list(nodes), set()
@@ -68,7 +72,9 @@ def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
     return seen
 
 
-def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
+def operators(
+    nodes: Sequence[Node], units: Units | None = None
+) -> tuple[list[dict[str, Any]], list[int]]:
     """The distinct operators that `nodes` need, in order, and the index of each node."""
     by_text: dict[str, int] = {}
     by_node: dict[Node, int] = {}
@@ -77,6 +83,8 @@ def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
         if node not in by_node:
             inputs = [index(earlier) for earlier in node.inputs]
             operator = _operator(node.op, node.fields)
+            if units and units.get(node):
+                operator["units"] = units[node]
             if inputs:
                 is_unary = node.op in ("select", "rechunk", "series", "pick")
                 operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
@@ -91,9 +99,11 @@ def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
     return [json.loads(text) for text in by_text], indices
 
 
-def to_json(outputs: Sequence[tuple[Node, Mapping[str, Any]]], **options: Any) -> str:
+def to_json(
+    outputs: Sequence[tuple[Node, Mapping[str, Any]]], units: Units | None = None, **options: Any
+) -> str:
     """The plan that writes `outputs`, each of which is a node with its `name` and `group`."""
-    needed, indices = operators([node for node, _ in outputs])
+    needed, indices = operators([node for node, _ in outputs], units)
     written = [
         {"input": index} | {key: value for key, value in fields.items() if value}
         for index, (_, fields) in zip(indices, outputs, strict=True)

@@ -35,5 +35,20 @@ def check_have_their_units(nodes: Collection[Node]) -> None:
                     )
 
 
+def required_units(nodes: Collection[Node]) -> dict[Node, dict[str, str]]:
+    """For each scan among `nodes`, the units that a saved plan must find (journal 983)."""
+    if not any(map(_may_rest_on_units, nodes)):
+        return {}
+    return {
+        node: {
+            name: units
+            for name in node.fields["variables"]
+            if (units := node.opened.variables[name].get("units"))
+        }
+        for node in nodes
+        if node.opened
+    }
+
+
 def _may_rest_on_units(node: Node) -> bool:
     return node.op == "function" or "units" in (node.fields.get("attributes") or ())

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import base64
 import zlib
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -18,6 +18,8 @@ from gridshift.errors import RequestRefused
 from gridshift.result.xarray_compat import Form
 from gridshift.stores import Address
 
+LITERAL_NAME = "values"
+"""What the engine calls the array of a literal."""
 _MAX_ELEMENTS = 1 << 21
 _MAX_TEXT_BYTES = 5 << 20
 _TYPES = frozenset(
@@ -36,6 +38,8 @@ def literal(array: xr.DataArray) -> Variable:
         raise too_large
     if array.dtype.name not in _TYPES or not array.size:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
+    for dim in array.indexes.keys() & set(array.dims):
+        check_are_plain(dim, array.coords.variables[dim])
     # Beside another array, an operand's own chunks do not count.
     origin = replace(Origin.of(array), chunks={})
     values = _numbers(array.values, {})
@@ -45,7 +49,7 @@ def literal(array: xr.DataArray) -> Variable:
     labels = {dim: _labels(array[dim].variable) for dim in dims if dim in array.coords}
     fields = {"dims": dims, "shape": array.shape, "values": values, "coordinates": labels}
     node = Node("literal", fields, cell_methods=str(array.attrs.get("cell_methods", "")))
-    return Variable("", origin.noted_on(node), "values", Form(dims), array.dtype == bool)
+    return Variable("", origin.noted_on(node), LITERAL_NAME, Form(dims), array.dtype == bool)
 
 
 def scalar(array: xr.DataArray) -> Variable:
@@ -60,6 +64,20 @@ def labels_of(coordinate: xr.DataArray) -> Node:
     """A literal that has only the labels of `coordinate`, which are those of its one dimension."""
     zeros = xr.DataArray(np.zeros(coordinate.shape, bool), dims=coordinate.dims)
     return literal(zeros.assign_coords({coordinate.dims[0]: coordinate.variable})).node
+
+
+def check_are_plain(name: Hashable, coordinate: xr.Variable) -> None:
+    """Refuses the labels that only pandas has: dates with a time zone, tuples and intervals."""
+    if getattr(coordinate.dtype, "tz", None):
+        raise RequestRefused(
+            f"the labels of {name} have a time zone\n"
+            "  Remove it with the index's tz_convert(None) for UTC, or tz_localize(None)."
+        )
+    first = coordinate.values.flat[0] if coordinate.dtype.kind == "O" and coordinate.size else None
+    if isinstance(first, tuple):
+        raise RequestRefused(f"{name} is stacked\n  Use unstack or reset_index first.")
+    if hasattr(first, "closed_left"):
+        raise RequestRefused(f"the labels of {name} are intervals\n  Assign their middles first.")
 
 
 def check_labels_are_alike(coordinate: xr.Variable) -> None:

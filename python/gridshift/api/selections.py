@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import copy
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, Self
 
@@ -15,7 +15,13 @@ import xarray as xr
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.in_place import InPlace
-from gridshift.api.indexers import Nearest, has_gaps, index_selector, label_selector
+from gridshift.api.indexers import (
+    Nearest,
+    has_gaps,
+    index_selector,
+    label_selector,
+    may_be_duration,
+)
 from gridshift.api.logical_plan import Node
 from gridshift.api.take import Take, takes
 from gridshift.api.variable import Variable
@@ -43,7 +49,10 @@ class Selections(InPlace, Elementwise):
         by_xarray = {
             shown: at
             for shown, at in chosen.items()
-            if not is_plain or has_gaps(at) or (method and isinstance(at, slice))
+            if not is_plain
+            or has_gaps(at)
+            or (method and isinstance(at, slice))
+            or (may_be_duration(at) and self._has_durations(shown))
         }
         for shown in [shown for shown in chosen if shown not in by_xarray]:
             at, dim = Nearest(chosen[shown]) if method else chosen[shown], self._stored(shown)
@@ -53,6 +62,10 @@ class Selections(InPlace, Elementwise):
         if by_xarray:
             return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), by_xarray, drop)
         return self
+
+    def _has_durations(self, dim: str) -> bool:
+        """Whether the labels of `dim` are durations, which the engine knows only as numbers."""
+        return dim in self.indexes and self.indexes[dim].dtype.kind == "m"
 
     def isel(
         self, indexers: Mapping[str, Any] | None = None, drop: bool = False, **by_name: Any
@@ -79,6 +92,9 @@ class Selections(InPlace, Elementwise):
         original, self = self, copy.copy(self)
         for dim, given in {**(coords or {}), **by_name}.items():
             labels = given(original) if callable(given) else given
+            if isinstance(labels, tuple) and labels[1:] and np.ndim(labels[1]):
+                labels = xr.Variable(*labels)  # As in `lat=("lat", values)`.
+                labels = labels if labels.dims == (dim,) else None
             if dim not in self.sizes or np.shape(labels) != (self.sizes[dim],):
                 raise RequestRefused(
                     f"cannot assign {dim!r}: only a label for each element of a dimension can be\n"
@@ -183,6 +199,25 @@ class Selections(InPlace, Elementwise):
         self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
     ) -> Self:
         """The same object with each variable changed, and the chain that yields all of them."""
+
+
+def years_need_numbers(operands: Sequence[Variable]) -> bool:
+    """Whether the years of a `groupby` cannot meet other `operands` as the dates of their starts.
+
+    That is so beside years that are numbers, and beside the years of another calendar.
+    """
+    if any(own.has("year") for own in operands):
+        return True
+    by_source = {
+        own.source: (dim, replace(own, form=replace(own.form, periods={})))
+        for own in operands
+        for dim in own.form.dims
+        if own.form.shown(dim) != dim
+    }
+    with contextlib.suppress(RequestRefused):  # What cannot be planned alone may yet run.
+        starts = (_labels_along(*own).values[0] for own in by_source.values())
+        return len(by_source) > 1 and len(set(map(type, starts))) > 1
+    return False
 
 
 def _labels_along(dim: str, variable: Variable) -> xr.DataArray:

@@ -124,7 +124,8 @@ class Variable:
         self._check_periods(how)
         is_invariant = [function["name"] for function in how.functions] in (["sum"], ["quantile"])
         if in_dataset and is_invariant and self.form.scalars.issuperset(how.over):
-            return self.without_scalars(how.over)  # xarray has no such dimension to reduce.
+            kept = self.without_scalars(how.over)  # xarray has no such dimension to reduce.
+            return kept if how.listed_q else kept._with_level(how.functions[0])
         self = self.without_scalars(how.new_coordinates().difference(how.over))
         form = replace(
             self.form.without(how.over),
@@ -179,6 +180,15 @@ class Variable:
         """`function`, as a plan spells it, of each series along `dim`."""
         node = as_operand(self.node).then("series", dim=dim, function=function)
         return replace(self, node=node, is_boolean=False)
+
+    def _with_level(self, function: Mapping[str, Any]) -> Variable:
+        """The same values, with the scalar coordinate that `function` gives, if a quantile."""
+        if function["name"] != "quantile":
+            return self
+        (level,), kept = function["parameters"]["q"], self.without_scalars(["quantile"])
+        looked_up = {own for own in kept.form.looked_up if own[1] != "quantile"}
+        looked_up.add((None, "quantile", level))
+        return replace(kept, form=replace(kept.form, looked_up=frozenset(looked_up)))
 
     def _check_periods(self, how: Aggregate) -> None:
         """Refuses what would depend on how the years of an earlier `groupby` are labelled."""

@@ -16,7 +16,15 @@ from gridshift.result.store import StoredResult, planned_objects
 from gridshift.udf import method
 
 _Operator = dict[str, Any]
-_NOT_OF_THE_METHOD = ("source", "absent_chunks", "codec", "layout", "compact", "history_note")
+_NOT_OF_THE_METHOD = (
+    "source",
+    "units",
+    "absent_chunks",
+    "codec",
+    "layout",
+    "compact",
+    "history_note",
+)
 """The fields of operators that say where values come from, or how they are stored."""
 _MODEL_ATTRIBUTES = (
     *("source_id", "model_id", "driving_source_id", "driving_model_id"),

@@ -226,6 +226,20 @@ pub(crate) fn add_coordinates<'a>(
     }
 }
 
+/// `attributes` without the coordinates whose names now stand for data. xarray takes every array
+/// that is listed for a coordinate.
+pub(crate) fn without_coordinates(
+    attributes: &Attributes,
+    is_data: impl Fn(&str) -> bool,
+) -> Attributes {
+    let mut others = attributes.clone();
+    if coordinates(attributes).any(&is_data) {
+        others.remove("coordinates");
+        add_coordinates(&mut others, coordinates(attributes).filter(|name| !is_data(name)));
+    }
+    others
+}
+
 /// Removes references to arrays that do not exist, about which xarray would warn.
 pub(crate) fn prune_references(attributes: &mut Attributes, exists: impl Fn(&str) -> bool) {
     attributes.retain(|key, value| {

@@ -28,6 +28,8 @@ pub struct CatalogQuery {
     pub fills_absent_chunks: bool,
     /// The other sources that are needed, each with its variables.
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
+    /// The qualified names of the variables that must have certain units, each with those.
+    pub required_units: Vec<(String, String)>,
     /// The arrays that are written out in the request.
     pub literals: Vec<Literal>,
     /// The labels that the request computes with.
@@ -102,6 +104,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             fills_absent_chunks: plan.operators().iter().any(fills),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
+            required_units: plan.required_units(),
             literals,
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
             needs_all_dates,

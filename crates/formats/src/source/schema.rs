@@ -52,6 +52,21 @@ impl SourceSchema {
         Ok(())
     }
 
+    /// Refuses the request if a variable has other units than `query` requires (journal 983).
+    pub(crate) fn check_units(&self, query: &CatalogQuery) -> Result<()> {
+        for (name, required) in &query.required_units {
+            let Some(attributes) = self.variable_attributes.get(name) else { continue };
+            let units = attributes.get("units").and_then(|units| units.as_str());
+            if units != Some(required) {
+                let found = units.map_or("no units".into(), |units| format!("the units `{units}`"));
+                let problem = format!("has {found}, and the plan was made for `{required}`");
+                let advice = "open this source in Python, and make the plan anew";
+                return Err(InvalidRequest::variable(name, problem, advice).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Each dimension of the variables that `query` needs, with each length that it has among them.
     pub fn queried_dims(&self, query: &CatalogQuery) -> BTreeSet<(String, u64)> {
         let queried = self.dataset.variables.iter().filter(|(name, _)| query.includes(name));

@@ -331,8 +331,10 @@ fn bind_labels(
         return Ok(reduction.with_longest_group(longest));
     }
     let Axis { dim, range, .. } = &axes[only];
-    if graph.source_of(&axes[only]).is_some() {
-        let problem = format!("it gives a label of `{dim}`, which is not in the job's own source");
+    let needs_units =
+        graph.times(&axes[only]).is_some() || graph.duration_units(&axes[only]).is_some();
+    if needs_units && graph.source_of(&axes[only]).is_some() {
+        let problem = format!("the times of `{dim}` were assigned, or come from another operand");
         return refuse(problem, "make this array the first operand, or store it first");
     }
     match graph.labels(&axes[only]).and_then(|labels| NumericLabels::new(labels, range)) {
@@ -389,16 +391,21 @@ fn add_reduction(
     }
     let input_encoding = Encoding { extreme_type: *extreme_type, ..input.encoding.clone() };
     let encoding = OutputArray::of(reduction, &input_encoding).encoding();
+    let gives_label = reduction.spec().result == ResultType::Coordinate;
+    let labels = match graph.source_of(reduced[0]) {
+        Some(_) if gives_label => LabelOrigin::plain(),
+        _ => LabelOrigin::of(graph, reduced[0]),
+    };
     let derivation = Derivation::Reduce {
         input: array.derivation,
         name: array.name(),
         reduction: reduction.clone(),
         dims: reduced.iter().map(|axis| axis.dim.clone()).collect(),
-        labels: LabelOrigin::of(graph, reduced[0]),
+        labels,
         reduces_booleans: input.encoding.is_boolean,
         may_leave_cells_empty: *min_count != MinCount::default()
             || has_empty_group(graph, grouped.as_ref(), *keyed)
-            || reduction.spec().result == ResultType::Coordinate,
+            || gives_label,
     };
     let (kind, chunks) = (NodeKind::Aggregate(Box::new(aggregate)), Rc::clone(&array.chunks));
     Ok((graph.add_node(Node { kind, axes: kept, encoding, chunks })?, graph.derive(derivation)))

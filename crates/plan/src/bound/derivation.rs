@@ -61,18 +61,22 @@ pub enum LabelOrigin {
 }
 
 impl LabelOrigin {
+    /// For labels that are numbers without attributes.
+    pub(super) fn plain() -> Self {
+        Self::Given("{}".into())
+    }
+
     pub(super) fn of(graph: &Graph, axis: &Axis) -> Self {
-        let plain = || Self::Given("{}".into());
         match &axis.labels {
             AxisLabels::Source | AxisLabels::OtherSource(_) => Self::Source,
             AxisLabels::Periods(id) => Self::Periods(graph.periods[*id].stored.units()),
             AxisLabels::Given(id) => Self::Given(graph.given[*id].0.attributes.clone()),
-            AxisLabels::Keys(_) | AxisLabels::Quantiles(_) => plain(),
+            AxisLabels::Keys(_) | AxisLabels::Quantiles(_) => Self::plain(),
             AxisLabels::Taken(id) => {
                 let taken = &graph.takes[*id];
                 let mut from = taken.named_by.iter().chain(taken.from.iter().map(|(from, _)| from));
                 from.find(|from| from.dim == axis.dim)
-                    .map_or_else(plain, |from| Self::of(graph, from))
+                    .map_or_else(Self::plain, |from| Self::of(graph, from))
             }
         }
     }

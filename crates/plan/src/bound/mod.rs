@@ -84,7 +84,7 @@ pub(crate) fn bind<'a>(
 /// The scan of a `source` that the catalog has made of a literal.
 fn of_values(source: String) -> Scan {
     let variables = vec![Literal::VARIABLE.into()];
-    Scan { variables, absent_chunks: AbsentChunks::Error, source: Some(source) }
+    Scan { source: Some(source), ..Scan::new(variables, AbsentChunks::Error) }
 }
 
 /// A rechunk changes no node. Its lengths go with the arrays, to the stages that compute them.

@@ -159,6 +159,15 @@ impl LogicalPlan {
         })
     }
 
+    /// The units that variables must have, by their [qualified names](literal::qualified_name).
+    pub fn required_units(&self) -> Vec<(String, String)> {
+        let each = self.scans().flat_map(|scan| scan.units.iter().map(move |units| (scan, units)));
+        each.map(|(scan, (name, units))| {
+            (literal::qualified_name(scan.source.as_deref(), name), units.clone())
+        })
+        .collect()
+    }
+
     /// The sources that the plan names, beside the job's own.
     pub fn other_sources(&self) -> BTreeSet<&str> {
         self.scans().filter_map(|scan| scan.source.as_deref()).collect()

@@ -85,6 +85,16 @@ pub struct Scan {
     /// The absolute path or the URL of the source, if it is another than the job's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+    /// The `units` that some of the variables must have, because the plan's numbers rest on them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub units: BTreeMap<String, String>,
+}
+
+impl Scan {
+    /// The scan of `variables` in the job's own source, whatever their units.
+    pub(crate) fn new(variables: Vec<String>, absent_chunks: AbsentChunks) -> Self {
+        Self { variables, absent_chunks, source: None, units: BTreeMap::new() }
+    }
 }
 
 /// The labels of one dimension of the source, which must be numbers, as an array of `float64`.

@@ -81,8 +81,10 @@ pub(super) async fn objects(
             extent.iter().filter(|(dim, part)| selection[*dim] != **part).map(|(dim, _)| *dim),
         );
         group.add_quantiles(&mut hierarchy)?;
+        let is_data = |name: &str| group.arrays.iter().any(|(_, array)| array.name == name);
         for (attributes, array) in &group.arrays {
-            hierarchy.add_array(group.name, &array.name, array.metadata(attributes.clone()))?;
+            let attributes = attributes::without_coordinates(attributes, is_data);
+            hierarchy.add_array(group.name, &array.name, array.metadata(attributes))?;
         }
         // xarray treats what the group's `coordinates` attribute names as a coordinate, and not as
         // data.

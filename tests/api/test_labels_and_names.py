@@ -1,0 +1,128 @@
+"""Everyday code whose labels or names the engine holds otherwise than xarray does."""
+
+import datetime
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+TIME = xr.date_range("1999-12-01", "2001-01-31", freq="30D")
+X = xr.DataArray(
+    np.random.default_rng(0).random((TIME.size, 2, 4)),
+    {"time": TIME, "lat": [-10.0, 20], "lon": [0.0, 90, 180, 270]},
+    name="x",
+).assign_coords(area=("lon", [1.0, 2, 3, 4]))
+
+
+@pytest.fixture
+def both(new_both):
+    """`model` has the days of `era` in another calendar."""
+    both = new_both(era=X.to_dataset(), model=(X**2).convert_calendar("noleap").to_dataset())
+    both.run("x, y = era.x, model.x")
+    return both
+
+
+def assert_same_with_coordinates(both, code):
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "np.multiply(np.cos(np.deg2rad(x.lat)), x)",
+        "lib.where(x.lat > 0, x, 0).isel(lat=1)",
+        "lib.where(x.area > 2, x, 0)",
+        "lib.where(x.area > 2, x, 0).mean()",
+    ],
+)
+def test_a_result_may_have_the_name_of_a_coordinate(both, code):
+    assert_same_with_coordinates(both, code)
+    assert eval(code, both.lazy).name == eval(code, both.eager).name
+
+
+def test_a_store_keeps_a_coordinates_name_for_the_coordinate(both, cluster, tmp_path):
+    north = eval("lib.where(x.lat > 0, x, 0)", both.lazy)
+    assert list(north.to_zarr(tmp_path / "north", cluster=cluster.location)) == ["lat_values"]
+    assert "lat" in north.max("lat").to_zarr(tmp_path / "max", cluster=cluster.location).data_vars
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.quantile([0.1, 0.9], 'time').sel(quantile=0.1) - x.quantile(0.5, 'time')",
+        "x.quantile([0.1, 0.9], 'time').sel(quantile=0.1) - x.quantile(0.1, 'time')",
+        "x.quantile([0.1], 'time').isel(quantile=0) - x.quantile([0.5], 'time').isel(quantile=0)",
+        "x.isel(time=0) - x.resample(time='YS').mean().isel(time=0)",
+        "x.isel(time=0) - x.resample(time='MS').mean().isel(time=0)",
+        "x.isel(time=-1) - y.isel(time=-1)",
+        "x.isel(lat=1).max('time') - y.isel(lat=1).max('time')",
+        "lib.corr(x, x.isel(lon=1), 'time')",
+        "era.assign(south=x.isel(lat=0, drop=True)).quantile(0.9, 'lat').south",
+    ],
+)
+def test_a_selected_label_stays_exactly_where_the_operands_agree(both, code):
+    assert_same_with_coordinates(both, code)
+
+
+@pytest.mark.xfail(reason="the result lacks the label", raises=AssertionError)
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.groupby('time.month') > x.groupby('time.month').quantile([0.9]).sel(quantile=0.9)",
+        "x.groupby('time.year').max().sel(year=2000) - y.groupby('time.year').max().sel(year=2000)",
+    ],
+)
+def test_a_selected_level_or_year_of_a_groupby_labels_the_result(both, code):
+    assert set(eval(code, both.lazy).coords) == set(eval(code, both.eager).coords)
+
+
+def test_the_years_of_two_calendars_are_the_same_labels(both):
+    assert_same_with_coordinates(
+        both, "x.groupby('time.year').mean() - y.groupby('time.year').mean()"
+    )
+
+
+@pytest.mark.parametrize(
+    "at",
+    [pd.Timedelta("6h"), np.timedelta64(1, "D"), slice(datetime.timedelta(hours=5), None), "6h"],
+    ids=repr,
+)
+def test_a_lead_time_is_selected_by_a_duration(cluster, at):
+    steps = pd.to_timedelta([0, 6, 12, 24], "h")
+    forecast = xr.DataArray(np.arange(8.0).reshape(4, 2), {"step": steps, "lat": [1, 2]})
+    ours = gridshift.source(forecast).sel(step=at).compute(cluster=cluster.location)
+    xr.testing.assert_equal(ours, forecast.sel(step=at))
+
+
+def test_idxmax_gives_the_labels_that_were_assigned(both):
+    # On one cluster, so that neither may be served from the cached result of another.
+    for labels in ("x.lon", "(x.lon + 180) % 360 - 180", "[5, 3, 1, 7]"):
+        both.assert_same(f"x.assign_coords(lon={labels}).idxmax('lon')")
+    both.assert_same("x.assign_coords(time=np.arange(x.time.size)).idxmin('time')")
+    with pytest.raises(gridshift.RequestRefused, match="times of `time` were assigned"):
+        both.ours("x.assign_coords(time=x.time + np.timedelta64(1, 'h')).idxmax('time')")
+
+
+def test_labels_may_be_assigned_with_their_dimension(both):
+    assert_same_with_coordinates(both, "x.assign_coords(lat=('lat', [1, 2], {'units': 'm'}))")
+    with pytest.raises(gridshift.RequestRefused, match="cannot assign 'lat'"):
+        both.ours("x.assign_coords(lat=('lon', [1, 2]))")
+
+
+@pytest.mark.parametrize(
+    ("array", "reason"),
+    [
+        (X.assign_coords(time=TIME.tz_localize("UTC")), "time zone"),
+        (X.stack(cell=("lat", "lon")), "cell is stacked"),
+        (X.groupby_bins("lon", 2).mean(), "intervals"),
+    ],
+)
+def test_labels_that_only_pandas_has_are_refused(both, array, reason):
+    for use in (gridshift.source, both.lazy["x"].__mul__):
+        with pytest.raises(gridshift.RequestRefused, match=reason):
+            use(array)
