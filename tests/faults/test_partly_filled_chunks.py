@@ -1,9 +1,11 @@
 """An append rewrites a last chunk that is partly filled. A job tells that from a correction."""
 
 import contextlib
+import os
 import re
 import shutil
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -11,8 +13,9 @@ import xarray as xr
 import zarr
 
 import gridshift as python_api
-from support import gridshift, wait_until
+from support import chunk_hashes, gridshift, wait_until
 from support.data.archives import weather, write
+from support.events import log_filter, read_events
 from support.faults import Held, Proxy
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -187,3 +190,37 @@ def test_an_append_during_each_attempt(s3, new_cluster, tmp_path):
     assert 0 < len(days) < 24
     expected = DATA.t2m[:DAYS].max("time")
     np.testing.assert_array_equal(xr.open_zarr(tmp_path / "out").t2m, expected)
+
+
+def test_a_correction_before_a_lost_shard_is_read_again(new_cluster, tmp_path):
+    columns = DATA[["t2m"]].copy(data={"t2m": np.broadcast_to(np.arange(6.0), DATA.t2m.shape)})
+    # The two shards share the middle chunks, so they are one sub-shuffle.
+    source = write(columns.isel(time=slice(DAYS)), tmp_path / "in", {"time": 73, "lon": 2})
+    logged = ",".join(map(log_filter, ("leader_started", "recent_inputs_checked")))
+    env = {"GRIDSHIFT_TUNING": "member_input_bytes=1KiB", "GRIDSHIFT_LOG": logged}
+    cluster, go = new_cluster(2, "--settle-time=1h", env=env), tmp_path / "go"
+
+    def once_allowed(values, axis):
+        (tmp_path / f"{os.getppid()} has {values.min():.0f}").touch()
+        while not go.exists():
+            time.sleep(0.01)
+        return values.max(axis)
+
+    held = python_api.function(once_allowed, memory="192MiB", dtype="f8")
+    year = python_api.source(source).t2m.sel(time="2022").resample(time="YS")
+    job = year.reduce(held).chunk(lon=3).submit(tmp_path / "out", cluster=cluster.location)
+    wait_until(lambda: cluster.events("recent_inputs_checked"), "the leader's second look")
+    owner, _, first = wait_until(lambda: [*tmp_path.glob("* has *")], "a call")[0].name.split()
+    member = cluster.nodes[bool(read_events(cluster.home / "node-0.log", "leader_started"))]
+    lost, kept = (0, 5) if (int(owner) == member.pid) == (first == "0") else (5, 0)
+    columns.isel(time=slice(DAYS, None)).to_zarr(source, append_dim="time", consolidated=False)
+    zarr.open_array(source / "t2m")[400, 0, kept] = 1000
+    zarr.open_array(source / "t2m")[DAYS - 1, 0, lost] = 1000
+    member.kill()
+    go.touch()
+
+    if error := cluster.wait(job.id, status=None)["error"]:
+        assert "changed" in error
+        assert not chunk_hashes(tmp_path / "out")
+    else:
+        assert job.result().t2m[0, 0].values.tolist() == [1000, 1, 2, 3, 4, 1000]

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
+use futures::{TryFutureExt, future::try_join};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{LongPolls, NodeId, Peer, Priority, Scope};
@@ -29,10 +29,6 @@ use crate::{
     receipts::{Receipt, Unsealed, seal},
     wire::{Report, ReportResponse},
 };
-
-/// How many earlier sub-shuffles have their inputs looked up at once. Each lookup takes a few hundred
-/// kilobytes of the headroom.
-const CONCURRENT_UPSTREAM_CHECKS: usize = 4;
 
 /// One node's term as the leader of an attempt. It feeds reports and ticks to the [`Leader`] state
 /// machine, and carries out its actions.
@@ -281,6 +277,10 @@ impl LeaderDriver {
                 self.shuffle(inputs, actions, &first_look).await?;
             let read_again =
                 Box::pin(inputs.adopt_append(&mut receipts, &mut versions, appended)).await?;
+            if let Some(listed) = first_look.get().filter(|_| !read_again.is_empty()) {
+                // A lost shard's inputs may have been read again since the last look (journal 936).
+                Box::pin(inputs.check_unchanged(&self.attempt, listed)).await?;
+            }
             Ok((self.seal(inputs, receipts, &versions, &read_again).await?, versions))
         };
         match (computing.await, first_look.get()) {
@@ -379,37 +379,10 @@ impl LeaderDriver {
             }
         };
         let unchanged = async {
-            // Between the two looks at the chunks, so that they had this meaning at one time.
-            let checked = try_join(self.check_upstream(inputs), inputs.check_metadata()).await;
-            if let Err(Outcome::Failed(_)) = checked {
-                // A chunk that has changed too is the better thing to name.
-                inputs.check(&versions).await?;
-            }
-            checked?;
-            let appended = inputs.check(&versions).await?;
+            let appended = inputs.check_unchanged(&self.attempt, &versions).await?;
             Ok((inputs.with_contents(versions).await?, appended))
         };
         try_join(unchanged, staged).map_ok(|(seen, receipts)| (receipts, seen.0, seen.1)).await
-    }
-
-    /// Fails if a chunk that an earlier stage read has changed since. This runs between the two looks
-    /// at the attempt's own inputs, so a chunk that both read was in the same version for both.
-    async fn check_upstream(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
-        let (Attempt { task, dest, claim, .. }, host) = (&*self.attempt, self.scope.host());
-        let Some(upstream) = task.upstream.clone() else { return Ok(()) };
-        let plan = &Arc::new(self.scope.blocking(move || upstream.decode()).await);
-        let claim = claim.expect("a job with several stages has a claim");
-        let check = |index: u64| async move {
-            let (plan, location) = (plan.clone(), dest.clone());
-            let make =
-                move || plan.task(plan.physical.sub_shuffle(index), Some((&location, claim)));
-            let earlier = self.scope.blocking(make).await;
-            let dest = host.destination(dest)?;
-            let manifest = dest.manifest(claim, index).await?;
-            inputs.of_other(&earlier)?.check_committed(&manifest.summary()).await
-        };
-        let checks = stream::iter(plan.physical.rechecked_by(&task.sub_shuffle)).map(check);
-        checks.buffered(CONCURRENT_UPSTREAM_CHECKS).try_collect().await
     }
 
     /// Waits for the state machine's next action. Returns `None` when reading has ended, and the

@@ -12,6 +12,7 @@ mod inputs;
 mod outcome;
 mod partly_filled;
 mod recheck;
+mod second_look;
 mod source_check;
 mod state;
 
