@@ -9,6 +9,7 @@ import types
 import zlib
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -260,10 +261,11 @@ def with_global(factor):
         (in_blocks(scaled, factor=2), in_blocks(scaled, factor=3)),
         (in_blocks(scaled, base=1961), in_blocks(scaled, base=1991)),
         (in_blocks(scaled, mask="land_2019.nc"), in_blocks(scaled, mask="sea_2020.nc")),
+        (in_blocks(scaled, by_month=np.ones(12)), in_blocks(scaled, by_month=np.ones(12) / 2)),
         (with_global(0.5), with_global(0.6)),
         (with_helper(lambda block: block * 2), with_helper(lambda block: block * 3)),
     ],
-    ids=["argument", "base year", "file", "global", "helper"],
+    ids=["argument", "base year", "file", "months", "global", "helper"],
 )
 def test_a_function_with_another_argument_adds_no_period(add, first, second):
     add(first, "2019")
@@ -284,7 +286,20 @@ def test_a_function_may_be_given_what_belongs_to_its_year(add):
         days = weather(1096).time.sel(time=str(year))
         given = {"year": year, "base": 2019, "since": year - 30.0, "mask": f"land_{year}.nc"}
         given |= {"days": days.size, "first": days[0], "months": days.dt.month[::30]}
+        lengths = days.resample(time="MS").count().values
+        given |= {"period": pd.Period(str(year)), "lengths": lengths}
         add(in_blocks(scaled, weights=random.random(days.size), random=random, **given), str(year))
+
+
+def test_a_value_for_each_year_is_accepted_in_a_table(add, tmp_path):
+    co2 = {2019: 411.7, 2020: 414.2, 2021: 416.4}
+    add(in_blocks(scaled, co2=co2[2019]), "2019")
+    with pytest.raises(gridshift.DestinationInUse, match="table of all periods' values"):
+        add(in_blocks(scaled, co2=co2[2020]), "2020")
+
+    (tmp_path / "out/p_2019.nc").unlink()
+    for year in co2:
+        add(in_blocks(scaled, co2=co2, year=year), str(year))
 
 
 def test_only_the_used_part_of_a_users_module_counts(add, tmp_path, monkeypatch):

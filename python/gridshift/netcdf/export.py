@@ -29,6 +29,10 @@ _ACCESS_ACL = "system.posix_acl_access"
 _PERIOD_FIELD = re.compile(r"\{(year|month|day)\}")
 _COPIES_OF_A_BLOCK = 5
 """A block is held compressed, decoded, joined, transposed, and in the NetCDF library."""
+_VALUE_OF_A_PERIOD = (
+    "\n  A function's value for each period, such as a year's CO2, counts as another way. Give it "
+    "the table of all periods' values instead, and let it choose."
+)
 
 
 class NetCdfExport:
@@ -238,7 +242,8 @@ class NetCdfExport:
             if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:
                 continue
             if theirs.method and not identity.compute_the_same(theirs.method, ours.method):
-                raise self._other_periods("were computed in another way", file)
+                advice = _VALUE_OF_A_PERIOD if identity.has_function(self._plan) else ""
+                raise self._other_periods("were computed in another way", file, advice)
             if theirs.method and (other := sources.other_than_in(theirs.method)):
                 raise self._other_periods(f"come from {escape(other)}, with other values", file)
             if theirs.whole in replaced:
@@ -248,10 +253,10 @@ class NetCdfExport:
                     "  Remove all its files. To keep those periods, remove only those to replace."
                 )
 
-    def _other_periods(self, problem: str, file: Path) -> DestinationInUse:
+    def _other_periods(self, problem: str, file: Path, advice: str = "") -> DestinationInUse:
         return DestinationInUse(
             f"{self._path} has periods that {problem}, such as {file.name}\n  Choose another name, "
-            "or remove those. To mix them all the same, name each file in full."
+            f"or remove those. To mix them all the same, name each file in full.{advice}"
         )
 
     @contextlib.contextmanager

@@ -126,6 +126,10 @@ def _part_of_year(
     return months, dates[0].day, min(dates[-1].day, 28)
 
 
+def has_function(plan: str) -> bool:
+    return any(own["op"] == "function" for own in json.loads(plan)["operators"])
+
+
 def has_own_baseline(plan: str, time: Hashable) -> bool:
     """Whether `plan` takes a statistic of all the times that it is run for, as an anomaly may."""
     operators = json.loads(plan)["operators"]

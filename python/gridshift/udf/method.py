@@ -67,7 +67,9 @@ class Method(Fingerprint):
             value = np.asarray(value)[()]
         if len(self.numbers) >= _MAX_NUMBERS:
             return value
-        if isinstance(value, datetime.date | np.datetime64) or _is_cftime(value):
+        if isinstance(value, np.ndarray) and value.shape == (12,) and value.dtype.kind in "iuf":
+            return value.tolist()  # It may hold the lengths of a year's months.
+        if isinstance(value, datetime.date | np.datetime64 | pd.Period) or _is_cftime(value):
             value = str(value)
         if isinstance(value, str) and 0 < len(dates := _DATE.findall(value)) <= _MAX_NUMBERS:
             self.numbers += [int(part or 0) for date in dates for part in date]
