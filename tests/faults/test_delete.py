@@ -205,7 +205,6 @@ def test_a_job_whose_result_has_lost_its_labels_fails_and_resumes(cluster, sourc
     check_fails_without_its_labels(cluster, source, tmp_path / "out", tmp_path / "out/lat/c.0")
 
 
-@pytest.mark.xfail(reason="only a file system is looked at again", raises=AssertionError)
 def test_a_job_in_a_bucket_notices_lost_labels_too(new_cluster, s3, source):
     dest = f"{s3.bucket()}/out"
     check_fails_without_its_labels(

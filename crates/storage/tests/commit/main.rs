@@ -65,3 +65,14 @@ on_every_store! {
 async fn late_blank_never_outlasts_the_release_of_its_document() {
     faults::late_blank_never_outlasts_the_release_of_its_document(&place::Ground::memory()).await;
 }
+
+#[tokio::test]
+async fn a_lost_one_of_very_many_documents_is_named() {
+    protocol::a_lost_one_of_very_many_documents_is_named(&place::Ground::memory()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is too large")]
+async fn a_lost_one_of_a_users_very_many_documents_is_named() {
+    protocol::a_lost_one_of_very_many_documents_is_named(&place::Ground::confined()).await;
+}

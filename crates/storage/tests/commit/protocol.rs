@@ -305,3 +305,17 @@ pub async fn a_stream_that_stops_early_stages_nothing(ground: &Ground) {
     assert_eq!(place.dest.stage_in_parts(claim, 0, 10, file.key, parts).await.unwrap(), None);
     assert_eq!(place.keys().await.len(), before);
 }
+
+pub async fn a_lost_one_of_very_many_documents_is_named(ground: &Ground) {
+    let (place, mut metadata) = (ground.place(), job::metadata(job::REQUEST));
+    // Long keys make the record as large as that of 10,000 documents.
+    let folder = vec!["a".repeat(200); 4].join("/");
+    let keys: Vec<_> = (0..1300).map(|number| format!("{folder}/{number}")).collect();
+    metadata.objects.extend(keys.iter().map(|key| (key.clone(), "labels".into())));
+    let claim = place.dest.claim(job::REQUEST, &metadata, 1, &job::Documents).await.unwrap();
+    let lost = || async { place.dest.lost_metadata(claim).await.map_err(|it| it.to_string()) };
+    assert_eq!(lost().await, Ok(None));
+
+    place.delete(&keys[7]).await;
+    assert_eq!(lost().await, Ok(Some(place.dest.location().join(&keys[7]))));
+}

@@ -110,7 +110,7 @@ impl Finalizer {
     async fn lost_metadata(&self, job: &Job) -> Option<EndReason> {
         let record = job.record();
         let dest = self.destination(&record.user, &record.submission.dest).ok()?;
-        let looking = panics::as_error(dest.lost_metadata(record.claim?.id), || "looking".into());
+        let looking = panics::as_error(dest.lost_metadata(record.claim?), || "looking".into());
         let looked: Result<_, gridshift_storage::Error> = looking.await;
         let lost = looked.ok()??;
         let problem = format!(

@@ -7,14 +7,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout;
 use crate::{
-    Destination, Error, Location, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
-    ResultMetadata,
+    Claim, Destination, Error, Location, ManifestLimits, MetadataFormat, Problem, ProblemKind,
+    Result, ResultMetadata,
     commit::client::{CONCURRENT_COMMIT_REQUESTS, each},
 };
 
 /// The most that is read of a record or a document whose length no plan limits.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
-/// The largest record of contents that a coordinator reads as a job ends. It lists 10,000 objects.
+/// What a coordinator reads of a user's record of contents, besides its labels. It lists 10,000 objects.
 const MAX_RECHECKED_BYTES: u64 = 1 << 20;
 
 /// A document in a user's DEST may grow to this many times its written length, because libraries
@@ -107,17 +107,18 @@ impl Destination {
         record.map(|record| self.client.decode(&key, &record)).transpose()
     }
 
-    /// On a file system, a document or a chunk of a coordinate that is gone from the complete result
-    /// of the claim `id`.
-    pub async fn lost_metadata(&self, id: u64) -> Result<Option<Location>> {
-        if !self.client.is_file_system() {
-            return Ok(None);
-        }
-        let _room = self.closing.reserve(MAX_RECHECKED_BYTES).await;
-        let key = layout::contents(id);
-        let Some(record) = self.client.read(&key, MAX_RECHECKED_BYTES).await? else {
-            return Ok(None);
+    /// A document or a chunk of a coordinate that is gone from the complete result of `claim`.
+    pub async fn lost_metadata(&self, claim: Claim) -> Result<Option<Location>> {
+        let Claim { id, limits, .. } = claim;
+        let max_bytes = if self.location().is_confined() {
+            let labels = limits.sub_shuffles.saturating_mul(limits.max_label_bytes + 1);
+            labels.saturating_add(MAX_RECHECKED_BYTES)
+        } else {
+            MAX_RECORD_BYTES
         };
+        let _room = self.closing.reserve(max_bytes).await;
+        let key = layout::contents(id);
+        let Some(record) = self.client.read(&key, max_bytes).await? else { return Ok(None) };
         let contents: RecordedContents = self.client.decode(&key, &record)?;
         let keys: Vec<_> = contents.objects.into_keys().collect();
         let lost = each(&keys, CONCURRENT_COMMIT_REQUESTS, |key| async move {
