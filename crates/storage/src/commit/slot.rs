@@ -178,10 +178,10 @@ impl Destination {
         let (slot, folder) = (committed.slot, committed.slot.staging());
         if self.must_finish_publishing(committed) {
             let (mut surplus, _) = self.list_staging(slot, &committed.manifest).await?;
-            if surplus.remove(&slot.intent()).is_some() {
-                for file in &committed.manifest.files {
-                    surplus.remove(&layout::staged(&folder, file));
-                }
+            let names = committed.manifest.files.iter().map(|file| layout::staged(&folder, file));
+            let still_staged = names.filter_map(|name| surplus.remove(&name)).count();
+            // An intent without those files is a late one, which no publisher will remove.
+            if still_staged > 0 && surplus.remove(&slot.intent()).is_some() {
                 return self.client.remove(&folder, surplus.into_keys().collect()).await;
             }
         }
