@@ -43,7 +43,10 @@ def what_a_user_gets(dest: Path):
     slots = dest.glob("__gridshift/*/slots/*")
     manifests = [json.loads(slot.read_text())["record"] for slot in slots]
     assert manifests
-    elements = {it["sub_shuffle"]: it["versions"].pop("partly_filled") for it in manifests}
+    elements = {
+        it["sub_shuffle"]: (it["versions"].pop("partly_filled"), it["hashed_with"])
+        for it in manifests
+    }
     fields = ("label", "counts", "valid_by_period", "versions")
     of_input = {it["sub_shuffle"]: [it[field] for field in fields] for it in manifests}
     return tree_hashes(dest, lambda key: key.parts[0] != "__gridshift"), of_input, elements
@@ -57,9 +60,13 @@ def run_and_compare(cluster, source, *request):
         *got, elements = what_a_user_gets(Path(home, "warm"))
         *expected, cold_elements = what_a_user_gets(Path(home, "cold"))
         assert got == expected
-        # A part of a cached result has read no element to hash (journal 720).
-        others = [own for index, own in elements.items() if own != cold_elements[index]]
-        assert others == [None] * len(others)
+        # A part of a cached result has read no element to hash. It has no hash, or that of the
+        # cached results which it names (journal 934).
+        others = {index: own for index, own in elements.items() if own != cold_elements[index]}
+        for index, (hashes, cached_results) in others.items():
+            assert bool(hashes) == bool(cached_results)
+            if hashes:
+                assert hashes["other_versions"] == cold_elements[index][0]["other_versions"]
         assert len(others) <= outcome["sub_shuffles_reused"]
         assert outcome["valid_elements"] == cold["valid_elements"]
         assert cold["input_chunks"] > 0

@@ -116,6 +116,11 @@ impl Location {
             .ok()
     }
 
+    /// Whether this is a link to nothing. A confined location follows no link, so it is never one.
+    pub fn is_broken_link(&self) -> bool {
+        !self.is_confined() && self.as_path().is_some_and(|it| it.is_symlink() && !it.exists())
+    }
+
     /// The path, if this lies on a file system. Opening it by name would follow links, and wait for
     /// pipes. For a user's location, use [`Self::open`] or [`Self::file_metadata`].
     pub fn as_path(&self) -> Option<&Path> {

@@ -4,7 +4,7 @@
 //! should coordinate. A bucket that is closed to all is the job's problem, and no failover would help.
 //! A check at start-up cannot replace this, since each job names its own stores (journal 065).
 
-use std::{io, os::unix::fs::FileExt};
+use std::io::{self, Read};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use gridshift_failure::Failure;
@@ -188,8 +188,8 @@ fn folder_of(source: &Location) -> Location {
 async fn read_start(store: &dyn ObjectStore, key: &Key) -> object_store::Result<()> {
     let (mut body, mut bytes) = match store.get(key).await?.payload {
         GetResultPayload::Stream(body) => (body, 0),
-        GetResultPayload::File(file, _) => {
-            let read = panics::spawn_blocking(move || file.read_at(&mut vec![0; PROBED_BYTES], 0));
+        GetResultPayload::File(mut file, _) => {
+            let read = panics::spawn_blocking(move || file.read(&mut vec![0; PROBED_BYTES]));
             let failed = |error: io::Error| Generic { store: "file system", source: error.into() };
             return read.await?.map(drop).map_err(failed);
         }

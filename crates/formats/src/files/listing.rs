@@ -197,24 +197,16 @@ async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> 
         let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
         for folder in std::mem::take(&mut keys) {
             let names = objects.list(&folder, kind).await?;
-            if names.is_empty() {
-                check_link(objects.address(&folder))?;
+            // A link to a disk that is not mounted would pass for an empty folder.
+            if names.is_empty() && objects.address(&folder).is_broken_link() {
+                let problem = "it is a link to something that is not there";
+                return Err(SourceError::file(objects.address(&folder), problem));
             }
             let matching = names.iter().filter(|name| part.matches_with(name, options));
             keys.extend(matching.map(|name| key_in(&folder, name)));
         }
     }
     Ok(keys)
-}
-
-/// Fails if `folder` is a link to nothing, as to a disk that is not mounted. It would pass for empty.
-/// No link is followed in a user's source.
-fn check_link(folder: Location) -> Result<()> {
-    let path = folder.as_path().filter(|_| !folder.is_confined());
-    if path.is_some_and(|path| path.is_symlink() && !path.exists()) {
-        return Err(SourceError::file(folder, "it is a link to something that is not there"));
-    }
-    Ok(())
 }
 
 /// Expands `{a,b}`, as a shell does. Braces do not nest, and inside `[...]` they are plain characters.
