@@ -6,4 +6,4 @@
 
 **Fix.** If none of the committed files is staged any more, there is nothing to copy, and the sweep removes all. It costs nothing.
 
-**Test.** `test_zombie_changes_no_committed_byte`.
+**Tests.** `test_zombie_changes_no_committed_byte`, `an_intent_that_arrives_after_the_publishing_is_swept`.

@@ -167,6 +167,21 @@ async fn an_owners_sweep_leaves_the_publishing_in_a_bucket_to_the_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_intent_that_arrives_after_the_publishing_is_swept() {
+    let place = Ground::memory().place();
+    let (dest, claim) = (&place.dest, job::claim(&place.dest, 1).await);
+    let manifest = job::prepare(dest, claim, 0, 10).await;
+    let intent = place.keys().await.into_iter().find(|key| key.ends_with("intent")).unwrap();
+    dest.publish(&dest.commit(claim, manifest).await.unwrap()).await.unwrap();
+    let before = place.keys().await;
+
+    place.put(&intent, "").await;
+    dest.sweep_if_settled(claim, 0).await.unwrap();
+
+    assert_eq!(place.keys().await, before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tiny_job_takes_few_round_trips() {
     let (dest, _) = Ground::memory().place().with(Fault::Latency(Duration::from_secs(1)));
     let start = Instant::now();
