@@ -168,6 +168,13 @@ fn a_waiting_job_brings_no_silent_node_back_into_a_gang() {
     assert_eq!(run(&Scenario::draw_with_lasting_fault(21_100_488)).violation, None);
 }
 
+/// An outage of DEST had spent most of a sub-shuffle's retries, and one silent leader spent the rest
+/// (journal 959).
+#[test]
+fn a_silent_leader_fails_no_job_that_has_outlived_an_outage() {
+    assert_eq!(run(&Scenario::draw_with_precomputing(7063)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

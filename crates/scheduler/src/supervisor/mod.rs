@@ -220,6 +220,8 @@ impl<'a> Supervisor<'a> {
     ) {
         let Some(running) = self.state.attempts.get(id) else { return };
         let (job_id, index, leader) = (running.job(), running.index(), running.leader.id);
+        let has_waited_in_vain = matches!(failure, AttemptFailure::GaveUp)
+            && silence::suspects(running).any(|node| node == leader);
         if let Some(job) = self.state.jobs.get_mut(job_id) {
             job.on_leader_failed(index, leader);
         }
@@ -231,7 +233,12 @@ impl<'a> Supervisor<'a> {
         }
         self.count_silence(job_id);
         remedy(self, id);
-        self.charge(job_id, index, failure, error);
+        // Silence counts once: against the job's deadline, and not against its retries too.
+        if has_waited_in_vain {
+            self.report(job_id, index, error);
+        } else {
+            self.charge(job_id, index, failure, error);
+        }
     }
 
     /// Stops the attempt `id`, so that its sub-shuffle starts again on a new gang.
@@ -264,7 +271,7 @@ impl<'a> Supervisor<'a> {
     /// Charges sub-shuffle `index` of the job `id`. If that exhausts its retry budget, the job fails
     /// with `error`.
     fn charge(&mut self, id: JobId, index: u64, failure: AttemptFailure, error: &Failure) {
-        let ClusterState { attempts, jobs, faults, .. } = self.state;
+        let ClusterState { attempts, jobs, .. } = self.state;
         let Some(job) = jobs.active_mut(id) else { return };
         let (sub_shuffle, cause) = (Some(index), failure.cause());
         Event::RetryCharged { job: id.to_string(), sub_shuffle, cause }.emit();
@@ -272,10 +279,17 @@ impl<'a> Supervisor<'a> {
         if job.record().retries.is_exhausted() {
             return jobs.end(id, EndReason::failed(error.clone()), attempts);
         }
+        jobs.save(id);
+        self.report(id, index, error);
+    }
+
+    /// Tells the user of the job `id` that its sub-shuffle `index` has met `error`.
+    fn report(&mut self, id: JobId, index: u64, error: &Failure) {
+        let ClusterState { jobs, faults, .. } = self.state;
+        let Some(job) = jobs.active(id) else { return };
         let label = job.plan().physical.sub_shuffle(index).label;
         let message =
             format!("job {id}, {label}: {}", error.to_string().lines().next().unwrap_or_default());
         faults.add(self.now, Audience::User(job.record().user.clone()), message);
-        jobs.save(id);
     }
 }

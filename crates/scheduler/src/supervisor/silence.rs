@@ -99,7 +99,7 @@ impl Supervisor<'_> {
 }
 
 /// The members of the gang that have had no answer for some time.
-fn suspects(running: &RunningAttempt) -> impl Iterator<Item = NodeId> {
+pub(super) fn suspects(running: &RunningAttempt) -> impl Iterator<Item = NodeId> {
     let is_silent = |node: &NodeId| running.silences.get(node) >= Some(&SUSPECT_SILENCE);
     running.gang.iter().copied().filter(is_silent)
 }
