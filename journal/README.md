@@ -377,6 +377,16 @@ Entries up to 051 use words that have since been replaced: see the
 - [802](802-an-outage-spent-the-crashes.md) An outage spent a job's crashes
 - [803](803-tests-that-were-loosened.md) Tests that were loosened
 - [804](804-the-eighteen-narrowed-promises.md) The eighteen narrowed promises
+- [805](805-labels-that-cannot-be-zero.md) Lost labels that cannot have been 0
+- [806](806-a-lost-folder-of-labels.md) A coordinate that had lost its whole folder
+- [807](807-what-a-killed-netcdf-writer-leaves.md) What a killed writer leaves in a NetCDF file
+- [808](808-more-sound-input-that-was-refused.md) More sound input that the new checks refused
+- [809](809-corrected-units-of-a-coordinate.md) Corrected units of a coordinate
+- [810](810-a-way-through-for-labels-in-doubt.md) A way through for labels in doubt
+- [811](811-records-that-were-never-counted.md) Records that were never counted
+- [812](812-years-that-a-glob-passed-over.md) Years that a glob passed over
+- [813](813-labels-on-a-server-without-ranges.md) Labels on a server without ranges
+- [814](814-what-an-xarray-object-lost-or-regained.md) What an xarray object lost or regained
 - [820](820-reads-lost-with-a-coordinator.md) A job that had read its input said that it had read nothing
 - [821](821-a-taken-back-job-acknowledged.md) A job that had been taken back was acknowledged
 - [822](822-code-loaded-by-eval.md) Code that is loaded by `eval`
@@ -408,3 +418,53 @@ Entries up to 051 use words that have since been replaced: see the
 - [912](912-an-edited-function-under-a-decorator.md) An edited function under a decorator
 - [915](915-a-deleter-that-wakes-without-a-claim.md) A deleter that wakes and finds no claim
 - [916](916-a-page-taken-for-a-claim.md) A server's own page was taken for a claim
+- [920](920-copies-under-a-record.md) Copies under a pending record
+- [921](921-every-chunk-on-the-web.md) Every chunk on the web is compared
+- [922](922-deletes-by-etag-on-s3.md) Deletes by ETag on S3
+- [923](923-a-repeat-or-a-taking-back.md) A repeat or a taking back, and never both
+- [924](924-a-changed-group-in-a-documents-place.md) A changed group in a withheld document's place
+- [925](925-an-answered-error.md) A store's own error ends its request
+- [926](926-a-stopped-coordinators-copies.md) A stopped coordinator's copies
+- [927](927-the-web-in-rounds.md) The web is compared in rounds
+- [928](928-a-hidden-folder-that-closes.md) A hidden folder that closes as it is deleted
+- [930](930-what-a-function-is-given.md) Other arguments under one pattern, and baselines within the year
+- [931](931-two-models-under-one-pattern.md) Two models under one pattern
+- [932](932-settings-found-by-behaviour.md) Settings that only a call shows
+- [933](933-an-append-needs-no-restart.md) Four appends failed a job
+- [934](934-an-append-after-a-derived-part.md) An append after a part was derived from the cache
+- [935](935-dropped-coordinates-in-a-store.md) A store held a coordinate that its function had dropped
+- [936](936-read-again-after-the-last-look.md) A correction that came with an append, after the last look
+- [937](937-a-value-for-each-year.md) A value for each year
+- [938](938-a-late-intent.md) A late intent stayed in a bucket
+- [940](940-no-rule-for-a-computed-quantile.md) No rule for a computed quantile
+- [941](941-coordinates-in-conflict.md) Coordinates about which operands disagree
+- [942](942-floats-beside-a-withheld-array.md) Floats beside a withheld array
+- [943](943-parts-of-a-functions-result.md) Parts of a function's result
+- [944](944-what-the-random-programs-avoided.md) What the random programs avoided
+- [945](945-an-interrupt-in-a-wait.md) An interrupt in a wait
+- [950](950-a-planner-that-times-out.md) A planner that times out
+- [951](951-a-coordinator-that-cannot-read-dest.md) A coordinator that cannot read DEST
+- [952](952-time-lost-on-sick-nodes.md) Time lost on sick nodes
+- [953](953-slow-metadata-in-an-outage.md) Slow metadata in an outage
+- [954](954-a-plan-too-large-to-read.md) A plan that is too large to read
+- [955](955-a-silent-node-brought-back.md) A silent node that was brought back
+- [956](956-planning-on-a-full-small-node.md) Planning on a full small node
+- [957](957-handing-over-for-ever.md) Two nodes that handed over for ever
+- [958](958-a-failed-fence-without-a-plan.md) A failed fence that was not mentioned
+- [959](959-silence-that-counted-twice.md) Silence that counted twice
+- [960](960-the-upgrade-tried.md) The upgrade from 0.5.0, tried
+- [961](961-a-swapped-dest.md) A job staged its files in a stranger's folder
+- [962](962-copies-from-a-denied-array.md) A copy asks whether its source may still be read
+- [963](963-old-results-of-unreliable-times.md) An old result of a source whose times hide changes
+- [970](970-a-later-jobs-result.md) A job gave a later job's result
+- [971](971-opened-after-its-check.md) A result that went between its check and its opening
+- [972](972-units-of-yesterday.md) A lazy array kept the units that its source once had
+- [973](973-a-source-that-loses-a-year.md) A source that loses a year
+- [974](974-links-that-were-harmed.md) Two kinds of link that were harmed
+- [975](975-a-source-that-is-rolled-back.md) A source that is exchanged, and rolled back
+- [976](976-labels-lost-while-a-job-ran.md) A result that lost its labels while its job ran
+- [980](980-a-dimension-that-only-the-engine-has.md) A dimension that only the engine has
+- [981](981-the-longest-group-of-windows.md) The longest group of windows
+- [982](982-days-that-equal-their-percentile.md) Days that equal their percentile
+- [983](983-units-of-a-saved-plan.md) The units of a saved plan
+- [984](984-labels-and-names-of-everyday-code.md) Labels and names of everyday code
