@@ -174,6 +174,18 @@ mod tests {
         assert_eq!([(); 4].map(|()| serve_first(&mut jobs)), [50, 51, 52, 999]);
     }
 
+    /// A successor builds its queue from the open jobs' records, in their order of arrival.
+    #[test]
+    #[should_panic(expected = "it has lost its place")]
+    fn a_job_keeps_its_place_in_a_flood_under_the_next_coordinator() {
+        let mut jobs: Vec<_> = (0..7).map(|id| (id, "flood", 2.0)).collect();
+        jobs.push((7, "other", 2.0));
+        let before = order(&mut FairQueue::new(Queueing::Fair), &jobs);
+        jobs.retain(|job| !before[..3].contains(&job.0));
+        let after = order(&mut FairQueue::new(Queueing::Fair), &jobs);
+        assert_eq!(after[0], before[3], "it has lost its place");
+    }
+
     #[test]
     fn a_short_job_passes_its_own_users_long_ones() {
         let mut jobs: Vec<_> = (0..5).map(|id| (id, "a", 45.0)).collect();
