@@ -364,6 +364,10 @@ Entries up to 051 use words that have since been replaced: see the
 - [762](762-a-small-successor.md) A small successor
 - [763](763-a-planner-on-a-small-node.md) A planner on a small node
 - [764](764-the-store-on-small-nodes.md) The store on small nodes
+- [766](766-an-overwrite-found-by-its-id.md) An overwrite found by its job's id
+- [767](767-a-coordinate-that-is-no-longer-written.md) A coordinate that is no longer written
+- [768](768-references-without-paths.md) References without their paths
+- [769](769-padding-and-two-waits.md) What passes for padding, and two long waits
 - [780](780-an-open-folder-as-dest.md) A result was not private in a folder that nodes could not replace
 - [781](781-clients-in-the-budget.md) Waiting clients passed the memory budget
 - [782](782-a-hit-that-is-denied.md) The local cache served a chunk that its bucket denied

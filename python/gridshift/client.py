@@ -6,13 +6,15 @@ import html
 import re
 from typing import Any, Self
 
+import xarray as xr
+
 from gridshift import backend, engine
 from gridshift.engine.clusters import NamedCluster
 from gridshift.engine.job import DetachedJob, Job
 from gridshift.engine.progress import caption
 from gridshift.engine.status import JobStatus
 from gridshift.engine.units import size
-from gridshift.errors import GridshiftError
+from gridshift.errors import GridshiftError, ResultReplaced
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.result.store import opened_for
@@ -74,9 +76,7 @@ class Client(NamedCluster):
     def job(self, job_id: str) -> Job:
         """The job with this id. Its `result` has the form that `gridshift.open` gives."""
         dest = engine.call("status", self.folder, job_id)["dest"]
-        return DetachedJob(
-            self.folder, job_id, None, lambda job: opened_for(job, dest, lambda: backend.open(dest))
-        )
+        return DetachedJob(self.folder, job_id, None, lambda job: _open_result(job, dest))
 
     def __repr__(self) -> str:
         try:
@@ -86,7 +86,7 @@ class Client(NamedCluster):
         lines = [f"<gridshift.Client {self.folder}: {_capacity(status)}>"]
         lines += [f"status page: {status['page']}"] if status["page"] else []
         for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]:
-            lines.append(f"{job.id}  {job.user}  {_result_name(job)}  {caption(job)}")
+            lines.append(f"{job.id}  {job.user}  {_result_name(job.dest)}  {caption(job)}")
         return escape("\n".join(lines))
 
     def _repr_html_(self) -> str | None:
@@ -95,7 +95,9 @@ class Client(NamedCluster):
         except GridshiftError:
             return None
         rows = [
-            _row("td", _text(job.id), _text(job.user), _text(_result_name(job)), _progress(job))
+            _row(
+                "td", _text(job.id), _text(job.user), _text(_result_name(job.dest)), _progress(job)
+            )
             for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]
         ]
         table = f"<table>{_row('th', 'job', 'user', 'result', 'progress')}{''.join(rows)}</table>"
@@ -124,9 +126,20 @@ def _capacity(status: engine.Report) -> str:
     )
 
 
-def _result_name(job: JobStatus) -> str:
+def _open_result(job: str, dest: str) -> xr.Dataset:
+    """The result that `job` wrote to `dest`, from where an overwrite may have moved it since."""
+    try:
+        result: xr.Dataset = opened_for(job, dest, lambda: backend.open(dest))
+    except ResultReplaced:
+        if _result_name(dest) == dest:
+            raise
+        return _open_result(job, _result_name(dest))
+    return result
+
+
+def _result_name(dest: str) -> str:
     """The name that the user gave, where the job writes under a hidden one first."""
-    return re.sub(r"/\.([^/]+)\.gridshift-new\d*$", r"/\1", job.dest)
+    return re.sub(r"/\.([^/]+)\.gridshift-new\d*$", r"/\1", dest)
 
 
 def _progress(job: JobStatus) -> str:

@@ -15,6 +15,7 @@ from support import chunk_hashes, gridshift
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.data.cf_archive import write_cf_archive
 from support.data.oracle import Request
+from support.data.records import forge
 from support.faults import Held
 
 MEDIAN = Request(reduce=("median",), by="year")
@@ -155,6 +156,17 @@ def test_new_labels_are_noticed_even_if_the_old_ones_were_removed(tmp_path, clus
     zarr.open_array(source / "lat")[0] += 1
 
     assert "has changed in the source" in cluster.run(source, dest, *MEDIAN, status=1)["error"]
+
+
+def test_a_coordinate_that_is_no_longer_written_is_not_said_to_have_changed(tmp_path, cluster):
+    source, dest = write(weather(10), tmp_path / "in", {"time": 5}), tmp_path / "out"
+    cluster.run(source, dest, *MEDIAN)
+    (contents,) = dest.glob("__gridshift/*/contents.json")
+    objects = json.loads(contents.read_text())["record"]["objects"]
+    forge(contents, objects=objects | {"area/c.0": objects["lat/c.0"]})
+
+    assert "only an earlier version" in cluster.run(source, dest, *MEDIAN, status=2)["error"]
+    cluster.run(source, dest, *MEDIAN, "--overwrite")
 
 
 @pytest.mark.parametrize("name", ["__gridshift", "zarr.json"])

@@ -259,6 +259,23 @@ def test_a_job_never_gives_the_result_of_a_later_one(cluster, source, tmp_path):
             later.result()
 
 
+@pytest.mark.parametrize("in_bucket", [False, True], ids=["folder", "bucket"])
+def test_the_result_of_an_overwrite_is_found_by_its_jobs_id(
+    new_cluster, s3, source, tmp_path, monkeypatch, in_bucket
+):
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    cluster, dest = new_cluster(1, env=s3.env), f"{s3.bucket() if in_bucket else tmp_path}/out"
+    with package.Client(cluster.location) as client:
+        first = client.job(cluster.run(source, dest, *OLD, "--overwrite")["id"])
+        assert first.result().t2m.equals(EXPECTED[OLD])
+
+        second = client.job(cluster.run(source, dest, *NEW, "--overwrite")["id"])
+        assert second.result().t2m.equals(EXPECTED[NEW])
+        with pytest.raises(package.ResultReplaced, match="/out was overwritten"):
+            first.result()
+
+
 def test_an_old_result_that_cannot_be_removed_stops_no_overwrite(cluster, source, dest):
     run = ("run", source, dest, f"--cluster={cluster.location}", "--overwrite")
     denied = ("strace", "-f", "-o/dev/null", "--inject=unlinkat:error=EACCES")

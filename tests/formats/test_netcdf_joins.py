@@ -180,6 +180,19 @@ def test_records_that_were_appended_and_never_counted(tmp_path, cluster):
         assert open_zarr(tmp_path / name).sizes["time"] == steps
 
 
+@pytest.mark.xfail(reason="only two rising labels tell records from padding", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("count", "dropped"), [(3, []), (1, ["time"])], ids=["one record", "no coordinate"]
+)
+def test_any_record_that_was_never_counted_is_noticed(tmp_path, cluster, count, dropped):
+    path, data = tmp_path / "in.nc", year(2000).drop_vars(dropped)
+    data.to_netcdf(path, format="NETCDF3_CLASSIC", unlimited_dims=["time"])
+    whole = path.read_bytes()
+    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:])
+    outcome = cluster.run(path, tmp_path / "out", status=None)
+    assert outcome["error"] or outcome["warnings"]
+
+
 def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_path, cluster):
     for number in (2000, 2002):
         path = write_file(year(number), tmp_path / f"in/{number}.nc")

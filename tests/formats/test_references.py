@@ -98,6 +98,20 @@ def test_a_group_of_whole_files_with_an_absent_chunk(tmp_path, cluster, zarr_for
     check(COPY, data, tmp_path / "out")
 
 
+def test_parquet_references_without_their_paths_are_not_absent_chunks(tmp_path, cluster):
+    source = formats.kerchunk_parquet(tmp_path, two_years().isel(time=slice(59))).source
+    file, request = source / "t2m/refs.0.parq", ("--reduce=max", "--absent-chunks=fill")
+    rows = pd.read_parquet(file)
+    for lost in (["path"], ["path", "raw"]):
+        rows.drop(columns=lost).to_parquet(file, index=False)
+        assert (
+            "no column `path`" in cluster.run(source, tmp_path / "out", *request, status=1)["error"]
+        )
+
+    rows[["raw"]].to_parquet(file, index=False)
+    cluster.run(source, tmp_path / "inline", *request)
+
+
 def test_a_coordinate_along_no_dimension_of_the_variable_keeps_its_values(tmp_path, cluster):
     data = weather(20).assign_coords(depth=5.0, depth_bounds=("ends", [2.0, 8.0]))
     data["depth"].attrs["bounds"] = "depth_bounds"

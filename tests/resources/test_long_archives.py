@@ -215,6 +215,18 @@ def test_a_job_whose_plan_is_too_large_for_the_successor_ends(tmp_path, new_clus
     assert end != "committed" or gridshift.open(tmp_path / "out").t2m.values == [1]
 
 
+@pytest.mark.xfail(reason="no job is accepted while one is not loaded", raises=AssertionError)
+def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_path, new_cluster):
+    source, cluster = uneven_source(tmp_path / "in", 4_000_000), new_cluster(1, "--memory=6GiB")
+    with Held(source / "t2m/c/0/0"):
+        job = cluster.submit(source, tmp_path / "out", "--reduce=median")
+        cluster.kill()
+    cluster.add(1, "--memory=40MiB", "--silence=20s")
+    assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
+
+    cluster.submit(synthetic("2019..2019", "2x2"), tmp_path / "small", "--reduce=max")
+
+
 def test_a_box_may_reach_into_the_files_of_another_sub_shuffle(tmp_path, cluster):
     """The inputs' chunks seldom end together, so a box has days that its sub-shuffle leaves out."""
     data = weather(steps=4 * 1461, freq="6h")

@@ -115,7 +115,10 @@ fn reference(row: &Row, last: &mut Option<Arc<Target>>) -> Result<Option<Referen
         (Some(Field::Bytes(raw)), _) => {
             return Ok(Some(Reference::Inline(super::inline(raw.data())?)));
         }
-        (None | Some(Field::Null), None | Some(Field::Null)) => return Ok(None),
+        // Only a file of nothing but inline chunks needs no paths.
+        (Some(Field::Null), None) if field("size").is_none() => return Ok(None),
+        (None | Some(Field::Null), None) => return Err("it has no column `path`".into()),
+        (None | Some(Field::Null), Some(Field::Null)) => return Ok(None),
         (None | Some(Field::Null), Some(Field::Str(url))) => url,
         _ => return Err("its columns have other types".into()),
     };

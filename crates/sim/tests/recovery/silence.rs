@@ -151,6 +151,20 @@ fn a_job_outlives_many_nodes_that_fall_silent_only_once_they_have_its_work() {
     }
 }
 
+/// A known issue: the time that is lost on each of those nodes is given back (journal 952).
+#[test]
+#[should_panic(expected = "the job failed only after")]
+fn a_job_whose_nodes_all_fall_silent_in_turn_fails_within_three_minutes() {
+    let silent =
+        |skip| for_good(FaultTarget::Actor, FaultKind::SilentSource, (FaultPhase::Opening, skip));
+    // Faults are injected only until the last user has begun.
+    let jobs = [3.0, 600.0].map(|start_s| (start_s, Workload { hours: 24, ..p90() }));
+    let faults = (0..12).map(silent).collect();
+    let report = run(&Scenario { nodes: 12, faults, ..Scenario::of_jobs(0, jobs.into()) });
+    let failed_s = report.times_s(&job_error("does not answer"))[0];
+    assert!(failed_s < 183.0, "the job failed only after {failed_s} s");
+}
+
 #[test]
 fn a_job_finds_the_few_nodes_that_its_source_answers() {
     for kind in [FaultKind::SilentSource, FaultKind::SilentChunks] {

@@ -434,11 +434,16 @@ impl Destination {
         let theirs: RecordedContents = self.client.decode(&layout::contents(id), &theirs)?;
         let first = format.with_first_digests().filter(|_| !theirs.has_second_digests);
         let as_first = first.map(|first| ResultContents::of(metadata, first));
-        as_first.as_ref().unwrap_or(ours).difference(&theirs).map_or(Ok(()), |key| {
-            Err(Error::Relabelled {
-                object: self.location().join(&format!("{key:.MAX_KEY_BYTES$}")),
-            })
-        })
+        let ours = as_first.as_ref().unwrap_or(ours);
+        let Some(key) = ours.difference(&theirs) else { return Ok(()) };
+        let shown = format!("{key:.MAX_KEY_BYTES$}");
+        if ours.objects.contains_key(key) {
+            return Err(Error::Relabelled { object: self.location().join(&shown) });
+        }
+        Err(self.occupied(format!(
+            "holds a result with {shown}, which --overwrite would replace: the source has lost \
+             that coordinate, or only an earlier version of Gridshift kept it"
+        )))
     }
 
     /// The generation that `job` already has, or else the first free one.

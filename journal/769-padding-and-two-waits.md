@@ -1,0 +1,15 @@
+# 769: What passes for padding, and two long waits
+
+These are still open, and each has a test that is expected to fail.
+
+**Zeros in a GRIB file.** Writers pad messages to a block's size, and a file may have gaps in time. A message has no count of its neighbours and no fixed length, so one that is all zeros leaves a valid file.
+The test is `test_a_message_that_was_overwritten_by_zeros_is_not_passed_over`.
+
+**Uncounted records.** [811](811-records-that-were-never-counted.md) needs two rising labels. One record may be half written, and without labels nothing tells records from padding.
+A warning for bytes past the count that are not zero has not been tried. The test is `test_any_record_that_was_never_counted_is_noticed`.
+
+**A plan that the coordinator cannot read** keeps all new jobs out ([954](954-a-plan-too-large-to-read.md)). No fix has been tried.
+The test is `test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out`.
+
+**Nodes that all fall silent in turn.** Twelve took 289 s to fail a job. Until the last is silent, this is the job that [952](952-time-lost-on-sick-nodes.md) keeps alive.
+The test is `a_job_whose_nodes_all_fall_silent_in_turn_fails_within_three_minutes`.
