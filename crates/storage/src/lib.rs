@@ -60,6 +60,7 @@ pub use read::{
     download::requests_for,
     list::EntryKind,
     recent::RecentSince,
+    start::read_start,
     version::{PartlyFilled, RecentInputs, Version, VersionDigest},
 };
 pub use remote::{BucketTraffic, ConditionalDeletes, FetchLimits, RequestPermit, StoreTurn};

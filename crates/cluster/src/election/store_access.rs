@@ -4,19 +4,13 @@
 //! should coordinate. A bucket that is closed to all is the job's problem, and no failover would help.
 //! A check at start-up cannot replace this, since each job names its own stores (journal 065).
 
-use std::io::{self, Read};
-
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use gridshift_failure::Failure;
 use gridshift_formats::ACCESS_PROBE_KEY;
 use gridshift_runtime::{Host, NodeId, Peer, Rpc};
-use gridshift_storage::{BOOKKEEPING, Error as StoreError, Location, panics};
+use gridshift_storage::{BOOKKEEPING, Error as StoreError, Location, panics, read_start};
 use gridshift_tuning::Timeouts;
-use object_store::{
-    Error::{Generic, NotFound},
-    GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload,
-    path::Path as Key,
-};
+use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, PutPayload, path::Path as Key};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -84,7 +78,7 @@ impl StoreAccess {
         let read = async {
             let key = Key::parse(name)?;
             match self {
-                Self::Fetch(_) => read_start(&*store, &key).await,
+                Self::Fetch(_) => read_start(&*store, &key, PROBED_BYTES).await,
                 // A file system would walk all the folders below.
                 Self::List(folder) if folder.as_path().is_some() => {
                     store.list_with_delimiter(None).await.map(drop)
@@ -184,24 +178,6 @@ fn folder_of(source: &Location) -> Location {
     source.split_glob().map_or(source.clone(), |glob| glob.0)
 }
 
-/// Asks for no range, which an empty object would not have.
-async fn read_start(store: &dyn ObjectStore, key: &Key) -> object_store::Result<()> {
-    let (mut body, mut bytes) = match store.get(key).await?.payload {
-        GetResultPayload::Stream(body) => (body, 0),
-        GetResultPayload::File(mut file, _) => {
-            let read = panics::spawn_blocking(move || file.read(&mut vec![0; PROBED_BYTES]));
-            let failed = |error: io::Error| Generic { store: "file system", source: error.into() };
-            return read.await?.map(drop).map_err(failed);
-        }
-    };
-    while bytes < PROBED_BYTES
-        && let Some(piece) = body.try_next().await?
-    {
-        bytes += piece.len();
-    }
-    Ok(())
-}
-
 async fn write_and_delete(store: &dyn ObjectStore, random: u64) -> object_store::Result<()> {
     let key = format!("{BOOKKEEPING}/probe-{random:016x}").into();
     store.put(&key, PutPayload::from(vec![0; PROBED_BYTES])).await?;
@@ -264,7 +240,7 @@ mod tests {
         let key = Key::from("chunk");
         store.put(&key, vec![0; 1 << 20].into()).await.unwrap();
         assert!(matches!(
-            timeout(Duration::from_secs(20), read_start(&store, &key)).await,
+            timeout(Duration::from_secs(20), read_start(&store, &key, PROBED_BYTES)).await,
             Ok(Ok(()))
         ));
     }

@@ -430,13 +430,17 @@ fn a_node_that_cannot_work_is_not_given_the_same_sub_shuffle_again() {
 #[test]
 fn two_versions_of_a_chunk_are_never_committed_together() {
     let draw = |seed| {
-        let after = Duration::from_millis(1000 + 100 * seed);
+        // Less than 100 ms may lie between the chunk's read and the leader's last look.
+        let after_ms = if seed < 40 { 100 * seed } else { 20 * (seed - 40) };
+        let after = Duration::from_millis(1000 + after_ms);
         let chunk_fault = Some(ChunkFault::Restored(after, Duration::from_millis(500)));
         let workload = Workload { chunk_fault, grid: (6, 6), ..rechunk() };
         let input_store = InputStore::SaturatedObjects;
         Scenario { seed, input_store, ..scenario(Workload { hours: 200, ..workload }, &[]) }
     };
     let changed = pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("changed"));
-    let sweep = sweep(0..40, draw, &[changed]);
+    let unsealed =
+        pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("was not committed"));
+    let sweep = sweep(0..290, draw, &[changed, unsealed]);
     assert!(sweep.violations.is_empty() && sweep.coverage.values().all(|&runs| runs > 0));
 }

@@ -7,6 +7,7 @@ pub(crate) mod bulk_stat;
 pub(crate) mod download;
 pub(crate) mod list;
 pub(crate) mod recent;
+pub(crate) mod start;
 pub(crate) mod version;
 
 use std::{
