@@ -398,6 +398,8 @@ Entries up to 051 use words that have since been replaced: see the
 - [824](824-a-delete-during-recovery.md) A delete missed a job that was still being recovered
 - [825](825-pages-of-the-program.md) Pages of the program failed a job
 - [830](830-the-promises-checked-a-third-time.md) The promises, checked a third time
+- [831](831-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
+- [832](832-a-place-in-the-queue.md) A place in the queue is lost with its coordinator
 - [840](840-whose-quantile-is-rounded.md) Whose quantile is rounded
 - [841](841-text-beside-numbers.md) Labels of text beside numbers
 - [850](850-slow-chunks-in-an-outage.md) The check for an outage took slow chunks for silent ones
@@ -440,6 +442,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [936](936-read-again-after-the-last-look.md) A correction that came with an append, after the last look
 - [937](937-a-value-for-each-year.md) A value for each year
 - [938](938-a-late-intent.md) A late intent stayed in a bucket
+- [939](939-what-the-fixes-cost.md) What the fixes cost the main job
 - [940](940-no-rule-for-a-computed-quantile.md) No rule for a computed quantile
 - [941](941-coordinates-in-conflict.md) Coordinates about which operands disagree
 - [942](942-floats-beside-a-withheld-array.md) Floats beside a withheld array

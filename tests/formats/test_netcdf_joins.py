@@ -205,6 +205,22 @@ def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_pat
     assert all(words in error for words in ("2001.nc", "below its root group")), error
 
 
+def test_a_group_in_the_file_of_another_variable_may_use_the_name(tmp_path, cluster):
+    write_file(year(2000), tmp_path / "in/t2m.nc")
+    other = write_file(year(2000).rename(t2m="u"), tmp_path / "in/u.nc")
+    year(2000).to_netcdf(other, mode="a", group="raw")
+    cluster.run(tmp_path / "in", tmp_path / "out", "--var=t2m")
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], year(2000)["t2m"])
+
+
+@pytest.mark.xfail(reason="a year on a disk that is gone looks the same", raises=AssertionError)
+def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(tmp_path, cluster):
+    write_file(year(2000), tmp_path / "in/2000/t2m.nc")
+    (tmp_path / "in/notes").symlink_to(tmp_path / "gone.txt")
+    outcome = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=None)
+    assert outcome["state"] == "committed"
+
+
 def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, cluster):
     write_file(year(2000), tmp_path / "in/2000/t2m.nc")
     (tmp_path / "in/2001").symlink_to(tmp_path / "disk")

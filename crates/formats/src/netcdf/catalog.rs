@@ -178,11 +178,17 @@ fn unsuitable(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Opti
 }
 
 /// The refusal of `name`, if it has dates and one of the `files` has it only below its root group.
+/// A file with other variables in its root may use the name for something else.
 fn lost_in_group(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Option<Error> {
     let (file, variable) = (holders[0], holders[0].variables[name].as_ref().ok()?);
     Part { file, variable, skipped: 0 }.date_axes().first()?;
-    let has_it_below =
-        |other: &&NetCdfFile| other.in_groups.contains(name) && !other.variables.contains_key(name);
+    let has_it_below = |other: &&NetCdfFile| {
+        let is_of_another_variable =
+            other.variables.keys().any(|it| !file.variables.contains_key(it));
+        other.in_groups.contains(name)
+            && !other.variables.contains_key(name)
+            && !is_of_another_variable
+    };
     let difference = "the second has it only below its root group, which alone is read";
     Some(conflict(name, file, files.iter().find(has_it_below)?, difference))
 }
