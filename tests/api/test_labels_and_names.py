@@ -81,6 +81,15 @@ def test_a_selected_level_or_year_of_a_groupby_labels_the_result(both, code):
     assert set(eval(code, both.lazy).coords) == set(eval(code, both.eager).coords)
 
 
+@pytest.mark.xfail(reason="only the other variable has the labels", raises=AssertionError)
+def test_points_label_a_variable_that_gets_their_dimension_from_them(new_both):
+    days = xr.date_range("2000", periods=2)
+    variables = {"a": (("time", "lat"), np.eye(2)), "b": ("time", [1.0, 2.0])}
+    both = new_both(ds=xr.Dataset(variables, {"time": days, "lat": [10.0, 20.0]}))
+    points = xr.DataArray([1, 0], dims="lat")
+    assert "lat" in both.lazy["ds"].isel(lat=points, time=points)[["b"]].coords
+
+
 def test_the_years_of_two_calendars_are_the_same_labels(both):
     assert_same_with_coordinates(
         both, "x.groupby('time.year').mean() - y.groupby('time.year').mean()"
