@@ -146,6 +146,21 @@ def test_a_computed_quantile_lies_between_two_sums_that_are_neighbours_in_float3
     both.assert_same("sums >= computed(sums.quantile(0.25, 'time'))")
 
 
+@pytest.mark.xfail(reason="xarray turns the whole array into floats", raises=AssertionError)
+def test_booleans_with_an_empty_period_add_up_as_numbers(new_both):
+    both = new_both(ds=daily(x=np.ones((6, 1))).isel(time=[0, 1, 4, 5]))
+    both.run("flags = ds.x.resample(time='2D').all()")
+    both.assert_same("flags + flags")
+
+
+@pytest.mark.xfail(reason="cftime has no missing date", raises=(ValueError, OverflowError))
+def test_xarray_opens_a_netcdf_file_with_a_missing_date_of_a_model(new_both, cluster, tmp_path):
+    both = new_both(ds=daily(x=np.array([[1.0, np.nan]] * 3)).convert_calendar("noleap"))
+    peaks = both.lazy["ds"].x.idxmax("time").rename("peak")
+    peaks.to_netcdf(tmp_path / "peak.nc", cluster=cluster.location)
+    xr.load_dataset(tmp_path / "peak.nc")
+
+
 def test_labels_of_float32_are_compared_as_float32(new_both):
     ds = daily(x=np.eye(3)).assign_coords(lat=np.float32([0.1, 0.3, 0.7]))
     both = new_both(ds=ds)
