@@ -58,12 +58,15 @@ def test_files_outside_an_earlier_selection_change_nothing(tmp_path, cluster):
     assert least.compute(cluster=cluster.location) == 2011
 
 
+@pytest.mark.parametrize("first", [1, 4])
 @pytest.mark.parametrize("at", [[0, 2], 0, slice(2)])
-def test_positions_in_variables_with_different_labels_count_the_joined_ones(at, tmp_path, cluster):
+def test_positions_in_variables_with_different_labels_count_the_joined_ones(
+    at, first, tmp_path, cluster
+):
     add_year(tmp_path, 2011)
     x, loaded = gridshift.source(tmp_path / "*.nc").x, xr.load_dataarray(tmp_path / "2011.nc")
     ours, theirs = (
-        lib.Dataset({"all": own, "late": own.isel(time=slice(1, None))}).isel(time=at)
+        lib.Dataset({"all": own, "late": own.isel(time=slice(first, None))}).isel(time=at)
         for lib, own in ((gridshift, x), (xr, loaded))
     )
     xr.testing.assert_equal(ours.compute(cluster=cluster.location), theirs)

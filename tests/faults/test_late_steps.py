@@ -63,29 +63,31 @@ def test_a_deleter_that_wakes_removes_nothing_of_the_next_result(
     assert_holds(dest, NEW)
 
 
+@contextlib.contextmanager
+def late_delete(store, url, request: bytes, pool, status=0):
+    """Holds a deleter's `request` until the block ends. A second deleter has finished before it."""
+    with Gate(store, request) as gate:
+        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env(), status=status)
+        gate.wait_for_sender()
+        gridshift("delete", url, env=store.env)
+        yield sleeper
+        gate.deliver()
+        sleeper.result()
+
+
 def test_a_late_tombstone_does_not_replace_the_next_claim(s3, source, pool):
     url = f"{s3.bucket()}/out.zarr"
     gridshift("run", source, url, *OLD, env=s3.env)
-    with Gate(s3, rb"PUT \S*/claim.json") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env(), status=None)
-        gate.wait_for_sender()
-        gridshift("delete", url, env=s3.env)
+    with late_delete(s3, url, rb"PUT \S*/claim.json", pool, status=None):
         gridshift("run", source, url, *NEW, env=s3.env)
-        gate.deliver()
-        sleeper.result()
     assert_holds(s3.path(url), NEW)
 
 
 def test_a_bucket_takes_no_new_result_while_a_delete_is_on_its_way(s3, source, pool):
     url = f"{s3.bucket()}/out.zarr"
     gridshift("run", source, url, *OLD, env=s3.env)
-    with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
-        gate.wait_for_sender()
-        gridshift("delete", url, env=s3.env)
+    with late_delete(s3, url, rb"DELETE \S*/t2m/c/", pool):
         assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
-        gate.deliver()
-        sleeper.result()
     gridshift("run", source, url, *NEW, env=s3.env)
     assert_holds(s3.path(url), NEW)
 
@@ -147,14 +149,10 @@ def test_the_same_command_finishes_a_delete_that_was_killed_on_azure(azure, sour
 
 def test_a_deleter_that_wakes_on_azure_spares_what_a_user_has_written_since(azure, source, pool):
     gridshift("run", source, url := f"{(bucket := azure.bucket())}/out.zarr", *OLD, env=azure.env)
-    with Gate(azure, rb"HEAD \S*/out.zarr/zarr.json") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
-        gate.wait_for_sender()
-        gridshift("delete", url, env=azure.env)
+    with late_delete(azure, url, rb"HEAD \S*/out.zarr/zarr.json", pool) as sleeper:
         for key in (own := ["t2m/zarr.json", "zarr.json"]):
             azure.put(bucket.removeprefix("az://"), f"out.zarr/{key}", b"{}")
-        gate.deliver()
-        assert sleeper.result()["other_files_kept"]
+    assert sleeper.result()["other_files_kept"]
     assert azure.keys(url) == own
 
 
@@ -162,13 +160,8 @@ def write_while_a_delete_is_late(s3, source, pool, edit) -> bool:
     """Whether the root's document stays, if a user writes it again once it has been deleted."""
     gridshift("run", source, url := f"{(bucket := s3.bucket())}/out.zarr", *OLD, env=s3.env)
     own = edit((root := s3.path(url) / "zarr.json").read_bytes())
-    with Gate(s3, rb"DELETE \S*/out.zarr/zarr.json") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
-        gate.wait_for_sender()
-        gridshift("delete", url, env=s3.env)
+    with late_delete(s3, url, rb"DELETE \S*/out.zarr/zarr.json", pool):
         s3.client().put_object(Bucket=bucket[len("s3://") :], Key="out.zarr/zarr.json", Body=own)
-        gate.deliver()
-        sleeper.result()
     return root.read_bytes() == own
 
 
@@ -198,13 +191,8 @@ def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source):
 
 def test_a_late_tombstone_neither_closes_dest_on_azure_nor_harms_it(azure, source, pool, tmp_path):
     gridshift("run", source, url := f"{azure.bucket()}/out.zarr", *OLD, env=azure.env)
-    with Gate(azure, rb"PUT \S*/claim.json") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env(), status=None)
-        gate.wait_for_sender()
-        gridshift("delete", url, env=azure.env)
+    with late_delete(azure, url, rb"PUT \S*/claim.json", pool, status=None):
         gridshift("run", source, url, *NEW, env=azure.env)
-        gate.deliver()
-        sleeper.result()
     assert_holds(azure.download(url, tmp_path / "copy"), NEW)
 
 

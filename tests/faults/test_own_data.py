@@ -144,27 +144,24 @@ def test_no_chunk_that_the_web_shows_by_itself_is_overwritten(cluster, source, d
         assert "reads it" in cluster.run(view, daily, *MEAN, "--overwrite", status=2)["error"]
 
 
-def test_no_array_that_the_web_shows_with_other_dates_is_overwritten(cluster, daily, tmp_path):
-    serve = files_in(links_to_arrays(daily, tmp_path / "shown"))
-
+def with_other_dates(folder) -> WebServer:
     def respond(request):
-        status, headers, body = serve(request)
+        status, headers, body = files_in(folder)(request)
         return status, headers | {"Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}, body
 
-    with WebServer(respond) as web:
+    return WebServer(respond)
+
+
+def test_no_array_that_the_web_shows_with_other_dates_is_overwritten(cluster, daily, tmp_path):
+    with with_other_dates(links_to_arrays(daily, tmp_path / "shown")) as web:
         assert "reads it" in cluster.run(web.origin, daily, *MEAN, "--overwrite", status=2)["error"]
 
 
 def test_a_page_that_the_web_shows_for_any_name_is_no_other_claim(cluster, daily, tmp_path):
-    serve = files_in(links_to_arrays(daily, tmp_path / "shown"))
-    (tmp_path / "shown/__gridshift").mkdir()
-    (tmp_path / "shown/__gridshift/claim.json").write_text("<html>No such page</html>")
-
-    def respond(request):
-        status, headers, body = serve(request)
-        return status, headers | {"Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}, body
-
-    with WebServer(respond) as web:
+    shown = links_to_arrays(daily, tmp_path / "shown")
+    (shown / "__gridshift").mkdir()
+    (shown / "__gridshift/claim.json").write_text("<html>No such page</html>")
+    with with_other_dates(shown) as web:
         assert "reads it" in cluster.run(web.origin, daily, *MEAN, "--overwrite", status=2)["error"]
 
 

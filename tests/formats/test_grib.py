@@ -303,13 +303,16 @@ def test_a_message_that_was_overwritten_by_zeros_is_not_passed_over(tmp_path, cl
     assert cluster.run(path, tmp_path / "out", "--reduce=max", status=None)["error"]
 
 
-def test_a_users_set_may_take_longer_to_index_than_one_subprocess_may_run(tmp_path, new_cluster):
+@pytest.mark.parametrize("age_s", [3, 11])
+def test_a_users_set_may_take_longer_to_index_than_one_subprocess_may_run(
+    tmp_path, new_cluster, age_s
+):
     site, times = MultiUserCluster(new_cluster(1), tmp_path), xr.date_range("2019", periods=200)
     for number, at in enumerate(times.values):
         with open(site.ada / f"{number}.grib", "wb") as file:
             file.write(message(WHOLE + number, **dated(at)))
             file.truncate(3_000_000)  # Each byte of padding is looked at.
-    time.sleep(11)  # A file that changed in the last 10 s is not cached.
+    time.sleep(age_s)  # A file that changed in the last 10 s is not cached.
     site.run("ada", site.ada / "*.grib", site.ada / "out", "--reduce=count")
     assert (open_zarr(site.ada / "out")["t"] == 200).all()
 

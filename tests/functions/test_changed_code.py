@@ -260,9 +260,9 @@ def test_a_module_and_its_functions_share_their_globals(project, case):
     assert project.run(script, {"model.py": model}) == "3.0"
 
 
-@pytest.mark.parametrize("case", INSTALLED_SETTINGS)
+@pytest.mark.parametrize("case", [*INSTALLED_SETTINGS, *HIDDEN_SETTINGS])
 def test_a_setting_of_an_installed_package_reaches_the_nodes(project, case):
-    setting, model = INSTALLED_SETTINGS[case]
+    setting, model = (INSTALLED_SETTINGS | HIDDEN_SETTINGS)[case]
     script = f"import model\n{setting}\ndef f(): return model.scale()"
 
     assert project.run(script, {"site-packages/model.py": model}) == "3.0"
@@ -315,14 +315,6 @@ def f():
     script += "limit = gridshift.function\ngridshift.function = lambda f, **_: limit(f, dtype='f8')"
 
     assert project.run(f"import gridshift{script}", python=SCIENCE) == "280.0"
-
-
-@pytest.mark.parametrize("case", HIDDEN_SETTINGS)
-def test_a_setting_that_is_out_of_sight_reaches_the_nodes(project, case):
-    setting, model = HIDDEN_SETTINGS[case]
-    script = f"import model\n{setting}\ndef f(): return model.scale()"
-
-    assert project.run(script, {"site-packages/model.py": model}) == "3.0"
 
 
 def test_a_setting_in_compiled_code_refuses_the_function(project):

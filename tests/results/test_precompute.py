@@ -11,6 +11,7 @@ import zarr
 
 from support import MAIN_JOB, Opens, chunk_hashes, gridshift, wait_until
 from support.data import archives
+from support.data.oracle import METHODS
 from support.faults import Held
 from support.multi_user import MultiUserCluster
 from support.servers.clouds import WebServer, files_in
@@ -19,11 +20,6 @@ NODE = ("--cache=1GiB", "--threads=1")
 YEARLY = ("--var=t2m", "--by=year")
 IN_2019 = (*YEARLY, "--sel=time=2019..2019")
 P90, P10 = (*IN_2019, "--reduce=quantile:0.9"), (*IN_2019, "--reduce=quantile:0.1")
-METHODS = (
-    *("inverted_cdf", "averaged_inverted_cdf", "closest_observation", "interpolated_inverted_cdf"),
-    *("hazen", "weibull", "linear", "median_unbiased", "normal_unbiased"),
-    *("lower", "higher", "midpoint", "nearest"),
-)
 
 
 class Site:

@@ -272,9 +272,8 @@ def test_no_spelling_of_a_location_gets_around_the_policy(shared):
                 (shared.era, f"{way}/out"),
             ):
                 verdict = channel.submit(w.submission(source, dest))
-                if "/../" in str(
-                    way
-                ):  # Only the client resolves this. A node takes no such message.
+                # Only the client resolves `..`. A node takes no such message.
+                if "/../" in str(way):
                     assert verdict == b""
                     verdict = shared.run("ada", source, dest, status=2)["error"].encode()
                 assert b"may not" in verdict or b"cluster's own" in verdict, (way, verdict)
