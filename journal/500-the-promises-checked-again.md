@@ -1,6 +1,6 @@
 # 500: The promises, checked again
 
-Somebody who had written none of this round's fixes repeated the check of [the promises of 0.5.0](../tests/promises/PROMISES.md), with every node its own process, at ba52b698, 51115c56 and 675af386. The load was 50 to 350, on 32 cores.
+Somebody who had written none of the fixes repeated the check of [the promises of 0.5.0](../tests/promises/PROMISES.md), with every node its own process, at ba52b698, 51115c56 and 675af386. The load was 50 to 350, on 32 cores.
 
 **What ran.** Eight runs of random traffic, of 4 or 5 minutes: four on a file system and four on S3, one of them with 2% of its answers spoiled. They had 2,380 requests and 314 faults, and a reader saw 62,298 chunks.
 Twenty drills: sleepers, deadlines, lasting faults, takeovers, restarts, chores, jobs that read elsewhere, and sharing. The judge caught 13 of 13 planted errors.

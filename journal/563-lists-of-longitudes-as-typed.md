@@ -8,4 +8,4 @@
 
 **The cost.** None.
 
-**The test.** `test_a_list_takes_each_box_of_longitudes_in_any_convention`, `test_a_list_on_an_unusual_grid_is_taken_as_typed`.
+**The test.** `test_a_list_takes_each_box_of_longitudes_in_any_convention`, `test_a_list_on_an_unusual_grid_takes_each_part_once`.

@@ -22,5 +22,5 @@ The store is trusted to finish a delete within 15 s of accepting it, as it was a
 
 **What remains.** GCS, and Azure with a SAS token, stay closed: most of their credentials cannot sign a URL. Their versions could fence a delete, but the emulator of GCS lacks the API through which it would be sent.
 
-**Tests.** `test_the_same_command_finishes_a_delete_that_was_killed_in_a_bucket`. `test_a_new_coordinator_finishes_a_deletion_in_a_bucket` and `test_a_kill_in_a_bucket_leaves_no_mixture` need no `--force` again.
-In `dest_reuse.rs` half the stores let deletes expire, with skewed clocks, and a mutant removes the record too soon.
+**Tests,** until it was undone. What is now `test_the_same_command_finishes_a_delete_that_was_killed_on_s3` passed. `test_a_new_coordinator_finishes_a_deletion_in_a_bucket` and `test_a_kill_in_a_bucket_leaves_no_mixture` needed no `--force`.
+In `dest_reuse.rs` half the stores let deletes expire, with skewed clocks, and a mutant removed the record too soon.

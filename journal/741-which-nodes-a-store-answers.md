@@ -15,5 +15,5 @@ The job's deadline is not started again when a probe passes, since a probe may p
 the probe and fall silent only when they get the work still use up the deadline. The protocol changes.
 
 **Tests.** `a_job_outlives_three_nodes_that_fall_silent_in_turn`; `a_job_finds_the_few_nodes_that_its_source_answers`; `test_coordinator_stores.py`. Expected to fail:
-`a_job_outlives_five_nodes_that_fall_silent_only_once_they_have_its_work`. The cluster then sees just what it sees of a store that answers probes and no job's reads,
+`a_job_outlives_many_nodes_that_fall_silent_only_once_they_have_its_work`. The cluster then sees just what it sees of a store that answers probes and no job's reads,
 which must fail the job in three minutes. A shorter wait for each node would only raise the number.

@@ -12,5 +12,5 @@ Then all changed data of its packages is sent, closures and private attributes t
 
 **Still open.** A hidden setting that changes no sample, or a function that is random, or fails or hangs on the samples. To be sure, every block would have to be computed in the user's process too.
 
-**Tests.** `test_a_setting_that_is_out_of_sight_reaches_the_nodes`, `test_a_setting_in_compiled_code_refuses_the_function` and `test_a_function_whose_numbers_vary_is_not_refused`.
+**Tests.** `test_a_setting_of_an_installed_package_reaches_the_nodes`, `test_a_setting_in_compiled_code_refuses_the_function` and `test_a_function_whose_numbers_vary_is_not_refused`.
 `test_a_hidden_setting_that_counts_only_for_some_blocks_is_noticed` is expected to fail.
