@@ -1,6 +1,6 @@
 # 769: What passes for padding, and two long waits
 
-These are still open, and each has a test that is expected to fail.
+These were left open, each with a test that was expected to fail. [770](770-zeros-in-place-of-a-message.md) and [771](771-records-told-from-padding.md) take up the first two.
 
 **Zeros in a GRIB file.** Writers pad messages to a block's size, and a file may have gaps in time. A message has no count of its neighbours and no fixed length, so one that is all zeros leaves a valid file.
 The test is `test_a_message_that_was_overwritten_by_zeros_is_not_passed_over`.

@@ -112,6 +112,10 @@ def test_a_saved_plan_of_an_index_runs_only_on_its_units(tmp_path, cluster, is_o
     cli("run", source, tmp_path / "kelvin", "--plan", plan, *options)
     assert gridshift.open(tmp_path / "kelvin").su == 365
 
+    store_days(file, 303.0, "kelvin")
+    cli("run", source, tmp_path / "spelled out", "--plan", plan, *options)
+    assert gridshift.open(tmp_path / "spelled out").su == 365
+
     store_days(file, 30.0, "degC")
     refused = cli("run", source, tmp_path / "celsius", "--plan", plan, *options, status=2)
     assert "has the units `degC`, and the plan was made for `K`" in refused["error"]

@@ -296,13 +296,6 @@ def test_a_real_file_on_a_projection_is_refused():
         python_api.source(path)
 
 
-@pytest.mark.xfail(reason="zeros between messages pass for padding", raises=AssertionError)
-def test_a_message_that_was_overwritten_by_zeros_is_not_passed_over(tmp_path, cluster):
-    first, lost, last = (message(WHOLE, dataDate=20200101 + day) for day in range(3))
-    path = write(tmp_path / "in.grib", [first, bytes(len(lost)), last])
-    assert cluster.run(path, tmp_path / "out", "--reduce=max", status=None)["error"]
-
-
 @pytest.mark.parametrize("age_s", [3, 11])
 def test_a_users_set_may_take_longer_to_index_than_one_subprocess_may_run(
     tmp_path, new_cluster, age_s

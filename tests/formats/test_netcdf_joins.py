@@ -3,6 +3,7 @@
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 
 from support.data.archives import weather
 from support.data.netcdf import packed, write_file, write_series
@@ -171,8 +172,10 @@ def test_records_that_were_appended_and_never_counted(tmp_path, cluster):
     assert "never closed" in cluster.run(path, tmp_path / "out", status=1)["error"]
 
     sound = {
-        "one unfinished record": (whole[:4] + (3).to_bytes(4) + whole[8:], 3),
+        "one unfinished record": (whole[:4] + (3).to_bytes(4) + whole[8:-20], 3),
         "padded with zeros": (whole + bytes(len(whole)), 4),
+        "padded with ones": (whole + b"\xff" * len(whole), 4),
+        "padded from memory": (whole + np.random.default_rng(0).bytes(len(whole)), 4),
     }
     for name, (contents, steps) in sound.items():
         path.write_bytes(contents)
@@ -180,17 +183,37 @@ def test_records_that_were_appended_and_never_counted(tmp_path, cluster):
         assert open_zarr(tmp_path / name).sizes["time"] == steps
 
 
-@pytest.mark.xfail(reason="only two rising labels tell records from padding", raises=AssertionError)
 @pytest.mark.parametrize(
-    ("count", "dropped"), [(3, []), (1, ["time"])], ids=["one record", "no coordinate"]
+    ("count", "dropped", "end"),
+    [(3, [], None), (3, ["time"], None), (1, ["time"], None), (1, ["time"], -20)],
+    ids=["one record", "one without a coordinate", "no coordinate", "cut short"],
 )
-def test_any_record_that_was_never_counted_is_noticed(tmp_path, cluster, count, dropped):
+def test_any_record_that_was_never_counted_is_noticed(tmp_path, cluster, count, dropped, end):
     path, data = tmp_path / "in.nc", year(2000).drop_vars(dropped)
     data.to_netcdf(path, format="NETCDF3_CLASSIC", unlimited_dims=["time"])
     whole = path.read_bytes()
-    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:])
-    outcome = cluster.run(path, tmp_path / "out", status=None)
-    assert outcome["error"] or outcome["warnings"]
+    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:end])
+    assert "never closed" in cluster.run(path, tmp_path / "out", status=1)["error"]
+
+
+def with_a_count_of_three(path, data):
+    with write_file(data, path, "NETCDF3_CLASSIC").open("r+b") as file:
+        file.seek(4)
+        file.write((3).to_bytes(4))
+    return path
+
+
+def test_a_record_that_still_holds_fill_values_was_not_finished(tmp_path, cluster):
+    data = weather(4, (40, 40))
+    data["t2m"][3, 20:] = np.nan
+    cluster.run(with_a_count_of_three(tmp_path / "in.nc", data), tmp_path / "out")
+    assert open_zarr(tmp_path / "out").sizes["time"] == 3
+
+
+@pytest.mark.xfail(reason="a padded file is the same", raises=AssertionError)
+def test_an_uncounted_record_of_zeros_without_a_label_is_noticed(tmp_path, cluster):
+    path = with_a_count_of_three(tmp_path / "in.nc", year(2000).drop_vars("time").fillna(0) * 0)
+    assert cluster.run(path, tmp_path / "out", status=None)["error"]
 
 
 def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_path, cluster):
@@ -213,21 +236,44 @@ def test_a_group_in_the_file_of_another_variable_may_use_the_name(tmp_path, clus
     np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], year(2000)["t2m"])
 
 
-@pytest.mark.xfail(reason="a year on a disk that is gone looks the same", raises=AssertionError)
-def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(tmp_path, cluster):
+@pytest.mark.parametrize(
+    "root", [xr.Dataset({"crs": 0}), year(2001).rename(t2m="u")], ids=["scalar", "variable"]
+)
+def test_a_period_in_a_group_is_not_passed_over_whatever_the_root_holds(tmp_path, cluster, root):
+    year(2001).to_netcdf(write_file(root, tmp_path / "in/a.nc", records=False), "a", group="raw")
+    assert "below its root group" in refusal(cluster, tmp_path, year(2000), year(2002))
+
+
+def test_a_group_may_use_the_name_for_an_array_with_other_dimensions(tmp_path, cluster):
+    write_file(year(2000), tmp_path / "in/t2m.nc")
+    year(2000).mean("time").to_netcdf(tmp_path / "in/statistics.nc", group="mean")
+    cluster.run(tmp_path / "in", tmp_path / "out")
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], year(2000)["t2m"])
+
+
+LOOKS_THE_SAME = pytest.mark.xfail(reason="a disk that is gone looks so", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "target", ["../gone.txt", "2000/gone.nc", "1999", pytest.param("../gone", marks=LOOKS_THE_SAME)]
+)
+def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(
+    tmp_path, cluster, target
+):
     write_file(year(2000), tmp_path / "in/2000/t2m.nc")
-    (tmp_path / "in/notes").symlink_to(tmp_path / "gone.txt")
+    (tmp_path / "in/notes").symlink_to(target)
     outcome = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=None)
     assert outcome["state"] == "committed"
 
 
-def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, cluster):
+@pytest.mark.parametrize("disk", ["disk", "era5.2001", "in/.disk"])
+def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, cluster, disk):
     write_file(year(2000), tmp_path / "in/2000/t2m.nc")
-    (tmp_path / "in/2001").symlink_to(tmp_path / "disk")
+    (tmp_path / "in/2001").symlink_to(tmp_path / disk)
     error = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=1)["error"]
     assert "in/2001: it is a link" in error
 
-    (tmp_path / "disk").mkdir()
+    (tmp_path / disk).mkdir()
     cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out")
 
 

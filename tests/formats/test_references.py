@@ -102,7 +102,7 @@ def test_parquet_references_without_their_paths_are_not_absent_chunks(tmp_path, 
     source = formats.kerchunk_parquet(tmp_path, two_years().isel(time=slice(59))).source
     file, request = source / "t2m/refs.0.parq", ("--reduce=max", "--absent-chunks=fill")
     rows = pd.read_parquet(file)
-    for lost in (["path"], ["path", "raw"]):
+    for lost in (["path"], ["path", "raw"], ["path", "size"]):
         rows.drop(columns=lost).to_parquet(file, index=False)
         assert (
             "no column `path`" in cluster.run(source, tmp_path / "out", *request, status=1)["error"]

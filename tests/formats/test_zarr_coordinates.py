@@ -161,6 +161,24 @@ def test_any_other_omitted_label_must_be_stored(tmp_path, cluster, labels):
     assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
+def test_a_store_that_has_lost_its_first_label_equals_one_that_starts_at_zero(tmp_path):
+    """No reader can accept the one and refuse the other (journal 775)."""
+    sound = without_label(tmp_path / "sound", [0, 2, 3, 4])
+    assert tree_hashes(sound) == tree_hashes(without_label(tmp_path / "damaged", [1, 2, 3, 4], 0))
+
+
+@pytest.mark.xfail(reason="a store that has lost a 1 there is the same", raises=AssertionError)
+def test_an_omitted_label_off_an_even_grid_needs_no_option(tmp_path, cluster):
+    source = without_label(tmp_path / "in", [0, 2, 3, 4])
+    assert not cluster.run(source, tmp_path / "out", status=None)["error"]
+
+
+@pytest.mark.xfail(reason="a store that starts at 0 is the same", raises=AssertionError)
+def test_a_lost_label_is_not_filled_with_the_chunks_of_the_data(tmp_path, cluster):
+    source = without_label(tmp_path / "in", [1, 2, 3, 4], 0)
+    assert cluster.run(source, tmp_path / "out", "--absent-chunks=fill", status=None)["error"]
+
+
 @pytest.mark.xfail(reason="a store that has lost a 40 there is the same", raises=AssertionError)
 def test_an_omitted_label_far_from_the_others(tmp_path, cluster):
     source = without_label(tmp_path / "in", [0, 50, 60, 70])

@@ -116,9 +116,11 @@ impl Location {
             .ok()
     }
 
-    /// Whether this is a link to nothing. A confined location follows no link, so it is never one.
-    pub fn is_broken_link(&self) -> bool {
-        !self.is_confined() && self.as_path().is_some_and(|it| it.is_symlink() && !it.exists())
+    /// What this names, if it is a link to nothing. A confined location follows no link, so it is
+    /// never one.
+    pub fn broken_link_target(&self) -> Option<PathBuf> {
+        let path = self.as_path().filter(|path| !self.is_confined() && !path.exists())?;
+        Some(path.parent()?.join(path.read_link().ok()?))
     }
 
     /// The path, if this lies on a file system. Opening it by name would follow links, and wait for

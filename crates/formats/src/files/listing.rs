@@ -2,7 +2,7 @@
 //!
 //! Every key lies under one folder, which is the one that the access policy has checked.
 
-use std::path::Path;
+use std::{ffi::OsStr, path::Path};
 
 use glob::{MatchOptions, Pattern};
 use gridshift_storage::{
@@ -16,6 +16,11 @@ use crate::{Error, Result, SourceError, kerchunk};
 const EXTENSIONS: [(FileFormat, &[&str]); 2] = [
     (FileFormat::NetCdf, &["nc", "nc4", "nc3", "cdf", "netcdf"]),
     (FileFormat::Grib, &["grib", "grib1", "grib2", "grb", "grb1", "grb2"]),
+];
+/// What else lies among the folders of an archive, and is no folder.
+const OTHER_EXTENSIONS: [&str; 16] = [
+    "txt", "md", "rst", "pdf", "html", "log", "csv", "json", "yml", "yaml", "xml", "png", "py",
+    "ipynb", "sh", "idx",
 ];
 /// A glob whose braces expand to more patterns is refused.
 const MAX_ALTERNATIVES: usize = 100_000;
@@ -188,21 +193,44 @@ async fn matches(objects: &ObjectReader, location: &Location, glob: &str) -> Res
     Ok(keys)
 }
 
-/// The keys whose folders and name match these `parts`. As in a shell, no wildcard matches the dot
-/// that starts a name.
-async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> {
+/// As in a shell, no wildcard matches the dot that starts a name.
+fn is_match(part: &Pattern, name: &str) -> bool {
     let options = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
+    part.matches_with(name, options)
+}
+
+/// Whether the broken `link`, which matches the `part` of a glob, can have led to none of its files
+/// but those that the glob finds without it (journal 772).
+fn is_unrelated(link: &Location, target: &Path, part: Option<&Pattern>) -> bool {
+    let Some((link, name)) = link.as_path().zip(target.file_name().and_then(OsStr::to_str)) else {
+        return false;
+    };
+    let is_known =
+        |own: &OsStr| OTHER_EXTENSIONS.iter().any(|known| own.eq_ignore_ascii_case(known));
+    let was_a_file =
+        format_by_extension(name).is_some() || target.extension().is_some_and(is_known);
+    let was_another_name_for_a_match =
+        target.parent() == link.parent() && part.is_some_and(|part| is_match(part, name));
+    was_a_file || was_another_name_for_a_match
+}
+
+/// The keys whose folders and name match these `parts`.
+async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> {
     let mut keys = vec![String::new()];
     for (depth, part) in (1..).zip(parts) {
         let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
         for folder in std::mem::take(&mut keys) {
             let names = objects.list(&folder, kind).await?;
             // A link to a disk that is not mounted would pass for an empty folder.
-            if names.is_empty() && objects.address(&folder).is_broken_link() {
+            let address = objects.address(&folder);
+            if names.is_empty()
+                && let Some(target) = address.broken_link_target()
+                && !is_unrelated(&address, &target, parts[..depth - 1].last())
+            {
                 let problem = "it is a link to something that is not there";
-                return Err(SourceError::file(objects.address(&folder), problem));
+                return Err(SourceError::file(address, problem));
             }
-            let matching = names.iter().filter(|name| part.matches_with(name, options));
+            let matching = names.iter().filter(|name| is_match(part, name));
             keys.extend(matching.map(|name| key_in(&folder, name)));
         }
     }

@@ -16,5 +16,6 @@ mod parameters;
 mod product;
 mod scan;
 mod variable;
+mod zeros;
 
 pub(crate) use self::dataset::open;

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{
     grid::Grid,
     product::{Outline, Product, Timing},
+    zeros::{self, ZeroRun},
 };
 use crate::{
     Error, Result, SourceError,
@@ -28,6 +29,7 @@ const MAX_SECTION_BYTES: u64 = 1 << 20;
 pub(super) struct Contents {
     pub kinds: Vec<Kind>,
     pub fields: Vec<Field>,
+    pub zero_runs: Vec<ZeroRun>,
 }
 
 /// What many fields of a file have in common.
@@ -56,7 +58,7 @@ pub(super) struct Field {
 pub(super) struct GribIndexer;
 
 impl Indexer for GribIndexer {
-    const FORMAT: &str = "GRIB 2";
+    const FORMAT: &str = "GRIB 3";
     type File = (Version, Contents);
 
     async fn index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
@@ -125,11 +127,11 @@ impl From<StorageError> for Fault {
 impl Scan<'_> {
     /// Only zeros may lie between messages. To search for the next one would hide a damaged one.
     async fn all_messages(&mut self) -> Result<()> {
-        let mut at = 0;
+        let (mut at, mut messages) = (0, Vec::new());
         while at < self.file_bytes || self.contents.fields.is_empty() {
             let next = match self.bytes(at, 1).await {
                 Ok([0]) => Ok(at + 1),
-                Ok(_) => self.message(at).await,
+                Ok(_) => self.message(at).await.inspect(|&end| messages.push(at..end)),
                 Err(fault) => Err(fault),
             };
             at = next.map_err(|fault| match fault {
@@ -140,6 +142,7 @@ impl Scan<'_> {
                 }
             })?;
         }
+        self.contents.zero_runs = zeros::long_runs(&messages, self.file_bytes);
         Ok(())
     }
 
@@ -257,7 +260,7 @@ impl Scan<'_> {
                 (Kind { product, grid: Err(problem), outline: Some(outline) }, (0, 0))
             }
         };
-        let Contents { kinds, fields } = &mut self.contents;
+        let Contents { kinds, fields, .. } = &mut self.contents;
         let encoded = postcard::to_stdvec(&kind).expect("a kind is plain data");
         let kind = *self.kinds.entry(encoded).or_insert_with(|| {
             kinds.push(kind);

@@ -13,6 +13,7 @@ use super::{
     parameters::{self, Parameter},
     product::{Outline, Product},
     scan::{Contents, Field, Kind},
+    zeros::Neighbour,
 };
 
 /// A variable whose axes have more combinations is refused. Its fields cannot belong together.
@@ -57,7 +58,7 @@ type Members = Vec<(u32, u32)>;
 /// their names end in their types of level, and if need be of step.
 pub(super) fn group(files: &[File]) -> BTreeMap<String, (Identity, Members)> {
     let (mut numbers, mut members) = (BTreeMap::new(), Vec::<Members>::new());
-    for (file, (_, Contents { kinds, fields })) in (0..).zip(files) {
+    for (file, (_, Contents { kinds, fields, .. })) in (0..).zip(files) {
         let number = |Kind { product, .. }: &Kind| {
             let (level_type, step_type) = (product.level_type.clone(), product.step_type.clone());
             let identity = Identity { parameter: parameters::of(product), level_type, step_type };
@@ -98,7 +99,7 @@ impl Variable {
         members: &Members,
     ) -> Result<Self, String> {
         let parts = |&(file, at): &(u32, u32)| {
-            let (address, Contents { kinds, fields }) = &files[file as usize];
+            let (address, Contents { kinds, fields, .. }) = &files[file as usize];
             let field = &fields[at as usize];
             (address, &kinds[field.kind as usize], field)
         };
@@ -121,6 +122,7 @@ impl Variable {
         if product(axes.iter().map(|axis| axis.len().max(1) as u64)) >= MAX_CELLS {
             return Err("its times, steps, levels and members have too many combinations".into());
         }
+        check_none_is_zeroed(&axes, files, members)?;
         let descends = identity.level_type.starts_with("isobaricIn");
         let number = |member: &(u32, u32)| {
             let (_, kind, field) = parts(member);
@@ -221,6 +223,46 @@ impl Variable {
         self.warnings = repeated.into_iter().take(5).map(warning).collect();
         Ok(())
     }
+}
+
+/// Fails if zeros have taken the place of some of a variable's `members`, whose labels are `axes`.
+fn check_none_is_zeroed(
+    axes: &[Vec<f64>; 4],
+    files: &[File],
+    members: &Members,
+) -> Result<(), String> {
+    let field = |&(file, at): &(u32, u32)| {
+        let Contents { kinds, fields, .. } = &files[file as usize].1;
+        (&kinds[fields[at as usize].kind as usize], &fields[at as usize])
+    };
+    for (file, (address, Contents { kinds, zero_runs, .. })) in (0..).zip(files) {
+        // A file may have lost all its fields of the variable, which those like it then have.
+        let is_in_a_like_file = |member: &&(u32, u32)| {
+            let theirs = &files[member.0 as usize].1.kinds;
+            theirs.iter().any(|kind| kind.product.parameter == kinds[0].product.parameter)
+        };
+        for run in zero_runs {
+            let next = members.partition_point(|member| {
+                (member.0, field(member).1.bytes.start) < (file, run.start)
+            });
+            let beside = &members[next.saturating_sub(1)..members.len().min(next + 1)];
+            let neighbour = |member: &(u32, u32)| Neighbour {
+                labels: labels(field(member).0, field(member).1),
+                is_in_the_same_file: member.0 == file,
+                runs: &files[member.0 as usize].1.zero_runs,
+            };
+            let neighbours: Vec<_> =
+                beside.iter().filter(is_in_a_like_file).map(neighbour).collect();
+            if run.hides_fields(axes, &neighbours) {
+                return Err(format!(
+                    "{address} has zeros in place of a message at byte {}: restore the file, or \
+                     accept the gap by removing them with grib_copy",
+                    run.start
+                ));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A field's member, time in seconds, step in hours, and level.

@@ -116,7 +116,9 @@ fn reference(row: &Row, last: &mut Option<Arc<Target>>) -> Result<Option<Referen
             return Ok(Some(Reference::Inline(super::inline(raw.data())?)));
         }
         // Only a file of nothing but inline chunks needs no paths.
-        (Some(Field::Null), None) if field("size").is_none() => return Ok(None),
+        (Some(Field::Null), None) if field("size").or(field("offset")).is_none() => {
+            return Ok(None);
+        }
         (None | Some(Field::Null), None) => return Err("it has no column `path`".into()),
         (None | Some(Field::Null), Some(Field::Null)) => return Ok(None),
         (None | Some(Field::Null), Some(Field::Str(url))) => url,

@@ -1,6 +1,6 @@
 //! The schema and coordinates of a set of NetCDF files.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use async_trait::async_trait;
 use gridshift_grid::Region;
@@ -178,19 +178,37 @@ fn unsuitable(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Opti
 }
 
 /// The refusal of `name`, if it has dates and one of the `files` has it only below its root group.
-/// A file with other variables in its root may use the name for something else.
+/// A file of a period that the `holders` have may use the name for something else (journal 773).
 fn lost_in_group(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Option<Error> {
     let (file, variable) = (holders[0], holders[0].variables[name].as_ref().ok()?);
     Part { file, variable, skipped: 0 }.date_axes().first()?;
+    let own = (name.to_owned(), variable.dims.len());
     let has_it_below = |other: &&NetCdfFile| {
-        let is_of_another_variable =
-            other.variables.keys().any(|it| !file.variables.contains_key(it));
-        other.in_groups.contains(name)
+        let has_its_period = |holder: &&NetCdfFile| {
+            periods(holder).any(|ours| periods(other).any(|theirs| are_one_period(&ours, &theirs)))
+        };
+        other.in_groups.contains(&own)
             && !other.variables.contains_key(name)
-            && !is_of_another_variable
+            && !holders.iter().any(has_its_period)
     };
     let difference = "the second has it only below its root group, which alone is read";
     Some(conflict(name, file, files.iter().find(has_it_below)?, difference))
+}
+
+/// The first to the last date along each dimension of dates in `file`, in nanoseconds since 1970.
+fn periods(file: &NetCdfFile) -> impl Iterator<Item = RangeInclusive<i128>> {
+    file.coordinates.iter().filter_map(|(name, found)| {
+        let found = found.as_ref().ok().filter(|found| found.coordinate.dims == [name.as_str()])?;
+        let times = found.dates.as_ref()?.as_ref().ok()?;
+        let last = times.count().checked_sub(1)?;
+        Some(times.nanos_since_1970(0)..=times.nanos_since_1970(last))
+    })
+}
+
+/// Whether one holds the middle of the other. Two periods that follow one another may share a date.
+fn are_one_period(ours: &RangeInclusive<i128>, theirs: &RangeInclusive<i128>) -> bool {
+    let middle = |period: &RangeInclusive<i128>| period.start().midpoint(*period.end());
+    ours.contains(&middle(theirs)) || theirs.contains(&middle(ours))
 }
 
 #[async_trait]

@@ -30,8 +30,8 @@ pub(super) struct NetCdfFile {
     pub attributes: Attributes,
     pub variables: BTreeMap<String, Result<Box<FileVariable>, Unreadable>>,
     pub coordinates: BTreeMap<String, Result<Arc<FileCoordinate>, String>>,
-    /// The names of the variables in other groups, which are not read.
-    pub in_groups: BTreeSet<String>,
+    /// The name and the number of dimensions of each variable in other groups, which are not read.
+    pub in_groups: BTreeSet<(String, usize)>,
 }
 
 /// Why a data variable cannot be read.

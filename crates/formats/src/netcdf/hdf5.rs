@@ -60,14 +60,17 @@ pub(super) fn root_group(file: &Hdf5File, datasets: &[Dataset]) -> Result<NcGrou
     Ok(group)
 }
 
-/// The names of the datasets in `groups` and below. A group that cannot be parsed is passed over.
-pub(super) fn names_in(mut groups: Vec<Group>) -> BTreeSet<String> {
+/// The name and the rank of each dataset in `groups` and below. A group that cannot be parsed is
+/// passed over.
+pub(super) fn names_in(mut groups: Vec<Group>) -> BTreeSet<(String, usize)> {
     let mut names = BTreeSet::new();
     for _ in 0..MAX_GROUPS {
         let Some(group) = groups.pop() else { break };
         let (inner, datasets) = group.members().unwrap_or_default();
         groups.extend(inner);
-        names.extend(datasets.iter().map(|dataset| own_name(dataset).into()));
+        names.extend(
+            datasets.iter().map(|dataset| (own_name(dataset).into(), dataset.shape().len())),
+        );
     }
     names
 }

@@ -10,16 +10,16 @@ use gridshift_grid::Dtype;
 use hdf5_reader::{
     ByteOrder, Dataset, Datatype, Hdf5File,
     messages::{HdfMessage, filter_pipeline::FilterDescription, layout::DataLayout},
-    storage::{DynStorage, Storage},
+    storage::DynStorage,
 };
 use netcdf_reader::{
     NcAttribute, NcFormat, NcType, NcVariable,
     classic::{ClassicFile, data::compute_record_stride},
 };
 
-use super::hdf5;
+use super::{hdf5, uncounted::has_uncounted_records};
 use crate::{
-    cf::{decode::bits_of, scalar::StoredNumber},
+    cf::decode::bits_of,
     references::{ChunkIndex, Filter, StoredArray},
 };
 
@@ -34,8 +34,8 @@ pub(super) struct Header {
     pub attributes: Vec<NcAttribute>,
     /// Each variable with its values, or with the reason why they cannot be read.
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
-    /// The names of the variables in the groups below it.
-    pub in_groups: BTreeSet<String>,
+    /// The name and the number of dimensions of each variable in the groups below it.
+    pub in_groups: BTreeSet<(String, usize)>,
 }
 
 /// The values of a variable, or where they lie.
@@ -137,33 +137,6 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
     checked(Header { attributes: group.attributes, variables, in_groups: BTreeSet::new() })
-}
-
-/// The library counts the records in the header only when a file is synced or closed. Some writers pad
-/// a file, so what follows the counted records must have labels that go on rising. One more is no
-/// loss: that is the record which a writer that syncs after each has not finished (journal 811).
-fn has_uncounted_records(
-    file: &dyn Storage,
-    variables: &[NcVariable],
-    record_bytes: u64,
-) -> Option<bool> {
-    let mut records = variables.iter().filter(|variable| variable.is_record_var);
-    let first = records.clone().min_by_key(|variable| variable.data_offset)?;
-    let held = file.len().saturating_sub(first.data_offset).checked_div(record_bytes)?;
-    let Some(last) = first.shape().first()?.checked_sub(1) else { return Some(held > 0) };
-    if held.saturating_sub(last) < 3 {
-        return Some(false);
-    }
-    let labels = records.find(|variable| variable.is_coordinate_variable())?;
-    let dtype = element_type(labels)?;
-    let label = |record: u64| {
-        let at = labels.data_offset.checked_add(record * record_bytes)?;
-        let bytes = file.read_range(at, dtype.bytes()).ok()?;
-        let bits = bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-        (bits != default_fill(dtype)).then(|| StoredNumber::of(dtype, bits).float())
-    };
-    let next = label(last + 1)?;
-    Some(label(last)? < next && next < label(last + 2)?)
 }
 
 fn hdf5(file: DynStorage) -> Result<Header, String> {

@@ -21,6 +21,7 @@ mod index;
 mod join;
 mod meaning;
 mod repeats;
+mod uncounted;
 
 pub(crate) use self::catalog::NetCdfCatalog;
 pub use self::descriptor::NetCdfArray;

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{Dataset, InvalidRequest, Variable};
 
-use crate::{CatalogQuery, Coordinate, Result, cf::decode::has_duration_units};
+use crate::{
+    CatalogQuery, Coordinate, Result,
+    cf::{decode::has_duration_units, units},
+};
 
 /// The attributes of a dataset or of an array.
 pub type Attributes = serde_json::Map<String, serde_json::Value>;
@@ -57,7 +60,7 @@ impl SourceSchema {
         for (name, required) in &query.required_units {
             let Some(attributes) = self.variable_attributes.get(name) else { continue };
             let units = attributes.get("units").and_then(|units| units.as_str());
-            if units != Some(required) {
+            if !units.is_some_and(|units| units::are_same(units, required)) {
                 let found = units.map_or("no units".into(), |units| format!("the units `{units}`"));
                 let problem = format!("has {found}, and the plan was made for `{required}`");
                 let advice = "open this source in Python, and make the plan anew";

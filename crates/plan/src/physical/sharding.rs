@@ -10,7 +10,7 @@
 //!
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/>
 
-use gridshift_grid::index::product;
+use gridshift_grid::index::{gcd, product};
 use gridshift_reduce::OutputArray;
 
 use super::{axis::AxisPlan, tiling::MAX_AUTO_TILE_BYTES};
@@ -164,8 +164,4 @@ impl ShardSide {
     fn shards(&self) -> u64 {
         self.tiles.div_ceil(self.len) * self.slices
     }
-}
-
-fn gcd(a: u64, b: u64) -> u64 {
-    if b == 0 { a } else { gcd(b, a % b) }
 }
