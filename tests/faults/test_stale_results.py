@@ -132,17 +132,18 @@ def test_a_second_edit_through_a_memory_map_on_tmpfs(new_cluster, tmp_path):
             assert mean(cluster, source, tmp_path / f"out{value}") == value
 
 
-def test_a_chunk_that_is_replaced_within_its_last_modified_second(new_cluster, tmp_path):
+@pytest.mark.parametrize("tag", [{}, {"ETag": '"second-size"'}], ids=["no ETag", "as nginx"])
+def test_a_chunk_that_is_replaced_within_its_last_modified_second(new_cluster, tmp_path, tag):
     cluster = new_cluster(1, "--cache=1GiB", "--local-cache=16MiB", "--settle-time=1h")
     source, now = one_value(tmp_path / "in"), formatdate(usegmt=True)
     zarr.consolidate_metadata(source)
 
-    def without_etag(request):
+    def by_time(request):
         status, headers, body = files_in(tmp_path)(request)
         headers.pop("ETag", None)
-        return status, headers | {"Last-Modified": now}, body
+        return status, headers | {"Last-Modified": now} | tag, body
 
-    with WebServer(without_etag) as server:
+    with WebServer(by_time) as server:
         for value in (2, 3):
             chunk_path(source, 0).write_bytes(np.float32(value).tobytes())
             assert mean(cluster, f"{server.origin}/in", tmp_path / f"out{value}") == value

@@ -43,7 +43,7 @@ pub(crate) struct RemoteReader {
     pub limits: Option<FetchLimits>,
     /// The most ranges of one span that are fetched at once.
     pub max_ranges: usize,
-    /// Objects without an `ETag` are recent if they were modified since then.
+    /// Objects on a web server, or without an `ETag`, are recent if they were modified since then.
     pub recent_since: RecentSince,
 }
 
@@ -109,18 +109,20 @@ impl RemoteReader {
     }
 
     /// An object's version: from its `ETag`, or else from its size and modification time. That time
-    /// counts whole seconds, and is 0 if the server sends none.
+    /// counts whole seconds, and is 0 if the server sends none. A web server's `ETag` is no safer than
+    /// that time, since nginx and others make it of the time and the size (journal 788).
     pub fn version_of(&self, object: &ObjectMeta) -> Version {
         let hash = self.recent_since.hash;
-        version_of_tag(object, hash).unwrap_or_else(|| {
-            let version =
-                hash.version(format!("{} {}", object.size, object.last_modified).as_bytes());
-            let end_ns = match object.last_modified.timestamp() {
-                0 => i64::MAX,
-                second => second.saturating_add(1).saturating_mul(1_000_000_000),
-            };
-            if self.recent_since.includes_time(end_ns) { version.recent() } else { version }
-        })
+        let (tagged, second) = (version_of_tag(object, hash), object.last_modified.timestamp());
+        let end_ns = match tagged {
+            Some(version) if self.location.can_list() || second == 0 => return version,
+            None if second == 0 => i64::MAX,
+            _ => second.saturating_add(1).saturating_mul(1_000_000_000),
+        };
+        let version = tagged.unwrap_or_else(|| {
+            hash.version(format!("{} {}", object.size, object.last_modified).as_bytes())
+        });
+        if self.recent_since.includes_time(end_ns) { version.recent() } else { version }
     }
 
     /// Fills `into`, and returns its version. That of a recent object takes in the bytes `hashed`,

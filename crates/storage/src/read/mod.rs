@@ -217,8 +217,8 @@ impl ObjectReader {
         }
     }
 
-    /// The same reader, for which files count as recent `since` then. An object store replaces an
-    /// object and its `ETag` together, so only an object without one can be recent.
+    /// The same reader, for which files count as recent `since` then. A bucket replaces an object and
+    /// its `ETag` together, so there only an object without one can be recent.
     #[must_use]
     pub fn with_recent_files(mut self, since: RecentSince) -> Self {
         match &mut self.backend {

@@ -51,8 +51,8 @@ impl RecentSince {
     pub const NEVER: Self =
         Self { since_ns: i64::MAX, settled_ns: i64::MAX, hash: VersionHash::Sha256 };
 
-    /// Those inputs are recent whose time may hide a change, however old it is: objects without an
-    /// `ETag` if they `are_remote`, and otherwise files on `tmpfs` and `overlayfs`.
+    /// Those inputs are recent whose time may hide a change, however old it is: if they `are_remote`,
+    /// objects on a web server or without an `ETag`, and otherwise files on `tmpfs` and `overlayfs`.
     pub fn of_unreliable_times(are_remote: bool) -> Self {
         Self { since_ns: if are_remote { i64::MIN } else { i64::MAX - 1 }, ..Self::NEVER }
     }

@@ -122,7 +122,9 @@ impl Rules {
         let Some(variant) = self.credentials_for(url).and_then(|own| own.variant.as_ref()) else {
             return;
         };
-        headers.remove(header::LAST_MODIFIED);
+        if !headers.contains_key(header::ETAG) {
+            headers.remove(header::LAST_MODIFIED);
+        }
         let tag = headers.remove(header::ETAG).and_then(|tag| {
             let hash = Sha256::of(&[variant.as_bytes(), tag.as_bytes()].join(&b'\n'));
             format!("\"{hash:032x}\"").parse::<HeaderValue>().ok()
