@@ -99,6 +99,23 @@ def test_a_step_that_two_files_share_at_their_boundary_comes_from_the_earlier(tm
     assert list(open_zarr(tmp_path / "out")["air"][:, 0, 0]) == [1, 2, 3]
 
 
+def test_a_file_of_one_step_does_not_replace_the_first_of_another(tmp_path, cluster):
+    write_series(tmp_path / "in/air_1.nc", [1, 2], times=[0.0, 1.0])
+    write_series(tmp_path / "in/a_mean.nc", [4], times=[2.0])
+    write_series(tmp_path / "in/air_2.nc", [3, 5], times=[2.0, 3.0])
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--var=air", status=2)["error"]
+    assert all(words in error for words in ("a_mean.nc", "air_2.nc", "different values")), error
+
+
+def test_floats_that_follow_booleans_stay_floats(tmp_path, cluster):
+    (tmp_path / "in").mkdir()
+    is_warm, share = (year(2000).t2m > 0), year(2001).t2m.fillna(0) * 0 + 0.5
+    is_warm.drop_attrs(deep=False).to_netcdf(tmp_path / "in/0.nc")
+    share.drop_attrs(deep=False).to_netcdf(tmp_path / "in/1.nc")
+    cluster.run(tmp_path / "in", tmp_path / "out", "--var=t2m")
+    assert (open_zarr(tmp_path / "out")["t2m"][4:] == 0.5).all()
+
+
 def test_units_and_projections_may_be_spelled_differently(tmp_path, cluster):
     spellings = [("degrees_north", "m", 9.1), ("degree_N", "Metres", np.float32(9.1))]
     for number, (lat, height, meridian) in enumerate(spellings):

@@ -104,6 +104,9 @@ impl<'a> Joined<'a> {
             let skipped =
                 instants.last().map_or(0, |&last| bisect(&all, |index| instant(index) <= last));
             if let Some(earlier) = kept.last().filter(|_| skipped > 0) {
+                let earlier_steps = earlier.variable.stored.shape[self.time_axis.unwrap_or(0)];
+                // A model that is restarted may write its last step again, with other values.
+                let is_restart = skipped == 1 && all.end > 1 && earlier_steps > 1;
                 for index in 0..skipped {
                     let place = instants.binary_search(&instant(index)).map_err(|_| {
                         let time = times.label(index);
@@ -111,8 +114,7 @@ impl<'a> Joined<'a> {
                             format!("their times overlap, but only the second has {time}");
                         conflict(self.name, earlier.file, part.file, &difference)
                     })?;
-                    // A model that is restarted may write its last step again, with other values.
-                    if skipped > 1 || all.end == 1 || instants.len() == 1 {
+                    if !is_restart {
                         let number = starts.partition_point(|&start| start <= place) - 1;
                         let step = (place - starts[number]) as u64 + kept[number].skipped;
                         self.add_overlap([(kept[number], step), (part, index)]);
@@ -162,6 +164,8 @@ impl<'a> Joined<'a> {
         if let Some(dtype) = unpacked {
             encoding = Encoding { date_range: encoding.date_range, ..Encoding::plain(dtype) };
             attributes.retain(|key, _| !PACKING_ATTRIBUTES.contains(&key.as_str()));
+            // The first file's booleans are floats now, and xarray would read a gap as True.
+            attributes.retain(|key, value| key != "dtype" || value != "bool");
         }
         let (mut segments, mut start) = (Vec::new(), 0);
         for &Part { file, variable, skipped } in &self.parts {
