@@ -37,6 +37,23 @@ def test_an_earlier_file_does_not_shift_a_selection(name, tmp_path, cluster):
             lazy.compute(cluster=cluster.location)
 
 
+@pytest.mark.parametrize("at", ["2011-01-02", slice("2011-01-02", "2011-01-03")], ids=str)
+def test_a_selection_by_xarray_keeps_its_dates(at, tmp_path, cluster):
+    def store(start, days):
+        dates = xr.date_range(start, periods=days)
+        values = xr.DataArray(dates.day, {"time": dates}, name="x").expand_dims(lat=2)
+        values.to_zarr(tmp_path / "in", mode="w")
+
+    store("2011-01-01", 5)
+    least = gridshift.source(xr.open_zarr(tmp_path / "in").x.sel(time=at)).min()
+    store("2011-01-01", 6)
+    assert least.compute(cluster=cluster.location) == 2
+
+    store("2011-01-02", 6)
+    with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
+        least.compute(cluster=cluster.location)
+
+
 def test_a_saved_plan_is_refused_once_its_positions_mean_other_dates(tmp_path, cluster):
     add_year(tmp_path, 2011)
     SELECTIONS["list"](gridshift.source(tmp_path / "*.nc").x).max().plan().save(tmp_path / "plan")

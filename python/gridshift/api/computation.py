@@ -332,8 +332,10 @@ class Computation(Schema):
         described = (self if self._variables is self._written else pinned)._describe()
         pinned._variables, of_joint = {}, {}
         for name, own in self._variables.items():
-            for dim in (dim for dim in own.form.dims if own.form.shown(dim) in dims):
-                of_joint[dim] = {"digest": described.label_digests[name][dim]}
+            digests = described.label_digests[name]
+            stored = (*own.form.dims, *sorted(own.form.scalars.intersection(digests)))
+            for dim in (dim for dim in stored if own.form.shown(dim) in dims):
+                of_joint[dim] = {"digest": digests[dim]}
                 own = replace(own, node=own.node.then("select", dim=dim, by=of_joint[dim]))
             pinned._variables[name] = own
         for dim, by in of_joint.items():

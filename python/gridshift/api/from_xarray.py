@@ -326,10 +326,14 @@ class _Selection:
         lazy = source[first.stored.name]
         if list(lazy.sizes.items()) != list(self._sizes.items()):
             raise NotFromFiles("its files do not all have the same variables")
+        sliced = []
         for dim, start, is_kept in zip(self._sizes, first.shifts, self._is_kept, strict=True):
             at = slice(start, start + self._array.sizes[dim]) if is_kept else start
             if at != slice(0, self._sizes[dim]):
                 lazy = lazy.isel({dim: at}, drop=dim not in self._array.coords)
+                sliced.append(dim)
+        # The user may have selected by label, and these are positions (journal 789).
+        lazy = lazy._pinned(sliced)
         if lazy.dtype != self._array.dtype:
             raise NotFromFiles(f"its type is not {lazy.dtype}")
         labels = lazy.coords
