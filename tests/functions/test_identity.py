@@ -1,13 +1,17 @@
 """The same function resumes from another Python process, and any other is another request."""
 
 import base64
+import glob
 import hashlib
 import os
 import subprocess
 import sys
 import textwrap
 
+import numpy as np
 import pytest
+
+import gridshift
 
 HELPERS = """
 SCALE = 2
@@ -94,6 +98,32 @@ def test_a_changed_function_is_another_request(change, done, cluster, tmp_path):
     assert old in SCRIPT + HELPERS
 
     assert run(tmp_path, done, cluster, lambda text: text.replace(old, new)) == "another request"
+
+
+@pytest.mark.parametrize("named", ["path", "folder and name", "store"])
+def test_a_function_whose_file_was_corrected_is_another_request(named, cluster, tmp_path):
+    file = tmp_path / "masks.zarr/land.npy"
+    file.parent.mkdir()
+    parts = {
+        "path": [file],
+        "folder and name": [str(tmp_path), "masks.zarr/land.npy"],
+        "store": [file.parent, "*"],
+    }[named]
+
+    def times_mask(values, axis):
+        return values.max(axis) * np.load(*glob.glob(os.path.join(*parts)))
+
+    def run_with(mask: float):
+        np.save(file, mask)
+        masked = gridshift.function(times_mask, memory="100MiB", dtype="float32")
+        t2m = gridshift.source("synth://?years=2019..2019&grid=2x3")["t2m"]
+        job = t2m.reduce(masked, "time").submit(tmp_path / "out", cluster=cluster.location)
+        job.result()
+        return job.status().sub_shuffles_reused
+
+    assert [run_with(1.0), run_with(1.0)] == [0, 1]
+    with pytest.raises(gridshift.DestinationInUse):
+        run_with(0.0)
 
 
 def install(folder, source: str):

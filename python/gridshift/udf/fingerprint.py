@@ -2,7 +2,8 @@
 
 A pickle has file names, line numbers, random ids and the order of sets. This hash has only the
 bytecode and the values that the function refers to. What the nodes import counts by its name, and
-by the files and the versions of its package. If sameness cannot be shown, the hash is random.
+by the files and the versions of its package. A data file that it names counts by its contents.
+If sameness cannot be shown, the hash is random.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ import random
 import sys
 import sysconfig
 from collections.abc import Iterator
-from pathlib import Path
+from pathlib import Path, PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
@@ -26,7 +27,7 @@ import cloudpickle
 import numpy as np
 import xarray as xr
 
-from gridshift.udf import adapters, packages
+from gridshift.udf import adapters, named_files, packages
 
 _CODE_FIELDS = (
     "co_code co_consts co_names co_varnames co_freevars co_cellvars co_argcount "
@@ -68,13 +69,21 @@ class Fingerprint:
         """Each lazily opened variable, and a copy that holds its values."""
         self._known: dict[int, tuple[Any, bytes]] = {}
         self._own_by_name: dict[str, bool] = {}
+        self._texts: set[str] = set()
         self._loaded_bytes = 0
         self._is_certain = True
         self._walked = self._digest((str(sys.version_info[:2]), value))
-        digest = self._digest((self._walked, [*map(self._package, sorted(self.imported))]))
-        self.hex = (digest if self._is_certain else os.urandom(len(digest))).hex()
+        self.hex = self._finish()
+
+    def _finish(self) -> str:
+        """The hash of what was walked, and of what that imports or reads."""
+        files = named_files.hashes(self._texts)
+        digest = self._digest((self._walked, [*map(self._package, sorted(self.imported))], files))
+        return (digest if self._is_certain else os.urandom(len(digest))).hex()
 
     def _digest(self, value: Any) -> bytes:
+        if isinstance(value, str | PurePath):
+            self._texts.add(str(value))
         if value is None or type(value) in (bool, int, float, complex, str, type(...)):
             return hashlib.sha256(ascii(value).encode()).digest()
         if type(value) in (bytes, bytearray):

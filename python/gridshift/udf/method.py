@@ -38,7 +38,9 @@ class Method(Fingerprint):
         self._names: set[str] = set()
         self._modules: dict[str, ModuleType] = {}
         super().__init__(value)
-        self.hex = self._digest((self._walked, self._used_members())).hex()[:DIGITS]
+
+    def _finish(self) -> str:
+        return self._digest((self._walked, self._used_members())).hex()[:DIGITS]
 
     def _used_members(self) -> list[tuple[str, bytes]]:
         """What any code names of the user's modules. Their other functions may be edited."""
