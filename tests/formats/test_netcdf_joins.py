@@ -294,6 +294,14 @@ def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, clu
     cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out")
 
 
+def test_a_glob_does_not_pass_over_a_folder_that_is_named_in_latin_1(tmp_path, cluster):
+    for name, number in {"sommar": 2000, "höst": 2001}.items():
+        write_file(year(number), tmp_path / f"in/{name}/t2m.nc")
+    (tmp_path / "in/höst").rename(tmp_path / "in/h\udcf6st")
+    error = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=2)["error"]
+    assert "is not UTF-8" in error
+
+
 def test_other_projections_are_refused(tmp_path, cluster):
     files = projected(year(2000), 9), projected(year(2001), 15)
     assert "differ in crs" in refusal(cluster, tmp_path, *files)

@@ -220,6 +220,7 @@ async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> 
     for (depth, part) in (1..).zip(parts) {
         let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
         for folder in std::mem::take(&mut keys) {
+            check_is_utf8(&objects.address(&folder))?;
             let names = objects.list(&folder, kind).await?;
             // A link to a disk that is not mounted would pass for an empty folder.
             let address = objects.address(&folder);
@@ -235,6 +236,17 @@ async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> 
         }
     }
     Ok(keys)
+}
+
+/// A listing replaces the bytes of a name that are not UTF-8. No `folder` has the new name, so it
+/// would pass for an empty one (journal 792).
+fn check_is_utf8(folder: &Location) -> Result<()> {
+    let is_replaced = |path: &Path| path.to_string_lossy().contains(char::REPLACEMENT_CHARACTER);
+    if folder.as_path().is_some_and(is_replaced) && folder.file_metadata().is_none() {
+        let problem = format!("the name of {folder} is not UTF-8: rename it, or narrow the glob");
+        return Err(SourceError::file_set(folder, problem));
+    }
+    Ok(())
 }
 
 /// Expands `{a,b}`, as a shell does. Braces do not nest, and inside `[...]` they are plain characters.

@@ -1,0 +1,11 @@
+# 792: A folder that is named in Latin-1
+
+**How it showed.** `in/*/t2m.nc` left out the file in `höst` without a word, since that name was written in Latin-1.
+
+**Cause.** A listing replaces bytes that are not UTF-8. No folder has the new name, and one that is not there counts as empty. A file with such a name already failed when it was opened.
+
+**Fix.** The glob is refused, and names the folder. Locations are text, so it cannot be read.
+
+**Cost.** Such a folder stops a glob even if it holds none of its files.
+
+**Test.** `test_a_glob_does_not_pass_over_a_folder_that_is_named_in_latin_1`.
