@@ -1,5 +1,7 @@
 # 925: A store's own error ends its request
 
+*Continued in [686](686-a-gateways-error.md).*
+
 **How it showed.** A Ctrl-C or a cancel during publishing closed a DEST on S3 in 2 tries of 12, and a store that answered one copy in a hundred with 500 closed every one. A single 503 to a delete did so too.
 
 **Cause.** Every server error but 503 counted as no answer ([920](920-copies-under-a-record.md)). A cancel makes a second publisher, and versitygw answers 500 to a copy whose source goes meanwhile.

@@ -8,6 +8,6 @@
 
 **Cost.** One small read, and one `stat` or HEAD request for each such file.
 
-**Still open.** Of a user's record of contents only 1 MiB is read, besides the labels of sub-shuffles, since the user may have forged it. The plan does not know the true length. The claim could hold it, but that changes four formats.
+**Still open,** until [687](687-the-length-of-the-contents.md). Of a user's record of contents only 1 MiB is read, besides the labels of sub-shuffles, since the user may have forged it. The plan does not know the true length. The claim could hold it, but that changes four formats.
 
-**Tests.** `test_a_job_whose_result_has_lost_its_labels_fails_and_resumes`, `test_a_job_in_a_bucket_notices_lost_labels_too` and `a_lost_one_of_very_many_documents_is_named`. `a_lost_one_of_a_users_very_many_documents_is_named` is expected to fail.
+**Tests.** `test_a_job_whose_result_has_lost_its_labels_fails_and_resumes`, `test_a_job_in_a_bucket_notices_lost_labels_too` and `a_lost_one_of_very_many_documents_is_named`. `a_lost_one_of_a_users_very_many_documents_is_named` was expected to fail.

@@ -14,7 +14,7 @@ import xarray as xr
 
 from support import BINARY, files, gridshift, start, wait_until
 from support.data.archives import weather, write
-from support.faults import Gate, Proxy
+from support.faults import STORES_ERROR, Gate, Proxy, last_reply
 
 OLD, NEW = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
 ONE_YEAR = (*OLD, "--sel=time=2019-01-01..2019-12-31")
@@ -265,10 +265,9 @@ def test_a_killed_node_whose_copies_have_arrived_closes_no_dest(s3, source, resu
 
 
 @contextlib.contextmanager
-def answering_once(s3, request: bytes, status: int, body=b"", missing_bytes=0):
+def answering_once(s3, request: bytes, *reply):
     """The environment of a process whose first such `request` gets this answer."""
-    head = b"HTTP/1.1 %d No\r\nContent-Length: %d\r\nConnection: close\r\n\r\n"
-    replies = [head % (status, len(body) + missing_bytes) + body]
+    replies = [last_reply(*reply)]
 
     def inspect(data: bytes) -> bytes | None:
         with contextlib.suppress(IndexError):
@@ -282,13 +281,14 @@ def answering_once(s3, request: bytes, status: int, body=b"", missing_bytes=0):
 @pytest.mark.parametrize(
     ("reply", "is_marked", "is_closed"),
     [
-        ((503,), False, False),
-        ((500,), True, False),
-        ((200, b"<Error><Code>InternalError</Code></Error>"), True, False),
+        ((503, STORES_ERROR), False, False),
+        ((500, STORES_ERROR), True, False),
+        ((200, STORES_ERROR), True, False),
         ((200, b" ", 100), True, True),
+        ((503,), True, True),
         ((504,), True, True),
     ],
-    ids=["503", "500", "an error after 200", "nothing after 200", "504"],
+    ids=["503", "500", "an error after 200", "nothing after 200", "a gateway's 503", "504"],
 )
 def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(
     s3, source, reply, is_marked, is_closed
@@ -303,9 +303,31 @@ def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(
 @pytest.mark.parametrize(("status", "is_closed"), [(503, False), (500, False), (504, True)])
 def test_only_a_delete_without_the_stores_answer_closes_dest(s3, source, status, is_closed):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    with answering_once(s3, rb"DELETE \S*/t2m/c/", status) as env:
+    with answering_once(s3, rb"DELETE \S*/t2m/c/", status, STORES_ERROR) as env:
         assert ("is closed" in gridshift("delete", url, env=env).stderr) == is_closed
     assert bool(files(s3.path(url))) == is_closed
+
+
+LIKE_THE_STORE = pytest.mark.xfail(reason="nothing tells the two apart", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [(500, b""), (503, b"reset"), pytest.param((500, STORES_ERROR), marks=LIKE_THE_STORE)],
+    ids=["500", "503", "in the store's words"],
+)
+def test_a_delete_that_outlasts_a_gateways_error_spares_the_next_result(s3, source, pool, reply):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    is_closed = STORES_ERROR not in reply
+    with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
+        deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
+        gate.wait_for_sender()
+        gate.lose(*reply)
+        assert ("is closed" in deleting.result().stderr) == is_closed
+        gridshift("run", source, url, *OLD, env=s3.env, status=2 if is_closed else 0)
+        gate.replay()
+    if not is_closed:
+        assert_holds(s3.path(url), OLD)
 
 
 @pytest.mark.parametrize("probe", [rb"DELETE .*if-match", rb"PUT .*if-match"])

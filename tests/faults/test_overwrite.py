@@ -1,5 +1,6 @@
 """`--overwrite` leaves the old result or the new one, and deletes nothing but a result."""
 
+import contextlib
 import itertools
 import os
 import shutil
@@ -170,10 +171,24 @@ def test_a_file_that_is_added_while_the_job_runs_is_not_deleted(cluster, source,
         client = start(*run, stdout=subprocess.DEVNULL)
         wait_until(dest.with_name(".out.zarr.gridshift-new").exists, "the job")
         (dest / "notes.txt").write_text("the only copy")
-    assert client.wait() != 0
+    assert client.wait() == 1
     client.stdin.close()
     assert (dest / "notes.txt").exists()
     assert held_request(dest) == OLD
+
+
+def test_a_file_that_is_added_just_before_the_swap_is_kept_and_reported(cluster, source, dest):
+    hidden = dest.with_name(".out.zarr.gridshift-new")
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as last_look:
+        with Held(chunk_path(source, 10)):
+            running = pool.submit(cluster.run, source, dest, *NEW, "--overwrite")
+            wait_until(hidden.exists, "the job")
+            manifest = last_look.enter_context(Held(next(dest.glob("__gridshift/*/slots/0.0"))))
+        manifest.wait_for_reader()  # The records are read after DEST has been listed.
+        (dest / "notes.txt").write_text("the only copy")
+    assert f"are now in {hidden}:" in running.result()["warnings"][-1]
+    cluster.run(source, dest, "--reduce=mean", "--overwrite", status=2)
+    assert (held_request(dest), (hidden / "notes.txt").exists()) == (NEW, True)
 
 
 def test_a_link_stays_a_link_and_no_source_is_replaced(cluster, source, dest, tmp_path):
@@ -226,6 +241,28 @@ def test_in_a_bucket_nothing_but_a_result_is_deleted(s3, source):
     refused = gridshift("run", source, url, *NEW, "--overwrite", env=s3.env, status=2)
     assert "no Gridshift job wrote" in refused["error"]
     assert held_request(dest) == OLD
+
+
+@pytest.mark.parametrize("store", ["s3", "azure"])
+def test_an_overwrite_spares_what_a_user_has_put_in_the_old_results_place(
+    request, source, tmp_path, store
+):
+    server, own = request.getfixturevalue(store), tmp_path / "own"
+    gridshift("run", source, url := f"{server.bucket()}/out.zarr", *OLD, env=server.env)
+    write(weather(8), own, {"time": 8})
+    with (
+        ThreadPoolExecutor() as pool,
+        Gate(server, rb"PUT \S*/out.zarr/__gridshift/claim", letting=1) as gate,  # The new claim.
+    ):
+        run = ("run", source, url, *NEW, "--overwrite")
+        running = pool.submit(gridshift, *run, env=gate.node_env(), status=1)
+        gate.wait_for_sender()
+        server.upload(own, url)
+        gate.deliver()
+        assert "other data" in running.result()["error"]
+    gridshift("delete", url, env=server.env, status=2)
+    found = server.path(url) if store == "s3" else server.download(url, tmp_path / "copy")
+    assert tree_hashes(found) == tree_hashes(own)
 
 
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):

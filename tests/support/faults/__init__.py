@@ -20,6 +20,8 @@ from pathlib import Path
 from support.watch import wait_until
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
+# The body by which a store's own error differs from a gateway's.
+STORES_ERROR = b"<Error><Code>InternalError</Code></Error>"
 
 
 def exchange(one: Path, other: Path):
@@ -171,6 +173,12 @@ def relay(source: socket.socket, sink: socket.socket, inspect=lambda _: None):
         sink.shutdown(socket.SHUT_WR)
 
 
+def last_reply(status: int, body=b"", missing_bytes=0) -> bytes:
+    """An answer after which a `Proxy` closes the connection."""
+    head = b"HTTP/1.1 %d No\r\nContent-Length: %d\r\nConnection: close\r\n\r\n"
+    return head % (status, len(body) + missing_bytes) + body
+
+
 class Gate(contextlib.AbstractContextManager):
     """A proxy for a store that holds back one kind of request, after letting the first few through.
 
@@ -228,9 +236,9 @@ class Gate(contextlib.AbstractContextManager):
                 statuses.add(int(connection.makefile("rb").readline().split()[1]))
         return statuses
 
-    def lose(self):
-        """Drops the held requests, and holds no further ones."""
-        self._reply = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n"
+    def lose(self, status=503, body=STORES_ERROR):
+        """Answers the held requests in the store's place, and holds no further ones."""
+        self._reply = last_reply(status, body)
         self.deliver()
 
     def __exit__(self, *_):

@@ -58,6 +58,9 @@ pub struct Claim {
     /// from DEST. Zero if it withholds none.
     #[serde(default)]
     pub max_withheld_bytes: u64,
+    /// The largest record of the result's contents that the job will read. Zero in a claim of 0.5.0.
+    #[serde(default)]
+    pub max_contents_bytes: u64,
     /// The inode number of a user's DEST, if it is a folder that has a lasting one. Files are staged
     /// in no other folder, whatever takes its path.
     #[serde(default)]
@@ -102,7 +105,7 @@ pub(super) struct ClaimRecord {
 impl Claim {
     /// Whether both are the same job's right to the same result, if perhaps by different releases.
     pub fn is_same_as(self, other: Self) -> bool {
-        Self { max_withheld_bytes: other.max_withheld_bytes, inode: other.inode, ..self } == other
+        (self.id, self.generation, self.limits) == (other.id, other.generation, other.limits)
     }
 
     /// The key in DEST of the file that the job's plan and manifests call `key`.
@@ -162,14 +165,14 @@ impl Destination {
         if resumed {
             self.check_metadata(id, &contents, metadata, format).await?;
         }
-        let (generation, staged, max_withheld_bytes, _) = try_join!(
+        let (generation, staged, max_withheld_bytes, (_, max_contents_bytes)) = try_join!(
             self.take_generation(id, job, resumed, may_take_over),
             self.stage_first_metadata(id, job, metadata, resumed, format).err_into(),
             self.record_withheld(id, metadata).err_into(),
             self.record_contents(id, &contents).err_into(),
         )?;
-        let claim =
-            Claim { id, generation, limits: metadata.limits, max_withheld_bytes, inode: None };
+        let (limits, inode) = (metadata.limits, None);
+        let claim = Claim { id, generation, limits, max_withheld_bytes, max_contents_bytes, inode };
 
         // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
         // deleted and claimed again then finds nothing to move.
@@ -388,12 +391,13 @@ impl Destination {
         Error::Occupied { dest: self.location().clone(), problem }
     }
 
-    /// Records the result's contents unless an earlier job has, and returns the record that stands.
-    async fn record_contents(&self, id: u64, ours: &ResultContents) -> Result<Bytes> {
+    /// Records the result's contents unless an earlier job has. Returns the record that stands, and
+    /// [`Claim::max_contents_bytes`].
+    async fn record_contents(&self, id: u64, ours: &ResultContents) -> Result<(Bytes, u64)> {
         let record = envelope::encode(ours);
         let max_bytes =
             record.len() as u64 + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
-        self.client.create(&layout::contents(id), record, max_bytes).await
+        Ok((self.client.create(&layout::contents(id), record, max_bytes).await?, max_bytes))
     }
 
     /// Fails unless a job that would write `ours` may add chunks to the result of the claim `id`.
@@ -430,7 +434,7 @@ impl Destination {
         metadata: &ResultMetadata,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
-        let theirs = self.record_contents(id, ours).await?;
+        let (theirs, _) = self.record_contents(id, ours).await?;
         let theirs: RecordedContents = self.client.decode(&layout::contents(id), &theirs)?;
         let first = format.with_first_digests().filter(|_| !theirs.has_second_digests);
         let as_first = first.map(|first| ResultContents::of(metadata, first));

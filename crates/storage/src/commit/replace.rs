@@ -20,6 +20,7 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, IfTaken, each, listing::LISTING_BYTES},
     copies::Publisher,
     delete::DeleteOptions,
+    is_bookkeeping,
     pending::Harmless,
     records::{contents::ExpectedObject, envelope, layout},
 };
@@ -149,6 +150,7 @@ impl Destination {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));
         }
         self.exclude_earlier_claims(harmless).await?;
+        self.give_way_to_other_data(id, files).await?;
         let publisher = Publisher { claim: id, folder: &folder, is_first: true };
         for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
             self.check_claim(id).await?;
@@ -158,5 +160,21 @@ impl Destination {
         // A file that was found in place may be a later result's.
         self.check_claim(id).await?;
         self.client.remove(&layout::pending_records(), Vec::from_iter(kept)).await
+    }
+
+    /// Gives up the new claim `id` if another program has written at a key of `files` while DEST had no
+    /// claim. Publishing would replace that object, and a deletion take it for the result's (journal 688).
+    async fn give_way_to_other_data(&self, id: u64, files: &[(Step, Staged)]) -> Result<()> {
+        let late_uploads = self.pending_keys().await?;
+        let objects = self.objects().await?;
+        let taken: BTreeSet<&str> = objects.iter().map(|(key, _)| key.as_ref()).collect();
+        let mut keys = files.iter().map(|(_, file)| file.key.as_str());
+        let is_foreign = |key: &&str| {
+            taken.contains(key) && !late_uploads.contains(*key) && !is_bookkeeping(key.as_ref())
+        };
+        let Some(key) = keys.find(is_foreign) else { return Ok(()) };
+        self.check_claim(id).await?;
+        self.delete_if_claimed_by(id).await?;
+        Err(self.occupied(format!("has got other data meanwhile ({key})")))
     }
 }

@@ -8,7 +8,7 @@ use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, Htt
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{BucketTraffic, SingleCopy, Unanswered};
+use super::{BucketTraffic, SingleCopy, Unanswered, unanswered::StoresOwnError};
 
 /// The longest random delay after a first "slow down" response. It doubles with each.
 const FIRST_THROTTLE_DELAY: Duration = Duration::from_millis(50);
@@ -40,12 +40,15 @@ impl HttpService for HedgingClient {
                 request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
             let attempt = Unanswered::track_attempt(async {
                 let response = self.inner.execute(request).await?;
-                if !(is_copy && response.status().is_success()) {
+                // S3 sends 200 while it still copies. The body is its answer.
+                let status = response.status();
+                if !(is_copy && status.is_success() || status.is_server_error()) {
                     return Ok(response);
                 }
-                // S3 sends this status while it still copies. The body is its answer.
-                let (parts, body) = response.into_parts();
-                Ok(HttpResponse::from_parts(parts, body.bytes().await?.into()))
+                let (mut parts, body) = response.into_parts();
+                let body = body.bytes().await?;
+                StoresOwnError::mark(&mut parts, &body);
+                Ok(HttpResponse::from_parts(parts, body.into()))
             });
             return if is_copy { SingleCopy::track_attempt(attempt).await } else { attempt.await };
         }

@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
 
-use http::StatusCode;
+use http::{StatusCode, response::Parts};
 use object_store::client::{HttpError, HttpErrorKind, HttpResponse};
 use parking_lot::Mutex;
 
@@ -66,20 +66,41 @@ impl Unanswered {
     }
 }
 
-/// Whether a request can have no further effect. A store's own error ends it, whatever it has done by
-/// then. A gateway's errors, such as 502 and 504, say nothing of the store behind it (journal 925).
-fn is_over(outcome: &Result<HttpResponse, HttpError>) -> bool {
-    let is_the_stores =
-        |response: &HttpResponse| matches!(response.status().as_u16(), 100..=500 | 507);
-    is_refused(outcome) || outcome.as_ref().is_ok_and(is_the_stores)
+/// Marks a server error that the store itself has sent. A gateway's says nothing of the store behind
+/// it, which may go on with the request. Gateways send 500 and 503 as well as 502 and 504 (journal 686).
+#[derive(Clone)]
+pub(super) struct StoresOwnError;
+
+impl StoresOwnError {
+    /// Marks a `response` that has the store's id of the request, or its error document as the `body`.
+    pub fn mark(response: &mut Parts, body: &[u8]) {
+        let id_headers = ["x-amz-request-id", "x-ms-request-id", "x-guploader-uploadid"];
+        let has_id = id_headers.iter().any(|name| response.headers.contains_key(*name));
+        let text = String::from_utf8_lossy(body);
+        let has_document = text.contains("</Code>") && text.trim_end().ends_with("</Error>");
+        if matches!(response.status.as_u16(), 500 | 503 | 507) && (has_id || has_document) {
+            response.extensions.insert(Self);
+        }
+    }
 }
 
-/// Whether the store has certainly not begun a request. "Slow down" is a refusal.
-fn is_refused(outcome: &Result<HttpResponse, HttpError>) -> bool {
-    match outcome.as_ref().map(HttpResponse::status) {
-        Ok(status) => status.is_client_error() || status == StatusCode::SERVICE_UNAVAILABLE,
+/// Whether a request can have no further effect. The store's own answer ends it, whatever it has done
+/// by then (journal 925).
+fn is_over(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    match outcome {
+        Ok(response) if response.status().is_server_error() => {
+            response.extensions().get::<StoresOwnError>().is_some()
+        }
+        Ok(_) => true,
         Err(error) => error.kind() == HttpErrorKind::Connect,
     }
+}
+
+/// Whether a request that is over was never begun. "Slow down" is a refusal.
+fn is_refused(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    let status = outcome.as_ref().map(HttpResponse::status).ok();
+    status
+        .is_none_or(|status| status.is_client_error() || status == StatusCode::SERVICE_UNAVAILABLE)
 }
 
 /// A copy that is sent again only after the store has refused it. So it is carried out at most once.

@@ -72,7 +72,6 @@ async fn a_lost_one_of_very_many_documents_is_named() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is too large")]
 async fn a_lost_one_of_a_users_very_many_documents_is_named() {
     protocol::a_lost_one_of_very_many_documents_is_named(&place::Ground::confined()).await;
 }

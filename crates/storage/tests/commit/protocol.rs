@@ -72,7 +72,7 @@ pub async fn a_resume_reuses_what_is_committed(ground: &Ground) {
     assert_eq!(job::claim(&place.dest, 1).await, first);
     assert_eq!(
         job::claim(&place.dest, 2).await,
-        Claim { id: 1, generation: 1, limits: job::LIMITS, ..Claim::default() }
+        Claim { id: 1, generation: 1, limits: job::LIMITS, ..first }
     );
 }
 
@@ -123,6 +123,7 @@ pub async fn racing_jobs_get_a_generation_each(ground: &Ground) {
                 id,
                 generation,
                 limits: job::LIMITS,
+                max_contents_bytes: claims[0].max_contents_bytes,
                 ..Claim::default()
             })
         );

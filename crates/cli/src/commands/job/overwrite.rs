@@ -105,9 +105,9 @@ impl Overwrite {
     /// one. Returns a warning if something could not be deleted.
     pub async fn finish(self, job: u64) -> Result<Option<String>> {
         let Self { dest, staging, .. } = &self;
-        check_is_only_a_result(dest).await?;
         let cannot = || format!("cannot move the new result, {staging}, to {dest}");
-        // This is no refusal, since the job has run.
+        // These are no refusals, since the job has run.
+        check_is_only_a_result(dest).await.map_err(|error| anyhow!("{}: {error:#}", cannot()))?;
         let failed = |error: Error| anyhow!("{}: {error}", cannot());
         let staged = destination(staging)?;
         let claim = staged.claim_of(job).await?.ok_or_else(|| failed(staged.taken()))?;
@@ -118,7 +118,15 @@ impl Overwrite {
                 File::open(parent)?.sync_all()?;
             }
             let left = discard(&location_of(&old)?).await.unwrap_or_else(Some);
-            return Ok(left.map(|error| format!("an old result is left beside DEST: {error:#}")));
+            // Exchanging the two again could displace a later result (journal 688).
+            return Ok(left.map(|error| match error.downcast_ref() {
+                Some(Error::Occupied { .. }) => format!(
+                    "other files were put into DEST just as it was replaced, and are now in {}: \
+                     take them from there, and then remove that folder",
+                    old.display()
+                ),
+                _ => format!("an old result is left beside DEST: {error:#}"),
+            }));
         }
         let names = dest.split_name().zip(staging.split_name());
         let ((parent, name), (_, new_name)) = names.expect("`begin` has split them");

@@ -14,8 +14,8 @@ use crate::{
 
 /// The most that is read of a record or a document whose length no plan limits.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
-/// What a coordinator reads of a user's record of contents, besides its labels. It lists 10,000 objects.
-const MAX_RECHECKED_BYTES: u64 = 1 << 20;
+/// The same for a user's record of contents, if Gridshift 0.5.0 began the job.
+const MAX_UNPLANNED_BYTES: u64 = 1 << 20;
 
 /// A document in a user's DEST may grow to this many times its written length, because libraries
 /// indent it.
@@ -109,12 +109,11 @@ impl Destination {
 
     /// A document or a chunk of a coordinate that is gone from the complete result of `claim`.
     pub async fn lost_metadata(&self, claim: Claim) -> Result<Option<Location>> {
-        let Claim { id, limits, .. } = claim;
-        let max_bytes = if self.location().is_confined() {
-            let labels = limits.sub_shuffles.saturating_mul(limits.max_label_bytes + 1);
-            labels.saturating_add(MAX_RECHECKED_BYTES)
-        } else {
-            MAX_RECORD_BYTES
+        let id = claim.id;
+        let max_bytes = match claim.max_contents_bytes {
+            0 if self.location().is_confined() => MAX_UNPLANNED_BYTES,
+            0 => MAX_RECORD_BYTES,
+            planned => planned,
         };
         let _room = self.closing.reserve(max_bytes).await;
         let key = layout::contents(id);
