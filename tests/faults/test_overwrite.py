@@ -265,6 +265,18 @@ def test_an_overwrite_spares_what_a_user_has_put_in_the_old_results_place(
     assert tree_hashes(found) == tree_hashes(own)
 
 
+def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, source):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", *NEW, "--overwrite")
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/out.zarr/__gridshift/pending/") as gate:
+        running = pool.submit(gridshift, *run, env=gate.node_env(), status=1)
+        gate.wait_for_sender()
+        gridshift("delete", url, env=s3.env)
+        gridshift("run", source, url, *OLD, env=s3.env)
+        gate.deliver()
+        assert "can commit nothing more" in running.result()["error"]
+    assert held_request(s3.path(url)) == OLD
+
+
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):
     old, monthly = package.open(dest), package.source(source).t2m.resample(time="MS").max()
     with pytest.raises(package.DestinationInUse, match='mode="w"'):

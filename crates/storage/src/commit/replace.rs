@@ -152,13 +152,13 @@ impl Destination {
         self.exclude_earlier_claims(harmless).await?;
         self.give_way_to_other_data(id, files).await?;
         let publisher = Publisher { claim: id, folder: &folder, is_first: true };
-        for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
-            self.check_claim(id).await?;
-            let due: Vec<_> = in_steps(step..=step).collect();
-            self.move_into_place(publisher, &due, CONCURRENT_COMMIT_REQUESTS).await?;
-        }
-        // A file that was found in place may be a later result's.
         self.check_claim(id).await?;
+        for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
+            let due: Vec<_> = in_steps(step..=step).collect();
+            let moved = self.move_into_place(publisher, &due, CONCURRENT_COMMIT_REQUESTS).await;
+            // A file that was found in place, or that seems damaged, may be a later result's.
+            self.check_claim(id).await.and(moved)?;
+        }
         self.client.remove(&layout::pending_records(), Vec::from_iter(kept)).await
     }
 
