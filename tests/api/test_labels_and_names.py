@@ -61,6 +61,12 @@ def test_a_store_keeps_a_coordinates_name_for_the_coordinate(both, cluster, tmp_
         "x.isel(time=0) - x.resample(time='MS').mean().isel(time=0)",
         "x.isel(time=-1) - y.isel(time=-1)",
         "x.isel(lat=1).max('time') - y.isel(lat=1).max('time')",
+        "x.sel(lat=20) - x.isel(lat=1)",
+        "x.sel(lon=90, drop=True) - x.sel(lon=180)",
+        "x.sel(lat=20, drop=True) - x.sel(lat=20)",
+        "x.sel(lat=20).weighted(x.isel(lat=1)).mean('time')",
+        "x.sel(lat=20).weighted(x.isel(lat=0)).mean('time')",
+        "x.sel(lat=20).weighted(x.isel(lat=0)).sum('time')",
         "lib.corr(x, x.isel(lon=1), 'time')",
         "era.assign(south=x.isel(lat=0, drop=True)).quantile(0.9, 'lat').south",
     ],
@@ -69,25 +75,32 @@ def test_a_selected_label_stays_exactly_where_the_operands_agree(both, code):
     assert_same_with_coordinates(both, code)
 
 
-@pytest.mark.xfail(reason="the result lacks the label", raises=AssertionError)
 @pytest.mark.parametrize(
     "code",
     [
         "x.groupby('time.month') > x.groupby('time.month').quantile([0.9]).sel(quantile=0.9)",
         "x.groupby('time.year').max().sel(year=2000) - y.groupby('time.year').max().sel(year=2000)",
+        "(x.groupby('time.month') - x.groupby('time.month').quantile(0.9)) - x.quantile(0, 'time')",
     ],
 )
 def test_a_selected_level_or_year_of_a_groupby_labels_the_result(both, code):
     assert set(eval(code, both.lazy).coords) == set(eval(code, both.eager).coords)
+    assert_same_with_coordinates(both, code)
 
 
-@pytest.mark.xfail(reason="only the other variable has the labels", raises=AssertionError)
-def test_points_label_a_variable_that_gets_their_dimension_from_them(new_both):
+@pytest.fixture
+def points(new_both):
+    """Points along `lat`, which `b` lacks."""
     days = xr.date_range("2000", periods=2)
     variables = {"a": (("time", "lat"), np.eye(2)), "b": ("time", [1.0, 2.0])}
     both = new_both(ds=xr.Dataset(variables, {"time": days, "lat": [10.0, 20.0]}))
-    points = xr.DataArray([1, 0], dims="lat")
-    assert "lat" in both.lazy["ds"].isel(lat=points, time=points)[["b"]].coords
+    both.run("at = xr.DataArray([1, 0], dims='lat')")
+    return both
+
+
+@pytest.mark.parametrize("step", ["[['b']]", "", ".pipe(lambda it: it.a + it.b)", ".sel(lat=10)"])
+def test_points_label_a_variable_that_gets_their_dimension_from_them(points, step):
+    assert_same_with_coordinates(points, f"ds.isel(lat=at, time=at){step}")
 
 
 def test_the_years_of_two_calendars_are_the_same_labels(both):

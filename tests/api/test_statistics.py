@@ -16,6 +16,8 @@ def both(new_both):
     variables = {
         "x": (dims, [[1.0, 2, 3], [4, 5, 6]], {"units": "m"}),
         "gappy": (dims, [[1, np.nan, 3], [4, 5, 6]]),
+        "dry": (dims, [[1.0, 0, 3], [4, 5, 6]]),
+        "inverse": (dims, [[1, np.inf, 2], [3, 2, 1]]),
         "change": (dims, [[np.inf, -np.inf, 100], [1, 1, 1]]),
     }
     ds = xr.Dataset(variables, {"lat": [10.0, 60], "lon": [0, 1, 2]})
@@ -25,6 +27,19 @@ def both(new_both):
 @pytest.mark.parametrize("how", ["mean", "sum"])
 def test_a_weighted_statistic_of_both_infinities_is_nan(both, how):
     both.assert_same(f"ds.change.weighted(ds.lat).{how}()")
+
+
+@pytest.mark.parametrize("weights", ["ds.inverse", "xr.DataArray([1, np.inf, 2], dims='lon')"])
+@pytest.mark.parametrize("call", ["sum('lon')", "sum()", "mean('lon')", "sum_of_weights()"])
+def test_an_infinite_weight_counts_also_where_the_value_is_zero_or_missing(both, weights, call):
+    both.assert_same(f"ds[['x', 'dry', 'gappy']].weighted({weights}).{call}")
+
+
+@pytest.mark.parametrize(("how", "expected"), [("mean", [np.nan, 28 / 6]), ("sum", [np.inf, 28])])
+def test_the_command_line_skips_no_infinite_weight(both, cluster, tmp_path, how, expected):
+    flags = ["--var=dry", "--weights=inverse", "--over=lon", f"--reduce={how}"]
+    cluster.run(both.paths["ds"], tmp_path / "out", *flags)
+    np.testing.assert_allclose(gridshift.open(tmp_path / "out").dry, expected)
 
 
 @pytest.mark.parametrize(

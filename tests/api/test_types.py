@@ -1,5 +1,6 @@
 """The type and the precision of each value, and how a missing one is stored, beside xarray's."""
 
+import cftime
 import numpy as np
 import pytest
 import xarray as xr
@@ -130,6 +131,15 @@ def test_sums_that_are_equal_in_float32_tie_with_their_stored_quantile(
     rain.assert_same(f"(sums >= q{step}).sum('time')")
 
 
+def test_monthly_sums_above_their_quantile_are_counted_as_if_numpy_added_exactly(new_both):
+    """NumPy rounds at each of the days, so its own counts depend on the layout in memory."""
+    tenths = np.random.default_rng(2).integers(0, 4, (1461, 40))
+    both = new_both(ds=daily(pr=(tenths / 10).astype("f4")))
+    count = "((s := {}) > s.quantile([0.25, 0.5, 0.9], 'time')).sum('time')"
+    exact = "ds.pr.astype(float).resample(time='MS').sum().astype('f4')"
+    both.assert_same(count.format("ds.pr.resample(time='MS').sum()"), count.format(exact))
+
+
 def test_a_computed_quantile_does_not_tell_whether_its_sums_tied(new_both):
     """Why the next test fails: these thresholds differ in xarray, and are the same here."""
     apart, tied = np.float32([[1], [0], [1], [2**-23]]), np.float32([[1], [2**-25]] * 2)
@@ -146,19 +156,61 @@ def test_a_computed_quantile_lies_between_two_sums_that_are_neighbours_in_float3
     both.assert_same("sums >= computed(sums.quantile(0.25, 'time'))")
 
 
-@pytest.mark.xfail(reason="xarray turns the whole array into floats", raises=AssertionError)
-def test_booleans_with_an_empty_period_add_up_as_numbers(new_both):
-    both = new_both(ds=daily(x=np.ones((6, 1))).isel(time=[0, 1, 4, 5]))
+@pytest.fixture
+def gap(new_both):
+    """Six days without the middle two."""
+    ds = daily(x=np.ones((6, 1)), stored=[True] * 6)
+    both = new_both(ds=ds.isel(time=[0, 1, 4, 5]))
     both.run("flags = ds.x.resample(time='2D').all()")
-    both.assert_same("flags + flags")
+    return both
 
 
-@pytest.mark.xfail(reason="cftime has no missing date", raises=(ValueError, OverflowError))
-def test_xarray_opens_a_netcdf_file_with_a_missing_date_of_a_model(new_both, cluster, tmp_path):
-    both = new_both(ds=daily(x=np.array([[1.0, np.nan]] * 3)).convert_calendar("noleap"))
-    peaks = both.lazy["ds"].x.idxmax("time").rename("peak")
-    peaks.to_netcdf(tmp_path / "peak.nc", cluster=cluster.location)
-    xr.load_dataset(tmp_path / "peak.nc")
+@pytest.mark.parametrize(
+    "code",
+    [
+        "flags + flags",
+        "True + flags.isel(time=0)",
+        "flags.fillna(False).max('time') + (ds.x > 0).any('time')",
+        "ds.stored.resample(time='2D').max() + True",
+        "ds.x.isel(time=[0, 3]).groupby(['time.day', 'time.dayofyear']).any() + True",
+        "flags - flags",
+        "np.exp(flags)",
+    ],
+)
+def test_booleans_with_an_empty_period_add_up_as_numbers(gap, code):
+    gap.assert_same(code)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "ds.x.resample(time='3D').all()",
+        "ds.stored.resample(time='3D').max(skipna=False)",
+        "(flags > 0).resample(time='4D').max()",
+        "lib.where(flags, True, False)",
+    ],
+)
+def test_other_booleans_still_add_as_booleans(gap, flags):
+    gap.assert_same(f"{flags} + True")
+
+
+def test_booleans_with_an_empty_period_can_still_be_combined(gap):
+    gap.assert_same("~flags.fillna(False) | False", "flags.fillna(0) == 0")
+
+
+@pytest.mark.parametrize(("dtype", "unit"), [("f8", "days"), ("i4", "hours"), ("i8", "seconds")])
+def test_xarray_opens_a_netcdf_file_with_a_missing_date_of_a_model(
+    new_both, cluster, tmp_path, dtype, unit
+):
+    ds = daily(x=np.array([[1.0, np.nan], [2, np.nan], [0, np.nan]])).convert_calendar("noleap")
+    ds.time.encoding = {"dtype": dtype, "units": f"{unit} since 1850-01-01"}
+    peaks = new_both(ds=ds).lazy["ds"].x.idxmax("time")
+    result = gridshift.Dataset({"gappy": peaks, "whole": peaks.isel(lat=0, drop=True)})
+    result.to_netcdf(tmp_path / "peak.nc", cluster=cluster.location)
+    found, date = xr.load_dataset(tmp_path / "peak.nc"), ds.indexes["time"][1]
+    assert found.whole.item() == date
+    assert found.gappy.isnull().values.tolist() == [False, True]
+    assert cftime.num2date(found.gappy.item(0), found.gappy.units, found.gappy.calendar) == date
 
 
 def test_labels_of_float32_are_compared_as_float32(new_both):

@@ -1,6 +1,6 @@
 //! The request flags of the command line, which are only a short way to write a plan.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, slice, str::FromStr};
 
 use gridshift_failure::{Flag, message};
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
@@ -133,7 +133,7 @@ impl RequestFlags {
         }
         let inputs = vec![values, weights.add_to(operators, absent_chunks)];
         let weight = Expr::call("float64", &[Expr::input(1)])?;
-        let product = Expr::call("multiply", &[Expr::input(0), weight.clone()])?;
+        let product = weighted(Expr::input(0), &weight)?;
         let first = operators.len();
         let product = Map::new([&inputs[..], &[values]].concat(), product);
         operators.push(Operator::Map(Map { keeps_quantity: true, ..product }));
@@ -325,6 +325,15 @@ pub(crate) fn check_noted_method(plan: &LogicalPlan) -> Result<(), InvalidReques
     method
         .filter(|_| plan.operators().iter().any(takes_median))
         .map_or(Ok(()), check_method_of_median)
+}
+
+/// `value` times `weight`. An infinite weight stands in for a NaN, which a reduction would skip.
+fn weighted(value: Expr, weight: &Expr) -> Result<Expr, InvalidRequest> {
+    let product = Expr::call("multiply", &[value, weight.clone()])?;
+    let is_infinite = Expr::call("isinf", slice::from_ref(weight))?;
+    let is_nan = Expr::call("isnan", slice::from_ref(&product))?;
+    let is_lost = Expr::call("logical_and", &[is_infinite, is_nan])?;
+    Expr::call("where", &[is_lost, weight.clone(), product])
 }
 
 /// A result's `history` attribute holds this text, so a change here changes result bytes.

@@ -115,7 +115,10 @@ class Lazy(Shorthands, AlongSeries):
                 dims = tuple(dict.fromkeys([*own.form.dims, *factors.form.dims]))
                 over = dims if dim is None or dim is ... else self._reduced_dims(dim)
                 how = Aggregate([], over, min_count="all" if is_false(skipna) else None)
-                result, like = in_one_source([statistic(own, factors, how), own])
+                # A statistic has several steps, and a later one would bring back a dropped label.
+                drop = expressions.broadcast([own, factors])[1]
+                x, by = map(Variable.without_scalars, (own, factors), drop)
+                result, like = in_one_source([statistic(x, by, how), own])
                 return result.with_quantity(like if keep else None)
 
             return self._changed(of)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import json
 import re
 from collections.abc import Sequence
 from dataclasses import replace
@@ -42,6 +43,8 @@ FUNCTIONS = _PREDICATES | _KEEP_BOOLEANS | _NUMERIC
 """The functions that the engine has: NumPy's ufuncs, `where`, `mask`, and casts by their types."""
 _MOVES = _names("select take rechunk lookup")
 """The operators that only move the values of their first input."""
+_KEEP_TYPES = _names("min max quantile positive multiply absolute maximum minimum fmax fmin where")
+"""The functions that give the same numbers for booleans as for floats, and keep either type."""
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill"
 )
@@ -56,6 +59,8 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
     """
     if function in COMPARISONS:
         operands = _with_equal_ties(operands)
+    if function in COMPARISONS | _NUMERIC | {"add"} and function not in ("float64", "mask"):
+        operands = [call("float64", [own]) if _has_boolean_gaps(own) else own for own in operands]
     places = [
         place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
     ]
@@ -90,10 +95,14 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
     """The form of a function of `variables`, and the stored dimensions that each loses first."""
     forms = [variable.form for variable in variables]
 
-    def selections(dim: str) -> set[tuple[bool, tuple[str, ...]]]:
+    def selections(dim: str) -> set[tuple[Any, ...]]:
         having = [form for form in forms if dim in form.dims or dim in form.scalars]
         return {
-            (dim in form.scalars, tuple(at for own, at in form.selections if own == dim))
+            (
+                dim in form.scalars,
+                dim in form.dropped,
+                *(at for own, at in form.selections if own == dim),
+            )
             for form in having
         }
 
@@ -110,7 +119,12 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         )
 
     # As in xarray, a scalar coordinate is kept only if all operands that have it agree.
-    drop = [sorted(filter(disagree, form.scalars)) for form in forms]
+    unsettled = set(filter(disagree, {dim for form in forms for dim in form.scalars}))
+    keepers = {dim: _keeper(dim, variables) for dim in unsettled.difference(dict(own_labels))}
+    drop = [
+        sorted(dim for dim in own.form.scalars & unsettled if keepers.get(dim) is not own)
+        for own in variables
+    ]
     own_labels = frozenset(own for own in own_labels if not disagree(own[0]))
     forms = [form.without(own) for form, own in zip(forms, drop, strict=True)]
     dims = tuple(dict.fromkeys(dim for form in forms for dim in form.dims))
@@ -140,6 +154,24 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
             "only some of the operands are grouped by year\n  Resample them alike."
         )
     return combined, drop
+
+
+def _keeper(dim: str, variables: Sequence[Variable]) -> Variable | None:
+    """The one of `variables` whose selected label of `dim` the result gets, if all show the same.
+
+    They may have selected it in other ways, or hold it as the same year of two calendars.
+    """
+    showing = [own for own in variables if dim in own.form.scalars - own.form.dropped]
+    showing = [own for own in showing if own.form.shown(dim) not in own.form.removed]
+    names = {own.form.shown(dim) for own in showing}
+    if len(names) != 1 or any(dim in own.form.dims for own in variables):
+        return None
+    (name,) = names
+    with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
+        first, *others = (_template(own)[name].variable for own in showing)
+        if all(agree(own, first) for own in others):
+            return showing[0]
+    return None
 
 
 def _removed_from_all(variables: Sequence[Variable]) -> frozenset[str]:
@@ -222,6 +254,65 @@ def _is_boolean(operand: Any) -> bool:
         if isinstance(operand, Variable)
         else isinstance(operand, bool | np.bool_)
     )
+
+
+def _has_boolean_gaps(operand: Any) -> bool:
+    """Whether `operand` has its type from booleans with an empty period, as `all` may give them.
+
+    Those are floats in xarray, so two of them add up to 2 (journal 667).
+    """
+    return isinstance(operand, Variable) and any(
+        _picks_booleans_with_gaps(operand.source, node)
+        for node in _origins_of_type(operand.node)
+        if node.op == "aggregate" and node.fields["grouping"] and _function(node) in _KEEP_TYPES
+    )
+
+
+@functools.lru_cache(maxsize=64)
+def _picks_booleans_with_gaps(source: str, aggregate: Node) -> bool:
+    """Asks the engine, unless `aggregate` is known to read numbers."""
+
+    def stored(node: Node) -> Any:
+        copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", Form(()))
+        objects, _ = Computation({"copied values": copied})._planned()
+        return json.loads(objects["copied values/zarr.json"])
+
+    if any(map(_may_make_booleans, _origins_of_type(aggregate))):
+        of_sum = {"functions": [{"name": "sum"}], "min_count": None, "quantile_dim": None}
+        total = replace(aggregate, fields={**aggregate.fields, **of_sum})
+        with contextlib.suppress(RequestRefused):  # The request itself will say why.
+            # A map stores only booleans in bytes, and their sum has a mask only if it needs one.
+            is_boolean = stored(aggregate)["data_type"] == "int8"
+            return is_boolean and "_FillValue" in stored(total)["attributes"]
+    return False
+
+
+def _may_make_booleans(node: Node) -> bool:
+    if node.op == "scan" and node.opened:
+        described = node.opened.variables
+        return any(
+            described[name]["dtype"] in ("int8", "uint8") for name in node.fields["variables"]
+        )
+    is_of_user = node.op in ("scan", "literal", "function", "pick")
+    return is_of_user or _function(node) in _PREDICATES | _KEEP_BOOLEANS - _KEEP_TYPES
+
+
+def _origins_of_type(node: Node) -> set[Node]:
+    """`node`, and the nodes whose type it would keep if they were booleans."""
+    pending, seen = [node], set()
+    while pending:
+        if (own := pending.pop()) in seen:
+            continue
+        seen.add(own)
+        function = _function(own)
+        if own.op in _MOVES or (own.op == "aggregate" and function in _KEEP_TYPES):
+            pending.append(own.inputs[0])
+        elif own.op == "map" and function in _KEEP_TYPES:
+            *_, last = expr = own.fields["expr"]
+            values = [expr[at] for at in last["call"][1]] if "call" in last else [last]
+            values = values[function == "where" :]
+            pending += (own.inputs[value["input"]] for value in values if "input" in value)
+    return seen
 
 
 def _with_equal_ties(operands: Sequence[Any]) -> Sequence[Any]:

@@ -40,6 +40,8 @@ class Node:
     """Whether its values are labels of float32, which the engine holds as float64."""
     cell_methods: str = ""
     """For a literal, the attribute of that name, which says how its values were computed."""
+    is_finite: bool = False
+    """For a literal, whether it is known to hold no infinity."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
 

@@ -48,7 +48,8 @@ def literal(array: xr.DataArray) -> Variable:
     dims = tuple(map(str, array.dims))
     labels = {dim: _labels(array[dim].variable) for dim in dims if dim in array.coords}
     fields = {"dims": dims, "shape": array.shape, "values": values, "coordinates": labels}
-    node = Node("literal", fields, cell_methods=str(array.attrs.get("cell_methods", "")))
+    how, is_finite = str(array.attrs.get("cell_methods", "")), not np.isinf(array.values).any()
+    node = Node("literal", fields, cell_methods=how, is_finite=is_finite)
     return Variable("", origin.noted_on(node), LITERAL_NAME, Form(dims), array.dtype == bool)
 
 

@@ -36,6 +36,9 @@ def _reduce(variable: Variable, name: str, how: Aggregate) -> Variable:
 
 def weighted_sum(x: Variable, weights: Variable, how: Aggregate) -> Variable:
     """The sum of `x * weights` over the dimensions of `how`."""
+    if not weights.node.is_finite:  # An infinity times 0 is NaN, which must not be skipped.
+        filled = x if how.min_count else call("where", [call("isnan", [x]), False, x])
+        return _reduce(_weighted_rows(filled, weights, how), "sum", replace(how, min_count="all"))
     if first := _unweighted(x, weights, how):
         rows = _weighted_rows(_reduce(x, "sum", first), weights, how)
         return _reduce(rows, "sum", _after(how, first))
@@ -50,8 +53,10 @@ def weighted_mean(x: Variable, weights: Variable, how: Aggregate) -> Variable:
         )
         how = _after(how, first)
     else:
-        weights = call("float64", [weights])
+        is_finite, weights = weights.node.is_finite, call("float64", [weights])
         total = call("multiply", [x, weights])
+        if not is_finite:  # An infinite weight makes the mean NaN, even where the product is NaN.
+            total = call("where", [call("isinf", [weights]), weights, total], [2, 0, 1])
     return reduce_pair(total, weights, replace(how, functions=[{"name": "ratio_of_sums"}]))
 
 

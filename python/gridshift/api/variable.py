@@ -91,7 +91,9 @@ class Variable:
     def without_coordinates(self, names: Collection[str]) -> Variable:
         """The same values, without the coordinates of these `names`. Dimensions keep theirs."""
         gone = frozenset(names).difference(map(self.form.shown, self.form.dims))
-        return replace(self, form=replace(self.form, removed=self.form.removed | gone))
+        looked_up = frozenset(own for own in self.form.looked_up if own[1] not in gone)
+        form = replace(self.form, removed=self.form.removed | gone, looked_up=looked_up)
+        return replace(self, form=form)
 
     def with_quantity(
         self, like: Variable | None, attributes: Mapping[str, Any] | None = None, **fields: Any
@@ -161,6 +163,7 @@ class Variable:
         """
         if dim not in self.form.dims:
             return self
+        self = self if level is None else self.without_scalars(["quantile"])
         (key,), along, form = grouping.fields["keys"], grouping.dim, self.form.without([dim])
         periods = {own: shown for own, shown in like.form.periods.items() if own == along}
         added = [(along, key, None)] if isinstance(key, str) else []

@@ -25,6 +25,7 @@ _PACKING = ("scale_factor", "add_offset")
 _WIDER = {"int8": "i2", "uint8": "i2", "int16": "i4", "uint16": "i4"}
 """A type with room for a fill value. For all others it is float64."""
 _EXACT_IN_FLOAT64 = 2**53
+_CALENDARS_OF_NUMPY = ("standard", "gregorian", "proleptic_gregorian")
 
 
 def of_values(variable: xr.Variable) -> xr.Variable:
@@ -35,7 +36,12 @@ def of_values(variable: xr.Variable) -> xr.Variable:
     numbers = _Numbers(variable)
     dtype, fill = numbers.type_and_fill()
     data = variable.data.map_blocks(numbers.convert, dtype, fill, meta=np.empty(0, dtype))
-    return xr.Variable(variable.dims, data, numbers.attrs(dtype, fill))
+    attrs = numbers.attrs(dtype, fill)
+    if numbers.has_missing_dates_of_cftime():
+        # xarray would fail on such a date, or read it as the epoch. It decodes only "since", while
+        # UDUNITS and cftime also take capitals (journal 669).
+        attrs["units"] = attrs["units"].replace(" since ", " SINCE ")
+    return xr.Variable(variable.dims, data, attrs)
 
 
 def of_labels(variable: xr.Variable) -> xr.Variable:
@@ -153,12 +159,20 @@ class _Numbers:
             return np.dtype("f8"), np.nan
         return self.dtype, next(iter(self.masks), _default_fill(self.dtype))
 
+    def has_missing_dates_of_cftime(self) -> bool:
+        """Whether these are dates that xarray decodes with cftime, and one of them is missing."""
+        calendar = str(self._attrs.get("calendar", "standard")).lower()
+        needs_cftime = CFTIME_FILL in self._attrs or calendar not in _CALENDARS_OF_NUMPY
+        are_dates = " since " in str(self._attrs.get("units"))
+        return are_dates and needs_cftime and self._any_element(lambda _, is_missing: is_missing)
+
     def _any(self, test: Any) -> bool:
         """Whether `test` holds for an element that is not missing."""
+        return self._any_element(lambda values, is_missing: test(values) & ~is_missing)
 
+    def _any_element(self, test: Any) -> bool:
         def holds(block: np.ndarray) -> np.ndarray:
-            values, is_missing = self.read(block)
-            return np.asarray(test(values) & ~is_missing)
+            return np.asarray(test(*self.read(block)))
 
         found = self._data.map_blocks(holds, meta=np.empty(0, bool)).any()
         return bool(found.compute(scheduler="synchronous"))

@@ -47,6 +47,10 @@ class Form:
         """xarray's name for the stored dimension `dim`."""
         return self.periods.get(dim, dim)
 
+    def levels(self) -> frozenset[float]:
+        """The levels of quantiles among the coordinates of `looked_up`."""
+        return frozenset(value for *_, value in self.looked_up if value is not None)
+
     def with_scalar(self, dim: str) -> Form:
         """The form after one element of `dim` was selected."""
         return replace(

@@ -9,6 +9,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+import cftime
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -78,14 +79,18 @@ def by_saved_plan(lazy, folder, options):
 
 def by_netcdf(lazy, folder, options):
     named(lazy).to_netcdf(folder / "out.nc", **options)
-    try:
-        with xr.open_dataset(folder / "out.nc") as result:
-            return picked(result, lazy).load()
-    except (OverflowError, ValueError):
-        with xr.open_dataset(folder / "out.nc", decode_times=False) as result:
-            if not any("cftime_fill_value" in own.attrs for own in result.values()):
-                raise
-        return by_compute(lazy, folder, options)  # cftime has no missing date.
+    result = xr.load_dataset(folder / "out.nc")
+    return picked(result.assign({name: with_dates(own) for name, own in result.items()}), lazy)
+
+
+def with_dates(array):
+    """Dates of cftime stay numbers in xarray if one of them is missing."""
+    if " SINCE " not in array.attrs.get("units", ""):
+        return array
+    dates = cftime.num2date(
+        array.fillna(0).values, array.units, array.attrs.get("calendar", "standard")
+    )
+    return array.copy(data=dates).where(array.notnull()).drop_attrs(deep=False)
 
 
 def by_one_job(lazies, folder, options):

@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import replace
+from numbers import Real
 
 import numpy as np
 import xarray as xr
@@ -65,6 +66,30 @@ def for_xarray(code):
     return re.sub(r"(\w+)\.differentiate\(", r"slope(\1, ", code)
 
 
+def as_floats(x, padded):
+    """`x` with floats for the booleans that xarray holds as objects, or will if `padded`."""
+    if isinstance(x, xr.Dataset):
+        return x.map(as_floats, keep_attrs=True, args=[padded])
+    are_objects = x.dtype == object and all(isinstance(it, Real | np.bool_) for it in x.values.flat)
+    return x.astype(float) if are_objects or (padded and x.dtype == bool) else x
+
+
+def in_xarray(code, inputs, scope):
+    """The value of `code`, without the accidents of NaN among Python's objects (journal 671).
+
+    There `clip` gives the bound, one value has a variance of 0, and `max` may give a placeholder.
+    """
+    code, scope = for_xarray(code), scope | {"slope": slope, "sliced": sliced}
+    x, padded = eval(code, scope), bool(re.search(r"construct\(.*\.(var|std)\(", code))
+    has_objects = any(it.dtype == object for own in inputs for it in arrays(own.x).values())
+    if not (padded or (has_objects and re.search(r"\.(clip|var|std|f?min|f?max)(imum)?\(", code))):
+        return x
+    right = eval(code, scope | {own.name: as_floats(own.x, padded) for own in inputs})
+    if isinstance(x, xr.Dataset):
+        return right.assign({name: right[name].astype(own.dtype) for name, own in x.items()})
+    return right.astype(x.dtype)
+
+
 def evaluate(name, code, kind, values, scope):
     """The `Value` of `code`, or None if it is no fair test."""
     inputs = used_by(code, values)
@@ -73,7 +98,7 @@ def evaluate(name, code, kind, values, scope):
         return None
     plain = {"use_bottleneck": False, "use_flox": False, "use_opt_einsum": False}
     with xr.set_options(use_numbagg="fill(" in code, **plain), np.errstate(all="ignore"):
-        x = eval(for_xarray(code), scope | {"slope": slope, "sliced": sliced})
+        x = in_xarray(code, inputs, scope)
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):
