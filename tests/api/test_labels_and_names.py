@@ -80,6 +80,12 @@ def test_a_selected_label_stays_exactly_where_the_operands_agree(both, code):
     [
         "x.groupby('time.month') > x.groupby('time.month').quantile([0.9]).sel(quantile=0.9)",
         "x.groupby('time.year').max().sel(year=2000) - y.groupby('time.year').max().sel(year=2000)",
+        "x - x.groupby('time.year').max().sel(year=2000)",
+        "x.groupby('time.year').max().sel(year=2000) - x.isel(time=3)",
+        "(x - x.groupby('time.year').max().sel(year=2000)).groupby('time.year').max().max('year')",
+        "(x - (m := x.groupby('time.year').max()).sel(year=2000)).max('time') - m.sel(year=2001)",
+        "x - (m := x.groupby('time.year').max()).sel(year=2000) - m.sel(year=2001)",
+        "(x.groupby('time.season') - x.groupby('time.season').mean()).isel(time=2) - x",
         "(x.groupby('time.month') - x.groupby('time.month').quantile(0.9)) - x.quantile(0, 'time')",
     ],
 )
@@ -98,9 +104,21 @@ def points(new_both):
     return both
 
 
-@pytest.mark.parametrize("step", ["[['b']]", "", ".pipe(lambda it: it.a + it.b)", ".sel(lat=10)"])
+@pytest.mark.parametrize("step", ["[['b']]", ".cumsum('lat').b", ".pipe(lambda it: it.a + it.b)"])
 def test_points_label_a_variable_that_gets_their_dimension_from_them(points, step):
     assert_same_with_coordinates(points, f"ds.isel(lat=at, time=at){step}")
+
+
+def test_variables_with_and_without_the_dimension_of_their_points_share_a_group(points):
+    tree = points.ours("lib.DataTree.from_dict({'points': ds.isel(lat=at, time=at)})")
+    expected = eval("ds.isel(lat=at, time=at)", points.eager)
+    xr.testing.assert_equal(tree["points"].to_dataset(), expected)
+
+
+@pytest.mark.xfail(reason="only the other variable has the coordinate", raises=AssertionError)
+def test_a_variable_has_the_coordinates_of_its_points_along_a_dimension_that_it_lacked(points):
+    points.run("stations = at.rename(lat='station')")
+    assert "lat" in eval("ds.isel(lat=stations, time=stations).b", points.lazy).coords
 
 
 def test_the_years_of_two_calendars_are_the_same_labels(both):

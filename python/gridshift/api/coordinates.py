@@ -65,7 +65,8 @@ def _have_one_origin(variables: Sequence[Variable]) -> bool:
     dims = {dim for own in variables for dim in own.form.dims}
     # The level of a single quantile is a coordinate of the engine's, and a selected one is not.
     # Nor is one that grouped arithmetic has added.
-    if len({("quantile" in own.form.scalars, own.form.levels()) for own in variables}) > 1:
+    forms = [own.form for own in variables]
+    if len({("quantile" in own.scalars, own.levels(), own.left_labels) for own in forms}) > 1:
         return False
     return len({own.source for own in variables} - {""}) < 2 and not scalars & dims
 

@@ -433,9 +433,9 @@ class Dataset(Lazy):
             raise RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
         chosen = {name: self._variables[name] for name in names}
         if isinstance(key, str):
-            return self._share_with(DataArray._of(chosen))
+            return self._share_with(DataArray._of(chosen)._labelled_as_in(self))
         joint = self._joint and self._joint.scanning(names)
-        return self._share_with(Dataset._of(chosen, joint))
+        return self._share_with(Dataset._of(chosen, joint)._labelled_as_in(self))
 
     def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
         """The Dataset with more variables. Each is a DataArray, or a function of the Dataset.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import functools
 import json
@@ -101,6 +102,7 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
             (
                 dim in form.scalars,
                 dim in form.dropped,
+                form.shown(dim),
                 *(at for own, at in form.selections if own == dim),
             )
             for form in having
@@ -148,7 +150,10 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         own_labels=frozenset(own for own in own_labels if own[0] not in dims),
         bare=all(form.bare for form in forms),
         removed=_removed_from_all(variables),
+        left_labels=_left_labels(variables, drop),
     )
+    taken = {*map(combined.shown, {*dims, *scalars}), *(name for _, name, _ in looked_up)}
+    combined = combined.without_left_labels(taken)
     if len(set(map(combined.shown, dims))) < len(dims):
         raise RequestRefused(
             "only some of the operands are grouped by year\n  Resample them alike."
@@ -163,15 +168,30 @@ def _keeper(dim: str, variables: Sequence[Variable]) -> Variable | None:
     """
     showing = [own for own in variables if dim in own.form.scalars - own.form.dropped]
     showing = [own for own in showing if own.form.shown(dim) not in own.form.removed]
-    names = {own.form.shown(dim) for own in showing}
-    if len(names) != 1 or any(dim in own.form.dims for own in variables):
+    showing = [own for own in showing if own.form.shown(dim) == dim] or showing
+    if not showing or any(dim in own.form.dims for own in variables):
         return None
-    (name,) = names
+    name = showing[0].form.shown(dim)
     with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
         first, *others = (_template(own)[name].variable for own in showing)
         if all(agree(own, first) for own in others):
             return showing[0]
     return None
+
+
+def _left_labels(
+    variables: Sequence[Variable], drop: Sequence[list[str]]
+) -> frozenset[tuple[str, Any]]:
+    """The scalars on which `variables` agree, among those that Python makes of what they `drop`."""
+    labels = {label for own in variables for label in own.form.left_labels}
+    for own, dims in zip(variables, drop, strict=True):
+        names = {name for dim, name, _ in own.form.looked_up if dim in dims}
+        if names := names.union(map(own.form.shown, dims)).difference(dims):
+            with contextlib.suppress(RequestRefused, ValueError):  # The engine will tell.
+                coords = _template(own).coords
+                labels |= {(name, coords[name].item()) for name in names if name in coords}
+    counts = collections.Counter(name for name, _ in labels)
+    return frozenset(label for label in labels if counts[label[0]] == 1)
 
 
 def _removed_from_all(variables: Sequence[Variable]) -> frozenset[str]:

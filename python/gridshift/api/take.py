@@ -5,14 +5,14 @@ xarray itself turns the indexers into positions, on an array that has only the c
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.operands import labels_of
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -29,8 +29,6 @@ class Take:
     """New labels of `dim`."""
     keeps_coordinates: bool = False
     """Whether those are its first labels, and leave it its other coordinates."""
-    taken_labels: xr.DataArray | None = None
-    """The labels that points take from `dim`, for a variable that did not have that dimension."""
 
     def of(self, variable: Variable) -> Variable:
         """The taken elements of `variable`, which may lack some of the dimensions."""
@@ -38,8 +36,6 @@ class Take:
         runs = {dim: _runs(own) for dim, own in self.positions.items() if dim in form.dims}
         if not runs:
             return variable
-        if self.taken_labels is not None and self.dim not in runs:
-            return Take(self.dim, self.positions, self.taken_labels).of(variable)
         match list(runs.items()):
             case [(dim, [[start, 1, count]])] if dim == self.dim and self.labels is None:
                 return variable.select(dim, {"indices": [start, start + count]})
@@ -91,11 +87,15 @@ def takes(
         has_others = dim in lists and any(dim in own.dims for own in template.coords.values())
         is_all = list(lists) == [dim] and np.array_equal(lists[dim], numbered[names[dim]][1])
         if is_labelled or not is_all:
-            labels = selected[dim] if dim in selected.coords else None
-            if is_labelled:
-                yield Take(dim, lists, labels, keeps_coordinates=has_others)
-            else:
-                yield Take(dim, lists, taken_labels=labels)
+            labels = selected[dim] if is_labelled else None
+            yield Take(dim, lists, labels, keeps_coordinates=is_labelled and has_others)
+
+
+def dims_of_takes(variables: Iterable[Variable], are_new: bool) -> set[str]:
+    """The dimensions of taken elements: the new ones, or those that they were taken from."""
+    nodes = with_all_inputs(own.node for own in variables)
+    each = (node.fields for node in nodes if node.op == "take")
+    return {own["dim"] for own in each if (own["dim"] not in own["positions"]) == are_new}
 
 
 def _runs(positions: np.ndarray) -> list[list[int]]:

@@ -93,7 +93,7 @@ class Variable:
         gone = frozenset(names).difference(map(self.form.shown, self.form.dims))
         looked_up = frozenset(own for own in self.form.looked_up if own[1] not in gone)
         form = replace(self.form, removed=self.form.removed | gone, looked_up=looked_up)
-        return replace(self, form=form)
+        return replace(self, form=form.without_left_labels(gone))
 
     def with_quantity(
         self, like: Variable | None, attributes: Mapping[str, Any] | None = None, **fields: Any
@@ -129,8 +129,9 @@ class Variable:
             kept = self.without_scalars(how.over)  # xarray has no such dimension to reduce.
             return kept if how.listed_q else kept._with_level(how.functions[0])
         self = self.without_scalars(how.new_coordinates().difference(how.over))
+        shown_keys = {how.grouped.shown} if how.grouped and how.grouped.shown else set()
         form = replace(
-            self.form.without(how.over),
+            self.form.without(how.over).without_left_labels(how.new_coordinates() | shown_keys),
             dims=_reduced_dims(self.form.dims, how, in_dataset),
             bare=self.form.bare or how.bare,
         )

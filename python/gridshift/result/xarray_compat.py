@@ -9,6 +9,7 @@ from __future__ import annotations
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 import xarray as xr
 
@@ -36,6 +37,8 @@ class Form:
     Without a value, it is that part of the dimension's dates, such as `month`. Without a
     dimension, it is a scalar.
     """
+    left_labels: frozenset[tuple[str, Any]] = frozenset()
+    """The scalar coordinates, such as `year`, that are left of a dropped selection of time."""
     own_labels: frozenset[tuple[str, float]] = frozenset()
     """Each stored label that it has in place of a dimension, as a GRIB variable has its level."""
     bare: bool = False
@@ -69,7 +72,12 @@ class Form:
             selections=tuple((dim, at) for dim, at in self.selections if dim not in gone),
             periods={dim: period for dim, period in self.periods.items() if dim not in gone},
             looked_up=frozenset(own for own in self.looked_up if own[0] not in gone),
-        )
+        ).without_left_labels(gone)
+
+    def without_left_labels(self, names: Collection[str]) -> Form:
+        """The form in which these `names` are free for other coordinates."""
+        kept = frozenset(own for own in self.left_labels if own[0] not in names)
+        return replace(self, left_labels=kept)
 
     def apply(self, stored: xr.Dataset, names: Sequence[str]) -> xr.Dataset:
         """`stored` as xarray would have shaped it. `names` are the arrays that have this form."""
@@ -93,6 +101,10 @@ class Form:
             # A source may have gained a label twice since it was selected.
             if result.sizes.get(self.shown(dim)) == 1:
                 result = result.isel({self.shown(dim): 0}, drop=dim in self.dropped)
+        left = dict(sorted(self.left_labels))
+        result = result.assign_coords(
+            {name: it for name, it in left.items() if name not in {*result.variables, *result.dims}}
+        )
         return result.drop_vars(self.removed.intersection(result.coords).difference(result.dims))
 
     def _with_looked_up(self, result: xr.Dataset) -> xr.Dataset:
