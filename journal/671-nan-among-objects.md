@@ -10,6 +10,8 @@
 
 The random programs are now judged by the floats' answer, in these steps on such objects alone.
 
+A seed also drew other programs in each process, since the order of a Dataset's dimensions follows Python's hashes. That order is now fixed.
+
 Seed 30075 shows that a stored count of no time steps is 0. The reference of 0.5.0 said so.
 
 These stay refused, as in 0.5.0, and each message says why: `idxmax` along assigned or shifted dates, durations as new labels, `Dataset.reduce` along a dimension of which one variable had a label selected, and grouped arithmetic with an operand that has no labels.

@@ -90,6 +90,12 @@ def in_xarray(code, inputs, scope):
     return right.astype(x.dtype)
 
 
+def in_fixed_order(x):
+    """The Dataset `x`, whose `dims` no longer follow Python's hashes. Steps draw from those."""
+    variables = {name: x.variables[name] for name in x.data_vars}
+    return xr.Dataset(variables, {name: x.variables[name] for name in sorted(x.coords)}, x.attrs)
+
+
 def evaluate(name, code, kind, values, scope):
     """The `Value` of `code`, or None if it is no fair test."""
     inputs = used_by(code, values)
@@ -106,7 +112,7 @@ def evaluate(name, code, kind, values, scope):
     if any(it.dtype.kind == "u" and it.max() > 200 for it in own):  # NumPy has wrapped around.
         return None
     if isinstance(x, xr.Dataset):  # Gridshift keeps no dimension that no variable has.
-        x = x.drop_dims(set(x.dims).difference(*(it.dims for it in own)))
+        x = in_fixed_order(x.drop_dims(set(x.dims).difference(*(it.dims for it in own))))
     numbers = [np.abs(it.values.astype(float)) for it in own if it.dtype.kind in "fiu"]
     scale = max(
         [it[np.isfinite(it)].max(initial=1) for it in numbers] + [i.scale for i in inputs] + [1]
