@@ -100,7 +100,12 @@ def test_a_changed_function_is_another_request(change, done, cluster, tmp_path):
     assert run(tmp_path, done, cluster, lambda text: text.replace(old, new)) == "another request"
 
 
-@pytest.mark.parametrize("named", ["path", "folder and name", "store"])
+UNSEEN = pytest.mark.xfail(reason="no text names the file", raises=pytest.fail.Exception)
+
+
+@pytest.mark.parametrize(
+    "named", ["path", "folder and name", "store", pytest.param("pattern", marks=UNSEEN)]
+)
 def test_a_function_whose_file_was_corrected_is_another_request(named, cluster, tmp_path):
     file = tmp_path / "masks.zarr/land.npy"
     file.parent.mkdir()
@@ -108,16 +113,18 @@ def test_a_function_whose_file_was_corrected_is_another_request(named, cluster, 
         "path": [file],
         "folder and name": [str(tmp_path), "masks.zarr/land.npy"],
         "store": [file.parent, "*"],
+        "pattern": [tmp_path, "*/*.npy"],
     }[named]
+    settings = {"mask": parts, "dest": tmp_path / "out.zarr"}
 
     def times_mask(values, axis):
-        return values.max(axis) * np.load(*glob.glob(os.path.join(*parts)))
+        return values.max(axis) * np.load(*glob.glob(os.path.join(*settings["mask"])))
 
     def run_with(mask: float):
         np.save(file, mask)
         masked = gridshift.function(times_mask, memory="100MiB", dtype="float32")
         t2m = gridshift.source("synth://?years=2019..2019&grid=2x3")["t2m"]
-        job = t2m.reduce(masked, "time").submit(tmp_path / "out", cluster=cluster.location)
+        job = t2m.reduce(masked, "time").submit(settings["dest"], cluster=cluster.location)
         job.result()
         return job.status().sub_shuffles_reused
 

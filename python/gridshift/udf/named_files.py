@@ -43,6 +43,8 @@ def _files_at(path: str) -> list[str]:
     """The file `path`, or those of the small store that lies there."""
     if not os.path.isdir(path):
         return [path] if os.path.isfile(path) else []
+    if os.path.isdir(f"{path}/__gridshift"):  # A function's settings may name its own DEST.
+        return []
     walked = (f"{folder}/{name}" for folder, _, names in os.walk(path) for name in names)
     files = list(itertools.islice(walked, _MAX_STORE_FILES + 1))
     return list(filter(os.path.isfile, files)) if len(files) <= _MAX_STORE_FILES else []
