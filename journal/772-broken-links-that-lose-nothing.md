@@ -8,6 +8,6 @@
 
 **Still open.** Any other link may lead to a disk that is not mounted. Passing over names without digits, among folders that are years, was weighed: it would lose a year that is linked as `current`.
 
-**Cost.** A lost folder that is named like a file, as `2001.nc/`, is passed over again.
+**Cost.** A lost folder that is named like a file, as `2001.nc/`, is passed over again, but see [776](776-a-link-that-is-named-as-a-year.md).
 
 **Test.** `test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over`.

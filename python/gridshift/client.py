@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import html
+import os
 import re
 from typing import Any, Self
 
@@ -131,10 +132,21 @@ def _open_result(job: str, dest: str) -> xr.Dataset:
     try:
         result: xr.Dataset = opened_for(job, dest, lambda: backend.open(dest))
     except ResultReplaced:
-        if _result_name(dest) == dest:
+        if (name := _result_name(dest)) == dest:
             raise
-        return _open_result(job, _result_name(dest))
+        if _is_netcdf(name):
+            raise GridshiftError(
+                f"job {job} was run for the NetCDF output {escape(name)}, which its id does not "
+                "open\n  Use xarray.open_mfdataset, once the command that writes it has ended."
+            ) from None
+        return _open_result(job, name)
     return result
+
+
+def _is_netcdf(name: str) -> bool:
+    """Whether `name` is a file, or a pattern of them. Only a Zarr result is a folder or a URL."""
+    is_named_so = re.search(r"\.nc4?$|\{(year|month|day)\}[^/]*$", name, re.IGNORECASE)
+    return os.path.isfile(name) or bool(is_named_so and not ("://" in name or os.path.isdir(name)))
 
 
 def _result_name(dest: str) -> str:

@@ -45,6 +45,15 @@ def test_a_user_sees_their_own_jobs_and_computes_on_their_cluster(
     assert "&lt;b&gt;.zarr" in client._repr_html_()
 
 
+@pytest.mark.parametrize("name", ["out.nc", "out_{year}.nc", "out.cdf"])
+def test_a_job_that_wrote_netcdf_says_how_to_open_it(new_cluster, tmp_path, t2m, name):
+    with gridshift.Client(new_cluster(1).location) as client:
+        t2m.isel(time=slice(2)).to_netcdf(tmp_path / name)
+        with pytest.raises(gridshift.GridshiftError, match=r"xarray\.open_mfdataset") as raised:
+            client.job(client.jobs()[0].id).result()
+    assert not isinstance(raised.value, gridshift.ResultReplaced)
+
+
 def test_a_client_of_no_cluster_is_refused_and_is_not_the_default(tmp_path, t2m):
     with pytest.raises(gridshift.RequestRefused, match="no cluster"):
         gridshift.Client(tmp_path)

@@ -233,6 +233,45 @@ def test_an_uncounted_record_of_zeros_without_a_label_is_noticed(tmp_path, clust
     assert cluster.run(path, tmp_path / "out", status=None)["error"]
 
 
+def packed_records(path, count: int, end: int, dropped=(), values=None):
+    """Four records of packed values, of which the header has `count`, cut off at `end`."""
+    if values is None:  # Smooth, and in another range each day.
+        values = 3000 * np.arange(4)[:, None] + 10 * np.arange(300)
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("time", None)
+        file.createDimension("cell", values.shape[1])
+        if "time" not in dropped:
+            file.createVariable("time", "f8", "time")[:] = np.arange(4)
+        file.createVariable("t2m", "i2", ("time", "cell"))[:] = values
+    whole = path.read_bytes()
+    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:end])
+    return path
+
+
+NOISE = np.random.default_rng(0).integers(8000, size=(4, 300)) + 8000 * np.arange(4)[:, None]
+UNLIKE = pytest.mark.xfail(reason="they pass for what was in memory", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("count", "dropped", "values"),
+    [(1, ["time"], None), (2, [], NOISE), pytest.param(1, ["time"], NOISE, marks=UNLIKE)],
+    ids=["smooth", "labelled", "neither"],
+)
+def test_uncounted_records_of_packed_values_are_noticed(tmp_path, cluster, count, dropped, values):
+    path = packed_records(tmp_path / "in.nc", count, -20, dropped, values)
+    assert "never closed" in str(cluster.run(path, tmp_path / "out", status=None)["error"])
+
+
+BY_CHANCE = pytest.mark.xfail(reason="uncounted records are the same", raises=AssertionError)
+
+
+@pytest.mark.parametrize("dropped", [[], pytest.param(["time"], marks=BY_CHANCE)], ids=str)
+def test_padding_from_memory_may_end_with_a_short_record(tmp_path, cluster, dropped):
+    path = packed_records(tmp_path / "in.nc", 4, 10_000, dropped, np.ones((4, 2)))
+    path.write_bytes(path.read_bytes() + b"left over in memory, all" * 10)
+    assert not cluster.run(path, tmp_path / "out", status=None)["error"]
+
+
 def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_path, cluster):
     for number in (2000, 2002):
         path = write_file(year(number), tmp_path / f"in/{number}.nc")
@@ -283,7 +322,7 @@ def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(
     assert outcome["state"] == "committed"
 
 
-@pytest.mark.parametrize("disk", ["disk", "era5.2001", "in/.disk"])
+@pytest.mark.parametrize("disk", ["disk", "era5.2001", "in/.disk", "in/era5_2001", "2001.nc"])
 def test_a_glob_does_not_pass_over_a_link_to_a_folder_that_is_gone(tmp_path, cluster, disk):
     write_file(year(2000), tmp_path / "in/2000/t2m.nc")
     (tmp_path / "in/2001").symlink_to(tmp_path / disk)

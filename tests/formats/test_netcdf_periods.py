@@ -297,6 +297,12 @@ def test_a_function_may_be_given_a_value_for_each_year(add):
         add(in_blocks(scaled, factor=co2), year)
 
 
+@pytest.mark.xfail(reason="a changed setting is the same", raises=gridshift.DestinationInUse)
+def test_an_expression_may_have_a_value_for_each_year(add):
+    add(lambda _, year: year * 411.7, "2019")
+    add(lambda _, year: year * 414.2, "2020")
+
+
 def test_a_value_for_each_year_is_accepted_in_a_table(add, tmp_path):
     co2 = {2019: 411.7, 2020: 414.2, 2021: 416.4}
     add(in_blocks(scaled, co2=co2[2019]), "2019")

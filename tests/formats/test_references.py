@@ -112,6 +112,14 @@ def test_parquet_references_without_their_paths_are_not_absent_chunks(tmp_path, 
     cluster.run(source, tmp_path / "inline", *request)
 
 
+@pytest.mark.parametrize("kept", [slice(1, None), slice(0)], ids=["all but one", "none"])
+def test_parquet_references_that_lack_rows_are_not_absent_chunks(tmp_path, cluster, kept):
+    source = formats.kerchunk_parquet(tmp_path, two_years().isel(time=slice(59))).source
+    file, request = source / "t2m/refs.0.parq", ("--reduce=max", "--absent-chunks=fill")
+    pd.read_parquet(file).dropna(subset="path")[kept].to_parquet(file, index=False)
+    assert "too few rows" in cluster.run(source, tmp_path / "out", *request, status=1)["error"]
+
+
 def test_a_coordinate_along_no_dimension_of_the_variable_keeps_its_values(tmp_path, cluster):
     data = weather(20).assign_coords(depth=5.0, depth_bounds=("ends", [2.0, 8.0]))
     data["depth"].attrs["bounds"] = "depth_bounds"

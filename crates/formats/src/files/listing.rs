@@ -207,11 +207,17 @@ fn is_unrelated(link: &Location, target: &Path, part: Option<&Pattern>) -> bool 
     };
     let is_known =
         |own: &OsStr| OTHER_EXTENSIONS.iter().any(|known| own.eq_ignore_ascii_case(known));
-    let was_a_file =
-        format_by_extension(name).is_some() || target.extension().is_some_and(is_known);
+    let is_a_files = |name: &str| {
+        format_by_extension(name).is_some() || Path::new(name).extension().is_some_and(is_known)
+    };
+    // A link such as `2001` stands for a period, whatever it names (journal 776).
+    let own_name = link.file_name().unwrap_or_default().to_string_lossy();
+    if own_name.contains(|letter: char| letter.is_ascii_digit()) && !is_a_files(&own_name) {
+        return false;
+    }
     let was_another_name_for_a_match =
         target.parent() == link.parent() && part.is_some_and(|part| is_match(part, name));
-    was_a_file || was_another_name_for_a_match
+    is_a_files(name) || was_another_name_for_a_match
 }
 
 /// The keys whose folders and name match these `parts`.

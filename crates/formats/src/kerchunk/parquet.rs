@@ -87,7 +87,12 @@ impl References for ParquetReferences {
         let key = format!("{array}/refs.{}.parq", number / self.record_size);
         let cell = self.last_file.cell(key.clone());
         let rows = cell.get_or_try_init(|| self.read(&key)).await?;
-        Ok(rows.get((number % self.record_size) as usize).cloned().flatten())
+        let row = rows.get((number % self.record_size) as usize);
+        // An absent chunk has a row too. Without it, the later rows are those of other chunks.
+        if row.is_none() && !rows.is_empty() {
+            return Err(SourceError::file(self.objects.address(&key), "it has too few rows"));
+        }
+        Ok(row.cloned().flatten())
     }
 }
 
@@ -105,6 +110,9 @@ impl ParquetReferences {
 
 fn parse(file: Bytes) -> Result<Vec<Option<Reference>>, Box<dyn std::error::Error>> {
     let (file, mut last) = (SerializedFileReader::new(file)?, None);
+    if file.metadata().file_metadata().num_rows() == 0 {
+        return Err("it has too few rows".into());
+    }
     file.get_row_iter(None)?.map(|row| Ok(reference(&row?, &mut last)?)).collect()
 }
 

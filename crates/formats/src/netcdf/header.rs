@@ -127,7 +127,9 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
         ClassicFile::from_storage(file.clone(), format).map_err(damaged)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
     if has_uncounted_records(&**file, &group.variables, record_bytes) == Some(true) {
-        return Err("it holds more records than its header counts: it was never closed".into());
+        return Err("it holds more records than its header counts: it was never closed (nccopy \
+                    keeps those that are counted)"
+            .into());
     }
     let describe = |variable: NcVariable| {
         let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;

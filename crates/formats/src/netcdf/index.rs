@@ -55,7 +55,7 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    const FORMAT: &str = "NetCDF 6";
+    const FORMAT: &str = "NetCDF 7";
     type File = NetCdfFile;
 
     /// Starts again if the file changes meanwhile.

@@ -3,6 +3,7 @@
 //! The library counts the records only when a file is synced or closed, so a writer that is killed
 //! leaves some past the count. Other writers pad a file, with one byte or with whatever was in memory.
 
+use gridshift_grid::Dtype;
 use hdf5_reader::storage::Storage;
 use netcdf_reader::NcVariable;
 
@@ -17,9 +18,20 @@ const ALIGNMENT_BYTES: u64 = 4;
 /// Some neighbouring elements of one variable in one record.
 struct Sample {
     /// The first byte of each element that is neither zero nor the fill value. It holds the sign, and
-    /// the order of magnitude. There are none if all the sample's bytes are the same.
+    /// the order of magnitude. A repeated one counts once, and there are none if all bytes are the same.
     leading_bytes: Vec<u8>,
     is_all_fill: bool,
+}
+
+impl Sample {
+    /// How many of its values are like those that were `counted`. The first byte of a packed value
+    /// changes from one record to the next, but hardly from one element to the next (journal 777).
+    fn count_alike(&self, counted: &Self, dtype: Dtype) -> usize {
+        let bytes = &self.leading_bytes;
+        let seen = bytes.iter().filter(|byte| counted.leading_bytes.contains(byte)).count();
+        let smooth = bytes.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) < 2).count();
+        if dtype == Dtype::I16 { seen.max(smooth) } else { seen }
+    }
 }
 
 /// Whether the file holds records past its count. `None` if there is nothing to go by.
@@ -42,20 +54,19 @@ pub(super) fn has_uncounted_records(
         let [counted, next] =
             [last, last + 1].map(|record| samples(file, variable, record * record_bytes));
         for (counted, next) in counted?.iter().zip(next?) {
-            let is_alike = |byte: &&u8| counted.leading_bytes.contains(byte);
             values += next.leading_bytes.len();
-            alike += next.leading_bytes.iter().filter(is_alike).count();
+            alike += next.count_alike(counted, element_type(variable)?);
             is_unfinished |= next.is_all_fill && !counted.is_all_fill;
         }
     }
-    let ends_with_a_record = bytes % record_bytes < ALIGNMENT_BYTES;
-    let is_data = values > 0 && (ends_with_a_record || 4 * alike >= 3 * values);
-    if uncounted == 1 {
-        // A writer that syncs after each record loses nothing if it is killed in the middle of one.
-        return Some(is_data && !is_unfinished);
-    }
     let labels = records().find(|variable| variable.is_coordinate_variable());
-    Some(is_data || labels_rise(file, labels?, last, record_bytes)?)
+    // Padding ends with a short record by chance, so that counts only where labels cannot tell.
+    let ends_with_a_record =
+        bytes % record_bytes < ALIGNMENT_BYTES && (uncounted == 1 || labels.is_none());
+    let is_data = values > 0 && (ends_with_a_record || 4 * alike >= 3 * values);
+    // A writer that syncs after each record loses nothing if it is killed in the middle of one.
+    let is_lost = is_data && !(uncounted == 1 && is_unfinished);
+    Some(is_lost || labels_rise(file, labels?, last, record_bytes)?)
 }
 
 /// Whether the `labels` of the two records after the `last` that is counted go on rising.
@@ -95,7 +106,9 @@ fn samples(file: &dyn Storage, variable: &NcVariable, offset: u64) -> Option<Vec
         let is_one_byte = bytes.iter().all(|byte| *byte == bytes[0]);
         let is_value =
             |element: &&[u8]| !is_one_byte && !is_fill(element) && big_endian(element) != 0;
-        let leading_bytes = elements().filter(is_value).map(|element| element[0]).collect();
+        let mut values: Vec<_> = elements().filter(is_value).collect();
+        values.dedup();
+        let leading_bytes = values.iter().map(|element| element[0]).collect();
         Some(Sample { leading_bytes, is_all_fill: elements().all(is_fill) })
     };
     [0, (elements - len) / 2, elements - len].into_iter().map(sample).collect()
