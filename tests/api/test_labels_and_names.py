@@ -60,6 +60,11 @@ def test_a_store_keeps_a_coordinates_name_for_the_coordinate(both, cluster, tmp_
         "x.isel(time=0) - x.resample(time='YS').mean().isel(time=0)",
         "x.isel(time=0) - x.resample(time='MS').mean().isel(time=0)",
         "x.isel(time=-1) - y.isel(time=-1)",
+        "x.groupby('time.year').max().isel(year=0)"
+        " - x.sel(time='2000').groupby('time.year').max().isel(year=0)",
+        "x.groupby('time.month').max().isel(month=0)"
+        " - x.isel(time=[4, 6]).groupby('time.month').max().isel(month=0)",
+        "x.assign_coords(lat=[1, 2]).isel(lat=0) - x.assign_coords(lat=[3, 4]).isel(lat=0)",
         "x.isel(lat=1).max('time') - y.isel(lat=1).max('time')",
         "x.sel(lat=20) - x.isel(lat=1)",
         "x.sel(lon=90, drop=True) - x.sel(lon=180)",

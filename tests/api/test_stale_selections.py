@@ -139,6 +139,29 @@ def test_a_saved_plan_of_an_index_runs_only_on_its_units(tmp_path, cluster, is_o
     assert not (tmp_path / "celsius").exists()
 
 
+INDICES = {"su": "K", "txx": "K", "cdd": "mm/d", "rx5day": "mm/d", "sdii": "mm/d"}
+
+
+@pytest.mark.parametrize("skipna", [False, True])
+@pytest.mark.parametrize("name", INDICES)
+def test_an_index_is_refused_once_its_source_has_other_days(name, skipna, tmp_path, cluster):
+    store_days(file := tmp_path / "days.nc", 303.0, INDICES[name])
+    index = getattr(gridshift.climate, name)(gridshift.source(file).x, skipna=skipna)
+    xr.load_dataarray(file).isel(time=slice(40)).to_netcdf(file)
+    with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
+        index.compute(cluster=cluster.location)
+
+
+def test_a_saved_plan_of_an_index_counts_no_hours_as_days(tmp_path, cluster):
+    store_days(file := tmp_path / "days.nc", 303.0, "K")
+    gridshift.climate.su(gridshift.source(file).x).plan().save(plan := tmp_path / "plan.json")
+    four_a_day = xr.load_dataarray(file).drop_encoding().resample(time="6h").pad()
+    four_a_day.to_netcdf(hours := tmp_path / "hours.nc")
+    options = ["--plan", plan, "--cluster", cluster.location]
+    refused = cli("run", hours, tmp_path / "su", *options, status=2)
+    assert "labels of time have changed" in refused["error"]
+
+
 def test_a_result_is_not_rounded_to_the_type_that_its_source_once_had(tmp_path, cluster):
     store_days(file := tmp_path / "days.nc", np.float32(1), "K")
     largest = gridshift.source(file).x.max()

@@ -224,6 +224,17 @@ def test_a_longer_copy_of_the_source_adds_a_period(add, tmp_path):
     add(maxima, "2021", tmp_path / "packed.nc")
 
 
+def test_a_source_that_has_grown_adds_a_year_to_the_anomalies_of_an_index(add, tmp_path):
+    def anomaly(t2m, year):
+        hottest = gridshift.climate.txx(t2m, skipna=True)
+        return hottest.sel(time=year["time"].values[:1]) - hottest.sel(time="2019").mean("time")
+
+    shorter = weather(1096).sel(time=slice("2020"))
+    add(anomaly, "2020", write(shorter, tmp_path / "shorter", {"time": 100}))
+    add(anomaly, "2021")
+    assert sorted(os.listdir(tmp_path / "out")) == ["p_2020.nc", "p_2021.nc"]
+
+
 def one_year(folder, year, offset=0, **attributes):
     data = (weather(1096).sel(time=year) + offset).assign_attrs(attributes)
     return write(data, folder / year, {"time": 100})

@@ -224,13 +224,20 @@ def _have_other_labels(dim: str, variables: Sequence[Variable]) -> bool:
 
 
 def _origin_of_labels(dim: str, variable: Variable) -> frozenset[str]:
-    """The sources, groupings and quantiles that may have given `variable` its labels of `dim`."""
+    """The sources and the steps that may have given `variable` its labels of `dim`."""
     origins = set()
     for node in with_all_inputs([variable.node]):
         if node.op == "scan":
             origins.add(node.fields.get("source") or variable.source)
-        elif (grouping := node.fields.get("grouping")) and grouping["dim"] == dim:
+        elif node.op == "literal" and dim in node.fields["coordinates"]:
+            origins.add(repr(node.fields["coordinates"][dim]))
+        elif (grouping := node.fields.get("grouping")) and (
+            dim == grouping["dim"] or "keys" in grouping
+        ):
             origins.add(repr(grouping))
+            # The groups that there are depend on what was selected before.
+            earlier = (own.fields for own in with_all_inputs(node.inputs) if own.op in _MOVES)
+            origins.update(repr(own) for own in earlier if own.get("dim") == grouping["dim"])
         elif dim == "quantile" == _function(node):
             origins.add(repr(node.fields["functions"]))
     return frozenset(origins)

@@ -106,7 +106,7 @@ def gsl(
 
     def first(count: int, is_allowed: np.ndarray) -> Any:
         days = where(warm_days == count, start.where(is_allowed).drop_attrs(), np.nan)
-        return days.resample(time=periods.freq).min()
+        return periods.group(days).min()
 
     begin, end = first(_SPELL_DAYS, (starts >= 0) & (starts < middle)), first(0, starts >= middle)
     return _named(periods.mask((end.fillna(periods.days) - begin).fillna(0)), "gsl", "days")
@@ -245,14 +245,14 @@ def rx1day(pr: DataArray, **options: Unpack[Options]) -> DataArray:
 def rx5day(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The most precipitation in five days, which count in the period of their last."""
     periods = _periods(pr, options)
-    most = pr.rolling(time=5).sum().resample(time=periods.freq).max()
+    most = periods.group(pr.rolling(time=5).sum()).max()
     return _named(periods.mask(most * millimetres(pr)), "rx5day", "mm")
 
 
 def sdii(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """Simple daily intensity: the mean precipitation of the days with at least 1 mm."""
     periods = _periods(pr, options)
-    mean = pr.where(_is_wet(pr)).resample(time=periods.freq).mean()
+    mean = periods.group(pr.where(_is_wet(pr))).mean()
     return _named(periods.mask(mean * millimetres(pr)), "sdii", "mm d-1")
 
 

@@ -10,6 +10,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.dataset import DataArray
+from gridshift.api.grouping import Resample
 from gridshift.climate.percentiles import days_of
 from gridshift.errors import RequestRefused
 
@@ -25,13 +26,23 @@ class Periods:
         self.daily, self.freq, self.skipna, self.time = daily, freq, skipna, days_of(daily)
         self.days = self._count(self.time)
         """The number of time steps in each period."""
+        (digests,) = daily._describe().label_digests.values()
+        self._same_days = {"digest": digests["time"]}
+
+    def group(self, values: DataArray) -> Resample:
+        """Daily `values` by period. The engine refuses them if their days are no longer these.
+
+        Only here is it checked that the steps are days, and which periods are whole (journal 985).
+        """
+        pinned = values._select("time", self._same_days, is_scalar=False, drop=False)
+        return pinned.resample(time=self.freq)
 
     def reduce(
         self, values: DataArray, reduction: str, *, has_gaps: bool = False, **parameters: Any
     ) -> DataArray:
         """A `reduction` of daily `values`. With `has_gaps` they are missing wherever `daily` is."""
         values = values if has_gaps else self.with_gaps(values)
-        method = getattr(values.resample(time=self.freq), reduction)
+        method = getattr(self.group(values), reduction)
         return self._without_partial(method(skipna=self.skipna, **parameters))
 
     def with_gaps(self, values: DataArray) -> DataArray:
@@ -57,7 +68,7 @@ class Periods:
         """`result`, without the periods that have a missing day. It takes a read of its own."""
         if self.skipna:
             return result
-        valid = self.daily.resample(time=self.freq).count()
+        valid = self.group(self.daily).count()
         return self._without_partial(result.where(valid == self.days))
 
     def _without_partial(self, result: DataArray) -> DataArray:

@@ -42,8 +42,24 @@ def of(source: str, plan: str, result: xr.Dataset, files: int) -> trailer.Reques
     return trailer.Request(_hash(source, plan), recipe, _method_of(source, plan, result, files))
 
 
+def _operators(plan: str) -> list[_Operator]:
+    """The operators of `plan`, in which a reduction by period reads past a check of its labels.
+
+    An index has that check. It changes no value, and its digest changes as the source grows.
+    """
+    operators: list[_Operator] = json.loads(plan)["operators"]
+
+    def unchecked(at: int) -> int:
+        return operators[at]["input"] if "digest" in operators[at].get("by", {}) else at
+
+    for own in operators:
+        if own["op"] == "aggregate" and (own.get("grouping") or {}).get("period"):
+            own["inputs"] = [*map(unchecked, own["inputs"])]
+    return operators
+
+
 def _method_of(source: str, plan: str, result: xr.Dataset, files: int) -> trailer.Method:
-    operators, time = json.loads(plan)["operators"], writer.time_dim(result)
+    operators, time = _operators(plan), writer.time_dim(result)
     steps, times = [_step(own, time) for own in operators], _times(operators, time)
     dates = dates_of(result)
     calendar = [0] if dates is None else _calendar(dates[0])
@@ -132,7 +148,7 @@ def has_function(plan: str) -> bool:
 
 def has_own_baseline(plan: str, time: Hashable) -> bool:
     """Whether `plan` takes a statistic of all the times that it is run for, as an anomaly may."""
-    operators = json.loads(plan)["operators"]
+    operators = _operators(plan)
     times = _times(operators, time)
     steps = (_step(own, time) for own in operators)
     return any(_removes(step, time) and _of_inputs(step, times) == times[-1] for step in steps)
@@ -221,7 +237,7 @@ def _hash(source: str, plan: str) -> bytes:
 
 def _without_periods(plan: str, time: Hashable) -> str:
     """`plan` without its selections along `time`, unless one may change another period's values."""
-    operators, hashes = json.loads(plan)["operators"], list[str]()
+    operators, hashes = _operators(plan), list[str]()
     is_mixing = [_mixes_periods(own, time) for own in operators]
     for at, own in enumerate(operators):
         # A list may take a season of each period, which another list's periods would not have.
