@@ -1,6 +1,7 @@
 """Which dimensions and labels an array has after each step, and which variables a step changes."""
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -196,6 +197,17 @@ def test_a_list_of_one_quantile_is_a_dimension(both):
 def test_a_number_is_no_label_of_dates(both):
     with pytest.raises(gridshift.RequestRefused, match="dates"):
         both.ours("era.t.sel(time=slice(365, 3649))")
+
+
+def test_a_period_of_pandas_selects_its_own_span_or_is_refused(cluster):
+    halves = xr.date_range("2020-03-04", periods=48, freq="30min")
+    x = gridshift.source(xr.DataArray(np.arange(48), {"time": halves}))
+    hour = x.sel(time=pd.Period("2020-03-04 06:00", "h"))
+    assert hour.compute(cluster=cluster.location).values.tolist() == [12, 13]
+    assert x.sel(time=pd.Period("2020")).size == 48
+    for frequency in ("Y-JUN", "3M", "6h", "W"):
+        with pytest.raises(gridshift.RequestRefused, match="start_time"):
+            x.sel(time=pd.Period("2020-03-04", frequency))
 
 
 def test_six_digits_are_a_year_and_a_month(new_both):

@@ -126,6 +126,23 @@ def test_a_variable_has_the_coordinates_of_its_points_along_a_dimension_that_it_
     assert "lat" in eval("ds.isel(lat=stations, time=stations).b", points.lazy).coords
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "first - x",
+        "first - x.isel(time=0)",
+        "first - x.isel(time=1)",
+        "first - x.resample(time='YS').mean()",
+        "first - x.mean('time')",
+        "(first - x).mean('time')",
+        "(first - x).groupby('time.month').max()",
+    ],
+)
+def test_a_scalar_coordinate_gives_way_to_the_dimension_of_another_source(both, code):
+    both.lazy["first"], both.eager["first"] = gridshift.source(X.isel(time=0)), X.isel(time=0)
+    assert_same_with_coordinates(both, code)
+
+
 def test_the_years_of_two_calendars_are_the_same_labels(both):
     assert_same_with_coordinates(
         both, "x.groupby('time.year').mean() - y.groupby('time.year').mean()"

@@ -42,6 +42,12 @@ def test_the_command_line_skips_no_infinite_weight(both, cluster, tmp_path, how,
     np.testing.assert_allclose(gridshift.open(tmp_path / "out").dry, expected)
 
 
+@pytest.mark.parametrize(("how", "method"), [("var", "variance"), ("std", "standard_deviation")])
+def test_a_weighted_spread_is_not_described_as_a_mean(both, how, method):
+    spread = both.ours(f"ds.x.weighted(ds.lat).{how}(['lat', 'lon'])")
+    assert spread.cell_methods == f"lat: lon: {method} (comment: weighted)"
+
+
 @pytest.mark.parametrize(
     "call", ["mean(skipna=np.False_)", "sum(skipna=0)", "weighted(ds.lat).mean(skipna=np.False_)"]
 )

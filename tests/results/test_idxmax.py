@@ -79,6 +79,22 @@ def test_plain_xarray_never_reads_a_missing_cftime_date_as_a_date(cluster, tmp_p
     assert_same_labels(open_zarr(tmp_path / "full")["t2m"], expected)
 
 
+@pytest.mark.parametrize("dtype", ["i8", "f8"])
+def test_a_second_job_skips_a_missing_cftime_date(cluster, tmp_path, dtype):
+    days = with_ties(calendar="noleap", use_cftime=True).isel(lat=[0])
+    days["time"].encoding = {"dtype": dtype}
+    cluster.run(write(days, tmp_path / "in", {"time": 7}), tmp_path / "dates", "--reduce=idxmax")
+    stored = gs.source(tmp_path / "dates")["t2m"].isel(lat=0)
+    dates = days["t2m"].isel(lat=0, lon=slice(1, None)).idxmax("time")
+
+    count = stored.count().compute(cluster=cluster.location)
+    assert (count.item(), count.dtype) == (dates.size, "int64")
+    earliest = stored.idxmin("lon").compute(cluster=cluster.location)
+    assert (earliest.item(), earliest.dtype) == (dates.lon[dates.values.argmin()], "float64")
+    with pytest.raises(gs.RequestRefused, match="cannot store these values"):
+        gs.source(gs.open(tmp_path / "dates"))
+
+
 @pytest.mark.parametrize("chunks", [{"time": 1}, {"time": 100, "lon": 7}], ids=str)
 @pytest.mark.parametrize("others", [(), ("mean",), ("quantile:0.9",), ("median", "max")], ids=str)
 def test_the_bits_depend_on_neither_the_nodes_nor_the_other_reductions(

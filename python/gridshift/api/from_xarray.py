@@ -128,7 +128,7 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
         store = stores.zarr_store(location, read_only=False)
         try:
             data.to_zarr(store, encoding=encoding, consolidated=False, write_empty_chunks=True)
-        except TypeError as error:  # Such as NaN among the dates of cftime.
+        except (TypeError, ValueError) as error:  # Such as NaN among the dates of cftime.
             raise RequestRefused(
                 f"xarray cannot store these values: {error}\n  Convert them to numbers first."
             ) from error

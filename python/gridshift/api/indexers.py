@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 
 from gridshift.api.periods import chunk_period
 from gridshift.errors import RequestRefused
@@ -78,6 +79,8 @@ def index_selector(dim: str, at: Any) -> dict[str, Any]:
 
 def _label(label: Any) -> str:
     """`label` as text, which the engine reads by the type of the coordinate."""
+    if isinstance(label, pd.Period):
+        return _span(label)
     if not isinstance(label, str) and hasattr(label, "__array__"):
         label = np.asarray(label)[()]
     if isinstance(label, bytes):
@@ -85,6 +88,17 @@ def _label(label: Any) -> str:
     if isinstance(label, np.floating):
         return repr(float(label))  # A float32 of 0.1 is not the float64 that prints as 0.1.
     return _instant(label) or str(label)
+
+
+def _span(period: pd.Period) -> str:
+    """The text that selects `period`. A year that ends in June prints as a calendar year does."""
+    text = str(period).removesuffix(":00") if period.freqstr in ("h", "H") else str(period)
+    if "/" in text or pd.Period(text).freq != period.freq:
+        raise RequestRefused(
+            f"cannot select by a Period of {period.freqstr}\n"
+            "  Write slice(period.start_time, period.end_time)."
+        )
+    return text
 
 
 def _instant(label: Any) -> str | None:

@@ -70,7 +70,18 @@ def _weighted_rows(rows: Variable, weights: Variable, how: Aggregate) -> Variabl
 def weighted_variance(x: Variable, weights: Variable, how: Aggregate) -> Variable:
     """The weighted mean of the squared differences from the weighted mean. It reads `x` twice."""
     differences = call("subtract", [x, weighted_mean(x, weights, how)])
-    return weighted_mean(call("square", [differences]), weights, how)
+    return _described(weighted_mean(call("square", [differences]), weights, how), "variance", how)
+
+
+def weighted_deviation(x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """The square root of the weighted variance."""
+    return _described(call("sqrt", [weighted_variance(x, weights, how)]), "standard_deviation", how)
+
+
+def _described(result: Variable, method: str, how: Aggregate) -> Variable:
+    """`result` with CF's `cell_methods` for `method`, in place of those of its last reduction."""
+    words = [*(f"{dim}:" for dim in how.over), method, "(comment: weighted)"]
+    return result.with_quantity(None, {"cell_methods": " ".join(words)})
 
 
 def sum_of_weights(x: Variable, weights: Variable, how: Aggregate) -> Variable:
@@ -122,9 +133,7 @@ class Weighted(Generic[LazyT]):
 
     def std(self, dim: Dims = None, *, skipna: bool | None = None) -> LazyT:
         """The square root of the weighted variance."""
-        return self._reduce(
-            lambda *args: call("sqrt", [weighted_variance(*args)]), dim, skipna, True
-        )
+        return self._reduce(weighted_deviation, dim, skipna, True)
 
     def sum_of_weights(self, dim: Dims = None) -> LazyT:
         """The sum of the weights of the valid values, or NaN if that is 0."""

@@ -24,7 +24,7 @@ const ABOUT_STORED_VALUES: [&str; 10] = [
 
 /// Marks an array of cftime dates that may lack some, and holds the number that stands for none.
 /// `gridshift.open` reads that as NaN (journal 061).
-const CFTIME_FILL: &str = "cftime_fill_value";
+pub(super) const CFTIME_FILL: &str = "cftime_fill_value";
 
 /// With a dimension's name after it, the attribute that holds the one label which a variable has in
 /// place of that dimension, such as the level of a GRIB variable beside others with several levels.
@@ -269,7 +269,8 @@ fn square_units(attributes: &mut Attributes) {
 
 /// Takes out what describes the input's quantity, for a result that is another quantity.
 fn describe_other_quantity(attributes: &mut Attributes, long_name: String) {
-    attributes.retain(|key, _| !["standard_name", "units", "calendar"].contains(&key.as_str()));
+    let of_input = ["standard_name", "units", "calendar", CFTIME_FILL];
+    attributes.retain(|key, _| !of_input.contains(&key.as_str()));
     attributes.insert("long_name".into(), long_name.into());
 }
 
@@ -299,6 +300,7 @@ fn describe_count(attributes: &mut Attributes, long_name: String) {
     attributes.insert("long_name".into(), long_name.into());
     attributes.insert("units".into(), "1".into());
     attributes.remove("calendar");
+    attributes.remove(CFTIME_FILL);
     attributes.remove("cell_methods");
 }
 

@@ -10,6 +10,7 @@ use gridshift_grid::{Dtype, Encoding, Times};
 use serde_json::Value;
 
 use super::{
+    attributes::CFTIME_FILL,
     mask::{FILL_VALUE, MISSING_VALUE, Masks},
     scalar::{StoredNumber, numbers},
 };
@@ -50,8 +51,14 @@ pub(crate) fn encoding(
     let viewed = dtype.with_unsigned(unsigned);
     let masks = Masks::read(dtype, viewed, fill_masks.then_some(fill), attributes)?;
     let is_time = holds_times(attributes);
-    // xarray writes NaT as the least integer, and names no fill value for it.
-    let missing = masks.bits((dtype == Dtype::I64 && is_time).then_some(i64::MIN as u64))?;
+    let no_date = match dtype {
+        // xarray writes NaT as the least integer, and names no fill value for it.
+        Dtype::I64 if is_time => Some(i64::MIN as u64),
+        // An earlier job's dates in a model's calendar have that number even in floats.
+        Dtype::F64 if attributes.contains_key(CFTIME_FILL) => Some((i64::MIN as f64).to_bits()),
+        _ => None,
+    };
+    let missing = masks.bits(no_date)?;
     let is_boolean = attributes.get("dtype").is_some_and(|dtype| dtype == "bool");
     if is_boolean && !missing.is_empty() {
         return Err("it holds booleans and has a mask, which xarray would read as True".into());

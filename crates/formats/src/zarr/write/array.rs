@@ -46,6 +46,10 @@ impl<'a> ZarrOutput<'a> {
         key_in(&self.group, &self.name)
     }
 
+    pub fn dims(&self) -> Vec<String> {
+        self.each_axis(|dim, _| dim.to_owned(), |axis| self.stage.output_dims[axis].clone())
+    }
+
     pub fn is_sharded(&self) -> bool {
         self.part.chunks_per_shard.iter().any(|&chunks| chunks > 1)
     }
@@ -62,7 +66,7 @@ impl<'a> ZarrOutput<'a> {
             "fill_value": self.fill_value(&attributes),
             "codecs": self.codecs(),
             "attributes": Value::Object(attributes),
-            "dimension_names": self.each_axis(|dim, _| dim.to_owned(), |axis| self.stage.output_dims[axis].clone()),
+            "dimension_names": self.dims(),
         })
     }
 

@@ -60,7 +60,8 @@ pub(super) async fn objects(
         for (name, coordinate) in carried {
             let is_scalar_label = coordinate.dims.is_empty() && auxiliary.contains(name);
             if is_scalar_label
-                && !scalars::labels_any(catalog, plan, name, group.derivations()).await?
+                && !scalars::labels_any(catalog, plan, name, group.derivations_without(name))
+                    .await?
             {
                 continue;
             }
@@ -168,9 +169,11 @@ impl<'a> ResultGroup<'a, '_> {
         Ok(())
     }
 
-    /// The derivation of each of the group's arrays.
-    fn derivations(&self) -> Vec<usize> {
-        let results = self.arrays.iter().filter_map(|(_, array)| array.output.result.as_ref());
+    /// The derivation of each of the group's arrays that lacks the dimension `dim`.
+    fn derivations_without(&self, dim: &str) -> Vec<usize> {
+        let arrays = self.arrays.iter().map(|(_, array)| array);
+        let lacking = arrays.filter(|array| array.dims().iter().all(|own| own != dim));
+        let results = lacking.filter_map(|array| array.output.result.as_ref());
         results.map(|result| result.derivation).collect()
     }
 
