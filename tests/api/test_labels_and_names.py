@@ -143,6 +143,21 @@ def test_a_scalar_coordinate_gives_way_to_the_dimension_of_another_source(both, 
     assert_same_with_coordinates(both, code)
 
 
+@pytest.mark.parametrize(("height", "labels"), [(2.0, ["height"]), (10.0, [])])
+def test_a_variable_is_not_labelled_with_the_height_of_another(cluster, tmp_path, height, labels):
+    tas, wind = (gridshift.source(X.assign_coords(height=own)) for own in (2.0, height))
+    means = gridshift.Dataset({"tas": tas, "wind": wind}).mean(["time", "lon"])
+    means.to_netcdf(tmp_path / "means.nc", cluster=cluster.location)
+    assert set(xr.load_dataset(tmp_path / "means.nc").wind.coords) == {"lat", *labels}
+
+
+@pytest.mark.parametrize(("at", "labels"), [(0, ["lat"]), (1, [])])
+def test_a_variable_is_not_labelled_with_the_selection_of_another(both, at, labels):
+    both.lazy["south"] = gridshift.source(X.isel(lat=0).rename("south"))
+    merged = both.ours(f"lib.merge([x.isel(lat={at}).mean(), south.mean()])")
+    assert list(merged.south.coords) == labels
+
+
 def test_the_years_of_two_calendars_are_the_same_labels(both):
     assert_same_with_coordinates(
         both, "x.groupby('time.year').mean() - y.groupby('time.year').mean()"

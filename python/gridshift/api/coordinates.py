@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 import xarray as xr
@@ -40,6 +40,26 @@ def in_conflict(operands: Sequence[Any]) -> frozenset[str]:
         for name, own in coordinates.items()
         if own is not first[name] and not agree(own, first[name])
     )
+
+
+def without_disputed_labels(variables: Mapping[str, Variable]) -> Mapping[str, Variable]:
+    """The `variables` of a Dataset, without the scalar coordinates that differ between sources.
+
+    A result has those of its first source alone, and readers attach them to all its variables.
+    """
+    sources = {own.source for own in variables.values()} - {""}
+    if len(sources) < 2:
+        return variables
+    parts = [
+        Computation({name: own for name, own in variables.items() if own.source == source})
+        for source in sorted(sources)
+    ]
+    disputed = {
+        name
+        for name in in_conflict(parts) - {"quantile"}  # The engine stores each array's own level.
+        if not any(name in part.coords and part.coords[name].ndim for part in parts)
+    }
+    return {name: own.without_coordinates(disputed) for name, own in variables.items()}
 
 
 def stored_name(name: str, array: Variable) -> str:

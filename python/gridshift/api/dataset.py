@@ -381,13 +381,14 @@ class Dataset(Lazy):
                     f"cannot name a {type(array).__name__} {name!r}\n"
                     "  A variable needs a name without a slash, and must be one lazy DataArray."
                 )
-        super().__init__({name: array._operand(name) for name, array in data_vars.items()})
+        variables = {name: array._operand(name) for name, array in data_vars.items()}
+        super().__init__(coordinates.without_disputed_labels(variables))
         self._joined = None
 
     @classmethod
     def _of_unjoined(cls, variables: Mapping[str, Variable]) -> Dataset:
         """The Dataset of `variables` whose labels may differ."""
-        dataset = cls._of(variables)
+        dataset = cls._of(coordinates.without_disputed_labels(variables))
         dataset._joined = None
         return dataset
 
