@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
+use gridshift_runtime::Host;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -18,16 +19,18 @@ use crate::{
         source::PANIC_MESSAGE,
     },
     pattern,
-    world::{condition::Pid, log},
+    world::log,
 };
 
 /// The engine repeats a request to a store for longer than this, so a shorter outage fails no job.
 const MIN_EXCUSING_OUTAGE: Duration = Duration::from_secs(10);
+/// The simulated store holds no request for as long as this. It stands for S3's 15 minutes.
+const MAX_REQUEST_AGE: Duration = Duration::from_secs(10);
 
 pub(crate) struct User {
     sim: Arc<SimCluster>,
     script: UserScript,
-    pid: Pid,
+    process: Arc<SimProcess>,
     pub client: Client,
     pub dest: String,
     /// When the user last sent a submission.
@@ -39,17 +42,18 @@ pub(crate) struct User {
 impl User {
     pub fn new(sim: &Arc<SimCluster>, script: UserScript) -> Self {
         let process = SimProcess::client(sim);
-        let (pid, dest) = (process.pid, format!("dest{}", process.pid));
-        let client = Client::on(process, &locations::cluster()).expect("the store always opens");
+        let dest = format!("dest{}", process.pid);
+        let client =
+            Client::on(process.clone(), &locations::cluster()).expect("the store always opens");
         let (submitted, duplicates) = Default::default();
-        Self { sim: sim.clone(), script, pid, client, dest, submitted, duplicates }
+        Self { sim: sim.clone(), script, process, client, dest, submitted, duplicates }
     }
 
     pub async fn run(&self) {
         sleep(self.script.start).await;
         if let Some(Interruption { workload, after, cancel, wipe }) = self.script.interruption {
             let job = self.submit(workload).await;
-            *self.duplicates.lock() = self.sim.network.calls_from(self.pid) - 1;
+            *self.duplicates.lock() = self.sim.network.calls_from(self.process.pid) - 1;
             if timeout(after, self.watch(job, workload)).await.is_err() && cancel {
                 log::record(SimEvent::CancelRequested);
                 self.on_final_status(&self.retry(|| self.client.cancel(job)).await, workload);
@@ -112,8 +116,12 @@ impl User {
                 Err(Error::Refused(why)) => {
                     let why = why.to_string();
                     log::record(SimEvent::JobRefused { error: why.clone() });
-                    let submitted = *self.submitted.lock();
-                    self.check_failure(workload, &why, submitted);
+                    if why.contains("is closed: ") && self.must_stay_closed() {
+                        self.reopen_dest().await;
+                    } else {
+                        let submitted = *self.submitted.lock();
+                        self.check_failure(workload, &why, submitted);
+                    }
                 }
                 Err(error) => {
                     tracing::info!(%error, "a job is not acknowledged");
@@ -122,6 +130,26 @@ impl User {
             }
             sleep(Duration::from_secs(2)).await;
         }
+    }
+
+    fn must_stay_closed(&self) -> bool {
+        self.sim.bucket.auditor.lock().must_stay_closed(&self.dest, &self.sim.world)
+    }
+
+    /// Follows the advice for a closed DEST. That removes the records, so they excuse no second refusal.
+    async fn reopen_dest(&self) {
+        let (world, auditor) = (&self.sim.world, &self.sim.bucket.auditor);
+        sleep(MAX_REQUEST_AGE).await;
+        let location = locations::location(&self.dest);
+        let dest = self.process.destination(&location).expect("the store always opens");
+        auditor.lock().set_reopening(&self.dest, true);
+        while let Err(error) = dest.delete_and_reopen().await {
+            if !error.is_transient() {
+                return world.violate(Promise::Liveness, format!("DEST is not reopened: {error}"));
+            }
+        }
+        auditor.lock().set_reopening(&self.dest, false);
+        log::record(SimEvent::DestReopened);
     }
 
     async fn watch(&self, job: JobId, workload: usize) -> JobStatus {

@@ -15,7 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Scenario, SimEvent,
-    world::{World, condition::Pid, log},
+    world::{
+        World,
+        condition::{Condition, Pid},
+        log,
+    },
 };
 
 /// A property that every run is checked for. The first six are the engine's invariants.
@@ -123,6 +127,10 @@ struct AuditedDest {
     /// Staged files that arrived after a job began to close. Their writers must delete them.
     late: BTreeMap<String, LateWrite>,
     is_closed: bool,
+    /// The pending records, each with its writer, and whether a copy under it has lost its answer.
+    pending: BTreeMap<String, (Pid, bool)>,
+    /// Set while its user runs `delete --force`.
+    is_reopening: bool,
 }
 
 pub(crate) struct Auditor {
@@ -177,6 +185,9 @@ impl Auditor {
                 dest.manifests.insert(slot, manifest);
             }
             DestKey::Chunk | DestKey::Intermediate => dest.check_chunk(key, &bytes)?,
+            DestKey::Copies if key.contains("/pending/") => {
+                dest.pending.entry(key.to_owned()).or_insert((writer, false));
+            }
             // A former coordinator may write a fence again, even one that has been wiped since.
             // That write does not oblige it to delete staged files.
             DestKey::Closed
@@ -197,7 +208,12 @@ impl Auditor {
     pub fn delete(&mut self, dest: &str, key: &str) -> Result<(), Violation> {
         let Some(dest) = self.dests.get_mut(dest) else { return Ok(()) };
         let Some(bytes) = dest.objects.remove(key) else { return Ok(()) };
+        dest.pending.remove(key);
         match DestKey::of(key) {
+            DestKey::Claim if dest.is_reopening => {
+                dest.claim = None;
+                Ok(())
+            }
             DestKey::Staged(slot) if dest.is_claimed_for(&slot) => {
                 dest.check_sweep(&slot, key, xxh3_64(&bytes))
             }
@@ -215,6 +231,26 @@ impl Auditor {
     /// Forgets everything in `dest`, and returns the keys that it had.
     pub fn wipe(&mut self, dest: &str) -> Vec<String> {
         self.dests.remove(dest).unwrap_or_default().objects.into_keys().collect()
+    }
+
+    /// A fault has taken the answer from a copy into `dest` that `sender` has sent.
+    pub fn lose_answer(&mut self, dest: &str, sender: Pid) {
+        let records = self.dests.get_mut(dest).into_iter().flat_map(|it| it.pending.values_mut());
+        records.for_each(|(writer, is_lost)| *is_lost |= *writer == sender);
+    }
+
+    /// Whether `dest` must refuse a new result: it holds no committed one, and the writer of one of
+    /// its pending records has died, or has lost the answer to a copy (journal 920).
+    pub fn must_stay_closed(&self, dest: &str, world: &World) -> bool {
+        let is_abandoned = |&(writer, is_lost): &_| is_lost || world.has(Condition::Dead(writer));
+        self.dests.get(dest).is_some_and(|dest| {
+            dest.manifests.is_empty() && dest.pending.values().any(is_abandoned)
+        })
+    }
+
+    /// The claim of `dest` may be deleted while it `is_reopening`. Nothing that is committed may.
+    pub fn set_reopening(&mut self, dest: &str, is_reopening: bool) {
+        self.dests.entry(dest.to_owned()).or_default().is_reopening = is_reopening;
     }
 
     /// Records that a user has been told that `workload` is committed to `dest`.

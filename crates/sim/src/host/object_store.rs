@@ -7,8 +7,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    path::Path,
 };
 
 use crate::{
@@ -37,7 +38,12 @@ impl ObjectStore for SimStore {
             let bytes = resolve_now(resolve_now(this.bucket.objects.get(&from))?.bytes())?;
             this.write(to, bytes, PutOptions::default()).map(drop)
         };
-        self.request(to, copy).await
+        let outcome = self.request(to, copy).await;
+        if let Err(Error::Generic { .. }) = outcome {
+            let (dest, _) = to.as_ref().split_once('/').unwrap_or_default();
+            self.bucket.auditor.lock().lose_answer(dest, self.pid);
+        }
+        outcome
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {

@@ -73,10 +73,13 @@ pub(super) struct Publisher<'a> {
 }
 
 impl Publisher<'_> {
+    fn slot(self) -> Option<SlotId> {
+        SlotId::parse(self.claim, self.folder)
+    }
+
     /// The name of the files that share a mark: a slot's, or all others of the claim.
     fn group(self) -> String {
-        let slot = SlotId::parse(self.claim, self.folder);
-        layout::copy_group(self.claim, slot.map(|slot| slot.sub_shuffle))
+        layout::copy_group(self.claim, self.slot().map(|slot| slot.sub_shuffle))
     }
 }
 
@@ -104,6 +107,10 @@ impl Destination {
                 break;
             }
             tokio::time::sleep(ARRIVAL_POLL_INTERVAL).await;
+        }
+        // Seconds may have passed, and a record would close a DEST that is gone by now (journal 748).
+        if publisher.slot().is_some() {
+            self.check_claim(publisher.claim).await?;
         }
         self.client.write(&layout::repeated(&group), Bytes::new()).await?;
         for batch in files.chunks(MAX_BATCH) {

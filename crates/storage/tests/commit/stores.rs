@@ -2,7 +2,7 @@
 
 use std::{env, fs, io::ErrorKind, process::Command, time::Duration};
 
-use gridshift_storage::{BOOKKEEPING, Destination, Location, ManifestLimits, ResultMetadata};
+use gridshift_storage::{BOOKKEEPING, Destination, Location, ManifestLimits, ResultMetadata, Slot};
 use tokio::time::Instant;
 
 use crate::{
@@ -164,6 +164,24 @@ async fn an_owners_sweep_leaves_the_publishing_in_a_bucket_to_the_leader() {
     assert_eq!(place.keys().await, before);
     dest.publish(&committed).await.unwrap();
     assert!(!place.keys().await.iter().any(|key| key.contains("repeated")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_publisher_writes_nothing_in_a_dest_that_was_removed_while_it_waited() {
+    let place = Ground::memory().place();
+    let (dest, claim) = (&place.dest, job::claim(&place.dest, 1).await);
+    dest.commit(claim, job::prepare(dest, claim, 0, 10).await).await.unwrap();
+    let Ok(Slot::Committed(found)) = dest.open(claim, 0).await else { panic!("it is committed") };
+    let (slow, _) = place.with(Fault::Latency(Duration::from_secs(2)));
+    let wipe_after_one_round_trip = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        place.wipe().await;
+    };
+
+    let (published, ()) = tokio::join!(slow.publish(&found), wipe_after_one_round_trip);
+
+    assert!(published.is_err());
+    assert_eq!(place.keys().await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
