@@ -4,6 +4,9 @@
 
 **Cause.** Among equal jobs, the one that began to age first goes first. No record holds that order. A successor builds it anew from the order of arrival, so the three oldest jobs that the other user still has go first again.
 
-**Still open.** A fix would save with each job when it began to age, which changes the record's format and takes one more write for each job. It was not tried.
+**Fix.** A job's record holds its place in that order: a lease term, and a number. The first record has one if its user has fewer than three active jobs, so most jobs need no further write.
+The record is saved again when the job gets a place later, or had one too many because submissions were saved side by side. A job whose place was not saved yet goes behind those that have one.
 
-**Test.** `a_job_keeps_its_place_in_a_flood_under_the_next_coordinator` is an expected failure.
+**Cost.** The record's format is 9, and older ones are still read. Each job that is submitted behind three of its user's own is written once more.
+
+**Tests.** `a_job_keeps_its_place_in_a_flood_under_the_next_coordinator` and those beside it.

@@ -215,7 +215,6 @@ def test_a_job_whose_plan_is_too_large_for_the_successor_ends(tmp_path, new_clus
     assert end != "committed" or gridshift.open(tmp_path / "out").t2m.values == [1]
 
 
-@pytest.mark.xfail(reason="no job is accepted while one is not loaded", raises=AssertionError)
 def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_path, new_cluster):
     source, cluster = uneven_source(tmp_path / "in", 4_000_000), new_cluster(1, "--memory=6GiB")
     with Held(source / "t2m/c/0/0"):
@@ -224,7 +223,38 @@ def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_p
     cluster.add(1, "--memory=40MiB", "--silence=20s")
     assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
 
-    cluster.submit(synthetic("2019..2019", "2x2"), tmp_path / "small", "--reduce=max")
+    request = (synthetic("2019..2019", "2x2"), tmp_path / "small", "--reduce=max")
+    assert cluster.wait(cluster.submit(*request))["state"] == "committed"
+    # Its own DEST takes no other job, by any name.
+    (tmp_path / "link").symlink_to(tmp_path / "out")
+    refused = cluster.run(request[0], tmp_path / "link", "--reduce=max", status=2)
+    assert "too many jobs waiting" in refused.stderr
+    assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
+
+
+def test_a_plan_that_is_too_large_for_the_successor_holds_up_no_unloaded_job(tmp_path, new_cluster):
+    sources = [uneven_source(tmp_path / str(steps), steps) for steps in (4_000_000, 394_000)]
+    cluster = new_cluster(1, "--memory=6GiB")
+    with Held(sources[0] / "t2m/c/0/0"), Held(sources[1] / "t2m/c/0/0"):
+        huge = cluster.submit(sources[0], tmp_path / "huge", "--reduce=median")
+        jobs = [
+            cluster.submit(sources[1], tmp_path / f"out{number}", f"--reduce=quantile:0.{number}")
+            for number in range(1, 5)
+        ]
+        cluster.kill()
+        cluster.add(1, "--memory=40MiB", "--silence=20s")
+        waits = [cluster.status(job)["waiting_for"] for job in jobs]
+        assert "the coordinator's memory" in waits
+
+        unloaded = jobs.pop(waits.index("the coordinator's memory"))
+        for job in jobs:
+            cli("cancel", cluster.location, job)
+
+        wait_until(
+            lambda: cluster.status(unloaded)["waiting_for"] != "the coordinator's memory",
+            "the last job to be loaded",
+        )
+        assert cluster.status(huge)["waiting_for"] == "the coordinator's memory"
 
 
 def test_a_box_may_reach_into_the_files_of_another_sub_shuffle(tmp_path, cluster):

@@ -18,6 +18,8 @@ pub(crate) struct RunningAttempt {
     /// The size of the attempt in a message.
     pub encoded_bytes: usize,
     pub gang: Vec<NodeId>,
+    /// The gang that an earlier coordinator last gave the leader, until a leader fails.
+    pub inherited_gang: Vec<NodeId>,
     /// Nodes are added to the gang until it is this wide.
     pub desired_width: u32,
     pub leader: Peer,
@@ -39,11 +41,12 @@ pub(crate) struct RunningAttempt {
 impl RunningAttempt {
     /// An attempt with no gang yet, and no progress.
     pub fn new(attempt: Arc<Attempt>, leader: Peer, desired_width: u32, position: usize) -> Self {
-        let (gang, progress, silences) = Default::default();
+        let (gang, inherited_gang, progress, silences) = Default::default();
         Self {
             encoded_bytes: attempt.encoded_bytes(),
             attempt,
             gang,
+            inherited_gang,
             desired_width,
             leader,
             epoch: 0,
@@ -59,6 +62,12 @@ impl RunningAttempt {
     /// The job that it belongs to.
     pub fn job(&self) -> JobId {
         JobId(self.attempt.job)
+    }
+
+    /// Whether most of its inherited gang has gone. No coordinator may have told the leader so.
+    pub fn has_lost_inherited_gang(&self) -> bool {
+        let gone = self.inherited_gang.iter().filter(|node| !self.gang.contains(node));
+        2 * gone.count() > self.inherited_gang.len()
     }
 
     /// The index of its sub-shuffle in the job's plan.
@@ -235,6 +244,10 @@ impl AttemptTable {
             (running.leader, running.epoch) = (leader, epoch);
             self.to_wake.extend(&running.gang);
         }
+    }
+
+    pub fn set_inherited_gang(&mut self, id: AttemptId, gang: Vec<NodeId>) {
+        self.running.entry(id).and_modify(|running| running.inherited_gang = gang);
     }
 
     pub fn set_progress(&mut self, id: AttemptId, progress: Progress) {

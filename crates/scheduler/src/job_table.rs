@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::{
     EndReason, Job, JobId, Queueing,
     attempts::{AttemptTable, RunningAttempt},
-    queue::{FairQueue, QueuedJob},
+    queue::{FairQueue, MAX_AGEING_JOBS_PER_USER, Place, QueuedJob},
     recent_inputs::RecentInputs,
     work::WorkMeter,
 };
@@ -40,7 +40,7 @@ pub struct JobTable {
 
 impl JobTable {
     pub(crate) fn new(term: u64, queueing: Queueing) -> Self {
-        let queue = FairQueue::new(queueing);
+        let queue = FairQueue::new(term, queueing);
         Self {
             term,
             jobs: BTreeMap::new(),
@@ -72,6 +72,13 @@ impl JobTable {
         &self.order
     }
 
+    /// The place for the first record of a new job of `user`, if that job would age at once. This
+    /// saves a second write, and a wrong guess is corrected by one.
+    pub fn place_for(&self, user: &str) -> Option<Place> {
+        let own = self.iter().filter(|job| !job.is_ending() && job.record().user == user);
+        (own.count() < MAX_AGEING_JOBS_PER_USER).then(|| self.queue.next_place())
+    }
+
     pub(crate) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
         self.jobs.get_mut(&id)
     }
@@ -87,7 +94,7 @@ impl JobTable {
     }
 
     pub(crate) fn add(&mut self, job: Job) {
-        self.queue.add(job.id());
+        self.queue.add(job.id(), job.record().place);
         self.jobs.insert(job.id(), job);
     }
 
@@ -140,6 +147,10 @@ impl JobTable {
         });
         let queued = queued.collect();
         self.order = self.queue.order(queued);
+        for (id, place) in self.queue.take_moved() {
+            self.jobs.entry(id).and_modify(|job| job.set_place(place));
+            self.save(id);
+        }
     }
 
     /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.

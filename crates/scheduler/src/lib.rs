@@ -65,6 +65,7 @@ pub use job::{
 pub use job_table::JobTable;
 pub use limit::{Limit, explain_limit};
 pub use membership::{Departure, DisksFailed, Membership, largest_nodes};
+pub use queue::Place;
 pub use scheduler::Scheduler;
 pub use sharing::{Declarations, Queueing, Sharing};
 pub use status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Precomputed, Submission};

@@ -175,6 +175,20 @@ fn a_silent_leader_fails_no_job_that_has_outlived_an_outage() {
     assert_eq!(run(&Scenario::draw_with_precomputing(7063)).violation, None);
 }
 
+/// A user removed DEST while a publisher waited to repeat its copies, which then lost their answers
+/// (journal 748).
+#[test]
+fn a_dest_that_is_removed_while_a_publisher_loses_answers_can_be_used_again() {
+    assert_eq!(run(&Scenario::draw_with_formulas(27_600_087)).violation, None);
+    assert_eq!(run(&Scenario::draw_with_many_faults(25_200_227)).violation, None);
+}
+
+/// Most of a gang left cleanly with the coordinator, and so did the next two coordinators (journal 749).
+#[test]
+fn a_gang_that_leaves_between_coordinators_costs_no_retry() {
+    assert_eq!(run(&Scenario::draw_with_formulas(31_600_117)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

@@ -43,7 +43,7 @@ pub use self::{
     ending::{EndReason, FenceResult},
     report::CommittedOutput,
 };
-use crate::{Declarations, JobId, JobPlan, JobRecord, RetryBudget, Subscribers};
+use crate::{Declarations, JobId, JobPlan, JobRecord, Place, RetryBudget, Subscribers};
 
 /// Why a job's next sub-shuffle cannot start, like the reason of a pending job in Slurm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,6 +182,10 @@ impl Job {
 
     pub(crate) fn retries_mut(&mut self) -> &mut RetryBudget {
         &mut self.record.retries
+    }
+
+    pub(crate) fn set_place(&mut self, place: Option<Place>) {
+        self.record.place = place;
     }
 
     /// The submissions that want the job.

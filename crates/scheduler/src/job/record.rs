@@ -4,7 +4,7 @@ use gridshift_storage::{Claim, Costs, Location};
 use serde::{Deserialize, Serialize};
 
 use super::{retry_budget::RetryBudget, subscribers::Subscribers};
-use crate::{JobId, JobStatus, Submission};
+use crate::{JobId, JobStatus, Place, Submission};
 
 /// A job that was acknowledged, and has not ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct JobRecord {
     /// The lease term in which the job was accepted, and its number in that term. A new coordinator
     /// keeps this order.
     pub arrival: (u64, u64),
+    /// The job's place among equal jobs. `None` while it is behind too many of its own user's.
+    #[serde(default)]
+    pub place: Option<Place>,
     /// DEST with its links resolved, by which an identical request finds this job.
     #[serde(default)]
     pub real_dest: Option<Location>,

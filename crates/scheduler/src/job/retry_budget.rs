@@ -6,6 +6,8 @@
 //! | A coordinator crashes | 1 | every sub-shuffle of the jobs that were running |
 //! | A leader crashes or cannot be reached, or the store denies it | 1 | its sub-shuffle |
 //! | A leader or a gang gives up | 4 | its sub-shuffle |
+//! | A leader gives up after silence | nothing | ([the deadline](super::silence) counts that) |
+//! | Most of a leader's gang goes during a failover | nothing | |
 //!
 //! A job that has lost many coordinators is [isolated](super::isolation) from the next ones, and is
 //! then not charged for them.

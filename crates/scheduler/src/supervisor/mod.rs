@@ -220,8 +220,14 @@ impl<'a> Supervisor<'a> {
     ) {
         let Some(running) = self.state.attempts.get(id) else { return };
         let (job_id, index, leader) = (running.job(), running.index(), running.leader.id);
-        let has_waited_in_vain = matches!(failure, AttemptFailure::GaveUp)
-            && silence::suspects(running).any(|node| node == leader);
+        let is_free = match failure {
+            // Silence counts once: against the job's deadline, and not against its retries too.
+            AttemptFailure::GaveUp => silence::suspects(running).any(|node| node == leader),
+            // Those members may have left cleanly, while no coordinator could say so (journal 749).
+            AttemptFailure::Unreachable => running.has_lost_inherited_gang(),
+            AttemptFailure::LeaderLost | AttemptFailure::Denied => false,
+        };
+        self.state.attempts.set_inherited_gang(id, Vec::new());
         if let Some(job) = self.state.jobs.get_mut(job_id) {
             job.on_leader_failed(index, leader);
         }
@@ -233,8 +239,7 @@ impl<'a> Supervisor<'a> {
         }
         self.count_silence(job_id);
         remedy(self, id);
-        // Silence counts once: against the job's deadline, and not against its retries too.
-        if has_waited_in_vain {
+        if is_free {
             self.report(job_id, index, error);
         } else {
             self.charge(job_id, index, failure, error);

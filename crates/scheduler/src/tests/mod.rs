@@ -1,6 +1,7 @@
 //! How the scheduler shares a cluster, with nodes that do as they are told in no time.
 
 mod cached_inputs;
+mod places;
 mod retries;
 mod side_by_side;
 mod six_hundred_nodes;
@@ -72,7 +73,7 @@ impl TestCluster {
         cluster
     }
 
-    fn heartbeat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> CoordinatorCommand {
+    fn heartbeat_of(&self, id: NodeId, attempts: Vec<AttemptStatus>) -> Heartbeat {
         let status = WorkerStatus {
             capacity: self.node,
             memory_used_bytes: 0,
@@ -87,14 +88,11 @@ impl TestCluster {
         };
         let host = (id.0 / self.per_machine).to_string();
         let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
-        let heartbeat = Heartbeat {
-            node,
-            status,
-            inherited: Vec::new(),
-            is_leaving: false,
-            is_draining: false,
-        };
-        let command = self.scheduler.on_heartbeat(Instant::now(), heartbeat);
+        Heartbeat { node, status, inherited: Vec::new(), is_leaving: false, is_draining: false }
+    }
+
+    fn heartbeat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> CoordinatorCommand {
+        let command = self.scheduler.on_heartbeat(Instant::now(), self.heartbeat_of(id, attempts));
         self.settle();
         command
     }
@@ -110,7 +108,9 @@ impl TestCluster {
     }
 
     async fn submit(&mut self, id: u64, user: &str, variable: u64, years: &str) {
-        self.add([job(id, user, variable, years).await]);
+        let mut job = job(id, user, variable, years).await;
+        job.set_place(self.scheduler.jobs().place_for(user));
+        self.add([job]);
     }
 
     /// The attempt that the nodes give their cores to.
@@ -236,6 +236,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         request_hash: String::new(),
         claim: Some(Claim { id, ..Claim::default() }),
         arrival: (1, id),
+        place: None,
         real_dest: None,
         subscribers: Subscribers::default(),
         retries: RetryBudget::default(),

@@ -1,6 +1,7 @@
 //! What is charged to a job's retry budget, and what is not.
 
 use super::*;
+use crate::{Inherited, Predecessor};
 
 impl TestCluster {
     /// Replaces the first job's leader up to `times` times. Returns how many it took to fail the job.
@@ -138,4 +139,45 @@ async fn an_outage_check_asks_no_chunk_for_a_job_that_works_on_what_it_has_read(
     let (id, progress) = (cluster.first().unwrap().attempt.id, Progress::default());
     cluster.scheduler.state.attempts.set_progress(id, Progress { done: 1.0, ..progress });
     assert_eq!(cluster.scheduler.next_to_read(JobId(1)), None);
+}
+
+/// What the first attempt has spent if its leader resigns under a new coordinator, to which only
+/// `returning` members of its gang of four have reported, the leader among them.
+async fn spent_on_an_inherited_resignation(returning: usize) -> u32 {
+    let mut before = TestCluster::new(Queueing::Fair);
+    before.submit(1, "ada", 1, "2020..2020").await;
+    before.scheduler.on_saved_as_running(JobId(1));
+    let RunningAttempt { attempt, gang, leader, .. } = before.first().unwrap();
+    let (attempt, mut gang, leader) = (attempt.clone(), gang.clone(), leader.id);
+    gang.sort_by_key(|&node| node != leader);
+    assert_eq!(gang.len(), 4);
+
+    let mut after = TestCluster::of(Queueing::Fair, 0, 1, NODE);
+    let jobs = vec![job(1, "ada", 1, "2020..2020").await];
+    after.scheduler.take_over(Instant::now(), jobs, Predecessor::default());
+    for &node in &gang[..returning] {
+        let CoordinatorCommand::Run(assigned, _) = before.heartbeat(node, Vec::new()) else {
+            panic!("it is in the gang");
+        };
+        let inherited = Inherited::list(assigned.into_iter().map(|it| (attempt.clone(), it)));
+        let heartbeat = Heartbeat { inherited, ..after.heartbeat_of(node, Vec::new()) };
+        after.scheduler.on_heartbeat(Instant::now(), heartbeat);
+    }
+    after.pass(2).await;
+    let outcome = Some(Outcome::Resigned(Failure::new(FailureKind::NodesLost, "")));
+    let leading = Some(LeaderStatus { epoch: 0, progress: Progress::default(), outcome });
+    let report = AttemptStatus { silence: None, fatal_error: None, attempt: attempt.id, leading };
+    after.heartbeat(leader, vec![report]);
+    assert_eq!(after.job(1).leader_failures(0, leader), 1);
+    after.job(1).record().retries.spent(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_gang_has_gone_during_a_failover_resigns_for_nothing() {
+    assert_eq!(spent_on_an_inherited_resignation(1).await, 0);
+    assert_eq!(
+        spent_on_an_inherited_resignation(2).await,
+        1,
+        "half are there, and cannot reach it"
+    );
 }

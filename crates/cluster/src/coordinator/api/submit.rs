@@ -323,6 +323,12 @@ impl SubmissionPipeline {
             admit_user().await?;
             return Ok(Prepared::Joined(job));
         }
+        // A job whose record is not read cannot be joined, and must not be fenced off instead.
+        for claim in self.directory.unloaded.unread_claims() {
+            if !submission.sink && dest.is_open_to(claim).await? {
+                return Err(Error::Overloaded);
+            }
+        }
         let users = policy.writable().keys().cloned().collect();
         let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
         self.reserve(&limits, id, &user, plan.memory_bytes)?;
@@ -344,6 +350,7 @@ impl SubmissionPipeline {
         let term = context.lease.term();
         let record = JobRecord {
             id,
+            place: context.scheduler.read(|scheduler| scheduler.jobs().place_for(&user)).flatten(),
             user,
             submission,
             request_hash,
@@ -454,7 +461,7 @@ impl SubmissionPipeline {
             }));
         });
         let open = jobs.values().map(|(user, bytes)| (user.as_str(), *bytes));
-        if !limits.admit(open, bytes) || !self.directory.unloaded.is_empty() {
+        if !limits.admit(open, bytes) || self.directory.unloaded.await_memory() {
             return Err(Error::Overloaded);
         }
         reserved.insert(id, (user.to_owned(), bytes));

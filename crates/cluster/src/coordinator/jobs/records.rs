@@ -114,6 +114,7 @@ impl StableFields {
                 request_hash: self.request_hash.clone(),
                 claim,
                 arrival: self.arrival,
+                place: None,
                 real_dest: self.real_dest.clone(),
                 subscribers: self.subscribers.clone(),
                 retries: RetryBudget::default(),

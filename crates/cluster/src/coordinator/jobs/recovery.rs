@@ -139,8 +139,10 @@ impl JobRecovery {
     async fn leave_to_larger_node(&self, id: JobId, bytes: u64, listed: (Instant, Duration)) {
         let store = &self.context.store;
         if self.context.retry(|| records::read_ending(store, id)).await.is_none() {
-            let status = blank_status(id, self.read_claim(id).await.as_ref());
-            self.load_later(UnloadedJob::unread(status, bytes, listed));
+            let claimed = self.read_claim(id).await;
+            let mut job = UnloadedJob::unread(blank_status(id, claimed.as_ref()), bytes, listed);
+            job.claim = claimed.map(|claimed| claimed.claim);
+            self.load_later(job);
         }
     }
 
@@ -208,15 +210,17 @@ impl JobRecovery {
         let (scheduler, unloaded) = (&self.context.scheduler, &self.directory.unloaded);
         scheduler.ready().await;
         while let Some(job) = unloaded.next() {
-            if job.is_unread() {
-                if !self.hand_over_or_end(&job).await {
-                    sleep(LOAD_POLL_INTERVAL).await;
-                } else if !unloaded.remove(job.status.id) {
+            if job.is_unread() && self.hand_over_or_end(&job).await {
+                if !unloaded.remove(job.status.id) {
                     return;
                 }
                 continue;
             }
-            let UnloadedJob { status, bytes, is_wanted, listed, .. } = job;
+            let job = if job.is_unread() { unloaded.first_read() } else { Some(job) };
+            let Some(UnloadedJob { status, bytes, is_wanted, listed, .. }) = job else {
+                sleep(LOAD_POLL_INTERVAL).await;
+                continue;
+            };
             let loaded_bytes = scheduler
                 .read(|scheduler| scheduler.jobs().iter().map(|job| job.plan().memory_bytes).sum());
             if !is_wanted && !self.fits_beside(loaded_bytes.unwrap_or_default(), bytes) {

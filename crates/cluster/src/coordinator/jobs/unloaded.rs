@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use gridshift_scheduler::{JobRecord, JobState, Subscribers};
+use gridshift_storage::Claim;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +27,8 @@ pub(super) struct UnloadedJob {
     pub is_wanted: bool,
     /// When its record was listed, and how long before that it was saved.
     pub listed: (Instant, Duration),
+    /// The claim of a job whose record is not read, if it is known.
+    pub claim: Option<Claim>,
     arrival: (u64, u64),
     /// `None` if the record is too large to be read on this node.
     subscribers: Option<Subscribers>,
@@ -47,7 +50,8 @@ impl UnloadedJob {
             wall_s: status.wall_s + listed.1.as_secs_f64(),
             ..status
         };
-        Self { status, bytes, is_wanted: false, listed, arrival: (0, 0), subscribers: None }
+        let (claim, arrival, subscribers) = Default::default();
+        Self { status, bytes, is_wanted: false, listed, claim, arrival, subscribers }
     }
 
     pub fn is_unread(&self) -> bool {
@@ -63,6 +67,17 @@ impl UnloadedJob {
 impl UnloadedJobs {
     pub fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
+    }
+
+    /// Whether a job waits for the memory that a new one would take. No job's end makes room for one
+    /// that is not read.
+    pub fn await_memory(&self) -> bool {
+        self.first_read().is_some()
+    }
+
+    /// The claims of the jobs whose records are not read.
+    pub fn unread_claims(&self) -> Vec<Claim> {
+        self.0.lock().iter().filter_map(|job| job.claim).collect()
     }
 
     pub fn status(&self, id: JobId) -> Option<JobStatus> {
@@ -114,6 +129,11 @@ impl UnloadedJobs {
         jobs.iter().find(|job| job.is_wanted).or(jobs.first()).cloned()
     }
 
+    /// The oldest job that this node can load.
+    pub(super) fn first_read(&self) -> Option<UnloadedJob> {
+        self.0.lock().iter().find(|job| !job.is_unread()).cloned()
+    }
+
     /// Returns whether any job is left.
     pub(super) fn remove(&self, id: JobId) -> bool {
         let mut jobs = self.0.lock();
@@ -136,6 +156,7 @@ mod tests {
             bytes: 0,
             is_wanted: false,
             listed: (Instant::now(), Duration::ZERO),
+            claim: None,
             arrival: (0, 0),
             subscribers: Some(subscribers),
         });
