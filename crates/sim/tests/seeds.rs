@@ -189,6 +189,18 @@ fn a_gang_that_leaves_between_coordinators_costs_no_retry() {
     assert_eq!(run(&Scenario::draw_with_formulas(31_600_117)).violation, None);
 }
 
+/// A node woke from a pause, and for a moment took the reads of a cancelled job for hung (journal 751).
+#[test]
+fn a_node_that_wakes_is_not_too_small_for_a_new_job() {
+    assert_eq!(run(&Scenario::draw_with_many_faults(31_200_809)).violation, None);
+}
+
+/// The large nodes had lost their disks, and a small one had kept its own (journal 751).
+#[test]
+fn a_refusal_names_the_failed_disks_of_the_large_nodes() {
+    assert_eq!(run(&Scenario::draw_with_many_faults(31_200_994)).violation, None);
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {

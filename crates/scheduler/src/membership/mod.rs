@@ -34,6 +34,8 @@ struct LiveNode {
     info: NodeInfo,
     /// From the node's last heartbeat, without the attempts.
     status: WorkerStatus,
+    /// The most memory that the node has reported.
+    full_memory_bytes: u64,
     silence: SilenceTimer,
     /// Equal for the nodes of one machine.
     machine: usize,
@@ -149,12 +151,14 @@ impl Membership {
         let silence = SilenceTimer::starting_at(now);
         let is_new = if let Some(node) = self.nodes.get_mut(&info.peer.id) {
             (node.silence, node.is_suspected) = (silence, false);
+            node.full_memory_bytes = node.full_memory_bytes.max(status.capacity.memory_bytes);
             std::mem::replace(&mut node.status, status).capacity != node.status.capacity
         } else {
             let (address, _port) = info.peer.address.rsplit_once(':').unwrap_or_default();
             let (name, next) = ((info.host.clone(), address.to_owned()), self.machines.len());
             let node = LiveNode {
                 machine: *self.machines.entry(name).or_insert(next),
+                full_memory_bytes: status.capacity.memory_bytes,
                 info,
                 status,
                 silence,
@@ -272,6 +276,11 @@ impl Membership {
 
     fn live_capacities(&self) -> Vec<Capacity> {
         self.nodes.values().map(|node| node.status.capacity).collect()
+    }
+
+    /// Whether a node has less memory than before, because its reads seem to hang.
+    pub fn has_stuck_memory(&self) -> bool {
+        self.nodes.values().any(|node| node.status.capacity.memory_bytes < node.full_memory_bytes)
     }
 
     /// Forgets old departures.

@@ -29,6 +29,10 @@ pub(super) async fn check_capacity(
     if check_known_nodes(context, plan).await.is_ok() {
         return Ok(());
     }
+    // Reads that only seem to hang, as after a pause, give their memory back at once (journal 751).
+    if context.scheduler.read(|scheduler| scheduler.members().has_stuck_memory()) == Some(true) {
+        sleep(context.timeouts.peer()).await;
+    }
     loop {
         sleep_until(nodes_known_at(context)).await;
         // The larger nodes may be missing only because they follow a newer coordinator.
@@ -60,6 +64,7 @@ async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) ->
             None => sleep(context.timeouts.coordinator_poll_interval()).await,
         }
     };
+    let lacks_scratch = largest_nodes(&nodes).iter().any(|node| node.scratch_bytes == 0);
     let (plan, tuning, scope) = (plan.clone(), context.tuning, context.scope.clone());
     let check = move || {
         let fits = |node| {
@@ -69,9 +74,7 @@ async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) ->
         largest_nodes(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
     };
     context.scope.blocking(check).await.map_err(|error| match error {
-        Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => {
-            failed_disks.map_or(error, Error::DisksFailed)
-        }
+        Error::NoPlanFits { .. } if lacks_scratch => failed_disks.map_or(error, Error::DisksFailed),
         error => error,
     })
 }
