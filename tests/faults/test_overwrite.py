@@ -277,6 +277,13 @@ def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, sour
     assert held_request(s3.path(url)) == OLD
 
 
+@pytest.mark.xfail(reason="a closed DEST is always reported as a refusal", raises=AssertionError)
+def test_a_delete_that_has_marked_a_result_does_not_say_that_it_wrote_nothing(azure, source):
+    gridshift("run", source, url := f"{(bucket := azure.bucket())}/out.zarr", *OLD, env=azure.env)
+    azure.put(bucket.removeprefix("az://"), "out.zarr/__gridshift/pending/1-1.upload", b"")
+    gridshift("delete", url, env=azure.env, status=1)
+
+
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):
     old, monthly = package.open(dest), package.source(source).t2m.resample(time="MS").max()
     with pytest.raises(package.DestinationInUse, match='mode="w"'):
