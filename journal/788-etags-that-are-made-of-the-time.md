@@ -6,6 +6,6 @@
 
 **Fix.** An object on a web server is recent by its Last-Modified, whether or not it has an ETag. One with an ETag and no time is still trusted.
 
-**Cost.** Such objects are fetched again for each check while they are recent. What 0.5.0 committed from such a server is not resumed, as in [963](963-old-results-of-unreliable-times.md).
+**Cost.** Such objects are fetched again for each check while they are recent. What 0.5.0 committed from such a server is not resumed, as in [963](963-old-results-of-unreliable-times.md), unless its ETags are [hashes](795-old-results-from-a-server-with-hashes.md).
 
 **Test.** `test_a_chunk_that_is_replaced_within_its_last_modified_second`.

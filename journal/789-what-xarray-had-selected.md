@@ -4,8 +4,7 @@
 
 **Cause.** xarray keeps a selection as positions. Those were compared with the labels when `source` was called, and not [pinned](165-what-positions-meant.md).
 
-**Fix.** The selected labels are pinned, so an append changes nothing, and a shift is refused. A dimension that was not cut still follows its source, as it does for `source(path)`.
-Cutting it to its length would make a baseline another one whenever the archive grows, and so refuse the next year's NetCDF file.
+**Fix.** The selected labels are pinned, so an append changes nothing, and a shift is refused. For a dimension that was not cut, see [796](796-a-selection-that-kept-everything.md).
 
 **Cost.** A saved plan of such an object runs only on the same labels.
 

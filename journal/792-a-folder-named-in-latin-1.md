@@ -6,6 +6,6 @@
 
 **Fix.** The glob is refused, and names the folder. Locations are text, so it cannot be read.
 
-**Cost.** Such a folder stops a glob even if it holds none of its files.
+**Cost.** None, since [794](794-latin-1-names-for-token-holders.md).
 
 **Test.** `test_a_glob_does_not_pass_over_a_folder_that_is_named_in_latin_1`.

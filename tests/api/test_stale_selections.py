@@ -54,6 +54,38 @@ def test_a_selection_by_xarray_keeps_its_dates(at, tmp_path, cluster):
         least.compute(cluster=cluster.location)
 
 
+def three_days(path, start, **how):
+    dates = xr.date_range(start, periods=3)
+    values = xr.DataArray(dates.year * 1.0, {"time": dates}, name="x").expand_dims(lat=2)
+    values.chunk(time=1).to_zarr(path, **how)
+
+
+def test_a_selection_by_xarray_that_kept_all_dates_takes_in_no_new_ones(tmp_path, cluster):
+    three_days(tmp_path / "in", "2011-12-29")
+    year = gridshift.source(xr.open_zarr(tmp_path / "in").x.sel(time="2011"))
+    year.mean("time").to_zarr(tmp_path / "out", cluster=cluster.location)
+    three_days(tmp_path / "in", "2012-01-01", append_dim="time")
+    assert year.max().compute(cluster=cluster.location) == 2011
+    assert (year + 1).sizes["time"] == 3
+    job = year.mean("time").submit(tmp_path / "out", cluster=cluster.location)
+    assert (job.result().x == 2011).all()
+    assert job.status().sub_shuffles_reused == 1
+
+    three_days(tmp_path / "in", "2012-01-01", mode="w")
+    with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
+        year.max().compute(cluster=cluster.location)
+
+
+@pytest.mark.xfail(reason="nothing tells it from no selection", raises=AssertionError)
+def test_a_saved_plan_of_a_selection_that_kept_all_dates_takes_in_no_new_ones(tmp_path, cluster):
+    three_days(source := tmp_path / "in", "2011-12-29")
+    year = gridshift.source(xr.open_zarr(source).x.sel(time="2011"))
+    year.max("time").plan().save(tmp_path / "plan")
+    three_days(source, "2012-01-01", append_dim="time")
+    cluster.run(source, tmp_path / "out", f"--plan={tmp_path / 'plan'}")
+    assert (xr.open_zarr(tmp_path / "out").x == 2011).all()
+
+
 def test_a_saved_plan_is_refused_once_its_positions_mean_other_dates(tmp_path, cluster):
     add_year(tmp_path, 2011)
     SELECTIONS["list"](gridshift.source(tmp_path / "*.nc").x).max().plan().save(tmp_path / "plan")

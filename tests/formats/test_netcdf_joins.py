@@ -339,6 +339,8 @@ def test_a_glob_does_not_pass_over_a_folder_that_is_named_in_latin_1(tmp_path, c
     (tmp_path / "in/höst").rename(tmp_path / "in/h\udcf6st")
     error = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=2)["error"]
     assert "is not UTF-8" in error
+    (tmp_path / "in/h\udcf6st/t2m.nc").rename(tmp_path / "in/h\udcf6st/pr.nc")
+    cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out")
 
 
 def test_other_projections_are_refused(tmp_path, cluster):

@@ -10,6 +10,8 @@ import textwrap
 
 import numpy as np
 import pytest
+import xarray as xr
+import zarr
 
 import gridshift
 
@@ -131,6 +133,72 @@ def test_a_function_whose_file_was_corrected_is_another_request(named, cluster, 
     assert [run_with(1.0), run_with(1.0)] == [0, 1]
     with pytest.raises(gridshift.DestinationInUse):
         run_with(0.0)
+
+
+def maximum_by(func):
+    t2m = gridshift.source("synth://?years=2019..2019&grid=2x3")["t2m"]
+    return t2m.reduce(gridshift.function(func, memory="300MiB", dtype="float32"), "time")
+
+
+def resumes(lazy, dest, cluster) -> bool:
+    job = lazy.submit(dest, cluster=cluster.location)
+    job.result()
+    return job.status().sub_shuffles_reused == 1
+
+
+@pytest.mark.parametrize("kind", ["result", "large store"])
+def test_a_store_that_was_corrected_after_its_function_was_applied_is_seen(kind, cluster, tmp_path):
+    settings = {"mask": tmp_path / "mask.zarr", "dest": tmp_path / "out.zarr"}
+
+    def store(value: float):
+        if kind == "result":
+            mask = gridshift.source(xr.DataArray([value], dims="x", name="mask"))
+            mask.to_zarr(settings["mask"], mode="w", cluster=cluster.location)
+        elif settings["mask"].exists():
+            zarr.open_array(settings["mask"] / "mask")[0] = value
+            os.utime(settings["mask"] / "mask/c/0", (1, 1))
+        else:
+            zarr.create_array(settings["mask"] / "mask", data=np.full(1001, value), chunks=(1,))
+
+    def times_mask(values, axis):
+        return values.max(axis) * zarr.open_array(settings["mask"] / "mask")[0]
+
+    store(1.0)
+    masked = maximum_by(times_mask)
+    assert [resumes(masked, settings["dest"], cluster) for _ in range(2)] == [False, True]
+    store(2.0)
+    with pytest.raises(gridshift.DestinationInUse):
+        resumes(masked, settings["dest"], cluster)
+
+
+def test_files_that_a_function_names_but_does_not_read_let_it_resume(
+    cluster, tmp_path, monkeypatch
+):
+    calls, folder = tmp_path / "calls.csv", str(tmp_path)
+    settings = {"pipe": tmp_path / "pipe.txt", "next": tmp_path / "next.zarr"}
+    os.mkfifo(settings["pipe"])
+    np.save(tmp_path / "mask.npy", 1.0)
+
+    def noting(values, axis):
+        with calls.open("a") as file, open(os.path.join(folder, "log.txt"), "w") as log:
+            print(len(settings), file=file)
+            print(os.getpid(), file=log)
+        return values.max(axis) * np.load(os.path.join(folder, "mask.npy"))
+
+    assert not resumes(maximum_by(noting), tmp_path / "out", cluster)
+    gridshift.source(tmp_path / "out").to_zarr(settings["next"], cluster=cluster.location)
+    monkeypatch.chdir(tmp_path)
+    assert resumes(maximum_by(noting), tmp_path / "out", cluster)
+
+
+def test_a_chunk_that_moves_within_a_functions_store_is_a_change(cluster, tmp_path):
+    mask = tmp_path / "mask.zarr"
+    stored = zarr.create_array(mask, data=np.array([1.0, 0.0]), chunks=(1,))
+    masked = maximum_by(lambda values, axis: values.max(axis) * zarr.open_array(mask)[0])
+    assert not resumes(masked, tmp_path / "out", cluster)
+    stored[:] = [0.0, 1.0]
+    with pytest.raises(gridshift.DestinationInUse):
+        resumes(masked, tmp_path / "out", cluster)
 
 
 def install(folder, source: str):

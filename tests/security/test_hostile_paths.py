@@ -10,6 +10,7 @@ import pytest
 
 from support import ROOT, gridshift
 from support.clients import wire as w
+from support.data import netcdf
 from support.data.archives import chunk_path, weather, write
 from support.multi_user import MEAN, MultiUserCluster
 
@@ -63,6 +64,18 @@ def test_the_operators_job_waits_for_no_pipe_of_a_users(shared, key):
     os.mkfifo(pipe)
     command = ("run", source, shared.ada / "out", "--cluster", shared.folder, *MEAN)
     assert "not a plain file" in gridshift(*command, status=None, timeout_s=60)["error"]
+
+
+@pytest.mark.parametrize(
+    "name", ["h\udcf6st/t2m.nc", "all/t2m_h\udcf6st.nc"], ids=["folder", "file"]
+)
+def test_a_users_glob_does_not_pass_over_a_name_in_latin_1(shared, name):
+    netcdf.write_file(weather(), plain := shared.ada / "in/all/t2m.nc")
+    (shared.ada / "in/h\udcf6st").mkdir()
+    shared.run("ada", shared.ada / "in/*/*.nc", shared.ada / "out")
+    (shared.ada / "in" / name).write_bytes(plain.read_bytes())
+    error = shared.run("ada", shared.ada / "in/*/*.nc", shared.ada / "other", status=2)["error"]
+    assert "is not UTF-8" in error
 
 
 def test_a_very_deep_dest_is_refused_before_anything_is_made(shared):

@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
 import xarray as xr
 
 from gridshift import engine, stores
-from gridshift.api import logical_plan
+from gridshift.api import logical_plan, updates
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import check_have_their_units, required_units
@@ -171,6 +171,8 @@ class Computation(Schema):
             is never replaced.
         """
         overwrite, (plan, _) = _overwrites(mode), self._split(options)
+        # A baseline stays the same one, however far its source has grown.
+        request, _ = self._split(options, written=[absolute(path)], is_cut=False)
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
             for dim in joined.indexes:
                 check_labels_are_alike(joined.variables[dim])
@@ -184,6 +186,7 @@ class Computation(Schema):
             absolute(path),
             self._source,
             plan,
+            request=request,
             shape=lambda stored: self._combine(with_attrs._parts(stored), _merge),
             overwrite=overwrite,
             memory=options.get("memory"),
@@ -265,7 +268,7 @@ class Computation(Schema):
         nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
         check_are_not_origins([dest] if switches.get("overwrite") else replaces, nodes)
         check_have_their_units(nodes)
-        plan, node_flags = self._split(options)
+        plan, node_flags = self._split(options, written=[dest, *replaces])
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         run += [f"--replaces={file}" for file in replaces]
         if (folder := cluster_folder(cluster, dest)) is not None:
@@ -317,7 +320,9 @@ class Computation(Schema):
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        plan = logical_plan.to_json(self._outputs(), layout="rectilinear", compact=True)
+        outputs = self._outputs()
+        cuts = updates.of_grown_sources(node for node, _ in outputs)
+        plan = logical_plan.to_json(outputs, updates=cuts, layout="rectilinear", compact=True)
         objects, digests = planned_objects(self._source, plan)
         # A joint chain is one output for all variables.
         return objects, dict(zip(self._written, itertools.cycle(digests)))
@@ -387,12 +392,23 @@ class Computation(Schema):
         return combined
 
     def _split(
-        self, options: Options, units: logical_plan.Units | None = None
+        self,
+        options: Options,
+        units: logical_plan.Units | None = None,
+        written: Sequence[str] = (),
+        is_cut: bool = True,
     ) -> tuple[str, list[str]]:
-        """The logical plan, with the options of the write, and the other options as flags."""
+        """The logical plan, with the options of the write, and the other options as flags.
+
+        The job writes to the places `written`. Unless it `is_cut`, it follows sources that grew.
+        """
         of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
         for_nodes = {name: it for name, it in options.items() if name not in of_write}
-        plan = logical_plan.to_json(self._outputs(), units, **of_write)
+        outputs = self._outputs()
+        nodes = [node for node, _ in outputs]
+        cuts = updates.of_grown_sources(nodes) if is_cut else {}
+        updated = {**updates.of_functions(nodes, written), **cuts}
+        plan = logical_plan.to_json(outputs, units, updated, **of_write)
         return plan, engine.flags(for_nodes)
 
 

@@ -326,7 +326,7 @@ class _Selection:
         lazy = source[first.stored.name]
         if list(lazy.sizes.items()) != list(self._sizes.items()):
             raise NotFromFiles("its files do not all have the same variables")
-        sliced = []
+        sliced, [digests] = [], lazy._describe().label_digests.values()
         for dim, start, is_kept in zip(self._sizes, first.shifts, self._is_kept, strict=True):
             at = slice(start, start + self._array.sizes[dim]) if is_kept else start
             if at != slice(0, self._sizes[dim]):
@@ -357,7 +357,11 @@ class _Selection:
             # The climate indices convert their thresholds by the units.
             if "units" not in attrs:
                 raise NotFromFiles("its units were removed")
-            return lazy.assign_attrs(attrs)
-        if str(self._array.attrs) != str(first.stored.attrs):
+            lazy = lazy.assign_attrs(attrs)
+        elif str(self._array.attrs) != str(first.stored.attrs):
             warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
-        return lazy
+        whole = {
+            dim: (size, digests[dim]) for dim, size in self._sizes.items() if dim not in sliced
+        }
+        variables = lazy._variables.items()
+        return lazy._of({key: replace(own, node=own.node.within(whole)) for key, own in variables})

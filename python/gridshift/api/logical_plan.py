@@ -44,6 +44,8 @@ class Node:
     """For a literal, whether it is known to hold no infinity."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
+    extent: Mapping[str, tuple[int, str]] | None = None
+    """For a scan of an xarray object's files, the length and the labels' digest of whole axes."""
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""
@@ -59,9 +61,18 @@ class Node:
             return replace(self, fields={**self.fields, "variables": list(variables)})
         return replace(self, inputs=(self.inputs[0].scanning(variables),))
 
+    def within(self, extent: Mapping[str, tuple[int, str]]) -> Node:
+        """The same chain of operators on a scan with this `extent`."""
+        if self.op == "scan":
+            return replace(self, extent=extent)
+        first, limited = self.inputs[0], self.inputs[0].within(extent)
+        return replace(self, inputs=tuple(limited if own is first else own for own in self.inputs))
+
 
 Units = Mapping[Node, Mapping[str, str]]
 """For some scans, the units that their variables must have."""
+Updates = Mapping[Node, Sequence[Mapping[str, Any]]]
+"""For some nodes, fields that replace theirs, and then those of any selects that follow them."""
 
 
 def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
@@ -75,23 +86,28 @@ def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
 
 
 def operators(
-    nodes: Sequence[Node], units: Units | None = None
+    nodes: Sequence[Node], units: Units | None = None, updates: Updates | None = None
 ) -> tuple[list[dict[str, Any]], list[int]]:
     """The distinct operators that `nodes` need, in order, and the index of each node."""
     by_text: dict[str, int] = {}
     by_node: dict[Node, int] = {}
 
+    def add(operator: dict[str, Any]) -> int:
+        return by_text.setdefault(json.dumps(operator, default=_plain_value), len(by_text))
+
     def index(node: Node) -> int:
         if node not in by_node:
             inputs = [index(earlier) for earlier in node.inputs]
-            operator = _operator(node.op, node.fields)
+            fields, *selects = (updates or {}).get(node, [{}])
+            operator = _operator(node.op, {**node.fields, **fields})
             if units and units.get(node):
                 operator["units"] = units[node]
             if inputs:
                 is_unary = node.op in ("select", "rechunk", "series", "pick")
                 operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
-            text = json.dumps(operator, default=_plain_value)
-            by_node[node] = by_text.setdefault(text, len(by_text))
+            by_node[node] = add(operator)
+            for select in selects:
+                by_node[node] = add({"op": "select", **select, "input": by_node[node]})
         return by_node[node]
 
     try:
@@ -102,10 +118,13 @@ def operators(
 
 
 def to_json(
-    outputs: Sequence[tuple[Node, Mapping[str, Any]]], units: Units | None = None, **options: Any
+    outputs: Sequence[tuple[Node, Mapping[str, Any]]],
+    units: Units | None = None,
+    updates: Updates | None = None,
+    **options: Any,
 ) -> str:
     """The plan that writes `outputs`, each of which is a node with its `name` and `group`."""
-    needed, indices = operators([node for node, _ in outputs], units)
+    needed, indices = operators([node for node, _ in outputs], units, updates)
     written = [
         {"input": index} | {key: value for key, value in fields.items() if value}
         for index, (_, fields) in zip(indices, outputs, strict=True)

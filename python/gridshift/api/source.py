@@ -55,8 +55,8 @@ def source(
         `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF and GRIB files
         are named as one file, a folder, a glob or a list, and are joined along time. An Icechunk
         repository may also be given as a store, a session or a `Repository`.
-        An xarray object is read from its files if it was only opened and sliced. Otherwise its
-        values are copied to a temporary store, which lasts as long as this process.
+        An xarray object is read from its files if it was only opened and sliced, without what is
+        appended later. Otherwise it is copied to a temporary store, which lasts as long as Python.
     group
         The path of a group inside the archive.
     absent_chunks

@@ -51,8 +51,12 @@ class NetCdfExport:
         shape: Callable[[Mapping[str, xr.Dataset]], Any],
         overwrite: bool,
         memory: int | str | None,
+        request: str | None = None,
     ) -> None:
-        """`shape` makes what is written from the groups that the job stores."""
+        """`shape` makes what is written from the groups that the job stores.
+
+        `request` is the plan by which the files are known, if that is not `plan`.
+        """
         if "://" in path:
             raise RequestRefused(f"cannot write NetCDF to {path}\n  Give a path, or write Zarr.")
         if not all(map(importlib.util.find_spec, ("netCDF4", "dask"))):
@@ -60,7 +64,7 @@ class NetCdfExport:
         from dask.utils import parse_bytes
 
         self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
-        self._shape, self._overwrite = shape, overwrite
+        self._shape, self._overwrite, self._known_by = shape, overwrite, request or plan
         self._memory_bytes = None if memory is None else parse_bytes(memory)
         self._request = trailer.Request(b"", b"", None)
         self._exits = contextlib.ExitStack()
@@ -73,7 +77,7 @@ class NetCdfExport:
     def __enter__(self) -> Self:
         planned, _ = planned_objects(self._source, self._plan)
         files = self._files(dataset := self._open(planned))
-        self._request = identity.of(self._source, self._plan, dataset, len(files))
+        self._request = identity.of(self._source, self._known_by, dataset, len(files))
         self.replaces = [str(file) for file in files if file.exists() and not file.is_symlink()]
         self._check_are_not_read({str(file) for file in files if file.exists()})
         for file in files:

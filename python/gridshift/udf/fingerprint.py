@@ -2,8 +2,7 @@
 
 A pickle has file names, line numbers, random ids and the order of sets. This hash has only the
 bytecode and the values that the function refers to. What the nodes import counts by its name, and
-by the files and the versions of its package. A data file that it names counts by its contents.
-If sameness cannot be shown, the hash is random.
+by the files and the versions of its package. If sameness cannot be shown, the hash is random.
 """
 
 from __future__ import annotations
@@ -70,15 +69,20 @@ class Fingerprint:
         self._known: dict[int, tuple[Any, bytes]] = {}
         self._own_by_name: dict[str, bool] = {}
         self._texts: set[str] = set()
+        self._logs: set[str] = set()
         self._loaded_bytes = 0
         self._is_certain = True
         self._walked = self._digest((str(sys.version_info[:2]), value))
         self.hex = self._finish()
 
+    @property
+    def texts(self) -> set[str]:
+        """The texts and names that were walked, but for those of files that are appended to."""
+        return self._texts - self._logs
+
     def _finish(self) -> str:
-        """The hash of what was walked, and of what that imports or reads."""
-        files = named_files.hashes(self._texts)
-        digest = self._digest((self._walked, [*map(self._package, sorted(self.imported))], files))
+        """The hash of what was walked, and of what that imports."""
+        digest = self._digest((self._walked, [*map(self._package, sorted(self.imported))]))
         return (digest if self._is_certain else os.urandom(len(digest))).hex()
 
     def _digest(self, value: Any) -> bytes:
@@ -98,6 +102,8 @@ class Fingerprint:
     def _parts(self, value: Any) -> Any:
         if type(value) in (tuple, list):
             return value
+        if type(value) is type(Path()):  # Its parts would pass for names of other files.
+            return [str(value)]
         if type(value) is dict:
             # xclim's docstrings list the members of sets, in an order that changes.
             return [item for item in value.items() if not _is_docstring(item[0])]
@@ -115,6 +121,7 @@ class Fingerprint:
             return self._by_name(value.__module__, value.__qualname__)
         if isinstance(value, FunctionType):
             self._add_imports_of(value.__code__, value.__globals__.get("__package__"))
+            self._logs.update(named_files.appended_to(value.__code__, _variables(value)))
             return _function_parts(value)
         if isinstance(value, type):
             return value.__qualname__, type(value), value.__bases__, _members(value)
@@ -284,6 +291,15 @@ def _is_docstring(key: Any) -> bool:
 
 def _members(owner: ModuleType | type) -> list[tuple[str, Any]]:
     return [member for member in vars(owner).items() if member[0] not in _UNHASHED_NAMES.split()]
+
+
+def _variables(function: FunctionType) -> dict[str, Any]:
+    """The globals of `function`, and the variables that it has from functions around it."""
+    known = dict(function.__globals__)
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The variable has no value yet.
+            known[name] = cell.cell_contents
+    return known
 
 
 def _function_parts(function: FunctionType) -> tuple[Any, ...]:

@@ -7,7 +7,7 @@ import math
 import re
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import comparison, pickling, trial
+from gridshift.udf import comparison, named_files, pickling, trial
 from gridshift.udf.method import Method
 
 _SPARE_BYTES = 64 << 20
@@ -23,6 +23,17 @@ _SPARE_BYTES = 64 << 20
 _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
 _SHOWN_LINES = 20
+
+
+class Code(dict[str, Any]):
+    """A plan's `code`, whose fingerprint still lacks the files that the function names."""
+
+    texts: Collection[str] = ()
+
+    def with_files(self, written: Collection[str]) -> dict[str, Any]:
+        """The code of a job that starts now, and writes to the places `written` (journal 793)."""
+        files = named_files.digest(self.texts, written)
+        return self | {"fingerprint": self["fingerprint"] + (files and f"-files{files}")}
 
 
 @dataclass(frozen=True)
@@ -59,7 +70,7 @@ class Function:
 
     def code(
         self, adapter: Any, given: Any, sample: trial.Sample, tried: trial.Trial | None
-    ) -> dict[str, Any]:
+    ) -> Code:
         """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given.
 
         `given` is what the user passes to the function, apart from lazy arrays.
@@ -71,15 +82,17 @@ class Function:
             bytes_per_element = _BYTES_PER_ELEMENT
         pickled = self._with_hidden_settings(adapter, sample)
         method = Method((given, self.func, pickled.settings))
-        return {
-            "name": self.name,
-            "fingerprint": "-".join([method.hex + pickled.fingerprint, *map(str, method.numbers)]),
-            "pickle": pickled.text,
-            "python": sys.executable,
-            "memory_bytes": memory_bytes,
-            "bytes_per_element": bytes_per_element,
-            "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
-        }
+        code = Code(
+            name=self.name,
+            fingerprint="-".join([method.hex + pickled.fingerprint, *map(str, method.numbers)]),
+            pickle=pickled.text,
+            python=sys.executable,
+            memory_bytes=memory_bytes,
+            bytes_per_element=bytes_per_element,
+            timeout_s=math.ceil(min(self.timeout_s, 2**31)),
+        )
+        code.texts = pickled.texts
+        return code
 
     def _with_hidden_settings(self, adapter: Any, sample: trial.Sample) -> pickling.Pickled:
         """The pickle of `adapter`, with what it needs to give on the nodes what it gives here."""

@@ -38,6 +38,8 @@ class Pickled(NamedTuple):
     packages: set[str]
     """Those that the nodes import by name."""
     settings: settings.Settings
+    texts: set[str]
+    """Those that may name a file which the function reads."""
 
 
 def dumps(adapter: Any, name: str, sends_all_state: bool = False) -> Pickled:
@@ -67,7 +69,7 @@ def dumps(adapter: Any, name: str, sends_all_state: bool = False) -> Pickled:
             f"and may take {_MAX_PICKLE_CHARS:,}\n"
             "  Pass large arrays as lazy arguments, or read them inside the function."
         )
-    return Pickled(fingerprint.hex, text, fingerprint.imported, made)
+    return Pickled(fingerprint.hex, text, fingerprint.imported, made, fingerprint.texts)
 
 
 def _text(adapter: Any, fingerprint: Fingerprint, replaced: Mapping[int, Any]) -> str:

@@ -226,7 +226,6 @@ async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> 
     for (depth, part) in (1..).zip(parts) {
         let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
         for folder in std::mem::take(&mut keys) {
-            check_is_utf8(&objects.address(&folder))?;
             let names = objects.list(&folder, kind).await?;
             // A link to a disk that is not mounted would pass for an empty folder.
             let address = objects.address(&folder);
@@ -241,16 +240,16 @@ async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> 
             keys.extend(matching.map(|name| key_in(&folder, name)));
         }
     }
+    keys.iter().try_for_each(|key| check_is_utf8(&objects.address(key)))?;
     Ok(keys)
 }
 
-/// A listing replaces the bytes of a name that are not UTF-8. No `folder` has the new name, so it
-/// would pass for an empty one (journal 792).
-fn check_is_utf8(folder: &Location) -> Result<()> {
+/// A listing replaces the bytes of a name that are not UTF-8, and no `file` has the new name.
+fn check_is_utf8(file: &Location) -> Result<()> {
     let is_replaced = |path: &Path| path.to_string_lossy().contains(char::REPLACEMENT_CHARACTER);
-    if folder.as_path().is_some_and(is_replaced) && folder.file_metadata().is_none() {
-        let problem = format!("the name of {folder} is not UTF-8: rename it, or narrow the glob");
-        return Err(SourceError::file_set(folder, problem));
+    if file.as_path().is_some_and(is_replaced) && file.file_metadata().is_none() {
+        let problem = format!("the path of {file} is not UTF-8: rename it, or narrow the glob");
+        return Err(SourceError::file_set(file, problem));
     }
     Ok(())
 }

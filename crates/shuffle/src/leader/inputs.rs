@@ -193,7 +193,7 @@ impl<'a> Inputs<'a> {
         if versions.is_old() && self.has_unreliable_times(&now).await? {
             let message = format!(
                 "an earlier version of Gridshift committed {label} from chunks whose changes it could \
-                 miss: on tmpfs, on overlayfs, on a web server, or without ETags\n  {advice}"
+                 miss: on tmpfs, on overlayfs, or on a web server without ETags of their bytes\n  {advice}"
             );
             return Err(Outcome::Failed(Failure::new(FailureKind::SourceChanged, message)));
         }

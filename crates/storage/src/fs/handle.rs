@@ -5,10 +5,13 @@
 //! check and a use (a TOCTOU race).
 
 use std::{
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs::{File, Metadata},
     io::{self, ErrorKind},
-    os::{fd::OwnedFd, unix::fs::FileExt},
+    os::{
+        fd::OwnedFd,
+        unix::{ffi::OsStrExt, fs::FileExt},
+    },
     path::{Component, Path},
 };
 
@@ -170,10 +173,19 @@ impl PathHandle {
 
     /// All that is directly in this folder, but for temporary files. Links are not followed.
     pub(crate) fn entries(&self) -> io::Result<Vec<(String, Metadata)>> {
+        let entries = self.entries_in_any_encoding()?.into_iter();
+        Ok(entries.filter_map(|(name, own)| Some((name.into_string().ok()?, own))).collect())
+    }
+
+    /// Like [`Self::entries`], but also those whose names are not UTF-8.
+    pub(crate) fn entries_in_any_encoding(&self) -> io::Result<Vec<(OsString, Metadata)>> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
         let mut children = Vec::new();
-        for name in names_in(&folder, |name| !is_unfinished(name))? {
-            let name = name?;
+        for entry in Dir::read_from(&folder)? {
+            let name = OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned();
+            if name == "." || name == ".." || name.to_str().is_some_and(is_unfinished) {
+                continue;
+            }
             match fs::openat(&folder, &name, OFlags::PATH | NO_LINKS, Mode::empty()) {
                 Ok(child) => children.push((name, File::from(child).metadata()?)),
                 Err(Errno::NOENT) => {}

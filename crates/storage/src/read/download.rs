@@ -116,6 +116,11 @@ impl RemoteReader {
         let (tagged, second) = (version_of_tag(object, hash), object.last_modified.timestamp());
         let end_ns = match tagged {
             Some(version) if self.location.can_list() || second == 0 => return version,
+            Some(version)
+                if self.recent_since.asks_for_unreliable_times() && has_digest(object) =>
+            {
+                return version;
+            }
             None if second == 0 => i64::MAX,
             _ => second.saturating_add(1).saturating_mul(1_000_000_000),
         };
@@ -273,6 +278,13 @@ pub(super) fn version_of_tag(object: &ObjectMeta, hash: VersionHash) -> Option<V
     (!tag.is_empty()).then(|| hash.version(tag.as_bytes()))
 }
 
+/// Whether the `ETag` of `object` looks like a hash of its bytes, as a bucket's does when it is read
+/// as a web server. One that is made of a time and a size is shorter (journal 795).
+fn has_digest(object: &ObjectMeta) -> bool {
+    let mut runs = object.e_tag.iter().flat_map(|tag| tag.split(|c: char| !c.is_ascii_hexdigit()));
+    runs.any(|run| run.len() >= 32)
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -324,6 +336,20 @@ mod tests {
         remote.store.put(&"chunk".into(), bytes(1).into()).await.unwrap();
         let outcome = remote.receive(download, &mut vec![0; LEN]).await;
         assert!(matches!(outcome, Err(DownloadError::Changed)));
+    }
+
+    #[tokio::test]
+    async fn what_an_old_version_read_from_the_web_is_trusted_only_by_a_digest() {
+        let location = "https://example.org/era".parse().unwrap();
+        let recent_since = RecentSince::of_unreliable_times(true);
+        let web = RemoteReader { location, recent_since, ..remote().await };
+        let mut object = web.store.head(&"chunk".into()).await.unwrap();
+        for (tag, is_trusted) in
+            [("5fee6600-1a2b", false), ("9e107d9d372bb6826bd81d3542a419d6-2", true)]
+        {
+            object.e_tag = Some(format!("\"{tag}\""));
+            assert_eq!(web.version_of(&object).is_recent(), !is_trusted, "{tag}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

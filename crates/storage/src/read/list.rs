@@ -3,7 +3,12 @@
 //! A store's own listing leaves out the links that it cannot follow. In a set of files that would be
 //! a gap that nobody notices, so they are listed here, and fail when they are opened.
 
-use std::io::{self, ErrorKind};
+use std::{
+    ffi::OsString,
+    fs::FileType,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
 
 use object_store::path::Path as Key;
 
@@ -50,33 +55,60 @@ async fn list_objects(
 }
 
 impl FileReader {
+    /// Bytes of a name that are not UTF-8 are replaced. Such a folder is listed under its new name.
     fn list(&self, folder: &str, kind: EntryKind) -> io::Result<Vec<String>> {
-        let entries = if self.confined {
-            let entries = PathHandle::find(&self.root, folder)?.entries()?.into_iter();
-            entries.map(|(name, metadata)| (name, metadata.file_type())).collect::<Vec<_>>()
-        } else {
-            let describe = |entry: io::Result<std::fs::DirEntry>| {
-                let entry = entry?;
-                // Only a link costs a `stat`, which on a shared file system is a round trip.
-                let own = entry.file_type()?;
-                let followed = own.is_symlink().then(|| entry.path().metadata().ok()).flatten();
-                let name = entry.file_name().to_string_lossy().into_owned();
-                Ok((name, followed.map_or(own, |target| target.file_type())))
-            };
-            let vanished = |error: &io::Error| error.kind() == ErrorKind::NotFound;
-            let entries = self.root.join(folder).read_dir()?.map(describe);
-            entries
-                .filter(|entry| !entry.as_ref().is_err_and(vanished))
-                .collect::<io::Result<_>>()?
-        };
-        let is_wanted = |entry: &std::fs::FileType| {
+        let mut entries = Vec::new();
+        for path in self.folders_shown_as(Path::new(folder))? {
+            entries.extend(self.entries(&path).map_err(|error| {
+                // A broken link of such a name must not pass for an empty folder.
+                let problem = format!("{folder} is not UTF-8, and cannot be listed: {error}");
+                if path == Path::new(folder) { error } else { io::Error::other(problem) }
+            })?);
+        }
+        let is_wanted = |entry: &FileType| {
             entry.is_symlink()
                 || if kind == EntryKind::File { entry.is_file() } else { entry.is_dir() }
         };
-        Ok(entries
-            .into_iter()
-            .filter(|(_, entry)| is_wanted(entry))
-            .map(|(name, _)| name)
-            .collect())
+        let wanted = entries.iter().filter(|(_, entry)| is_wanted(entry));
+        Ok(wanted.map(|(name, _)| name.to_string_lossy().into_owned()).collect())
+    }
+
+    /// The paths under the root that listings show as `folder` (journal 794).
+    fn folders_shown_as(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
+        let is_replaced = folder.to_string_lossy().contains(char::REPLACEMENT_CHARACTER);
+        let Some((parent, shown)) = folder.parent().zip(folder.file_name()).filter(|_| is_replaced)
+        else {
+            return Ok(vec![folder.into()]);
+        };
+        let mut paths = Vec::new();
+        for parent in self.folders_shown_as(parent)? {
+            for (name, entry) in self.entries(&parent)? {
+                if *name.to_string_lossy() == *shown && !entry.is_file() {
+                    paths.push(parent.join(name));
+                }
+            }
+        }
+        Ok(paths)
+    }
+
+    fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, FileType)>> {
+        if self.confined {
+            let handle = match folder.to_str() {
+                Some(key) => PathHandle::find(&self.root, key),
+                None => PathHandle::find(&self.root.join(folder), ""),
+            };
+            let entries = handle?.entries_in_any_encoding()?.into_iter();
+            return Ok(entries.map(|(name, metadata)| (name, metadata.file_type())).collect());
+        }
+        let describe = |entry: io::Result<std::fs::DirEntry>| {
+            let entry = entry?;
+            // Only a link costs a `stat`, which on a shared file system is a round trip.
+            let own = entry.file_type()?;
+            let followed = own.is_symlink().then(|| entry.path().metadata().ok()).flatten();
+            Ok((entry.file_name(), followed.map_or(own, |target| target.file_type())))
+        };
+        let vanished = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+        let entries = self.root.join(folder).read_dir()?.map(describe);
+        entries.filter(|entry| !entry.as_ref().is_err_and(vanished)).collect()
     }
 }

@@ -57,6 +57,11 @@ impl RecentSince {
         Self { since_ns: if are_remote { i64::MIN } else { i64::MAX - 1 }, ..Self::NEVER }
     }
 
+    /// Whether this is [`Self::of_unreliable_times`] for remote inputs.
+    pub(super) fn asks_for_unreliable_times(self) -> bool {
+        self.since_ns == i64::MIN
+    }
+
     /// Files are recent unless they have by now been unchanged for `settle_time`.
     pub fn ago(settle_time: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
