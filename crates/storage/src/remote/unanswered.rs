@@ -7,6 +7,7 @@ use std::sync::{
 };
 
 use http::{StatusCode, response::Parts};
+use hyper::ext::ReasonPhrase;
 use object_store::client::{HttpError, HttpErrorKind, HttpResponse};
 use parking_lot::Mutex;
 
@@ -72,13 +73,17 @@ impl Unanswered {
 pub(super) struct StoresOwnError;
 
 impl StoresOwnError {
-    /// Marks a `response` that has the store's id of the request, or its error document as the `body`.
+    /// Marks a `response` that has the store's id of the request, its error document as the `body`,
+    /// or the status line with which S3 refuses a request.
     pub fn mark(response: &mut Parts, body: &[u8]) {
         let id_headers = ["x-amz-request-id", "x-ms-request-id", "x-guploader-uploadid"];
         let has_id = id_headers.iter().any(|name| response.headers.contains_key(*name));
         let text = String::from_utf8_lossy(body);
         let has_document = text.contains("</Code>") && text.trim_end().ends_with("</Error>");
-        if matches!(response.status.as_u16(), 500 | 503 | 507) && (has_id || has_document) {
+        let reason = response.extensions.get::<ReasonPhrase>();
+        let is_throttled = reason.is_some_and(|reason| reason.as_bytes() == b"Slow Down");
+        let is_in_its_words = has_id || has_document || is_throttled;
+        if matches!(response.status.as_u16(), 500 | 503 | 507) && is_in_its_words {
             response.extensions.insert(Self);
         }
     }
