@@ -10,6 +10,7 @@ On six-hourly values it gave 1,460. A lazy index did the same if its folder gain
 `NAME_{year}.nc` looks past that check, so a source that has grown can still add a year to the anomalies of an index.
 
 **Cost.** An index is also refused on other times that would have done, such as other whole years. Those with a percentile already were. Plans that 0.5.0 saved check nothing.
+[Journal 992](992-an-index-on-other-whole-years.md) takes most of that back.
 
 **Tests.** `test_an_index_is_refused_once_its_source_has_other_days`, `test_a_saved_plan_of_an_index_counts_no_hours_as_days`
 and `test_a_source_that_has_grown_adds_a_year_to_the_anomalies_of_an_index`.

@@ -205,9 +205,19 @@ def test_a_period_of_pandas_selects_its_own_span_or_is_refused(cluster):
     hour = x.sel(time=pd.Period("2020-03-04 06:00", "h"))
     assert hour.compute(cluster=cluster.location).values.tolist() == [12, 13]
     assert x.sel(time=pd.Period("2020")).size == 48
-    for frequency in ("Y-JUN", "3M", "6h", "W"):
-        with pytest.raises(gridshift.RequestRefused, match="start_time"):
-            x.sel(time=pd.Period("2020-03-04", frequency))
+    assert x.sel(time=pd.Period("2020-03-04 06:00", "30min")).dims == ()
+    assert x.sel(time=pd.Period("2020-03-04 06:00", "6h")).size == 12
+    assert x.sel(time=slice(pd.Period("2020-03-04 06:00", "6h"), None)).size == 36
+
+    days = xr.DataArray(0, {"time": xr.date_range("2019", "2021")}, ["time"])
+    x, others = gridshift.source(days), [days[::-1], days.convert_calendar("noleap")]
+    for frequency in ("Y-JUN", "3M", "Q", "W"):
+        period = pd.Period("2020-03-04", frequency)
+        expected = xr.date_range(period.start_time, period.end_time)
+        assert x.sel(time=period).indexes["time"].equals(expected)
+    for other in others:
+        with pytest.raises(gridshift.RequestRefused, match="first and last dates"):
+            gridshift.source(other).sel(time=period)
 
 
 def test_six_digits_are_a_year_and_a_month(new_both):

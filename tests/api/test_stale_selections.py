@@ -179,9 +179,46 @@ INDICES = {"su": "K", "txx": "K", "cdd": "mm/d", "rx5day": "mm/d", "sdii": "mm/d
 def test_an_index_is_refused_once_its_source_has_other_days(name, skipna, tmp_path, cluster):
     store_days(file := tmp_path / "days.nc", 303.0, INDICES[name])
     index = getattr(gridshift.climate, name)(gridshift.source(file).x, skipna=skipna)
-    xr.load_dataarray(file).isel(time=slice(40)).to_netcdf(file)
+    xr.load_dataarray(file).isel(time=slice(0, 40, 1 + skipna)).to_netcdf(file)
     with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
         index.compute(cluster=cluster.location)
+
+
+@pytest.mark.parametrize(
+    ("options", "first", "last", "calendar", "expected"),
+    [
+        ({}, "2012-01-01T12", "2013-12-31T12", "standard", [366, 365]),
+        ({}, "1850", "1850-12-30", "360_day", [360]),
+        ({}, "2011", "2012-12-30", "standard", None),
+        ({}, "2011-01-02", "2011-12-31", "standard", None),
+        ({}, "2011-07-01", "2012-06-30", "standard", None),
+        ({"freq": "QE"}, "2012-04-01", "2012-09-30", "noleap", [91, 92]),
+        ({"freq": "QE"}, "2012-04-01", "2012-10-31", "noleap", None),
+        ({"skipna": True}, "2011-12-30", "2012-01-03", "standard", [2, 3]),
+    ],
+    ids=str,
+)
+def test_a_saved_plan_of_an_index_runs_on_other_whole_periods(
+    options, first, last, calendar, expected, tmp_path, cluster
+):
+    store_days(file := tmp_path / "days.nc", 303.0, "K")
+    gridshift.climate.su(gridshift.source(file).x, **options).plan().save(tmp_path / "plan")
+    time = xr.date_range(first, last, calendar=calendar)
+    xr.DataArray(303.0, {"time": time}, ["time"], "x", {"units": "K"}).to_netcdf(file)
+    run = ["run", file, tmp_path / "su", "--plan", tmp_path / "plan", "--cluster", cluster.location]
+    if expected:
+        cli(*run)
+        assert gridshift.open(tmp_path / "su").su.values.tolist() == expected
+    else:
+        assert "begin or end within a period" in cli(*run, status=2)["error"]
+
+
+def test_an_index_is_refused_once_its_source_has_lost_most_of_its_base(tmp_path, cluster):
+    store_days(file := tmp_path / "days.nc", 303.0, "mm/d")
+    wet = gridshift.climate.r95ptot(gridshift.source(file).x, slice("2011", "2011"), skipna=True)
+    xr.load_dataarray(file).isel(time=slice(40)).to_netcdf(file)
+    with pytest.raises(gridshift.RequestRefused, match="labels of time have changed"):
+        wet.compute(cluster=cluster.location)
 
 
 def test_a_saved_plan_of_an_index_counts_no_hours_as_days(tmp_path, cluster):

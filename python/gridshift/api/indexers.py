@@ -80,7 +80,11 @@ def index_selector(dim: str, at: Any) -> dict[str, Any]:
 def _label(label: Any) -> str:
     """`label` as text, which the engine reads by the type of the coordinate."""
     if isinstance(label, pd.Period):
-        return _span(label)
+        if text := _span(label):
+            return text
+        raise RequestRefused(
+            f"cannot select by a Period of {label.freqstr} here\n  Write its first and last dates."
+        )
     if not isinstance(label, str) and hasattr(label, "__array__"):
         label = np.asarray(label)[()]
     if isinstance(label, bytes):
@@ -90,15 +94,27 @@ def _label(label: Any) -> str:
     return _instant(label) or str(label)
 
 
-def _span(period: pd.Period) -> str:
-    """The text that selects `period`. A year that ends in June prints as a calendar year does."""
+def _span(period: pd.Period) -> str | None:
+    """The text that selects `period`, if any. A year that ends in June prints as any year does."""
     text = str(period).removesuffix(":00") if period.freqstr in ("h", "H") else str(period)
-    if "/" in text or pd.Period(text).freq != period.freq:
-        raise RequestRefused(
-            f"cannot select by a Period of {period.freqstr}\n"
-            "  Write slice(period.start_time, period.end_time)."
-        )
-    return text
+    return None if re.search("[/Q]", text) or pd.Period(text).freq != period.freq else text
+
+
+def has_odd_period(at: Any) -> bool:
+    """Whether the label `at`, or an end of that slice, is a Period that no text selects."""
+    ends = (at.start, at.stop) if isinstance(at, slice) else (at,)
+    return any(isinstance(end, pd.Period) and not _span(end) for end in ends)
+
+
+def without_periods(at: Any, labels: pd.Index | None) -> Any:
+    """The indexer `at`, with instants in place of its Periods."""
+    if not isinstance(labels, pd.DatetimeIndex) or not labels.is_monotonic_increasing:
+        return at
+    ends = (at.start, at.stop, at.step) if isinstance(at, slice) else (at, at, None)
+    first, last = getattr(ends[0], "start_time", ends[0]), getattr(ends[1], "end_time", ends[1])
+    if isinstance(at, slice) or len(within := labels[(labels >= first) & (labels <= last)]) != 1:
+        return slice(first, last, ends[2])
+    return within[0]
 
 
 def _instant(label: Any) -> str | None:

@@ -18,9 +18,11 @@ from gridshift.api.in_place import InPlace
 from gridshift.api.indexers import (
     Nearest,
     has_gaps,
+    has_odd_period,
     index_selector,
     label_selector,
     may_be_duration,
+    without_periods,
 )
 from gridshift.api.logical_plan import Node
 from gridshift.api.take import Take, dims_of_takes, takes
@@ -45,6 +47,9 @@ class Selections(InPlace, Elementwise):
         latitudes descend. DataArrays of xarray along a common dimension select points.
         """
         chosen = {**(indexers or {}), **by_name}
+        for shown, at in chosen.items():
+            if not method and has_odd_period(at):
+                chosen[shown] = without_periods(at, self.indexes.get(shown))
         is_plain = method in (None, "nearest") and tolerance is None
         by_xarray = {
             shown: at

@@ -283,9 +283,12 @@ def cwd(pr: DataArray, **options: Unpack[Options]) -> DataArray:
 
 
 def _above_wet_percentile(pr: DataArray, per: int, base: slice, options: Options) -> DataArray:
-    base_days(days_of(pr), base)
+    positions = base_days(days_of(pr), base)
     in_base = pr.sel(time=base)
-    limit = in_base.where(_is_wet(in_base)).quantile(per / 100, "time", method="median_unbiased")
+    wet = in_base.where(_is_wet(in_base))
+    if (np.diff(positions) == 1).all():  # Another archive may have less than a year of this span.
+        wet = Periods(in_base, "YS", skipna=False).checked(wet)
+    limit = wet.quantile(per / 100, "time", method="median_unbiased")
     return _total(f"r{per}ptot", pr, pr > limit, options)
 
 

@@ -26,16 +26,27 @@ class Periods:
         self.daily, self.freq, self.skipna, self.time = daily, freq, skipna, days_of(daily)
         self.days = self._count(self.time)
         """The number of time steps in each period."""
-        (digests,) = daily._describe().label_digests.values()
-        self._same_days = {"digest": digests["time"]}
+        index, day = self.time.to_index(), datetime.timedelta(days=1)
+        longer = np.array([index[0] - day, *index, index[-1] + day])
+        self._is_whole = self._count(xr.DataArray(longer, {"time": longer})) == self.days
+
+    def checked(self, values: DataArray) -> DataArray:
+        """Daily `values`, which the engine refuses on times that the plan does not suit.
+
+        Only Python finds the periods that are not whole (journals 985 and 992).
+        """
+        if self.skipna:
+            digest = "days"
+        elif self._is_whole.all():
+            digest = " ".join(["days", *map(str, _first_months(self.freq))])
+        else:
+            (digests,) = self.daily._describe().label_digests.values()
+            digest = digests["time"]
+        return values._select("time", {"digest": digest}, is_scalar=False, drop=False)
 
     def group(self, values: DataArray) -> Resample:
-        """Daily `values` by period. The engine refuses them if their days are no longer these.
-
-        Only here is it checked that the steps are days, and which periods are whole (journal 985).
-        """
-        pinned = values._select("time", self._same_days, is_scalar=False, drop=False)
-        return pinned.resample(time=self.freq)
+        """Daily `values` by period."""
+        return self.checked(values).resample(time=self.freq)
 
     def reduce(
         self, values: DataArray, reduction: str, *, has_gaps: bool = False, **parameters: Any
@@ -72,10 +83,13 @@ class Periods:
         return self._without_partial(result.where(valid == self.days))
 
     def _without_partial(self, result: DataArray) -> DataArray:
-        index, day = self.time.to_index(), datetime.timedelta(days=1)
-        longer = np.array([index[0] - day, *index, index[-1] + day])
-        is_whole = self._count(xr.DataArray(longer, {"time": longer})) == self.days
-        return result if self.skipna or is_whole.all() else result.where(is_whole)
+        return result if self.skipna or self._is_whole.all() else result.where(self._is_whole)
 
     def _count(self, time: xr.DataArray) -> xr.DataArray:
         return xr.ones_like(time, int).resample(time=self.freq).sum().rename("days")
+
+
+def _first_months(freq: str) -> list[int]:
+    """The months with which periods of `freq` begin."""
+    labels = xr.date_range("2001", periods=12, freq=freq, use_cftime=True)
+    return sorted({label.month % 12 + 1 if freq[1] == "E" else label.month for label in labels})

@@ -45,7 +45,7 @@ def of(source: str, plan: str, result: xr.Dataset, files: int) -> trailer.Reques
 def _operators(plan: str) -> list[_Operator]:
     """The operators of `plan`, in which a reduction by period reads past a check of its labels.
 
-    An index has that check. It changes no value, and its digest changes as the source grows.
+    An index has that check. It changes no value, and its digest may change as the source grows.
     """
     operators: list[_Operator] = json.loads(plan)["operators"]
 

@@ -2,10 +2,14 @@
 //!
 //! A client that turns labels into positions gets the digests with those labels, and puts them in
 //! its plan. They work as an `ETag` does in a conditional request.
+//!
+//! A climate index needs less than the same labels, so it has a coarser digest (journal 992). `days`
+//! fits any times with one step for each day. With numbers of months after it, as in `days 1 7`, they
+//! must also begin on the first of such a month, and end on the day before one.
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{Dataset, InvalidRequest, Labels};
+use gridshift_grid::{Dataset, InvalidRequest, Labels, Period};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::graph::{Array, Axis, Graph};
@@ -35,10 +39,42 @@ pub(super) fn check(
     let mut axes: Vec<_> =
         arrays.iter().filter_map(|array| graph.nodes[array.node].axis(dim)).collect();
     axes.dedup();
+    if let Some(months) = expected.strip_prefix("days") {
+        return axes.iter().try_for_each(|axis| check_days(graph, axis, months));
+    }
     if axes.iter().all(|axis| digest(graph, axis) == expected) {
         return Ok(());
     }
     Err(InvalidRequest::ChangedLabels(dim.into()))
+}
+
+/// Refuses the plan unless `axis` has each day once, in whole periods that begin with `months`.
+fn check_days(graph: &Graph, axis: &Axis, months: &str) -> Result<(), InvalidRequest> {
+    const DAY_NANOS: i128 = 86_400_000_000_000;
+    let refuse = |problem: &str| {
+        let dim = &axis.dim;
+        Err(InvalidRequest::Plan(format!(
+            "the labels of {dim} have changed since an index was made from them, and {problem}\n  \
+             Open the source again, and make the index anew."
+        )))
+    };
+    let times = match graph.labels(axis) {
+        Some(Labels::Times(times)) if !axis.range.is_empty() => times,
+        _ => return refuse("are no dates"),
+    };
+    let days = axis.range.clone().map(|index| times.nanos_since_1970(index).div_euclid(DAY_NANOS));
+    if !days.is_sorted_by(|day, next| day + 1 == *next) {
+        return refuse("are not one for each day");
+    }
+    let touched = times.periods(Period::Month, &axis.range);
+    let length = |month| times.periods_within(Period::Month, month, Period::Day);
+    let begins_period = |month: i64| {
+        months.split_whitespace().any(|own| own.parse() == Ok(month.rem_euclid(12) + 1))
+    };
+    let is_whole = begins_period(touched.start)
+        && begins_period(touched.end)
+        && touched.map(length).sum::<u64>() == axis.len();
+    if months.is_empty() || is_whole { Ok(()) } else { refuse("begin or end within a period") }
 }
 
 /// A hash of the length and the labels of `axis`. Dates count as instants, whatever their units.

@@ -196,6 +196,7 @@ pub enum Selector {
     Indices(Option<i64>, Option<i64>),
     /// All elements, if their labels have this [digest](crate::label_digests). Otherwise the plan is
     /// refused, since later operators have positions that were worked out from those labels.
+    /// A climate index has a coarser one, which begins with `days`.
     Digest(String),
 }
 
