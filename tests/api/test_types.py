@@ -213,6 +213,21 @@ def test_xarray_opens_a_netcdf_file_with_a_missing_date_of_a_model(
     assert cftime.num2date(found.gappy.item(0), found.gappy.units, found.gappy.calendar) == date
 
 
+@pytest.mark.parametrize(("dtype", "gap"), [("f8", 0), ("f8", 1), ("i4", 1), ("i8", 0), ("i8", 1)])
+def test_yearly_files_of_dates_are_one_source_if_only_one_has_a_gap(cluster, tmp_path, dtype, gap):
+    time = xr.date_range("2001", periods=2, freq="YS", calendar="noleap")
+    x = xr.DataArray(np.ones((2, 2)), {"lat": [0, 1], "time": time}, name="x")
+    x[0, gap] = np.nan
+    unit, a_day = ("microseconds", 86400e6) if dtype == "i8" else ("days", 1)
+    x.time.encoding = {"dtype": dtype, "units": f"{unit} since 2000-01-01"}
+    x.to_netcdf(tmp_path / "in.nc")
+    peaks = gridshift.source(tmp_path / "in.nc").x.resample(time="YS").idxmax()
+    peaks.to_netcdf(tmp_path / "peak_{year}.nc", cluster=cluster.location)
+    found = gridshift.source(tmp_path / "peak_*.nc").x.compute(cluster=cluster.location)
+    np.testing.assert_array_equal(found, x * [365, 730] * a_day)
+    assert found.units.startswith(f"{unit} SINCE 2000-01-01")
+
+
 def test_labels_of_float32_are_compared_as_float32(new_both):
     ds = daily(x=np.eye(3)).assign_coords(lat=np.float32([0.1, 0.3, 0.7]))
     both = new_both(ds=ds)

@@ -112,7 +112,7 @@ def test_a_damaged_chunk_is_never_reported_as_committed(tmp_path, cluster):
     assert key in cluster.run(SOURCE, dest, *MEDIAN, status=1)["error"]
 
 
-@pytest.mark.parametrize("name", ["valid_range", "valid_min"])
+@pytest.mark.parametrize("name", ["valid_range", "valid_min", "cftime_fill_value"])
 def test_a_changed_valid_range_is_damage(tmp_path, cluster, name):
     data, dest = weather(4), tmp_path / "out"
     data["t2m"].attrs["valid_range"] = [150.0, 400.0]

@@ -56,6 +56,7 @@ def f(): return Model.scale
 """
 CHANGES = {
     "folder without __init__": (AT_TOP.format("tools.fit"), {"tools/fit.py": LEVEL}),
+    "such a folder imported inside": (INSIDE.format("tools.fit"), {"tools/fit.py": LEVEL}),
     "name like gridshift": (AT_TOP.format("gridshift_own"), {"gridshift_own.py": LEVEL}),
     "package without __version__": (AT_TOP.format("drought"), PACKAGE),
     "package imported inside": (INSIDE.format("drought"), PACKAGE),

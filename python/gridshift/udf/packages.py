@@ -28,7 +28,9 @@ def places(name: str) -> list[Path]:
     if spec is None:
         return []
     found = spec.submodule_search_locations or [spec.origin] * spec.has_location
-    return [Path(os.path.abspath(str(path))) for path in found]
+    # A folder without __init__.py is listed once for each entry of sys.path that leads to it.
+    paths = [Path(os.path.abspath(str(path))) for path in found]
+    return list({os.path.realpath(path): path for path in paths}.values())
 
 
 def code_files(place: Path) -> Iterator[Path]:

@@ -24,7 +24,7 @@ const ABOUT_STORED_VALUES: [&str; 10] = [
 
 /// Marks an array of cftime dates that may lack some, and holds the number that stands for none.
 /// `gridshift.open` reads that as NaN (journal 061).
-pub(super) const CFTIME_FILL: &str = "cftime_fill_value";
+pub(crate) const CFTIME_FILL: &str = "cftime_fill_value";
 
 /// With a dimension's name after it, the attribute that holds the one label which a variable has in
 /// place of that dimension, such as the level of a GRIB variable beside others with several levels.

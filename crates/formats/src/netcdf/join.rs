@@ -1,6 +1,7 @@
 //! Joining the files of one variable along time (journal 105).
 
 use gridshift_grid::{Dtype, Encoding, Times, Variable, index::bisect};
+use serde_json::Value;
 
 use super::{
     attributes::{PACKING_ATTRIBUTES, doubtful_element},
@@ -14,6 +15,8 @@ use crate::{
 
 /// The most files that are each warned about.
 const MAX_REPEAT_WARNINGS: usize = 5;
+/// How a NetCDF result spells the units of a model's dates if one is missing (journal 669).
+const SINCE_WITH_GAPS: &str = " SINCE ";
 
 /// One file of a variable.
 #[derive(Clone, Copy)]
@@ -158,7 +161,13 @@ impl<'a> Joined<'a> {
 
     /// The variable, its attributes, and how it is read.
     pub fn describe(&self) -> Result<(Variable, Attributes, ReferencedArray)> {
-        let Part { file, variable: first, .. } = self.parts[0];
+        // As in one file, one missing date makes numbers of all.
+        let has_gaps = |part: &&Part| {
+            let units = part.variable.attributes.get("units").and_then(Value::as_str);
+            units.is_some_and(|units| units.contains(SINCE_WITH_GAPS))
+        };
+        let Part { file, variable: first, .. } =
+            *self.parts.iter().find(has_gaps).unwrap_or(&self.parts[0]);
         let (unpacked, axis) = (self.unpacked_type()?, self.time_axis.unwrap_or(0));
         let (mut encoding, mut attributes) = (first.encoding.clone(), (*first.attributes).clone());
         if let Some(dtype) = unpacked {
@@ -201,7 +210,11 @@ impl<'a> Joined<'a> {
         let encoding = &first.variable.encoding;
         let is_packed_in_single =
             encoding.decoded == Dtype::F32 && encoding.scale.or(encoding.offset).is_some();
-        let differing = self.parts.iter().find(|part| part.variable.encoding != *encoding);
+        // These two follow from the rest and from the units, which may be spelled in two ways.
+        let Encoding { extreme_type, date_range, .. } = *encoding;
+        let differing = self.parts.iter().find(|part| {
+            Encoding { extreme_type, date_range, ..part.variable.encoding.clone() } != *encoding
+        });
         if differing.is_none() && !is_packed_in_single {
             return Ok(None);
         }
@@ -240,9 +253,8 @@ fn check_alike(name: &str, time_axis: usize, first: Part, other: Part) -> Result
     for key in ["units", "calendar"] {
         // An absent attribute differs from any other: the files could mean different things by it.
         let values = [ours, theirs].map(|variable| variable.attributes.get(key));
-        if values[0] != values[1] {
-            let [ours, theirs] =
-                values.map(|value| value.map_or("absent".into(), ToString::to_string));
+        let [ours, theirs] = values.map(|value| value.map_or("absent".into(), Value::to_string));
+        if ours.replace(SINCE_WITH_GAPS, " since ") != theirs.replace(SINCE_WITH_GAPS, " since ") {
             return differ(format!("its attribute {key} is {ours} and {theirs}"));
         }
     }

@@ -16,7 +16,10 @@ use serde::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{SPLIT_ATTRIBUTE, withheld};
-use crate::{cf::decode::DECODING_ATTRIBUTES, json};
+use crate::{
+    cf::{attributes::CFTIME_FILL, decode::DECODING_ATTRIBUTES},
+    json,
+};
 
 /// The name of every array's and group's metadata.
 pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
@@ -26,8 +29,15 @@ pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
 const EMPTY_GROUP: &str = r#"{"zarr_format":3,"node_type":"group","consolidated_metadata":{"kind":"inline","must_understand":false,"metadata":{}}}"#;
 
 /// Beside [`DECODING_ATTRIBUTES`], those that decide which values are valid, and what dates mean.
-const RANGE_ATTRIBUTES: [&str; 6] =
-    ["valid_range", "valid_min", "valid_max", "month_lengths", "leap_year", "leap_month"];
+const RANGE_ATTRIBUTES: [&str; 7] = [
+    "valid_range",
+    "valid_min",
+    "valid_max",
+    "month_lengths",
+    "leap_year",
+    "leap_month",
+    CFTIME_FILL,
+];
 
 /// The [`MetadataFormat`] of Zarr v3.
 ///
