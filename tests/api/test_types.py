@@ -224,7 +224,7 @@ def test_yearly_files_of_dates_are_one_source_if_only_one_has_a_gap(cluster, tmp
     peaks = gridshift.source(tmp_path / "in.nc").x.resample(time="YS").idxmax()
     peaks.to_netcdf(tmp_path / "peak_{year}.nc", cluster=cluster.location)
     found = gridshift.source(tmp_path / "peak_*.nc").x.compute(cluster=cluster.location)
-    np.testing.assert_array_equal(found, x * [365, 730] * a_day)
+    np.testing.assert_array_equal(found.transpose(*x.dims), x * [365, 730] * a_day)
     assert found.units.startswith(f"{unit} SINCE 2000-01-01")
 
 
