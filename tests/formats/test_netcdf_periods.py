@@ -235,6 +235,19 @@ def test_a_source_that_has_grown_adds_a_year_to_the_anomalies_of_an_index(add, t
     assert sorted(os.listdir(tmp_path / "out")) == ["p_2020.nc", "p_2021.nc"]
 
 
+@pytest.mark.parametrize("name", ["shorter", "longer"])
+def test_a_baseline_that_has_grown_with_its_source_adds_no_period(add, tmp_path, name):
+    def anomaly(t2m, year):
+        return (t2m - t2m.mean("time")).sel(time=str(year["time"].dt.year.values[0]))
+
+    shorter = weather(1096).sel(time=slice("2020"))
+    add(anomaly, "2019", write(shorter, tmp_path / "shorter", {"time": 100}))
+    add(anomaly, "2020", tmp_path / "shorter")
+    shutil.rmtree(tmp_path / name, ignore_errors=True)
+    with pytest.raises(gridshift.DestinationInUse, match="computed in another way"):
+        add(anomaly, "2021", write(weather(1096), tmp_path / name, {"time": 100}))
+
+
 def one_year(folder, year, offset=0, **attributes):
     data = (weather(1096).sel(time=year) + offset).assign_attrs(attributes)
     return write(data, folder / year, {"time": 100})

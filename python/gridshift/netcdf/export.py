@@ -241,8 +241,11 @@ class NetCdfExport:
                     "docs/wrong-answers.md whether to write those again."
                 )
             # The same request lacks a period if its source has lost it, and a baseline moves then.
-            is_alike = theirs.method and theirs.method.readings == ours.method.readings
-            may_have_moved = has_own_baseline and (len(files) > 1 or not is_alike)
+            is_alike = theirs.method and theirs.method.readings[1:] == ours.method.readings[1:]
+            has_moved = theirs.method and set(theirs.method.readings).isdisjoint(
+                ours.method.readings
+            )
+            may_have_moved = has_moved or (has_own_baseline and (len(files) > 1 or not is_alike))
             if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:
                 continue
             if theirs.method and not identity.compute_the_same(theirs.method, ours.method):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import hashlib
 import json
 import re
@@ -63,17 +64,21 @@ def _method_of(source: str, plan: str, result: xr.Dataset, files: int) -> traile
     steps, times = [_step(own, time) for own in operators], _times(operators, time)
     dates = dates_of(result)
     calendar = [0] if dates is None else _calendar(dates[0])
+    dates_at = functools.cache(lambda at: _planned_dates(source, operators, at, time))
+
+    def fixed(step: _Operator) -> str:
+        """A baseline's extent, which may change as the source grows (journal 997)."""
+        base = None if dates is None else dates_at(_inputs(step)[0])
+        return _FIXED if base is None else str([len(base), *map(_calendar, base[[0, -1]])])
 
     def moving(step: _Operator) -> Any:
-        if files > 1:
-            return _FIXED
         if _of_inputs(step, times) == times[-1]:
-            return None
-        if dates is None or dates[0].year != dates[-1].year:
-            return _FIXED
-        return _part_of_year(source, operators, _inputs(step)[0], time, calendar[0]) or _FIXED
+            return _FIXED if files > 1 else None
+        if files > 1 or dates is None or dates[0].year != dates[-1].year:
+            return fixed(step)
+        return _part_of_year(dates_at(_inputs(step)[0]), calendar[0]) or fixed(step)
 
-    readings = [_method(steps, time, lambda step: _FIXED), _method(steps, time, moving)]
+    readings = [_method(steps, time, fixed), _method(steps, time, moving)]
     fingerprints = [own["code"]["fingerprint"] for own in operators if own["op"] == "function"]
     numbers = [int(it) for own in fingerprints for it in own.split("-")[1:] if it.isdecimal()]
     model = {key: str(result.attrs[key]) for key in _MODEL_ATTRIBUTES if key in result.attrs}
@@ -120,10 +125,8 @@ def compute_the_same(first: trailer.Method, second: trailer.Method) -> bool:
     )
 
 
-def _part_of_year(
-    source: str, operators: list[_Operator], last: int, time: Hashable, year: int
-) -> Any:
-    """The months and the end days of the operator `last`, if at most a year that ends in `year`."""
+def _planned_dates(source: str, operators: list[_Operator], last: int, time: Hashable) -> Any:
+    """The labels of the operator `last` along `time`, or None if they are no dates."""
     needed = {last}
     for at in range(last, -1, -1):
         needed.update(_inputs(operators[at]) if at in needed else ())
@@ -136,7 +139,12 @@ def _part_of_year(
         return None
     groups = map(xr.open_dataset, StoredResult.groups(objects).values())
     dates: Any = next((own.indexes[time] for own in groups if time in own.indexes), None)
-    if not hasattr(dates, "year") or dates[-1].year != year or (dates[-1] - dates[0]).days > 366:
+    return dates if hasattr(dates, "year") else None
+
+
+def _part_of_year(dates: Any, year: int) -> Any:
+    """The months and the end days of `dates`, if those are at most a year that ends in `year`."""
+    if dates is None or dates[-1].year != year or (dates[-1] - dates[0]).days > 366:
         return None
     months = sorted({*zip((dates.year - year).tolist(), dates.month.tolist(), strict=True)})
     return months, dates[0].day, min(dates[-1].day, 28)
@@ -157,7 +165,7 @@ def has_own_baseline(plan: str, time: Hashable) -> bool:
 def _method(steps: list[_Operator], time: Hashable, baseline: Callable[[_Operator], Any]) -> str:
     """What `steps` compute, whatever their source, their chunks and the times they are run for.
 
-    The times of a `baseline` do count if it is `_FIXED`, and else only what it says of them. One in
+    The selections of a `baseline` count if it is text, and else only what it says of them. One in
     a single file's own year may be meant to move with that, or to stay, so there are two readings.
     """
     with_times, without_times = list[str](), list[str]()
@@ -172,7 +180,7 @@ def _method(steps: list[_Operator], time: Hashable, baseline: Callable[[_Operato
         elif step["op"] == "literal" and time in step["dims"]:
             without_times.append(_name({"dims": step["dims"]}, []))
         elif _removes(step, time) and (times := baseline(step)):
-            names = with_times if times is _FIXED else without_times
+            names = with_times if isinstance(times, str) else without_times
             without_times.append(_name(step | {"baseline": times}, names))
         else:
             without_times.append(_name(step, without_times))
