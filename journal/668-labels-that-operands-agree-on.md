@@ -10,6 +10,8 @@
 | An anomaly from one quantile, minus another quantile, kept the first level. A weighted statistic had the label of its weights, where the values had another. | Nothing compared the first pair. A later step of the statistic brought back what its first had dropped. | Both are compared, and dropped, beforehand. |
 | A variable lacked the labels of a dimension that it got from points (seed 30169). | Only the variables that had the dimension took its labels along. | It is given them when it is taken out of the Dataset. Doing so at the selection was tried, and kept the variables from sharing a group. |
 
+[Journal 672](672-an-agreed-label-is-not-stored.md) changes the first fix, and undoes the last.
+
 **What stays open.** Such a variable still lacks the points' other coordinates along a dimension that it never had. The engine copies coordinates only along an array's own dimensions, and Python can send only a dimension's labels.
 
 **The cost.** Operands with different selections of one dimension read the source's metadata when they are combined. Where the labels agree, the stored result has that dimension, with the length 1.

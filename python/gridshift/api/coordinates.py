@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import xarray as xr
@@ -46,7 +47,14 @@ def without_disputed_labels(variables: Mapping[str, Variable]) -> Mapping[str, V
     """The `variables` of a Dataset, without the scalar coordinates that differ between sources.
 
     A result has those of its first source alone, and readers attach them to all its variables.
+    A label that only Python knows gives way to a stored one.
     """
+    forms = [own.form for own in variables.values()]
+    stored = {own.shown(dim) for own in forms for dim in (*own.dims, *own.scalars - own.dropped)}
+    variables = {
+        name: replace(own, form=own.form.without_left_labels(stored))
+        for name, own in variables.items()
+    }
     sources = {own.source for own in variables.values()} - {""}
     if len(sources) < 2:
         return variables
@@ -88,6 +96,11 @@ def _have_one_origin(variables: Sequence[Variable]) -> bool:
     forms = [own.form for own in variables]
     if len({("quantile" in own.scalars, own.levels(), own.left_labels) for own in forms}) > 1:
         return False
+    # A Dataset's variable that lacks a selected dimension would take another operand's label.
+    for dim in scalars:
+        chosen = {tuple(at for at in own.selections if at[0] == dim) for own in forms}
+        if len(chosen) > 2 and () in chosen:
+            return False
     return len({own.source for own in variables} - {""}) < 2 and not scalars & dims
 
 

@@ -110,14 +110,16 @@ class Lazy(Shorthands, AlongSeries):
             # Where missing values are skipped, a product with a missing weight is skipped too.
             must_fill = is_false(skipna) and isinstance(weights, DataArray)
             factors = (lazy.fillna(0) if must_fill else lazy)._operand("")
+            # A variable that lacks a dimension must not give the Dataset the weights' label of it.
+            selected = {dim for own in self._variables.values() for dim in own.form.scalars}
 
             def of(_: str, own: Variable) -> Variable:
                 dims = tuple(dict.fromkeys([*own.form.dims, *factors.form.dims]))
                 over = dims if dim is None or dim is ... else self._reduced_dims(dim)
                 how = Aggregate([], over, min_count="all" if is_false(skipna) else None)
                 # A statistic has several steps, and a later one would bring back a dropped label.
-                drop = expressions.broadcast([own, factors])[1]
-                x, by = map(Variable.without_scalars, (own, factors), drop)
+                by = factors.without_scalars(selected - own.form.scalars)
+                x, by = expressions.with_agreed_labels([own, by])
                 result, like = in_one_source([statistic(x, by, how), own])
                 return result.with_quantity(like if keep else None)
 
@@ -434,9 +436,9 @@ class Dataset(Lazy):
             raise RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
         chosen = {name: self._variables[name] for name in names}
         if isinstance(key, str):
-            return self._share_with(DataArray._of(chosen)._labelled_as_in(self))
+            return self._share_with(DataArray._of(chosen))
         joint = self._joint and self._joint.scanning(names)
-        return self._share_with(Dataset._of(chosen, joint)._labelled_as_in(self))
+        return self._share_with(Dataset._of(chosen, joint))
 
     def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
         """The Dataset with more variables. Each is a DataArray, or a function of the Dataset.

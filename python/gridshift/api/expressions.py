@@ -19,7 +19,7 @@ from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.operands import in_one_source
 from gridshift.api.variable import Variable, as_operand
 from gridshift.errors import RequestRefused
-from gridshift.result.xarray_compat import Form
+from gridshift.result.xarray_compat import Form, Label
 
 
 def _names(text: str) -> frozenset[str]:
@@ -101,7 +101,6 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         return {
             (
                 dim in form.scalars,
-                dim in form.dropped,
                 form.shown(dim),
                 *(at for own, at in form.selections if own == dim),
             )
@@ -117,16 +116,13 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         return (
             len(selections(dim)) > 1
             or len(labels | {_label(dim, it) for it in selected}) > 1
+            or _differs_from_left_label(dim, variables)
             or _have_other_labels(dim, [own for own in variables if dim in own.form.scalars])
         )
 
     # As in xarray, a scalar coordinate is kept only if all operands that have it agree.
-    unsettled = set(filter(disagree, {dim for form in forms for dim in form.scalars}))
-    keepers = {dim: _keeper(dim, variables) for dim in unsettled.difference(dict(own_labels))}
-    drop = [
-        sorted(dim for dim in own.form.scalars & unsettled if keepers.get(dim) is not own)
-        for own in variables
-    ]
+    drop = [sorted(filter(disagree, form.scalars)) for form in forms]
+    left_labels = _left_labels(variables, drop)
     own_labels = frozenset(own for own in own_labels if not disagree(own[0]))
     forms = [form.without(own) for form, own in zip(forms, drop, strict=True)]
     dims = tuple(dict.fromkeys(dim for form in forms for dim in form.dims))
@@ -140,19 +136,20 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
     looked_up = frozenset().union(*(form.looked_up for form in forms))
     # An anomaly's `month` gives way to a dimension of that name, and conflicts with a scalar.
     clashes = {name for dim, name, _ in looked_up if dim and name in {*dims, *scalars}}
+    labelled = frozenset().union(*(form.scalars - form.dropped for form in forms)) - clashes
     combined = Form(
         dims,
         scalars=scalars,
-        dropped=(scalars & clashes).union(*(form.dropped for form in forms)),
+        dropped=frozenset().union(scalars, *(form.dropped for form in forms)) - labelled,
         selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
         periods={dim: period for form in forms for dim, period in form.periods.items()},
         looked_up=frozenset(own for own in looked_up if own[1] not in clashes),
         own_labels=frozenset(own for own in own_labels if own[0] not in dims),
         bare=all(form.bare for form in forms),
         removed=_removed_from_all(variables),
-        left_labels=_left_labels(variables, drop),
+        left_labels=left_labels,
     )
-    taken = {*map(combined.shown, {*dims, *scalars}), *(name for _, name, _ in looked_up)}
+    taken = {*map(combined.shown, {*dims, *labelled}), *(name for _, name, _ in looked_up)}
     combined = combined.without_left_labels(taken)
     if len(set(map(combined.shown, dims))) < len(dims):
         raise RequestRefused(
@@ -161,37 +158,45 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
     return combined, drop
 
 
-def _keeper(dim: str, variables: Sequence[Variable]) -> Variable | None:
-    """The one of `variables` whose selected label of `dim` the result gets, if all show the same.
+def with_agreed_labels(variables: Sequence[Variable]) -> list[Variable]:
+    """`variables`, with only those selected labels that a function of them all would have."""
+    form, drop = broadcast(variables)
+    each = map(Variable.without_scalars, variables, drop)
+    return [replace(own, form=replace(own.form, left_labels=form.left_labels)) for own in each]
 
-    They may have selected it in other ways, or hold it as the same year of two calendars.
+
+def _left_labels(variables: Sequence[Variable], drop: Sequence[list[str]]) -> frozenset[Label]:
+    """The scalar coordinates on which `variables` agree, among those of the dimensions they `drop`.
+
+    They may have selected a label in other ways, or hold it as the same year of two calendars.
+    No dimension is stored for it, which would clash with other arrays' (journal 672).
     """
-    showing = [own for own in variables if dim in own.form.scalars - own.form.dropped]
-    showing = [own for own in showing if own.form.shown(dim) not in own.form.removed]
-    showing = [own for own in showing if own.form.shown(dim) == dim] or showing
-    if not showing or any(dim in own.form.dims for own in variables):
-        return None
-    name = showing[0].form.shown(dim)
-    with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
-        first, *others = (_template(own)[name].variable for own in showing)
-        if all(agree(own, first) for own in others):
-            return showing[0]
-    return None
-
-
-def _left_labels(
-    variables: Sequence[Variable], drop: Sequence[list[str]]
-) -> frozenset[tuple[str, Any]]:
-    """The scalars on which `variables` agree, among those that Python makes of what they `drop`."""
     labels = {label for own in variables for label in own.form.left_labels}
+    staying = {dim for own in variables for dim in own.form.dims}
     for own, dims in zip(variables, drop, strict=True):
         names = {name for dim, name, _ in own.form.looked_up if dim in dims}
-        if names := names.union(map(own.form.shown, dims)).difference(dims):
-            with contextlib.suppress(RequestRefused, ValueError):  # The engine will tell.
-                coords = _template(own).coords
-                labels |= {(name, coords[name].item()) for name in names if name in coords}
-    counts = collections.Counter(name for name, _ in labels)
-    return frozenset(label for label in labels if counts[label[0]] == 1)
+        names = names.union(map(own.form.shown, dims)).difference(dims)
+        gone = set(dims) - staying - own.form.dropped
+        with contextlib.suppress(RequestRefused, ValueError):  # The engine will tell.
+            coords = _template(own).coords.variables if names or gone else {}
+            if gone:
+                names |= {*map(str, coords)}.difference(_template(own.without_scalars(gone)).coords)
+            labels |= {
+                Label.of(name, coords[name])
+                for name in names
+                if name in coords and not coords[name].ndim
+            }
+    counts = collections.Counter(label.name for label in labels)
+    return frozenset(label for label in labels if counts[label.name] == 1)
+
+
+def _differs_from_left_label(dim: str, variables: Sequence[Variable]) -> bool:
+    """Whether one of `variables` has selected another label of `dim` than one has left."""
+    left = {label for own in variables for label in own.form.left_labels if label.name == dim}
+    for own in (own for own in variables if left and dim in own.form.scalars):
+        with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
+            left.add(Label.of(dim, _template(own)[dim].variable))
+    return len(left) > 1
 
 
 def _removed_from_all(variables: Sequence[Variable]) -> frozenset[str]:

@@ -25,7 +25,7 @@ from gridshift.api.indexers import (
     without_periods,
 )
 from gridshift.api.logical_plan import Node
-from gridshift.api.take import Take, dims_of_takes, takes
+from gridshift.api.take import Take, takes
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -118,20 +118,6 @@ class Selections(InPlace, Elementwise):
         take = Take("year", {stored: np.arange(years.size)}, years)
         # Labelling the points once more drops the dates that they were taken from.
         return self._pinned(["year"])._take_stored(take).assign_coords(year=years)
-
-    def _labelled_as_in(self, dataset: Selections) -> Self:
-        """These variables of `dataset`, with the labels of points that only its others have.
-
-        A variable may get `lat` from points that were taken along `lat` and `time` (journal 668).
-        """
-        gained = dims_of_takes(self._variables.values(), are_new=True)
-        gained = gained and gained & dims_of_takes(dataset._variables.values(), are_new=False)
-        for dim in sorted(gained.intersection(self.sizes) if gained else ()):
-            if dim not in self.indexes and dim in dataset.indexes:
-                labels = dataset._coordinate(dim)
-                take = Take(dim, {dim: np.arange(labels.size)}, labels, keeps_coordinates=True)
-                self = self._pinned([dim])._take(take)
-        return self
 
     def _take_as(
         self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False

@@ -5,14 +5,14 @@ xarray itself turns the indexers into positions, on an array that has only the c
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api.logical_plan import Node, with_all_inputs
+from gridshift.api.logical_plan import Node
 from gridshift.api.operands import labels_of
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -89,13 +89,6 @@ def takes(
         if is_labelled or not is_all:
             labels = selected[dim] if is_labelled else None
             yield Take(dim, lists, labels, keeps_coordinates=is_labelled and has_others)
-
-
-def dims_of_takes(variables: Iterable[Variable], are_new: bool) -> set[str]:
-    """The dimensions of taken elements: the new ones, or those that they were taken from."""
-    nodes = with_all_inputs(own.node for own in variables)
-    each = (node.fields for node in nodes if node.op == "take")
-    return {own["dim"] for own in each if (own["dim"] not in own["positions"]) == are_new}
 
 
 def _runs(positions: np.ndarray) -> list[list[int]]:

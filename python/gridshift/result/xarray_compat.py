@@ -9,9 +9,24 @@ from __future__ import annotations
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any
 
 import xarray as xr
+
+
+@dataclass(frozen=True)
+class Label:
+    """A scalar coordinate that the stored result lacks."""
+
+    name: str
+    text: str
+    """Its value, in a form that compares even with a date of another calendar."""
+    variable: xr.Variable = field(compare=False)
+
+    @classmethod
+    def of(cls, name: str, coordinate: xr.Variable) -> Label:
+        """The label of a scalar `coordinate`. It names no bounds, since the result has none."""
+        attrs = {key: it for key, it in coordinate.attrs.items() if key != "bounds"}
+        return cls(name, str(coordinate.values), xr.Variable((), coordinate.values, attrs))
 
 
 @dataclass(frozen=True)
@@ -37,8 +52,8 @@ class Form:
     Without a value, it is that part of the dimension's dates, such as `month`. Without a
     dimension, it is a scalar.
     """
-    left_labels: frozenset[tuple[str, Any]] = frozenset()
-    """The scalar coordinates, such as `year`, that are left of a dropped selection of time."""
+    left_labels: frozenset[Label] = frozenset()
+    """The scalar coordinates that are left of selections whose dimension is no longer stored."""
     own_labels: frozenset[tuple[str, float]] = frozenset()
     """Each stored label that it has in place of a dimension, as a GRIB variable has its level."""
     bare: bool = False
@@ -76,7 +91,7 @@ class Form:
 
     def without_left_labels(self, names: Collection[str]) -> Form:
         """The form in which these `names` are free for other coordinates."""
-        kept = frozenset(own for own in self.left_labels if own[0] not in names)
+        kept = frozenset(own for own in self.left_labels if own.name not in names)
         return replace(self, left_labels=kept)
 
     def apply(self, stored: xr.Dataset, names: Sequence[str]) -> xr.Dataset:
@@ -101,7 +116,7 @@ class Form:
             # A source may have gained a label twice since it was selected.
             if result.sizes.get(self.shown(dim)) == 1:
                 result = result.isel({self.shown(dim): 0}, drop=dim in self.dropped)
-        left = dict(sorted(self.left_labels))
+        left = dict(sorted((own.name, own.variable) for own in self.left_labels))
         result = result.assign_coords(
             {name: it for name, it in left.items() if name not in {*result.variables, *result.dims}}
         )
