@@ -72,3 +72,9 @@ def test_a_saved_plan_takes_its_units_from_the_archive_that_it_reads(both, clust
         "run", both.paths["in_mm"], tmp_path / "out", "--plan", plan, "--cluster", cluster.location
     )
     assert gridshift.open(tmp_path / "out").x.units == "mm"
+
+
+def test_the_slope_between_uneven_steps_is_infinite_beside_an_infinity(new_both):
+    values = [1.0, 2, np.inf, 3, 5, -np.inf, 4, 6, 9]
+    both = new_both(ds=xr.Dataset({"x": ("z", values)}, {"z": [0, 1, 3, 4, 7, 8, 10, 11, 15]}))
+    both.assert_same("ds.x.differentiate('z')")

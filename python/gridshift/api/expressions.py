@@ -172,11 +172,12 @@ def _left_labels(variables: Sequence[Variable], drop: Sequence[list[str]]) -> fr
     No dimension is stored for it, which would clash with other arrays' (journal 672).
     """
     labels = {label for own in variables for label in own.form.left_labels}
-    staying = {dim for own in variables for dim in own.form.dims}
+    # A dimension stays, and a GRIB variable's own label shows in no template.
+    settled = {dim for own in variables for dim in (*own.form.dims, *dict(own.form.own_labels))}
     for own, dims in zip(variables, drop, strict=True):
         names = {name for dim, name, _ in own.form.looked_up if dim in dims}
         names = names.union(map(own.form.shown, dims)).difference(dims)
-        gone = set(dims) - staying - own.form.dropped
+        gone = set(dims) - settled - own.form.dropped
         with contextlib.suppress(RequestRefused, ValueError):  # The engine will tell.
             coords = _template(own).coords.variables if names or gone else {}
             if gone:

@@ -140,9 +140,10 @@ class ArrayShorthands(Shorthands):
         slope = (after - before) / (behind + ahead)
         if not is_even:
             # Between uneven steps, the slope is that of the parabola through three points.
-            curvature = (after - self) / ahead - (self - before) / behind
-            is_end = (behind == 0) | (ahead == 0)
-            slope = slope.where(is_end, slope + curvature * ((behind - ahead) / (behind + ahead)))
+            # Each has one weight, as in NumPy, so that an infinity does not cancel itself.
+            is_end, span = (behind == 0) | (ahead == 0), behind + ahead
+            inner = before * (-ahead / (behind * span)) + after * (behind / (ahead * span))
+            slope = slope.where(is_end, inner + self * ((ahead - behind) / (behind * ahead)))
         result: Self = slope
         return result
 
