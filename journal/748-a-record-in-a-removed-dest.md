@@ -7,7 +7,7 @@
 **Fix.** A later publisher of a slot looks at the claim again after that wait, and stops if it is gone. It does so before it writes its record, since a look after that would widen the gap in which a kill closes DEST.
 
 **What remains.** DEST may be removed between any publisher's look and its record. If that publisher then dies, or loses the answer to a copy, DEST is closed as 920 says it must be.
-The simulation took every such refusal for a failure. It now accepts one only if its own account of faults shows that case: DEST holds no committed result, and has a pending record whose writer is dead, or has had a copy there reset since.
+The simulation took every such refusal for a failure. It now accepts one only if its own account of faults shows that case: DEST holds no committed result, and has a pending record of an earlier claim whose writer is dead, or has had a copy there reset since.
 The user then runs `delete --force`, which may delete no manifest and no chunk, and the job must commit the right bytes. Any other refusal breaks a promise as before.
 
 **Cost.** One request for each later publisher of a slot. A healthy job has none.

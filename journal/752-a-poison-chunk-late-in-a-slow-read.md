@@ -1,9 +1,16 @@
 # 752: A poison chunk late in a slow read
 
-**How it showed** (seed 31700799 with climatologies). The simulation said that a job had not ended.
+**How it showed** (seeds 31700799 with climatologies, and 31401566 on shared stores). The simulation said that a job had not ended.
 
-**Cause.** With batches of one input, the job's only fitting node takes 815 s to reach a chunk that kills it. It was killed twice, and was reading for the third time when the run was stopped.
-No node was idle or stuck. The [limit on time without progress](801-a-limit-on-time-without-progress.md) allows two reads of each chunk, and none for the crashes that a poison chunk causes, so the third read counted as wasted.
+**Both jobs end.** With the limit lifted, each fails and names its chunk, and the next job commits the right bytes.
+In the first, a read up to the chunk takes 815 s. Three crashes cost that each, and the job fails 31 s after the third. In the second, one batch takes minutes, and the job fails 253 s after the run was stopped.
 
-**Still open.** Neither the engine nor that limit was changed, and the seed still fails. The retry budget bounds the crashes, and crash markers shorten the later ones.
-That such a chunk is found only when it is read is a known issue, which `a_chunk_that_cannot_be_decoded_fails_a_long_read_within_three_minutes` shows.
+**Cause.** The checker was wrong. Guarantee 11 says that each of the first three crashes may take as long as reading up to the chunk.
+The [limit on time without progress](801-a-limit-on-time-without-progress.md) allowed two reads of each chunk, and none for those crashes.
+
+**Fix.** After each of the first three crashes on a source's poison chunk, what has been read may be read once more. The engine is unchanged.
+
+**Why it is as strict.** A run without such a crash is judged as before, and so are the tests' own seeds and the usual settings. Later crashes earn nothing, and a crash is no progress itself,
+so an engine that never finds the chunk still reaches the limit.
+
+**Tests.** `each_of_the_first_crashes_on_a_poison_chunk_allows_one_more_read`, `a_poison_chunk_late_in_a_slow_read_fails_its_job_soon_after_the_third_crash`.

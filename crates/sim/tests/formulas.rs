@@ -157,3 +157,13 @@ fn plans_with_different_answers_never_share_a_hash() {
     assert!(by_hash.len() > 1000, "only {} plans differ", by_hash.len());
     assert!(respelled > 0, "no two formulas share a hash, so no answers were compared");
 }
+
+/// Each hour fetches the twelve tiles of its key again. The slower store makes that take far longer
+/// than the limit (journal 754).
+#[test]
+#[should_panic(expected = "a job has not ended")]
+fn an_anomaly_does_not_spend_minutes_on_reading_its_climatology_again() {
+    let drawn = Scenario::draw_with_climatologies(31_701_742);
+    let report = run(&Scenario { store_ms: 120, sequential_faults: Vec::new(), ..drawn });
+    assert_eq!(report.violation, None);
+}

@@ -239,13 +239,10 @@ impl Auditor {
         records.for_each(|(writer, is_lost)| *is_lost |= *writer == sender);
     }
 
-    /// Whether `dest` must refuse a new result: it holds no committed one, and the writer of one of
-    /// its pending records has died, or has lost the answer to a copy (journal 920).
+    /// Whether `dest` must refuse a new result (journal 920).
     pub fn must_stay_closed(&self, dest: &str, world: &World) -> bool {
-        let is_abandoned = |&(writer, is_lost): &_| is_lost || world.has(Condition::Dead(writer));
-        self.dests.get(dest).is_some_and(|dest| {
-            dest.manifests.is_empty() && dest.pending.values().any(is_abandoned)
-        })
+        let is_dead = |writer| world.has(Condition::Dead(writer));
+        self.dests.get(dest).is_some_and(|dest| dest.must_stay_closed(is_dead))
     }
 
     /// The claim of `dest` may be deleted while it `is_reopening`. Nothing that is committed may.
@@ -297,6 +294,16 @@ impl AuditedDest {
     /// Whether `slot` belongs to the current claim, and not to one that has been wiped.
     fn is_claimed_for(&self, slot: &str) -> bool {
         self.claim.as_ref().is_some_and(|(folder, _)| slot.starts_with(folder))
+    }
+
+    /// Whether nothing is committed, and the writer of an earlier claim's pending record has died,
+    /// or has lost the answer to a copy. A record of the current claim keeps no job from resuming.
+    fn must_stay_closed(&self, is_dead: impl Fn(Pid) -> bool) -> bool {
+        let id = self.claim.as_ref().and_then(|(folder, _)| folder.split('/').nth(1));
+        let is_current = |key: &str| id.is_some_and(|id| key.contains(&format!("/pending/{id}")));
+        let mut earlier = self.pending.iter().filter(|(key, _)| !is_current(key));
+        self.manifests.is_empty()
+            && earlier.any(|(_, &(writer, is_lost))| is_lost || is_dead(writer))
     }
 
     /// The id of the job that owns the generation of `slot`.
@@ -362,5 +369,25 @@ impl AuditedDest {
                     && self.is_complete())
         });
         Promise::StagingKept.check(!is_needed, || format!("{key} was swept before its publish"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_abandoned_record_of_an_earlier_claim_closes_a_dest() {
+        let is_closed = |record_of: u64, is_lost, is_dead| {
+            let record = format!("{BOOKKEEPING}/pending/{record_of:016x}-0.0.copy");
+            let dest = AuditedDest {
+                claim: Some((format!("{BOOKKEEPING}/{:016x}/", 2), 0)),
+                pending: [(record, (1, is_lost))].into(),
+                ..AuditedDest::default()
+            };
+            dest.must_stay_closed(|_| is_dead)
+        };
+        assert!(is_closed(1, true, false) && is_closed(1, false, true));
+        assert!(!is_closed(1, false, false) && !is_closed(2, true, true));
     }
 }

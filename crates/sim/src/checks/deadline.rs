@@ -22,6 +22,8 @@ const TASKS_PER_BATCH: u64 = 10;
 const STEP: Duration = Duration::from_secs(1);
 /// A job reads each operand once for a result file, and once more if a quantile's proof fails.
 const READS_PER_OPERAND: usize = 2;
+/// So many crashes on one poison chunk may each cost the reads up to it (guarantee 11).
+const SLOW_CRASHES: usize = 3;
 /// After the last fault users need a few jobs each, or some dozens while a disk is in quarantine.
 const MAX_JOBS: usize = 200;
 /// Computing is useful only for this long after the last progress.
@@ -39,6 +41,8 @@ pub(crate) struct Progress {
     staged: BTreeMap<String, BTreeSet<String>>,
     /// How often each object has been read since the last new file.
     reads: BTreeMap<String, usize>,
+    /// How many readers the poison chunk of each source has crashed.
+    crashes: BTreeMap<u64, usize>,
     has_new_step: bool,
 }
 
@@ -64,6 +68,16 @@ impl Progress {
             let reads = self.reads.entry(object()).or_default();
             *reads += 1;
             self.has_new_step |= *reads <= self.max_reads;
+        }
+    }
+
+    /// Records that the poison chunk of `source` has crashed a node. After the first few crashes,
+    /// what has been read may be read once more (journal 752).
+    pub fn add_crash(&mut self, source: u64) {
+        let crashes = self.crashes.entry(source).or_default();
+        *crashes += 1;
+        if *crashes <= SLOW_CRASHES {
+            self.reads.values_mut().for_each(|reads| *reads = reads.saturating_sub(1));
         }
     }
 
@@ -169,6 +183,19 @@ mod tests {
             }
         };
         assert_eq!(deadline_s(false, every_third_second), Some(449));
+    }
+
+    #[test]
+    fn each_of_the_first_crashes_on_a_poison_chunk_allows_one_more_read() {
+        let deadline_with_s = |crashes: u64| {
+            deadline_s(true, |progress, second| {
+                read(progress, second);
+                if second.is_multiple_of(100) && second / 100 <= crashes {
+                    progress.add_crash(0);
+                }
+            })
+        };
+        assert_eq!([0, 1, 3, u64::MAX].map(deadline_with_s), [620, 720, 920, 920].map(Some));
     }
 
     /// Passes of 100 s, each of which ends by staging the `file` of its number.

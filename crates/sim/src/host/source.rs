@@ -251,6 +251,7 @@ impl Source for SimSource {
                 data.state.lock().last_fault = Some(world.now());
                 assert!(data.workload.chunk_fault != Some(ChunkFault::Panics), "{PANIC_MESSAGE}");
                 log::record(SimEvent::PoisonChunkRead);
+                world.progress.lock().add_crash(self.index);
                 crash();
             }
             let version = fetched.get(at).map_or_else(|| data.version(hour), |chunk| chunk.version);

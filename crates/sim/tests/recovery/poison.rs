@@ -127,3 +127,23 @@ fn a_poison_input_fails_no_job_that_is_ahead_of_its_own() {
     assert!(report.has(&job_error("node after node died")));
     assert!(!report.has(&job_error("one coordinator after another")));
 }
+
+/// Reading up to the chunk takes a quarter of an hour, and only the first three crashes may cost
+/// that (journal 752).
+#[test]
+fn a_poison_chunk_late_in_a_slow_read_fails_its_job_soon_after_the_third_crash() {
+    let report = run(&Scenario::draw_with_climatologies(31_700_799));
+    assert_eq!(report.violation, None);
+    let third_crash_s = report.times_s(&pattern!(PoisonChunkRead))[2];
+    assert!(report.times_s(&job_error("node after node died"))[0] < third_crash_s + 180.0);
+}
+
+/// A crash that takes the leader too is not counted until readers write crash markers (journal 753).
+#[test]
+#[should_panic(expected = "nodes were lost")]
+fn a_poison_chunk_that_kills_leaders_ends_no_more_than_six_nodes() {
+    let report = run(&Scenario { nodes: 1, ..scenario(poisoned(p90()), &[]) });
+    assert_eq!(report.violation, None);
+    let crashes = report.count(&pattern!(PoisonChunkRead));
+    assert!(crashes <= 6, "{crashes} nodes were lost");
+}
