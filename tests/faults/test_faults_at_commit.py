@@ -392,3 +392,23 @@ def test_a_taking_back_that_begins_late_does_not_fail_the_repeat(s3, new_cluster
         assert gate.replay() == {412}
         stack.close()
         assert running.result()["state"] == "committed"
+
+
+@pytest.mark.xfail(reason="a repeated submission keeps its generation", raises=AssertionError)
+def test_a_repeated_submission_runs_after_an_equal_job_that_overtook_it(s3, new_cluster, tmp_path):
+    source = archives.write(archives.weather(40), tmp_path / "in.zarr", {"time": 40})
+    cluster = new_cluster(0, location=f"{(bucket := s3.bucket())}/cluster", env=s3.env)
+    request = (source, f"{bucket}/out", "--var=t2m", "--reduce=max", "--patience=600s")
+    with Gate(s3, rb"PUT \S*/claims/") as gate:
+        (first,) = cluster.add(1, env=gate.node_env())
+        with start("run", *request, "--cluster", cluster.location, env=s3.env) as client:
+            try:
+                gate.wait_for_sender()
+                client.send_signal(signal.SIGSTOP)
+                first.kill()
+                cluster.add(1)
+                with Held(source / "t2m/c/0/0/0"):
+                    gridshift("cancel", cluster.location, cluster.submit(*request), env=s3.env)
+            finally:
+                client.send_signal(signal.SIGCONT)
+            assert client.wait() == 0
