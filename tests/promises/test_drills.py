@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import threading
+import time
 from collections.abc import Callable
 from dataclasses import replace
 from types import SimpleNamespace
@@ -17,6 +18,8 @@ from promises.record import Record, Recorder
 from promises.users.admin import Admin
 from promises.users.client import Client
 from promises.users.workload import Work, record_reference
+from support import gridshift
+from support.servers.clouds import WebServer
 
 PUT_TO_TEST = (
     chunks.a_chunk_is_absent_or_whole,
@@ -106,3 +109,25 @@ def test_promises_hold_though_every_first_answer_is_spoiled(
     verdicts = checker.check(Record.load(record.folder))
     assert not [case for promise in PUT_TO_TEST for case in verdicts[promise.__name__][1]]
     assert any(victim in path for path in store.struck.values())
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="one silence outlasts the time for retries", raises=AssertionError)
+def test_verify_repeats_a_read_whose_answer_stalls(s3):
+    url, reads = f"{s3.bucket()}/out.zarr", []
+    gridshift("run", "synth://?years=2019..2019&grid=4x6", url, "--reduce=max", env=s3.env)
+
+    def respond(request):
+        with contextlib.closing(http.client.HTTPConnection(s3.host, s3.port)) as store:
+            store.request(request.command, request.path, None, dict(request.headers))
+            answer = store.getresponse()
+            body = answer.read()
+        if request.command == "GET" and "/t2m/c/" in request.path:
+            reads.append(time.monotonic())
+            # Hedged copies stall too. A repeat would come after 30 s of silence.
+            if reads[-1] < reads[0] + 25:
+                body = body[:-1]  # The connection stays open, and the last byte never comes.
+        return answer.status, dict(answer.getheaders()), body
+
+    with WebServer(respond) as store:
+        gridshift("verify", url, env=s3.env_through(store.server_port))
