@@ -4,6 +4,7 @@ Somebody who had written none of the fixes repeated [the check](831-the-promises
 
 **What ran.** Eleven runs of random traffic, of 1.5 to 4 minutes: five on a file system and six on S3, two of them with 2% of their answers spoiled. They had 2,094 requests and 255 faults, and a reader saw 57,741 chunks.
 Ninety-one drills had 2,592 more requests and over 300 faults. All drills of 830 and 831 ran, and nearly all at both of the first two commits. Two random runs and six drills had the third.
+At fed1a1ea, one short random run and two drills on S3 added 84 requests and 33 faults, and showed only the closed DEST.
 The judge caught 13 of 13 planted errors, in each of two records.
 
 **What was new.**
@@ -26,4 +27,4 @@ The judge caught 13 of 13 planted errors, in each of two records.
 | 50 | held (8), also after a killed coordinator. |
 | 42, 52, 53, 56, 58 | held (39; 68; 260; 166; 36) |
 | 18 to 25, 27 to 32, 35 to 41, 43, 45 to 48, 51, 54, 55, 57 | held, some in a few checks only. A node of 40 MiB and its child passed their limit by 0.6 MiB, as admitted. A silent store failed its jobs in at most 155 s. |
-| Not exercised | real clouds; NFS; a SAS token; multipart uploads and bulk deletes on GCS; the limits of 51 on open jobs; commits after 7b7b6817 |
+| Not exercised | real clouds; NFS; a SAS token; multipart uploads and bulk deletes on GCS; the limits of 51 on open jobs; most drills after 649c6b9d |
