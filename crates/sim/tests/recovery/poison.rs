@@ -147,3 +147,14 @@ fn a_poison_chunk_that_kills_leaders_ends_no_more_than_six_nodes() {
     let crashes = report.count(&pattern!(PoisonChunkRead));
     assert!(crashes <= 6, "{crashes} nodes were lost");
 }
+
+/// One batch takes minutes, and the chunk is named only when an inventory has ended (journal 727).
+#[test]
+#[should_panic(expected = "s after the last crash")]
+fn a_poison_chunk_among_slow_batches_fails_its_job_soon_after_the_last_crash() {
+    let report = run(&Scenario::draw_on_shared_stores(31_401_566));
+    assert_eq!(report.violation, None);
+    let last_crash_s = *report.times_s(&pattern!(PoisonChunkRead)).last().unwrap();
+    let waited_s = report.times_s(&job_error("node after node died"))[0] - last_crash_s;
+    assert!(waited_s < 180.0, "the job failed {waited_s} s after the last crash");
+}
