@@ -11,8 +11,8 @@ Meanwhile another process deleted the result and ran another request, without `-
 
 No committed result was harmed, and no user's file was lost. The overwrites in buckets ran with the fix of [688](688-other-data-in-the-old-results-place.md), whose bug was found by reading. Two overwrites at once were not tried again ([600](600-a-closed-hidden-folder.md)).
 
-**Still open.** On Azure, a `delete` that meets a pending upload ends with status 2, although it has marked the result as deleted.
-A job looks for other data just before it claims DEST, and replaces what another program writes at its keys after that.
+**Also found.** On Azure, a `delete` that met a pending upload ended with status 2, although it had marked the result as deleted ([690](690-a-delete-that-has-begun.md)).
+A job looks for other data just before it claims DEST, and replaces what another program writes at its keys after that ([691](691-files-that-come-while-a-job-runs.md)).
 
 **Why no overwrite succeeds while a copy is on its way** (g03). A copy that is held before the store, and one that has opened its source, leave the same bucket. The second replaces a chunk of the new result ([882](882-a-copy-that-ends-late.md)).
 Only other keys for the new chunks would be safe, which changes a result's layout. So the overwrite is refused, the old result stays whole, and the same command works once the paused node has woken.

@@ -265,6 +265,20 @@ def test_an_overwrite_spares_what_a_user_has_put_in_the_old_results_place(
     assert tree_hashes(found) == tree_hashes(own)
 
 
+def test_an_overwrite_that_was_killed_among_its_records_is_finished(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    run, dest = ("run", source, url, *NEW, "--overwrite"), s3.path(url)
+    with (
+        Gate(s3, rb"PUT \S*/out.zarr/__gridshift/[^/ ]*/contents.json") as gate,
+        subprocess.Popen([BINARY, *run], env=os.environ | gate.node_env()) as killed,
+    ):
+        gate.wait_for_sender()
+        wait_until(lambda: any(dest.glob("__gridshift/*/slots/0.0")), "a manifest to arrive first")
+        killed.kill()
+    gridshift(*run, env=s3.env)
+    assert held_request(dest) == NEW
+
+
 def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, source):
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", *NEW, "--overwrite")
     with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/out.zarr/__gridshift/pending/") as gate:
@@ -277,11 +291,38 @@ def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, sour
     assert held_request(s3.path(url)) == OLD
 
 
-@pytest.mark.xfail(reason="a closed DEST is always reported as a refusal", raises=AssertionError)
-def test_a_delete_that_has_marked_a_result_does_not_say_that_it_wrote_nothing(azure, source):
+def test_an_overwrite_that_loses_its_hidden_folder_does_not_call_it_damaged(s3, source):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", "--overwrite")
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/__gridshift/pending/") as gate:
+        running = pool.submit(gridshift, *run, *OLD, env=gate.node_env(), status=1)
+        gate.wait_for_sender()
+        gridshift(*run, *NEW, env=s3.env)
+        gate.deliver()
+        assert "can commit nothing more" in running.result()["error"]
+    assert held_request(s3.path(url)) == NEW
+
+
+def test_a_probe_that_another_overwrite_removes_does_not_make_a_store_unfit(s3, source):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", "--overwrite")
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/probe-", letting=1) as gate:
+        running = pool.submit(gridshift, *run, *NEW, env=gate.node_env())
+        gate.wait_for_sender()
+        gridshift(*run, *OLD, env=s3.env)
+        gate.deliver()
+        running.result()
+    assert held_request(s3.path(url)) == NEW
+
+
+@pytest.mark.parametrize("has_cluster", [False, True], ids=["alone", "by a cluster"])
+def test_a_delete_that_has_marked_a_result_does_not_say_that_it_wrote_nothing(
+    azure, new_cluster, source, has_cluster
+):
     gridshift("run", source, url := f"{(bucket := azure.bucket())}/out.zarr", *OLD, env=azure.env)
     azure.put(bucket.removeprefix("az://"), "out.zarr/__gridshift/pending/1-1.upload", b"")
-    gridshift("delete", url, env=azure.env, status=1)
+    flags = [f"--cluster={new_cluster(1, env=azure.env).location}"] if has_cluster else []
+    failure = gridshift("delete", url, *flags, env=azure.env, status=1)
+    assert "is now partly deleted, and is closed" in failure["error"]
+    assert f"{url} is closed" in gridshift("delete", url, *flags, env=azure.env, status=2)["error"]
 
 
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):

@@ -54,14 +54,17 @@ pub enum Error {
 
     /// A request of an earlier deletion or upload may still reach the bucket.
     #[error(
-        "{dest} is closed: a process that deleted or uploaded there has not finished, and its \
+        "{dest} {}is closed: a process that deleted or uploaded there has not finished, and its \
          requests could still harm a new result\n  \
          Wait for it, or choose another DEST. If it ended 15 minutes ago or more, the store refuses \
-         its requests: run `gridshift delete --force {dest}`, and then this command again."
+         its requests: run `gridshift delete --force {dest}`, and then this command again.",
+        if *is_partly_deleted { "is now partly deleted, and " } else { "" }
     )]
     RequestsPending {
         /// The result's location.
         dest: Location,
+        /// Whether the call that fails has begun to delete the result.
+        is_partly_deleted: bool,
     },
 
     /// DEST was written in a format that this version cannot verify or add to.
@@ -171,7 +174,7 @@ impl Error {
                 | Self::NotAllowed(_)
                 | Self::Occupied { .. }
                 | Self::PartlyDeleted { .. }
-                | Self::RequestsPending { .. }
+                | Self::RequestsPending { is_partly_deleted: false, .. }
                 | Self::NoResult { .. }
                 | Self::OtherFormat { .. }
         )
@@ -199,7 +202,7 @@ impl From<&Error> for Failure {
             Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
             Error::Occupied { dest, .. }
             | Error::PartlyDeleted { dest }
-            | Error::RequestsPending { dest }
+            | Error::RequestsPending { dest, .. }
             | Error::Fenced { dest, .. } => (FailureKind::DestConflict, dest),
             Error::OtherFormat { dest, .. } => (FailureKind::Incompatible, dest),
             Error::DamagedResult { object, .. } | Error::DamagedMetadata { object } => {

@@ -150,7 +150,9 @@ impl Destination {
                     (layout::staged(publisher.folder, file), dest.final_key(&file.key)?);
                 match dest.client.copy_once(&from, &to, file.len).await? {
                     Some(true) => Ok(None),
-                    Some(false) => dest.expect_arrived(&to, file).await.map(|()| None),
+                    Some(false) => {
+                        dest.expect_arrived(publisher.claim, &to, file).await.map(|()| None)
+                    }
                     None => Ok(Some(index)),
                 }
             });

@@ -135,13 +135,20 @@ impl Destination {
     ) -> Result<()> {
         let id = claim.as_ref().map(|claim| claim.id);
         let DeleteOptions { creating, is_forced, .. } = options;
-        if let Some(claim) = claim.filter(|claim| !claim.is_deleted) {
+        let live = claim.filter(|claim| !claim.is_deleted);
+        let is_partly_deleted = live.is_some();
+        if let Some(claim) = live {
             self.write_tombstone(claim).await?;
         }
         if id.is_some() && !is_forced {
             // An upload that arrived after its manifest was deleted would pass for a user's file.
             let kinds = &[PendingKind::Delete, PendingKind::Copy];
-            self.check_nothing_pending(Harmless { kinds, creating, uploads_of: None }).await?;
+            match self.check_nothing_pending(Harmless { kinds, creating, uploads_of: None }).await {
+                Err(Error::RequestsPending { dest, .. }) => {
+                    return Err(Error::RequestsPending { dest, is_partly_deleted });
+                }
+                outcome => outcome?,
+            }
         }
         let may_have_strays = is_forced || creating.is_some();
         let strays = &if may_have_strays { self.pending_keys().await? } else { BTreeSet::new() };
@@ -187,7 +194,12 @@ impl Destination {
     /// [`Self::manifests`], only clients may call this.
     pub async fn recorded_keys(&self) -> Result<BTreeSet<String>> {
         let Some(claim) = self.claim_record().await? else { return Ok(BTreeSet::new()) };
-        let metadata = self.contents(claim.id).await?.unwrap_or_default().objects.into_keys();
+        let contents = self.contents(claim.id).await?;
+        // An overwrite copies its records in any order, and all of them before any other file.
+        if contents.is_none() && claim.is_copy {
+            return Ok(BTreeSet::new());
+        }
+        let metadata = contents.unwrap_or_default().objects.into_keys();
         let files = self.manifests().await?.into_iter().flat_map(|manifest| manifest.files);
         Ok(metadata.chain(files.map(|file| file.key)).collect())
     }
@@ -294,7 +306,8 @@ impl Deleter<'_> {
         };
         let slots = dest.client.list(&layout::slots(id), MAX_KEPT_MANIFESTS, manifest).await?;
         if slots.len() as u64 == MAX_KEPT_MANIFESTS {
-            return Err(Error::RequestsPending { dest: dest.location().clone() });
+            let dest = dest.location().clone();
+            return Err(Error::RequestsPending { dest, is_partly_deleted: true });
         }
         each(&slots, 1, |slot| self.delete_chunks(slot)).await?;
         self.delete_bookkeeping(&layout::intermediates(id)).await

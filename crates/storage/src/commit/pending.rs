@@ -178,7 +178,7 @@ impl Destination {
             self.settle_copies("").await?;
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
-        Err(Error::RequestsPending { dest: self.location().clone() })
+        Err(Error::RequestsPending { dest: self.location().clone(), is_partly_deleted: false })
     }
 
     pub(super) async fn is_any_pending(&self, harmless: Harmless<'_>) -> Result<bool> {

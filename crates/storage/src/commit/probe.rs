@@ -24,6 +24,14 @@ impl Destination {
     /// Creates one object twice, and refuses the store unless the second attempt fails. The object
     /// is deleted again.
     pub async fn probe_put_if_absent(&self) -> Result<()> {
+        // A deletion of the result may have removed the first object between the two attempts.
+        if self.ignores_put_if_absent().await? && self.ignores_put_if_absent().await? {
+            return Err(self.unfit(NO_PUT_IF_ABSENT));
+        }
+        Ok(())
+    }
+
+    async fn ignores_put_if_absent(&self) -> Result<bool> {
         let key = probe_key();
         match self.client.put_if_absent(&key, &CONTENT).await {
             Err(Error::Store { cause, .. })
@@ -35,7 +43,7 @@ impl Destination {
         };
         let was_overwritten = self.client.put_if_absent(&key, &CONTENT).await;
         let removed = self.client.remove(&BOOKKEEPING.into(), vec![key]).await;
-        if was_overwritten? { Err(self.unfit(NO_PUT_IF_ABSENT)) } else { removed }
+        if was_overwritten? { Ok(true) } else { removed.map(|()| false) }
     }
 
     /// Tries each kind of request that a commit makes, in a folder that is deleted again.

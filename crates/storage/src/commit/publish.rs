@@ -12,7 +12,7 @@ use super::{
     pending::PendingKind,
     records::layout::{self, SlotId},
 };
-use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
+use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
 /// How many more names than its manifest has files a publisher lists in a staging folder. The folder
 /// also holds the empty `intent` file, by which a leader announces that it may commit, and any
@@ -149,11 +149,11 @@ impl Destination {
         if self.client.place(&layout::staged(folder, file), &key, file.len, if_taken).await? {
             return Ok(());
         }
-        self.expect_arrived(&key, file).await
+        self.expect_arrived(id, &key, file).await
     }
 
-    /// Fails unless `file` is durably at `key`, with its committed length.
-    pub(super) async fn expect_arrived(&self, key: &Path, file: &Staged) -> Result<()> {
+    /// Fails unless `file` of the claim `id` is durably at `key`, with its committed length.
+    pub(super) async fn expect_arrived(&self, id: u64, key: &Path, file: &Staged) -> Result<()> {
         let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
@@ -161,6 +161,10 @@ impl Destination {
             None if file.is_intermediate() => return Ok(()),
             None => "it was committed, and has been lost since".to_owned(),
         };
+        // The advice for damage is to delete the result, which may be a later one by now.
+        if matches!(self.is_live(id).await, Ok(false)) {
+            return Err(self.fenced(Fence::Wiped));
+        }
         Err(self.client.damaged(key, problem))
     }
 
@@ -193,7 +197,7 @@ impl Destination {
             let publisher = Publisher { claim: slot.claim, folder, is_first: false };
             return self.move_into_place(publisher, &[file], 1).await;
         }
-        self.expect_arrived(&key, file).await
+        self.expect_arrived(slot.claim, &key, file).await
     }
 
     /// Where `file` of the claim `id` is published.

@@ -83,7 +83,7 @@ impl Overwrite {
         let passed = self.warnings.len();
         for number in passed + 2..=MAX_UNDELETED {
             let closed = match destination(&self.staging)?.check_is_not_closed().await {
-                Err(Error::RequestsPending { dest }) => dest,
+                Err(Error::RequestsPending { dest, .. }) => dest,
                 outcome => return Ok(outcome.map(|()| self.warnings.len() > passed)?),
             };
             self.warnings.push(format!(
