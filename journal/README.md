@@ -333,12 +333,29 @@ Entries up to 051 use words that have since been replaced: see the
 - [663](663-a-file-named-like-a-job.md) A user's file that was named like a job
 - [664](664-nodes-check-nfs.md) Nodes check the options of NFS
 - [665](665-a-write-after-the-end.md) A write that arrives after its job's end
+- [666](666-an-infinite-weight.md) An infinite weight
+- [667](667-booleans-with-an-empty-period.md) Booleans with an empty period
+- [668](668-labels-that-operands-agree-on.md) Labels on which operands agree
+- [669](669-a-missing-date-in-netcdf.md) A missing date in a NetCDF result
+- [670](670-monthly-sums-above-their-quantile.md) Monthly sums above their quantile
+- [671](671-nan-among-objects.md) NaN among Python's objects
+- [672](672-an-agreed-label-is-not-stored.md) An agreed label is not stored
+- [673](673-a-slope-beside-an-infinity.md) A slope beside an infinity
+- [674](674-ten-thousand-more-programs.md) Ten thousand more programs
 - [680](680-inputs-on-the-web.md) Inputs that the web shows under another name
 - [681](681-deletes-that-expire.md) Deletes that expire
 - [682](682-stopping-a-publisher.md) Stopping a node that publishes
 - [683](683-a-slow-share.md) A slow share, and a swapped DEST
 - [684](684-temporary-stores-in-a-bucket.md) Temporary stores in a bucket
 - [685](685-a-link-deep-in-an-array.md) A link that moved deep in an array
+- [686](686-a-gateways-error.md) A gateway's 500 or 503 is no answer
+- [687](687-the-length-of-the-contents.md) The claim knows how long the record of contents is
+- [688](688-other-data-in-the-old-results-place.md) Other data in the place of the result that is overwritten
+- [689](689-held-at-every-request.md) A delete and an overwrite, held at each request
+- [690](690-a-delete-that-has-begun.md) A delete that has begun is no refusal
+- [691](691-files-that-come-while-a-job-runs.md) Files that another program writes into a job's DEST
+- [692](692-an-overwrite-killed-among-its-records.md) An overwrite that was killed among its records
+- [693](693-what-the-loser-is-told.md) What the loser of two overwrites is told
 - [700](700-parts-of-a-result.md) Parts of a result
 - [701](701-a-quantile-that-was-computed-first.md) A quantile that was computed first
 - [702](702-operands-at-two-levels.md) Operands at two levels
@@ -351,6 +368,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [724](724-indexing-files-that-never-settle.md) Planning many files that never settle
 - [725](725-what-a-lost-chunk-looks-like.md) What can be told from a lost chunk, and what cannot
 - [726](726-old-jobs-of-several-stages.md) Why an old job of several stages still fails
+- [727](727-a-poison-chunk-named-late.md) A poison chunk that is named late
 - [740](740-killed-coordinators.md) Killed coordinators failed a healthy job
 - [741](741-which-nodes-a-store-answers.md) Which nodes a store answers
 - [742](742-silent-chunks.md) Queued jobs on a store that is silent only for chunks
@@ -359,6 +377,14 @@ Entries up to 051 use words that have since been replaced: see the
 - [745](745-trickles.md) A server that sends a few bytes a second
 - [746](746-relays.md) A client that cannot reach the coordinator
 - [747](747-corrupt-chunks.md) A corrupt chunk is found only when it is read
+- [748](748-a-record-in-a-removed-dest.md) A pending record in a DEST that was removed
+- [749](749-a-gang-that-leaves-between-coordinators.md) A gang that leaves between coordinators
+- [750](750-jobs-beside-an-unread-plan.md) Jobs beside a plan that is not read
+- [751](751-two-wrong-refusals.md) Two wrong refusals for size
+- [752](752-a-poison-chunk-late-in-a-slow-read.md) A poison chunk late in a slow read
+- [753](753-crashes-that-are-not-counted.md) Crashes that are not counted
+- [754](754-a-climatology-read-for-each-step.md) A climatology that is read for each step
+- [755](755-silent-nodes-found-by-each-job.md) Silent nodes that each job finds for itself
 - [760](760-space-held-for-a-slow-store.md) Space that is held for a slow store
 - [761](761-planners-take-turns.md) Planners take turns
 - [762](762-a-small-successor.md) A small successor
@@ -368,6 +394,16 @@ Entries up to 051 use words that have since been replaced: see the
 - [767](767-a-coordinate-that-is-no-longer-written.md) A coordinate that is no longer written
 - [768](768-references-without-paths.md) References without their paths
 - [769](769-padding-and-two-waits.md) What passes for padding, and two long waits
+- [770](770-zeros-in-place-of-a-message.md) Zeros in place of a GRIB message
+- [771](771-records-told-from-padding.md) Records told from padding by their values
+- [772](772-broken-links-that-lose-nothing.md) Broken links that lose nothing
+- [773](773-groups-and-columns-read-again.md) Groups and columns, read again
+- [774](774-units-of-a-plan-in-another-spelling.md) The units of a plan in another spelling
+- [775](775-two-refusals-that-stay.md) Two refusals that stay
+- [776](776-a-link-that-is-named-as-a-year.md) A link that is named as a year
+- [777](777-uncounted-records-of-packed-values.md) Uncounted records of packed values
+- [778](778-references-without-their-rows.md) References without their rows
+- [779](779-a-netcdf-job-by-its-id.md) A NetCDF job by its id
 - [780](780-an-open-folder-as-dest.md) A result was not private in a folder that nodes could not replace
 - [781](781-clients-in-the-budget.md) Waiting clients passed the memory budget
 - [782](782-a-hit-that-is-denied.md) The local cache served a chunk that its bucket denied
@@ -376,6 +412,15 @@ Entries up to 051 use words that have since been replaced: see the
 - [785](785-a-flood-from-a-nodes-address.md) A flood from a node's own address evicted its handshake
 - [786](786-a-crash-in-a-c-decoder.md) A crash in a C decoder still ends a node
 - [787](787-three-missing-tests.md) Three fixes had no test
+- [788](788-etags-that-are-made-of-the-time.md) ETags that are made of the time
+- [789](789-what-xarray-had-selected.md) What xarray had selected
+- [790](790-files-that-a-function-reads.md) Files that a function reads
+- [791](791-a-lone-step-and-booleans-in-a-join.md) A lone step and booleans in a join
+- [792](792-a-folder-named-in-latin-1.md) A folder that is named in Latin-1
+- [793](793-files-as-they-are-at-submission.md) A function's files, as they are when its job is submitted
+- [794](794-latin-1-names-for-token-holders.md) Latin-1 names in a token holder's glob
+- [795](795-old-results-from-a-server-with-hashes.md) An old result from a web server whose ETags are hashes
+- [796](796-a-selection-that-kept-everything.md) A selection that kept everything
 - [800](800-narrower-excuses.md) Narrower excuses
 - [801](801-a-limit-on-time-without-progress.md) A limit on time without progress
 - [802](802-an-outage-spent-the-crashes.md) An outage spent a job's crashes
@@ -400,6 +445,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [830](830-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [831](831-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [832](832-a-place-in-the-queue.md) A place in the queue is lost with its coordinator
+- [833](833-the-promises-checked-a-fifth-time.md) The promises, checked a fifth time
+- [834](834-an-overtaken-submission.md) A submission that an equal one overtook
+- [835](835-a-stalled-answer-from-dest.md) A stalled answer from DEST is not asked for again
 - [840](840-whose-quantile-is-rounded.md) Whose quantile is rounded
 - [841](841-text-beside-numbers.md) Labels of text beside numbers
 - [850](850-slow-chunks-in-an-outage.md) The check for an outage took slow chunks for silent ones
@@ -449,6 +497,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [943](943-parts-of-a-functions-result.md) Parts of a function's result
 - [944](944-what-the-random-programs-avoided.md) What the random programs avoided
 - [945](945-an-interrupt-in-a-wait.md) An interrupt in a wait
+- [946](946-the-changed-tests-read-again.md) The changed tests, read again
 - [950](950-a-planner-that-times-out.md) A planner that times out
 - [951](951-a-coordinator-that-cannot-read-dest.md) A coordinator that cannot read DEST
 - [952](952-time-lost-on-sick-nodes.md) Time lost on sick nodes
@@ -475,3 +524,16 @@ Entries up to 051 use words that have since been replaced: see the
 - [982](982-days-that-equal-their-percentile.md) Days that equal their percentile
 - [983](983-units-of-a-saved-plan.md) The units of a saved plan
 - [984](984-labels-and-names-of-everyday-code.md) Labels and names of everyday code
+- [985](985-the-days-of-an-index.md) The days of an index
+- [986](986-the-first-year-of-two-periods.md) The first year of two periods
+- [987](987-a-missing-date-in-a-second-job.md) A missing date in a second job
+- [988](988-a-scalar-beside-another-sources-dimension.md) A scalar beside another source's dimension
+- [989](989-periods-of-pandas.md) Periods of pandas
+- [990](990-the-method-of-a-weighted-spread.md) The method of a weighted spread
+- [991](991-whole-analyses-beside-xarray.md) Whole analyses beside xarray
+- [992](992-an-index-on-other-whole-years.md) An index on other whole years
+- [993](993-a-period-of-six-hours.md) A Period of six hours
+- [994](994-yearly-files-of-dates.md) Yearly files of dates
+- [995](995-a-folder-twice-on-the-path.md) A folder twice on the path
+- [996](996-the-mark-of-a-missing-date-in-verify.md) The mark of a missing date in `verify`
+- [997](997-a-baseline-that-grows.md) A baseline that grows
