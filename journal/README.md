@@ -342,6 +342,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [672](672-an-agreed-label-is-not-stored.md) An agreed label is not stored
 - [673](673-a-slope-beside-an-infinity.md) A slope beside an infinity
 - [674](674-ten-thousand-more-programs.md) Ten thousand more programs
+- [675](675-coordinates-that-xarray-drops.md) Coordinates that xarray drops
 - [680](680-inputs-on-the-web.md) Inputs that the web shows under another name
 - [681](681-deletes-that-expire.md) Deletes that expire
 - [682](682-stopping-a-publisher.md) Stopping a node that publishes

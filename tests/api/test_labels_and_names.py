@@ -101,6 +101,28 @@ def test_a_selected_level_or_year_of_a_groupby_labels_the_result(both, code):
     assert_same_with_coordinates(both, code)
 
 
+@pytest.mark.xfail(reason="a coordinate that is no dimension's differs", raises=AssertionError)
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.sel(lat=20).quantile(0.5, 'time')",
+        "x.polyfit('time', 1)",
+        "((s := x.sel(lat=20).groupby('time.month')) - s.mean()).max('time')",
+        "x.weighted(x.isel(lon=1)).mean('time')",
+        "era.assign(a=x.sel(lon=90) - x.isel(lon=1)).isel(lon=0)",
+    ],
+)
+def test_a_result_has_just_the_auxiliary_coordinates_that_xarray_keeps(both, code):
+    assert set(both.ours(code).coords) == set(eval(code, both.eager).coords)
+
+
+@pytest.mark.xfail(reason="the dropped selection is stored", raises=AssertionError)
+def test_a_store_has_no_label_that_was_dropped(both, cluster, tmp_path):
+    both.run("anomaly = x.sel(lat=20) - x.isel(lat=1) - x.sel(lat=-10, drop=True)")
+    both.lazy["anomaly"].to_zarr(tmp_path / "out", cluster=cluster.location)
+    assert -10 not in xr.open_zarr(tmp_path / "out").coords.get("lat", [])
+
+
 @pytest.mark.parametrize("dim", ["lat", "time"])
 def test_an_agreed_label_is_no_dimension_of_the_stored_result(both, cluster, tmp_path, dim):
     both.run(f"ds = era.assign(a=x.isel({dim}=-1) + x.isel({dim}={X.sizes[dim] - 1}))")
