@@ -248,6 +248,40 @@ def test_a_baseline_that_has_grown_with_its_source_adds_no_period(add, tmp_path,
         add(anomaly, "2021", write(weather(1096), tmp_path / name, {"time": 100}))
 
 
+def warm_days(convention):
+    base = slice("2019", "2019")
+    return lambda t2m, _: gridshift.climate.tx90p(t2m, base, convention=convention, skipna=True)
+
+
+def from_masked_base(t2m, _):
+    return t2m - t2m.sel(time=t2m["time"].dt.year == 2019).mean("time")
+
+
+def in_year(compute):
+    return lambda t2m, year: compute(t2m, year).sel(time=slice(*year.indexes["time"][[0, -1]]))
+
+
+@pytest.mark.parametrize(
+    "compute",
+    [warm_days("xclim"), warm_days("climdex"), from_masked_base],
+    ids=["xclim", "climdex", "mask"],
+)
+def test_a_source_that_has_grown_adds_a_year_if_its_baseline_has_not(add, tmp_path, compute):
+    shorter = weather(1096).sel(time=slice("2020"))
+    add(in_year(compute), "2020", write(shorter, tmp_path / "shorter", {"time": 100}))
+    add(in_year(compute), "2021")
+    assert sorted(os.listdir(tmp_path / "out")) == ["p_2020.nc", "p_2021.nc"]
+
+
+def test_a_baseline_that_is_made_of_one_that_has_grown_adds_no_period(add, tmp_path):
+    def scaled(t2m, year):
+        return year / (t2m - t2m.mean("time")).sel(time="2019").max("time")
+
+    add(scaled, "2020", write(weather(1096).sel(time=slice("2020")), tmp_path / "a", {"time": 100}))
+    with pytest.raises(gridshift.DestinationInUse, match="computed in another way"):
+        add(scaled, "2021")
+
+
 def one_year(folder, year, offset=0, **attributes):
     data = (weather(1096).sel(time=year) + offset).assign_attrs(attributes)
     return write(data, folder / year, {"time": 100})

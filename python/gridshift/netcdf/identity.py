@@ -169,19 +169,25 @@ def _method(steps: list[_Operator], time: Hashable, baseline: Callable[[_Operato
     a single file's own year may be meant to move with that, or to stay, so there are two readings.
     """
     with_times, without_times = list[str](), list[str]()
+    # A baseline whose extent is known needs no check of its whole source's labels (journal 964).
+    unchecked = list[str]()
     for step in steps:
         if step["op"] == "rechunk":
-            with_times.append(with_times[step["input"]])
-            without_times.append(without_times[step["input"]])
+            for names in (with_times, without_times, unchecked):
+                names.append(names[step["input"]])
             continue
         with_times.append(_name(step, with_times))
+        is_check = _selects(step, time) and "digest" in step.get("by", {})
+        unchecked.append(unchecked[step["input"]] if is_check else _name(step, unchecked))
         if _selects(step, time):
             without_times.append(without_times[_inputs(step)[0]])
         elif step["op"] == "literal" and time in step["dims"]:
             without_times.append(_name({"dims": step["dims"]}, []))
-        elif _removes(step, time) and (times := baseline(step)):
-            names = with_times if isinstance(times, str) else without_times
+        elif _removes(step, time):
+            is_fixed = isinstance(times := baseline(step), str)
+            names = with_times if times is _FIXED else unchecked if is_fixed else without_times
             without_times.append(_name(step | {"baseline": times}, names))
+            unchecked[-1] = without_times[-1] if is_fixed else with_times[-1]
         else:
             without_times.append(_name(step, without_times))
     return without_times[-1]
@@ -216,6 +222,9 @@ def _step(operator: _Operator, time: Hashable) -> _Operator:
     step["attributes"] = (step.get("attributes") or {}).get("units")
     if step["op"] == "function":  # The rest of its fingerprint holds the labels of its arguments.
         step["code"] = step["code"]["name"], step["code"]["fingerprint"][: method.DIGITS]
+    key = step.get("key")
+    if isinstance(key, dict) and key.get("name") == "monthday":  # It lists each of the times.
+        step["key"] = "monthday"
     if step["op"] == "aggregate":
         grouping = step.get("grouping") or {}
         step["grouping"] = grouping | {"dim": grouping.get("dim") or time}
