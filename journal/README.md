@@ -514,6 +514,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [962](962-copies-from-a-denied-array.md) A copy asks whether its source may still be read
 - [963](963-old-results-of-unreliable-times.md) An old result of a source whose times hide changes
 - [964](964-a-fixed-base-in-a-growing-source.md) A fixed base in a source that grows
+- [965](965-a-block-for-each-thread.md) A freed block for each of zarr's threads
 - [970](970-a-later-jobs-result.md) A job gave a later job's result
 - [971](971-opened-after-its-check.md) A result that went between its check and its opening
 - [972](972-units-of-yesterday.md) A lazy array kept the units that its source once had

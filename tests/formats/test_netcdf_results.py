@@ -303,3 +303,17 @@ def test_a_result_of_five_times_the_budget_is_copied_within_it(out):
     command = [sys.executable, "-c", MEASURE_THE_COPY, synthetic("2019..2020", "60x100")]
     assert int(subprocess.check_output([*command, out / "a.nc"])) <= 80 << 20
     assert (out / "a.nc").stat().st_size > 400 << 20
+
+
+START_ZARRS_THREADS = """
+import asyncio, threading, zarr.core.sync
+async def start(barrier):
+    await asyncio.gather(*(asyncio.to_thread(barrier.wait) for _ in range(barrier.parties)))
+zarr.core.sync.sync(start(threading.Barrier(5)))
+"""
+
+
+def test_the_copy_stays_within_its_budget_however_many_threads_zarr_has(out):
+    script = START_ZARRS_THREADS + MEASURE_THE_COPY
+    command = [sys.executable, "-c", script, synthetic("2019..2020", "60x100"), out / "a.nc"]
+    assert int(subprocess.check_output(command)) <= 80 << 20

@@ -95,11 +95,15 @@ class NetCdfExport:
         """Copies the committed result into its files, removes `staging`, and lists the files."""
         files, folder = self._files(self._open(self.staging)), self._hidden("files")
         is_compressed = json.loads(self._plan)["operators"][-1].get("codec") != "none"
+        within_budget = (
+            writer.returning_freed_blocks if self._memory_bytes else contextlib.nullcontext
+        )
         try:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(0o700)
             for file, dataset in files.items():
-                writer.write(dataset, folder / file.name, is_compressed)
+                with within_budget():
+                    writer.write(dataset, folder / file.name, is_compressed)
                 trailer.append(folder / file.name, self._request_of(dataset))
                 _copy_permissions(file, folder / file.name)
                 self._keep_private(folder / file.name)

@@ -5,10 +5,12 @@ Nothing is decoded. The variables that a job computed are told from the others b
 
 from __future__ import annotations
 
+import contextlib
+import ctypes
 import json
 import math
 import re
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,21 @@ _RESERVED = re.compile(
 """The names that the NetCDF library does not let an attribute have."""
 _FORBIDDEN = re.compile(r"[/\x00-\x1f\x7f]|^[^\w\x80-\U0010ffff]| $")
 """The characters that a name cannot have, or not in that place."""
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+"""The numbers of two settings of glibc's `mallopt`."""
+
+
+@contextlib.contextmanager
+def returning_freed_blocks() -> Iterator[None]:
+    """Stops glibc from keeping a freed block for each of zarr's threads (journal 965)."""
+    mallopt = getattr(ctypes.CDLL(None), "mallopt", lambda *_: 0)
+    mallopt(_M_MMAP_THRESHOLD, 1 << 20)
+    try:
+        yield
+    finally:
+        # They no longer rise by themselves, so they get the values to which they would.
+        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 64 << 20)
 
 
 def write(dataset: xr.Dataset, path: Path, is_compressed: bool) -> None:
