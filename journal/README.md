@@ -499,6 +499,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [944](944-what-the-random-programs-avoided.md) What the random programs avoided
 - [945](945-an-interrupt-in-a-wait.md) An interrupt in a wait
 - [946](946-the-changed-tests-read-again.md) The changed tests, read again
+- [947](947-the-last-attacks.md) The last attacks before 0.6.0
 - [950](950-a-planner-that-times-out.md) A planner that times out
 - [951](951-a-coordinator-that-cannot-read-dest.md) A coordinator that cannot read DEST
 - [952](952-time-lost-on-sick-nodes.md) Time lost on sick nodes
