@@ -357,6 +357,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [691](691-files-that-come-while-a-job-runs.md) Files that another program writes into a job's DEST
 - [692](692-an-overwrite-killed-among-its-records.md) An overwrite that was killed among its records
 - [693](693-what-the-loser-is-told.md) What the loser of two overwrites is told
+- [694](694-a-late-upload-during-an-overwrite.md) A late upload during an overwrite
+- [695](695-a-file-as-dest-beside-an-unread-job.md) A file as DEST beside an unread job
+- [696](696-an-error-for-one-key.md) An error for one key of a bulk delete
 - [700](700-parts-of-a-result.md) Parts of a result
 - [701](701-a-quantile-that-was-computed-first.md) A quantile that was computed first
 - [702](702-operands-at-two-levels.md) Operands at two levels

@@ -308,6 +308,21 @@ def test_only_a_delete_without_the_stores_answer_closes_dest(s3, source, status,
     assert bool(files(s3.path(url))) == is_closed
 
 
+@pytest.mark.xfail(reason="an error for one key counts as no answer", raises=AssertionError)
+def test_a_delete_that_finds_one_of_many_keys_gone_closes_no_dest(s3, source):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    error = b"<Error><Code>NoSuchKey</Code>%s<Message>Gone</Message></Error>"
+    replies = [b"<DeleteResult>%s</DeleteResult>" % error]
+
+    def inspect(data: bytes) -> bytes | None:
+        key = re.search(rb"<Key>[^<]*/slots/[^<]*</Key>", data)
+        return last_reply(200, replies.pop() % key[0]) if key and replies else None
+
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
+        deletion = gridshift("delete", url, env=s3.env_through(proxy.server_address[1]))
+    assert "is closed" not in deletion.stderr
+
+
 LIKE_THE_STORE = pytest.mark.xfail(reason="nothing tells the two apart", raises=AssertionError)
 
 

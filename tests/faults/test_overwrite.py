@@ -302,6 +302,20 @@ def test_an_overwrite_that_loses_its_hidden_folder_does_not_call_it_damaged(s3, 
     assert held_request(s3.path(url)) == NEW
 
 
+@pytest.mark.xfail(reason="the old chunk is taken for damage", raises=AssertionError)
+def test_a_late_upload_to_azure_fails_no_overwrite(azure, source):
+    run, upload = ("run", source, url := f"{azure.bucket()}/out.zarr"), rb"PUT \S*/out.zarr/t2m/c/"
+    with ThreadPoolExecutor() as pool, Gate(azure, upload) as old, Gate(azure, upload) as new:
+        pool.submit(gridshift, *run, "--by=month", "--reduce=min", env=old.node_env(), status=None)
+        old.wait_for_sender()
+        overwriting = pool.submit(gridshift, *run, *NEW, "--overwrite", env=new.node_env())
+        new.wait_for_sender()
+        old.deliver()
+        wait_until(lambda: azure.keys(f"{url}/t2m/c"), "a chunk of the old result")
+        new.deliver()
+        overwriting.result()
+
+
 def test_a_probe_that_another_overwrite_removes_does_not_make_a_store_unfit(s3, source):
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", "--overwrite")
     with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/probe-", letting=1) as gate:

@@ -215,13 +215,19 @@ def test_a_job_whose_plan_is_too_large_for_the_successor_ends(tmp_path, new_clus
     assert end != "committed" or gridshift.open(tmp_path / "out").t2m.values == [1]
 
 
-def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_path, new_cluster):
+def too_small_for_its_job(tmp_path, new_cluster):
+    """A cluster whose coordinator cannot read the plan of the job for `out`, and that job."""
     source, cluster = uneven_source(tmp_path / "in", 4_000_000), new_cluster(1, "--memory=6GiB")
     with Held(source / "t2m/c/0/0"):
         job = cluster.submit(source, tmp_path / "out", "--reduce=median")
         cluster.kill()
     cluster.add(1, "--memory=40MiB", "--silence=20s")
     assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
+    return cluster, job
+
+
+def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_path, new_cluster):
+    cluster, job = too_small_for_its_job(tmp_path, new_cluster)
 
     request = (synthetic("2019..2019", "2x2"), tmp_path / "small", "--reduce=max")
     assert cluster.wait(cluster.submit(*request))["state"] == "committed"
@@ -230,6 +236,13 @@ def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_p
     refused = cluster.run(request[0], tmp_path / "link", "--reduce=max", status=2)
     assert "too many jobs waiting" in refused.stderr
     assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
+
+
+@pytest.mark.xfail(reason="it is searched for the unread job's claim", raises=AssertionError)
+def test_a_dest_that_is_a_file_is_refused_beside_a_plan_that_is_too_large(tmp_path, new_cluster):
+    cluster, _ = too_small_for_its_job(tmp_path, new_cluster)
+    (dest := tmp_path / "notes.txt").write_text("mine")
+    cluster.run(synthetic("2019..2019", "2x2"), dest, "--reduce=max", status=2)
 
 
 def test_a_plan_that_is_too_large_for_the_successor_holds_up_no_unloaded_job(tmp_path, new_cluster):
