@@ -308,7 +308,6 @@ def test_only_a_delete_without_the_stores_answer_closes_dest(s3, source, status,
     assert bool(files(s3.path(url))) == is_closed
 
 
-@pytest.mark.xfail(reason="an error for one key counts as no answer", raises=AssertionError)
 def test_a_delete_that_finds_one_of_many_keys_gone_closes_no_dest(s3, source):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     error = b"<Error><Code>NoSuchKey</Code>%s<Message>Gone</Message></Error>"

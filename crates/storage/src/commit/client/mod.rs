@@ -297,7 +297,10 @@ impl DestClient {
         let delete = async {
             let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
             while let Some(outcome) = outcomes.next().await {
-                found(outcome)?;
+                // Some S3 servers report a key that another deleter has just removed (journal 696).
+                if !outcome.as_ref().is_err_and(|e| e.to_string().contains("(code: NoSuchKey)")) {
+                    found(outcome)?;
+                }
             }
             Ok(())
         };
