@@ -389,6 +389,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [753](753-crashes-that-are-not-counted.md) Crashes that are not counted
 - [754](754-a-climatology-read-for-each-step.md) A climatology that is read for each step
 - [755](755-silent-nodes-found-by-each-job.md) Silent nodes that each job finds for itself
+- [756](756-a-retry-among-many-coordinators.md) A retry that is charged among many coordinators
 - [760](760-space-held-for-a-slow-store.md) Space that is held for a slow store
 - [761](761-planners-take-turns.md) Planners take turns
 - [762](762-a-small-successor.md) A small successor
@@ -519,6 +520,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [963](963-old-results-of-unreliable-times.md) An old result of a source whose times hide changes
 - [964](964-a-fixed-base-in-a-growing-source.md) A fixed base in a source that grows
 - [965](965-a-block-for-each-thread.md) A freed block for each of zarr's threads
+- [966](966-bloscs-lock-is-no-setting.md) Blosc's lock is no setting
 - [970](970-a-later-jobs-result.md) A job gave a later job's result
 - [971](971-opened-after-its-check.md) A result that went between its check and its opening
 - [972](972-units-of-yesterday.md) A lazy array kept the units that its source once had

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from numcodecs import Blosc
 
 import gridshift
 
@@ -199,6 +200,18 @@ def test_a_chunk_that_moves_within_a_functions_store_is_a_change(cluster, tmp_pa
     stored[:] = [0.0, 1.0]
     with pytest.raises(gridshift.DestinationInUse):
         resumes(masked, tmp_path / "out", cluster)
+
+
+def test_a_function_that_uses_zarr_resumes_after_this_process_has_used_blosc(cluster, tmp_path):
+    mask = tmp_path / "mask.zarr"
+    zarr.create_array(mask, data=np.ones(1))
+
+    def times_mask(values, axis):
+        return values.max(axis) * zarr.open_array(mask)[0]
+
+    assert not resumes(maximum_by(times_mask), tmp_path / "out", cluster)
+    Blosc().encode(np.zeros(9))  # It makes a lock, and keeps it in a global.
+    assert resumes(maximum_by(times_mask), tmp_path / "out", cluster)
 
 
 def install(folder, source: str):

@@ -189,6 +189,13 @@ fn a_gang_that_leaves_between_coordinators_costs_no_retry() {
     assert_eq!(run(&Scenario::draw_with_formulas(31_600_117)).violation, None);
 }
 
+/// A leader's gang fell silent while one coordinator after another left (journal 756).
+#[test]
+#[should_panic(expected = "RetryCharged")]
+fn a_gang_that_leaves_among_many_coordinators_costs_no_retry() {
+    assert_eq!(run(&Scenario::draw_with_many_faults(33_200_756)).violation, None);
+}
+
 /// A node woke from a pause, and for a moment took the reads of a cancelled job for hung (journal 751).
 #[test]
 fn a_node_that_wakes_is_not_too_small_for_a_new_job() {

@@ -40,7 +40,7 @@ _CONTEXTS = {
 LEFT_OUT_PACKAGES = "IPython _pytest dask distributed fsspec llvmlite matplotlib numba pytest"
 """Their settings say where and how this process runs, and may hold credentials."""
 _LEFT_OUT_NAME = re.compile(
-    r"(?i)^__|^display|^format_options$|cache|memo(?!ry)|registry|_lock$|_pid$"
+    r"(?i)^__|^display|^format_options$|cache|memo(?!ry)|registry|_lock$|mutex|_pid$"
 )
 _SETTER_NAME = re.compile(r"_?(set(?!up)|use|enable|disable|config)")
 _READY_NAME = re.compile(r"(?i)(^|_)(inited|initiali[sz]ed|loaded|ready)$")
