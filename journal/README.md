@@ -390,6 +390,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [754](754-a-climatology-read-for-each-step.md) A climatology that is read for each step
 - [755](755-silent-nodes-found-by-each-job.md) Silent nodes that each job finds for itself
 - [756](756-a-retry-among-many-coordinators.md) A retry that is charged among many coordinators
+- [757](757-no-node-fits-after-many-restarts.md) No node fits after many restarts
 - [760](760-space-held-for-a-slow-store.md) Space that is held for a slow store
 - [761](761-planners-take-turns.md) Planners take turns
 - [762](762-a-small-successor.md) A small successor

@@ -196,6 +196,13 @@ fn a_gang_that_leaves_among_many_coordinators_costs_no_retry() {
     assert_eq!(run(&Scenario::draw_with_many_faults(33_200_756)).violation, None);
 }
 
+/// The only node is stopped and replaced every few seconds, always by one of its size (journal 757).
+#[test]
+#[should_panic(expected = "no node that is left")]
+fn a_job_of_several_stages_outlives_many_restarts_of_its_only_node() {
+    assert_eq!(run(&Scenario::draw_with_formulas(33_600_982)).violation, None);
+}
+
 /// A node woke from a pause, and for a moment took the reads of a cancelled job for hung (journal 751).
 #[test]
 fn a_node_that_wakes_is_not_too_small_for_a_new_job() {
