@@ -27,7 +27,7 @@ BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|Violation \{ promise: .*")
 
 
 class Mutant(NamedTuple):
-    # A test binary of this crate, and a filter for its tests.
+    # A module of this crate's tests, and a part of the names of some tests in it.
     tests: tuple[str, str]
     # A file under crates/, text that it holds exactly once, and its replacement. In that, `ON` is
     # true while the mutant is switched on, and `OLD` is the text that was there.
@@ -286,8 +286,8 @@ def planted() -> dict[Path, str]:
     return texts
 
 
-def build(texts: dict[Path, str]) -> dict[str, str]:
-    """Builds a copy of the workspace with these `texts`, and returns its test binaries by name."""
+def build(texts: dict[Path, str]) -> str:
+    """Builds a copy of the workspace with these `texts`, and returns the simulation's tests."""
     shutil.rmtree(COPY, ignore_errors=True)
     for folder in ("crates", "bench/probes"):
         shutil.copytree(ROOT / folder, COPY / folder, copy_function=shutil.copy)
@@ -299,7 +299,6 @@ def build(texts: dict[Path, str]) -> dict[str, str]:
     manifest = manifest.replace("lints.rust]\n", 'lints.rust]\nunused_parens = "allow"\n')
     for path, text in (texts | {Path("Cargo.toml"): manifest}).items():
         (COPY / path).write_text(text)
-    tests = sorted({f"--test={mutant.tests[0]}" for mutant in MUTANTS.values()})
     cargo = [
         "cargo",
         "test",
@@ -309,20 +308,27 @@ def build(texts: dict[Path, str]) -> dict[str, str]:
         "--message-format=json-render-diagnostics",
     ]
     built = subprocess.check_output(
-        [*cargo, "--workspace", *tests, "--target-dir", TARGET],
+        [*cargo, "--workspace", "--test=sim", "--target-dir", TARGET],
         cwd=COPY,
         env=os.environ | {"CARGO_INCREMENTAL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"},
         text=True,
     )
     artifacts = (json.loads(line) for line in built.splitlines())
-    return {
-        each["target"]["name"]: each["executable"] for each in artifacts if each.get("executable")
-    }
+    return next(each["executable"] for each in artifacts if each.get("executable"))
 
 
-def first_broken_promise(binary: str, test_filter: str, mutant: str) -> str | None:
+def tests_of(binary: str, mutant: str) -> list[str]:
+    """The full names of the tests that should catch `mutant`."""
+    module, part = MUTANTS[mutant].tests
+    listed = subprocess.check_output([binary, "--list", "--format=terse"], text=True)
+    names = (line.removesuffix(": test") for line in listed.splitlines())
+    chosen = [name for name in names if name.startswith(f"{module}::") and part in name]
+    return chosen or sys.exit(f"no test in {module} is named {part!r}: bring {mutant} up to date")
+
+
+def first_broken_promise(binary: str, mutant: str) -> str | None:
     with subprocess.Popen(
-        [binary, test_filter, "--nocapture"],
+        [binary, "--exact", *tests_of(binary, mutant), "--nocapture"],
         env=os.environ | {"GRIDSHIFT_MUTANT": mutant, "RAYON_NUM_THREADS": "2"},
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
@@ -340,11 +346,11 @@ def main() -> None:
     arguments, texts = parser.parse_args(), planted()
     if arguments.check:
         return
-    binaries = build(texts)
+    binary = build(texts)
 
     def is_caught(name: str) -> bool:
-        (binary, test_filter), began = MUTANTS[name].tests, time.monotonic()
-        broken = first_broken_promise(binaries[binary], test_filter, name)
+        began = time.monotonic()
+        broken = first_broken_promise(binary, name)
         print(f"{name} ({time.monotonic() - began:.0f} s): {broken or 'NOT CAUGHT'}", flush=True)
         return bool(broken)
 

@@ -6,7 +6,7 @@ use gridshift_sim::{
     Workload, pattern, sweep,
 };
 
-use crate::{fault, rechunk, scenario};
+use super::{fault, rechunk, scenario};
 
 /// The coordinator is paused just after it has claimed DEST. The only other node is paused too,
 /// until the user has given up that submission. That node then accepts a second one, whose job is

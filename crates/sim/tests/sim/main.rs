@@ -1,0 +1,13 @@
+//! The simulation's tests. They are one binary, so that the engine is linked once.
+
+mod contained;
+mod dest_reuse;
+mod formulas;
+mod local_cache;
+mod memory;
+mod precompute;
+mod recovery;
+mod seeds;
+mod store_sharing;
+mod stragglers;
+mod zarr_sources;
