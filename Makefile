@@ -23,11 +23,6 @@ TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_cou
 # Makes several targets at once, and prints the output of each when it has ended.
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --output-sync=target
 
-# In CI a verdict depends only on the commit. Elsewhere property tests go on looking for new cases.
-ifeq ($(CI),true)
-export PROPTEST_RNG_SEED := 7
-endif
-
 # The newest xarray and zarr need Python 3.12 or newer, so the tests that compare with them get an
 # environment of their own. uv takes such a Python from the PATH or from pyenv, or downloads one.
 RECENT := .tools/recent
@@ -42,10 +37,29 @@ SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-bl
 ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools system-packages slurm chromium cdo strace clang clean
+.PHONY: build dev check check-rust check-python search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
+
+# As `build`, in Cargo's incremental profile, which shares its crates with the Rust tests. It is too
+# slow for benchmarks. The binary is replaced and not rewritten, since a node may still run it.
+dev: .venv/.installed $(RECENT)/.installed
+	cargo build --locked --workspace --bin gridshift
+	for env in .venv $(RECENT); do install --strip target/debug/gridshift $$env/bin/gridshift; done
+
+# The quick part of `make test`: the lints, the unit tests, some seeds and a sample of the Python tests.
+check: dev .tools/bin/versitygw
+	$(SIDE_BY_SIDE) lint check-rust check-python
+
+check-rust:
+	cargo test --locked --workspace --lib --bins --test plan
+	cargo build --locked --workspace --bin gridshift-sim
+	target/debug/gridshift-sim 0..60
+
+check-python: .venv/.tested
+	$(RECENT)/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not alone and not long' --sample 20 $(DIFFERENTIAL_TESTS)
+	.venv/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone and not long' --sample 20 tests/faults/test_faults.py tests/functions
 
 # An sdist, and a wheel that is built from it. Zig links the binary against glibc 2.17.
 ARCH ?= $(shell uname -m)
@@ -121,6 +135,11 @@ simulate:
 # It has a lower priority than the tests that run beside it.
 mutants:
 	nice -n 5 $(PYTHON) crates/sim/mutants.py $(MUTANTS)
+
+# The property tests with cases that are new each time. In `make test` they always draw the same.
+search: build-both $(SERVERS)
+	PROPTEST_RNG_SEED=$$(date +%s | tee /dev/stderr) cargo test --locked --workspace --exclude gridshift-sim --no-fail-fast
+	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m hypothesis --new-cases $(DIFFERENTIAL_TESTS)
 
 # Random programs beside xarray, 25 for each seed. `make test` runs a few.
 PROGRAM_SEEDS ?= 1000:1400
@@ -222,7 +241,11 @@ clean:
 sync = UV_PROJECT_ENVIRONMENT=$(1) $(UV) sync --quiet --locked --inexact --no-install-project \
 	--all-extras --group build
 install-gridshift = VIRTUAL_ENV=$(abspath $(1)) PATH="$(abspath $(dir $(UV))):$$PATH" \
-	$(1)/bin/maturin develop --release --locked --uv
+	$(1)/bin/maturin develop --profile $(or $(2),release) --locked --uv && touch $(1)/.installed
+
+# The package is installed as a link to python/, so an edit there needs no build.
+.venv/.installed $(RECENT)/.installed: %/.installed: %/.synced
+	$(call install-gridshift,$*,dev)
 
 $(UV):
 	$(PYTHON) -m venv .tools/uv

@@ -24,11 +24,20 @@ Cluster.settle_time = "0s"
 settings.register_profile(
     "gridshift",
     deadline=None,
-    derandomize=IN_CI,
+    derandomize=True,
     print_blob=True,
     suppress_health_check=list(HealthCheck),
 )
-settings.load_profile("gridshift")
+settings.register_profile("new cases", settings.get_profile("gridshift"), derandomize=False)
+
+
+def pytest_addoption(parser):
+    parser.addoption("--new-cases", action="store_true", help="property tests draw other cases")
+    parser.addoption("--sample", type=int, default=1, metavar="N", help="run every Nth test")
+
+
+def pytest_configure(config):
+    settings.load_profile("new cases" if config.getoption("--new-cases") else "gridshift")
 
 
 def fail_if_skipped(report):
@@ -50,8 +59,9 @@ def pytest_make_collect_report():
 
 
 @pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
     """Gives each xdist worker one long test first, so that no long test starts last."""
+    items[:] = items[:: config.getoption("--sample")]
     workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     long = [item for item in items if item.get_closest_marker("long")][:workers]
     count = len(items)

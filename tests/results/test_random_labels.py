@@ -134,6 +134,12 @@ def selections(labels: st.SearchStrategy, nearest: st.SearchStrategy) -> st.Sear
     return exact | nearest.map(lambda at: {"time": at, "method": "nearest"})
 
 
+def has_disputed_day(stored: xr.Dataset) -> bool:
+    """Whether pandas and cftime put a time on different days, for which a source is refused."""
+    by_cftime = xr.decode_cf(stored, decode_times=xr.coders.CFDatetimeCoder(use_cftime=True))
+    return bool((by_cftime["time"].dt.day.values != decoded(stored)["time"].dt.day.values).any())
+
+
 def compare(cluster, stored: xr.Dataset, expression: Callable, may_refuse=False):
     """`expression` must give what xarray gives, or be refused where xarray has no answer."""
     note(f"{stored['time'].attrs} {stored['time'].values!r}")
@@ -151,9 +157,7 @@ def compare(cluster, stored: xr.Dataset, expression: Callable, may_refuse=False)
         except gridshift.RequestRefused as refusal:
             event("refused")
             if "different days" in str(refusal):
-                by_cftime = xr.coders.CFDatetimeCoder(use_cftime=True)
-                other = xr.decode_cf(stored, decode_times=by_cftime)
-                assert (other["time"].dt.day.values != decoded(stored)["time"].dt.day.values).any()
+                assert has_disputed_day(stored)
                 reject()
             has_gaps = expected.size > 1 and (np.diff(expected) != 1).any()
             if may_refuse or has_gaps or not expected.size:
@@ -253,7 +257,11 @@ def test_a_result_is_a_source(cluster, stored, data):
         source = write(stored, Path(home, "in"), {"time": 16})
         for step, request in enumerate(requests):
             dest = Path(home, f"out{step}")
-            cluster.run(source, dest, *request)
+            outcome = cluster.run(source, dest, *request, status=None)
+            if step == 0 and "different days" in (outcome["error"] or ""):
+                assert has_disputed_day(stored)
+                reject()
+            assert outcome.get("state") == "committed", outcome
             request.check(source, dest)
             assert next(iter(xr.open_zarr(dest).data_vars)) == "x"
             source = dest
