@@ -18,6 +18,8 @@ OPTION_WORDS = {
     "codec": "codec",
     "layout": "layout",
     "absent_chunks_fill": 'absent_chunks="fill" to gridshift.source',
+    "valid_range_apply": 'valid_range="apply" to gridshift.source',
+    "valid_range_ignore": 'valid_range="ignore"',
 }
 """The options of a request, by the keys that messages have for them (crates/failure)."""
 

@@ -76,7 +76,6 @@ def test_a_selection_by_xarray_that_kept_all_dates_takes_in_no_new_ones(tmp_path
         year.max().compute(cluster=cluster.location)
 
 
-@pytest.mark.xfail(reason="nothing tells it from no selection", raises=AssertionError)
 def test_a_saved_plan_of_a_selection_that_kept_all_dates_takes_in_no_new_ones(tmp_path, cluster):
     three_days(source := tmp_path / "in", "2011-12-29")
     year = gridshift.source(xr.open_zarr(source).x.sel(time="2011"))

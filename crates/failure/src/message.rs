@@ -22,6 +22,8 @@ pub enum Flag {
     Codec,
     Layout,
     AbsentChunksFill,
+    ValidRangeApply,
+    ValidRangeIgnore,
 }
 
 impl Flag {
@@ -44,6 +46,8 @@ impl Flag {
             Self::Codec => "--codec",
             Self::Layout => "--layout",
             Self::AbsentChunksFill => "--absent-chunks fill",
+            Self::ValidRangeApply => "--valid-range apply",
+            Self::ValidRangeIgnore => "--valid-range ignore",
         }
     }
 }

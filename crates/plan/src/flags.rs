@@ -15,7 +15,7 @@ use crate::{
             Selector, Write, WriteOutput,
         },
     },
-    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout},
+    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
 };
 
 /// The request flags of `gridshift run`: a shorthand for a [`LogicalPlan`] that is one chain of
@@ -48,6 +48,8 @@ pub struct RequestFlags {
     pub min_count: MinCount,
     /// What a missing input chunk means.
     pub absent_chunks: AbsentChunks,
+    /// What a value outside a variable's valid range means.
+    pub valid_range: ValidRange,
     /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
     /// How result chunks are compressed.
@@ -107,10 +109,15 @@ impl RequestFlags {
     /// Appends the operators that read the input, and returns those whose arrays are reduced. For a
     /// weighted mean these are the weighted values, and the weights.
     fn add_arrays(&self, operators: &mut Vec<Operator>) -> Result<Vec<OperatorId>, InvalidRequest> {
-        let (variables, absent_chunks) = (self.vars.clone(), self.absent_chunks);
+        let scan = Scan {
+            variables: self.vars.clone(),
+            absent_chunks: self.absent_chunks,
+            valid_range: self.valid_range,
+            ..Scan::default()
+        };
         match &self.expr {
-            None => operators.push(Operator::Scan(Scan::new(variables, absent_chunks))),
-            Some(expr) if variables.is_empty() => _ = expr.add_to(operators, absent_chunks),
+            None => operators.push(Operator::Scan(scan.clone())),
+            Some(expr) if self.vars.is_empty() => _ = expr.add_to(operators, &scan),
             Some(_) => {
                 return Err(InvalidRequest::option(
                     Flag::Var,
@@ -131,7 +138,7 @@ impl RequestFlags {
                 advice,
             ));
         }
-        let inputs = vec![values, weights.add_to(operators, absent_chunks)];
+        let inputs = vec![values, weights.add_to(operators, &scan)];
         let weight = Expr::call("float64", &[Expr::input(1)])?;
         let product = weighted(Expr::input(0), &weight)?;
         let first = operators.len();
@@ -169,9 +176,11 @@ impl RequestFlags {
     /// The flags for the operators from a scan to `last`, if these are a chain that flags can write.
     fn of_chain(plan: &LogicalPlan, last: OperatorId) -> Option<Self> {
         let mut flags = match &plan.operators()[last] {
-            Operator::Scan(scan) if scan.source.is_none() => {
-                Self { vars: scan.variables.clone(), ..Self::default() }
-            }
+            Operator::Scan(scan) if scan.source.is_none() => Self {
+                vars: scan.variables.clone(),
+                valid_range: scan.valid_range,
+                ..Self::default()
+            },
             operator => match operator.inputs()[..] {
                 [input] => Self::of_chain(plan, input).filter(|flags| flags.reduce.is_empty())?,
                 _ => return None,
@@ -363,6 +372,7 @@ impl fmt::Display for RequestFlags {
             each("ddof", changed(self.ddof)),
             each("min-count", changed(self.min_count)),
             each("absent-chunks", changed(self.absent_chunks)),
+            each("valid-range", changed(self.valid_range)),
             each("layout", changed(self.layout)),
             each("codec", changed(self.codec)),
             Vec::from_iter(self.compact.then(|| "--compact".into())),

@@ -5,10 +5,7 @@ use std::{fmt, iter::Peekable, str::FromStr, vec::IntoIter};
 use gridshift_grid::InvalidRequest;
 use gridshift_reduce::Expr;
 
-use crate::{
-    logical::operator::{CoordinateLabels, Map, Operator, OperatorId, Scan},
-    options::AbsentChunks,
-};
+use crate::logical::operator::{CoordinateLabels, Map, Operator, OperatorId, Scan};
 
 /// The binary operators, from the weakest to the strongest, each with NumPy's name for it.
 const BINARY: [&[(&str, &str)]; 6] = [
@@ -41,16 +38,13 @@ pub struct Formula {
 }
 
 impl Formula {
-    /// Appends the operators that compute the formula, and returns the index of the last.
-    pub(crate) fn add_to(
-        &self,
-        operators: &mut Vec<Operator>,
-        absent_chunks: AbsentChunks,
-    ) -> OperatorId {
+    /// Appends the operators that compute the formula, and returns the index of the last. Its
+    /// variables are read with the options of `scan`.
+    pub(crate) fn add_to(&self, operators: &mut Vec<Operator>, scan: &Scan) -> OperatorId {
         let first = operators.len();
         operators.extend(self.operands.iter().map(|name| match name.strip_prefix("coords.") {
             Some(dim) => Operator::Labels(CoordinateLabels { dim: dim.into() }),
-            None => Operator::Scan(Scan::new(vec![name.clone()], absent_chunks)),
+            None => Operator::Scan(Scan { variables: vec![name.clone()], ..scan.clone() }),
         }));
         let map = Map::new((first..operators.len()).collect(), self.expr.clone());
         operators.push(Operator::Map(Map { name: self.name.clone(), ..map }));

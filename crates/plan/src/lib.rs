@@ -60,7 +60,7 @@ pub use logical::{
 };
 pub use options::{
     AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, KeyLabels,
-    Layout,
+    Layout, ValidRange,
 };
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};

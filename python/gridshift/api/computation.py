@@ -171,8 +171,7 @@ class Computation(Schema):
             is never replaced.
         """
         overwrite, (plan, _) = _overwrites(mode), self._split(options)
-        # A baseline stays the same one, however far its source has grown.
-        request, _ = self._split(options, written=[absolute(path)], is_cut=False)
+        request, _ = self._split(options, written=[absolute(path)])
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
             for dim in joined.indexes:
                 check_labels_are_alike(joined.variables[dim])
@@ -320,9 +319,7 @@ class Computation(Schema):
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        outputs = self._outputs()
-        cuts = updates.of_grown_sources(node for node, _ in outputs)
-        plan = logical_plan.to_json(outputs, updates=cuts, layout="rectilinear", compact=True)
+        plan = logical_plan.to_json(self._outputs(), layout="rectilinear", compact=True)
         objects, digests = planned_objects(self._source, plan)
         # A joint chain is one output for all variables.
         return objects, dict(zip(self._written, itertools.cycle(digests)))
@@ -396,18 +393,15 @@ class Computation(Schema):
         options: Options,
         units: logical_plan.Units | None = None,
         written: Sequence[str] = (),
-        is_cut: bool = True,
     ) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags.
 
-        The job writes to the places `written`. Unless it `is_cut`, it follows sources that grew.
+        The job writes to the places `written`.
         """
         of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
         for_nodes = {name: it for name, it in options.items() if name not in of_write}
         outputs = self._outputs()
-        nodes = [node for node, _ in outputs]
-        cuts = updates.of_grown_sources(nodes) if is_cut else {}
-        updated = {**updates.of_functions(nodes, written), **cuts}
+        updated = updates.of_functions([node for node, _ in outputs], written)
         plan = logical_plan.to_json(outputs, units, updated, **of_write)
         return plan, engine.flags(for_nodes)
 

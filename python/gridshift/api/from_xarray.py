@@ -360,8 +360,15 @@ class _Selection:
             lazy = lazy.assign_attrs(attrs)
         elif str(self._array.attrs) != str(first.stored.attrs):
             warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
+        # The object is a snapshot: a selection that kept everything looks like none (journal 1121).
         whole = {
             dim: (size, digests[dim]) for dim, size in self._sizes.items() if dim not in sliced
         }
-        variables = lazy._variables.items()
-        return lazy._of({key: replace(own, node=own.node.within(whole)) for key, own in variables})
+        has_range = any(key in part.stored.attrs for part in self.parts for key in _VALID_RANGE)
+        fields = {"pinned": whole or None, "valid_range": "ignore" if has_range else None}
+        return lazy._of(
+            {
+                key: replace(variable, node=variable.node.with_scan_fields(**fields))
+                for key, variable in lazy._variables.items()
+            }
+        )

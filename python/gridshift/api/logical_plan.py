@@ -44,8 +44,6 @@ class Node:
     """For a literal, whether it is known to hold no infinity."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
-    extent: Mapping[str, tuple[int, str]] | None = None
-    """For a scan of an xarray object's files, the length and the labels' digest of whole axes."""
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""
@@ -61,18 +59,19 @@ class Node:
             return replace(self, fields={**self.fields, "variables": list(variables)})
         return replace(self, inputs=(self.inputs[0].scanning(variables),))
 
-    def within(self, extent: Mapping[str, tuple[int, str]]) -> Node:
-        """The same chain of operators on a scan with this `extent`."""
+    def with_scan_fields(self, **fields: Any) -> Node:
+        """The same chain of operators on a scan that also has these `fields`."""
         if self.op == "scan":
-            return replace(self, extent=extent)
-        first, limited = self.inputs[0], self.inputs[0].within(extent)
-        return replace(self, inputs=tuple(limited if own is first else own for own in self.inputs))
+            return replace(self, fields={**self.fields, **fields})
+        first, changed = self.inputs[0], self.inputs[0].with_scan_fields(**fields)
+        inputs = (changed if node is first else node for node in self.inputs)
+        return replace(self, inputs=tuple(inputs))
 
 
 Units = Mapping[Node, Mapping[str, str]]
 """For some scans, the units that their variables must have."""
-Updates = Mapping[Node, Sequence[Mapping[str, Any]]]
-"""For some nodes, fields that replace theirs, and then those of any selects that follow them."""
+Updates = Mapping[Node, Mapping[str, Any]]
+"""For some nodes, fields that replace theirs."""
 
 
 def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
@@ -98,7 +97,7 @@ def operators(
     def index(node: Node) -> int:
         if node not in by_node:
             inputs = [index(earlier) for earlier in node.inputs]
-            fields, *selects = (updates or {}).get(node, [{}])
+            fields = (updates or {}).get(node, {})
             operator = _operator(node.op, {**node.fields, **fields})
             if units and units.get(node):
                 operator["units"] = units[node]
@@ -106,8 +105,6 @@ def operators(
                 is_unary = node.op in ("select", "rechunk", "series", "pick")
                 operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
             by_node[node] = add(operator)
-            for select in selects:
-                by_node[node] = add({"op": "select", **select, "input": by_node[node]})
         return by_node[node]
 
     try:

@@ -30,6 +30,7 @@ from gridshift.stores import Address, StorageOptions, of_source
 class _SourceOptions(TypedDict, total=False):
     group: str | None
     absent_chunks: Literal["error", "fill"]
+    valid_range: Literal["error", "apply", "ignore"]
     storage_options: StorageOptions
     temp_store: Location | None
 
@@ -43,6 +44,7 @@ def source(
     *,
     group: str | None = None,
     absent_chunks: Literal["error", "fill"] = "error",
+    valid_range: Literal["error", "apply", "ignore"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
 ) -> Dataset | DataArray:
@@ -61,13 +63,24 @@ def source(
         The path of a group inside the archive.
     absent_chunks
         Whether a missing input chunk fails the job, or is read as the fill value.
+    valid_range
+        Whether a value outside its variable's `valid_range`, `valid_min` or `valid_max` fails the
+        job, is missing as in netCDF4, or is data as in xarray. A plain rechunk keeps every value,
+        and an xarray object gives the values that it shows.
     storage_options
         `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
         that this call's job starts get the latter: those of a running cluster have their own.
     temp_store
         A folder or bucket for that copy, which the nodes can read. By default the system's own.
     """
+    if valid_range not in ("error", "apply", "ignore"):
+        raise RequestRefused(f'valid_range is "error", "apply" or "ignore", not {valid_range!r}')
     if isinstance(location, xr.Dataset | xr.DataArray):
+        if valid_range == "apply":
+            raise RequestRefused(
+                "an xarray object gives the values that it shows, whatever its valid range\n"
+                "  Mask them with where(), or pass the path of its files."
+            )
         return from_xarray(location, partial(source, absent_chunks=absent_chunks), temp_store)  # type: ignore[no-any-return]
     if icechunk_stores.is_icechunk(location):
         location = icechunk_stores.address(location)
@@ -91,7 +104,11 @@ def source(
         raise RequestRefused(
             f'{address} has no variables\n  If they lie in a group, name it: group="2019".'
         )
-    fields = {"variables": list(dims), "absent_chunks": absent_chunks}
+    fields = {
+        "variables": list(dims),
+        "absent_chunks": absent_chunks,
+        "valid_range": None if valid_range == "error" else valid_range,
+    }
     scan = Node("scan", fields, opened=Opened(address, described["variables"]))
     variables = {}
     for name, own in dims.items():

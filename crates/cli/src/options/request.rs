@@ -11,6 +11,7 @@ use clap::Args;
 use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
+    ValidRange,
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
@@ -98,6 +99,10 @@ struct FlagArgs {
     /// Whether a missing input chunk fails the job, or is read as the fill value
     #[arg(long, value_name = "error|fill", default_value_t)]
     absent_chunks: AbsentChunks,
+    /// Whether a value outside its variable's valid range fails the job, is missing, or is data. A
+    /// plain rechunk keeps every value
+    #[arg(long, value_name = "error|apply|ignore", default_value_t)]
+    valid_range: ValidRange,
     /// For a rechunk into periods of unequal length: a Zarr group for each, which every reader
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
@@ -159,6 +164,7 @@ impl From<FlagArgs> for RequestFlags {
             ddof: args.ddof,
             min_count: args.min_count,
             absent_chunks: args.absent_chunks,
+            valid_range: args.valid_range,
             layout: args.layout,
             codec: args.codec,
             compact: args.compact,

@@ -30,13 +30,10 @@ use self::{
     graph::{Array, Graph, check_array_count},
     write::BoundResult,
 };
-use crate::{
-    logical::{
-        LogicalPlan, invalid_operator,
-        literal::Literal,
-        operator::{Operator, Rechunk, Scan},
-    },
-    options::AbsentChunks,
+use crate::logical::{
+    LogicalPlan, invalid_operator,
+    literal::Literal,
+    operator::{Operator, Rechunk, Scan, Select, Selector},
 };
 
 /// Binds `plan` to `dataset`, or says what to change about it.
@@ -51,7 +48,10 @@ pub(crate) fn bind<'a>(
         let inputs: Vec<_> =
             operator.inputs().into_iter().map(|input| &yielded[input][..]).collect();
         let arrays = match operator {
-            Operator::Scan(scan) => scan::bind(&mut graph, plan, id, scan)?,
+            Operator::Scan(scan) => {
+                let whole = scan::bind(&mut graph, plan, id, scan)?;
+                keep_pinned(&mut graph, scan, whole)?
+            }
             Operator::Select(select) => select::bind(&mut graph, select, inputs[0])?,
             Operator::Literal(literal) => {
                 scan::bind(&mut graph, plan, id, &of_values(literal.source()))?
@@ -84,7 +84,22 @@ pub(crate) fn bind<'a>(
 /// The scan of a `source` that the catalog has made of a literal.
 fn of_values(source: String) -> Scan {
     let variables = vec![Literal::VARIABLE.into()];
-    Scan { source: Some(source), ..Scan::new(variables, AbsentChunks::Error) }
+    Scan { variables, source: Some(source), ..Scan::default() }
+}
+
+/// The part of the scanned `arrays` that `scan` has pinned. Refuses the plan if its labels have changed.
+fn keep_pinned(
+    graph: &mut Graph,
+    scan: &Scan,
+    mut arrays: Vec<Array>,
+) -> Result<Vec<Array>, InvalidRequest> {
+    for (dim, (len, digest)) in &scan.pinned {
+        let first = Selector::Indices(None, i64::try_from(*len).ok());
+        for by in [first, Selector::Digest(digest.clone())] {
+            arrays = select::bind(graph, &Select { input: 0, dim: dim.clone(), by }, &arrays)?;
+        }
+    }
+    Ok(arrays)
 }
 
 /// A rechunk changes no node. Its lengths go with the arrays, to the stages that compute them.

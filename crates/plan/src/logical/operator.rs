@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     KeyLabels,
-    options::{AbsentChunks, ChunkSize, Codec, GroupKey, Grouping, Layout},
+    options::{AbsentChunks, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
 };
 
 /// An operator's index in its plan.
@@ -73,7 +73,7 @@ impl Operator {
 }
 
 /// Reads variables of the source.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scan {
     /// The variables. If empty, all that have the dimensions which the plan names.
@@ -82,6 +82,14 @@ pub struct Scan {
     /// What a missing input chunk means.
     #[serde(default, with = "scalar")]
     pub absent_chunks: AbsentChunks,
+    /// What a value outside a variable's valid range means.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub valid_range: ValidRange,
+    /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
+    /// are read, and the plan is refused unless their labels have that digest. So what is appended
+    /// to the source is left out (journal 1121).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pinned: BTreeMap<String, (u64, String)>,
     /// The absolute path or the URL of the source, if it is another than the job's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
@@ -90,11 +98,8 @@ pub struct Scan {
     pub units: BTreeMap<String, String>,
 }
 
-impl Scan {
-    /// The scan of `variables` in the job's own source, whatever their units.
-    pub(crate) fn new(variables: Vec<String>, absent_chunks: AbsentChunks) -> Self {
-        Self { variables, absent_chunks, source: None, units: BTreeMap::new() }
-    }
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// The labels of one dimension of the source, which must be numbers, as an array of `float64`.

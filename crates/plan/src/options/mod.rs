@@ -32,3 +32,15 @@ keyword_enum! {
         Fill = "fill",
     }
 }
+
+keyword_enum! {
+    /// What a value outside its variable's `valid_range`, `valid_min` or `valid_max` means. netCDF4
+    /// masks it and xarray does not, so by default it fails the job (journal 1120).
+    #[derive(Default)]
+    ValidRange as "way to treat a valid range" {
+        #[default]
+        Error = "error",
+        Apply = "apply",
+        Ignore = "ignore",
+    }
+}
