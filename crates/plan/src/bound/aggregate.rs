@@ -4,15 +4,15 @@ use std::{ops::Range, rc::Rc, slice};
 
 use gridshift_failure::{Flag, Message, message};
 use gridshift_grid::{
-    Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
+    AxisChunks, Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
 };
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
 use super::{
     derivation::{Derivation, LabelOrigin},
     graph::{
-        AggregateNode, Array, Axis, AxisLabels, AxisRole, Graph, MAX_TILES_PER_AXIS, Node, NodeId,
-        NodeKind, Periods, QUANTILE, TileLengths, repeated,
+        AggregateNode, Array, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
+        Periods, QUANTILE, Role, TileLengths, repeated,
     },
     keys, map,
 };
@@ -179,13 +179,6 @@ pub(super) fn count_of(
     let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
     let position = |dim: &String| axes.iter().position(|axis| axis.dim == *dim);
     let named = over.as_deref().unwrap_or_default();
-    let time = match grouping.as_ref().and_then(|grouping| grouping.dim.as_ref()) {
-        Some(dim) => position(dim),
-        None if over.is_some() && grouping.is_none() => {
-            graph.time_axis(&axes, &array.chunks, named)
-        }
-        None => implied_time(graph, &axes, array, named)?,
-    };
     let lacks = |what: &str| {
         let advice = message![
             "its dimensions, for ",
@@ -195,39 +188,44 @@ pub(super) fn count_of(
         ];
         InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
     };
-    let (mut roles, mut grouped, mut keyed) = (vec![AxisRole::Kept; axes.len()], None, None);
-    let mut input = array.node;
+    let (mut roles, mut input) = (vec![Role::Kept; axes.len()], array.node);
     for dim in named {
-        roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] =
-            AxisRole::Collapsed;
+        roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] = Role::Collapsed;
     }
+    let grouped_dim = grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
+    let grouped_axis = || {
+        let found = match grouped_dim {
+            Some(dim) => position(dim),
+            None => implied_time(graph, &axes, array, named)?,
+        };
+        found.ok_or_else(|| lacks("time dimension"))
+    };
     if over.is_none() {
-        roles[time.ok_or_else(|| lacks("time dimension"))?] = AxisRole::Collapsed;
+        roles[grouped_axis()?] = Role::Collapsed;
     }
     if let Some(grouping) = grouping {
-        let time = time.ok_or_else(|| lacks("time dimension"))?;
-        if roles[time] == AxisRole::Kept {
+        let at = grouped_axis()?;
+        let axis = &axes[at];
+        if roles[at].is_kept() {
             let advice =
-                message!["add ", &axes[time].dim, " to ", Flag::Over, ", or leave out ", Flag::By];
+                message!["add ", &axis.dim, " to ", Flag::Over, ", or leave out ", Flag::By];
             return Err(InvalidRequest::option(
                 Flag::By,
                 message!["it groups times, but ", Flag::Over, " keeps them"],
                 advice,
             ));
         }
-        roles[time] = AxisRole::Grouped;
-        let axis = &axes[time];
-        if let Some(how) = grouping.resampling()? {
-            grouped = Some(graph.grouped(axis, how, |graph| split(graph, axis, how))?);
+        roles[at] = if let Some(how) = grouping.resampling()? {
+            Role::Intervals(graph.grouped(axis, how, |graph| split(graph, axis, how))?)
         } else {
             let id = keys::bind(graph, may_sort.then_some(input), axis, grouping)?;
-            (input, keyed) = (keys::sort_into_sections(graph, array, &axis.dim, id)?, Some(id));
-        }
+            input = keys::sort_into_sections(graph, array, &axis.dim, id)?;
+            Role::Keys(id)
+        };
     }
     // Plain integers have no value for an empty cell, so their extremes are then `float64`. Masked
     // 64-bit integers are times, which use `NaT` (journal 042).
-    let may_be_empty = has_empty_group(graph, grouped.as_ref(), keyed)
-        || matches!(min_count, MinCount::AtLeast(2..));
+    let may_be_empty = graph.has_empty_group(&roles) || matches!(min_count, MinCount::AtLeast(2..));
     let is_scan = matches!(graph.nodes[array.node].kind, NodeKind::Scan { .. });
     let needs_nan = may_be_empty && is_scan && encoding.missing.is_empty();
     let is_narrow = graph.has_narrow_extremes && is_scan && encoding.date_range.is_none();
@@ -239,20 +237,11 @@ pub(super) fn count_of(
     Ok(AggregateNode {
         input,
         roles,
-        time,
-        grouped,
-        keyed,
         reduction: Reduction::of("count"),
         min_count: *min_count,
         has_layers: false,
         extreme_type,
     })
-}
-
-pub(super) fn has_empty_group(graph: &Graph, grouped: Option<&Axis>, keyed: Option<usize>) -> bool {
-    let periods = grouped.and_then(|axis| graph.periods_of(axis));
-    periods.is_some_and(|periods| periods.extents.shortest() == 0)
-        || keyed.is_some_and(|id| graph.keyed[id].has_empty_group)
 }
 
 fn split(graph: &Graph, axis: &Axis, resampling: Resampling) -> Result<Periods, InvalidRequest> {
@@ -268,7 +257,7 @@ fn split(graph: &Graph, axis: &Axis, resampling: Resampling) -> Result<Periods, 
     let (stored, extents) =
         times.resample(&resampling, &axis.range, MAX_TILES_PER_AXIS).map_err(refuse)?;
     let labels = Labels::Times(times.of_periods(&stored));
-    Ok(Periods { resampling, labels, stored, extents, has_gaps: false })
+    Ok(Periods { from: axis.clone(), resampling, labels, stored, extents, has_gaps: false })
 }
 
 /// The dates of `dim`, if it has any and those at `indices` ascend. A refusal names `option`.
@@ -315,18 +304,17 @@ fn bind_labels(
     if !spec.uses_position {
         return Ok(reduction);
     }
-    let reduced: Vec<_> =
-        (0..axes.len()).filter(|&at| counting.roles[at] != AxisRole::Kept).collect();
+    let reduced: Vec<_> = (0..axes.len()).filter(|&at| !counting.roles[at].is_kept()).collect();
     let [only] = reduced[..] else {
         let dims = list(reduced.iter().map(|&at| &axes[at].dim));
         return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
     };
     if spec.result != ResultType::Coordinate {
-        if counting.keyed.is_some() {
+        if counting.roles[only].keys().is_some() {
             return refuse("a group of a groupby is not one stretch".into(), "use resample");
         }
-        let periods = counting.grouped.as_ref().and_then(|axis| graph.periods_of(axis));
-        let longest = periods.map_or(axes[only].len(), |periods| periods.extents.longest());
+        let extents = counting.roles[only].intervals().and_then(|axis| graph.extents_of(axis));
+        let longest = extents.map_or(axes[only].len(), AxisChunks::longest);
         check_count(&axes[only].dim, "elements in a run", longest)?;
         return Ok(reduction.with_longest_group(longest));
     }
@@ -354,25 +342,11 @@ fn add_reduction(
     array: &Array,
     aggregate: AggregateNode,
 ) -> Result<(NodeId, usize), InvalidRequest> {
-    let AggregateNode { roles, grouped, keyed, reduction, min_count, extreme_type, .. } =
-        &aggregate;
+    let AggregateNode { roles, reduction, min_count, extreme_type, .. } = &aggregate;
     let input = &graph.nodes[array.node];
-    let (mut kept, mut reduced) = (Vec::new(), Vec::new());
-    for (axis, role) in input.axes.iter().zip(roles) {
-        match role {
-            AxisRole::Kept => kept.push(axis.clone()),
-            AxisRole::Grouped => {
-                kept.extend(
-                    grouped
-                        .iter()
-                        .chain(keyed.iter().flat_map(|&id| &graph.keyed[id].axes))
-                        .cloned(),
-                );
-            }
-            AxisRole::Collapsed => {}
-        }
-        reduced.extend((*role != AxisRole::Kept).then_some(axis));
-    }
+    let mut kept = graph.reduced_axes(array.node, roles);
+    let reduced = input.axes.iter().zip(roles).filter(|(_, role)| !role.is_kept());
+    let reduced: Vec<_> = reduced.map(|(axis, _)| axis).collect();
     if let Some(dim) = repeated(kept.iter().map(|axis| &axis.dim)) {
         let problem = format!("would have the dimension `{dim}` twice");
         return Err(InvalidRequest::variable(&array.name(), problem, "group by other keys"));
@@ -404,7 +378,7 @@ fn add_reduction(
         labels,
         reduces_booleans: input.encoding.is_boolean,
         may_leave_cells_empty: *min_count != MinCount::default()
-            || has_empty_group(graph, grouped.as_ref(), *keyed)
+            || graph.has_empty_group(roles)
             || gives_label,
     };
     let (kind, chunks) = (NodeKind::Aggregate(Box::new(aggregate)), Rc::clone(&array.chunks));

@@ -68,7 +68,7 @@ impl LabelOrigin {
 
     pub(super) fn of(graph: &Graph, axis: &Axis) -> Self {
         match &axis.labels {
-            AxisLabels::Source | AxisLabels::OtherSource(_) => Self::Source,
+            AxisLabels::Source(_) => Self::Source,
             AxisLabels::Periods(id) => Self::Periods(graph.periods[*id].stored.units()),
             AxisLabels::Given(id) => Self::Given(graph.given[*id].0.attributes.clone()),
             AxisLabels::Keys(_) | AxisLabels::Quantiles(_) => Self::plain(),

@@ -7,11 +7,11 @@ use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times};
 use gridshift_reduce::{Expr, FunctionAxis, MinCount, TileFunction};
 
 use super::{
-    aggregate::{count_of, has_empty_group},
+    aggregate::count_of,
     derivation::Derivation,
     graph::{
-        Array, Axis, AxisLabels, AxisRole, FunctionNode, GivenLabels, Graph, Node, NodeKind,
-        TileLengths, repeated,
+        Array, Axis, AxisLabels, FunctionNode, GivenLabels, Graph, Node, NodeKind, TileLengths,
+        repeated,
     },
     map,
     write::check_name,
@@ -62,9 +62,8 @@ impl FunctionNode {
 
     /// Whether the results along `dim` are those of groups, each of which is computed by itself.
     pub(super) fn has_groups_along(&self, graph: &Graph, dim: &str) -> bool {
-        let keys = self.keyed.iter().flat_map(|&id| &graph.keyed[id].axes);
-        !self.function.needs_exact_blocks
-            && self.grouped.iter().chain(keys).any(|axis| axis.dim == dim)
+        let mut axes = self.roles.iter().flat_map(|role| graph.group_axes(role));
+        !self.function.needs_exact_blocks && axes.any(|axis| axis.dim == dim)
     }
 }
 
@@ -81,17 +80,7 @@ pub(super) fn bind(
     }
     let input = arguments(graph, id, function, inputs)?;
     let call = Rc::new(call(graph, id, function, inputs, &input)?);
-    let mut kept = Vec::new();
-    for (axis, role) in graph.nodes[input.node].axes.iter().zip(&call.roles) {
-        match role {
-            AxisRole::Kept => kept.push(axis.clone()),
-            AxisRole::Grouped => {
-                let keys = call.keyed.iter().flat_map(|&id| &graph.keyed[id].axes);
-                kept.extend(call.grouped.iter().chain(keys).cloned());
-            }
-            AxisRole::Collapsed => {}
-        }
-    }
+    let kept = graph.reduced_axes(input.node, &call.roles);
     let operands: Vec<_> = inputs.iter().map(|input| input[0].derivation).collect();
     let bind_output = |(number, (output, array)): (usize, (&FunctionOutput, _))| {
         check_name(id, &output.name)?;
@@ -176,7 +165,7 @@ fn call(
         quantile_dim: false,
     };
     let groups = count_of(graph, &aggregate, input, false)?;
-    let needs_nan = has_empty_group(graph, groups.grouped.as_ref(), groups.keyed);
+    let needs_nan = graph.has_empty_group(&groups.roles);
     let outputs = function.outputs.iter().map(|output| output_type(id, output, needs_nan));
     let numpy_type = |input: &&[Array]| {
         let encoding = &graph.nodes[input[0].node].encoding;
@@ -192,9 +181,6 @@ fn call(
     Ok(FunctionNode {
         input: input.node,
         roles: groups.roles,
-        time: groups.time,
-        grouped: groups.grouped,
-        keyed: groups.keyed,
         chunks: tile_lengths(function, input, axes)?,
         function: TileFunction {
             code: function.code.clone(),

@@ -24,8 +24,8 @@ use gridshift_reduce::SeriesFunction;
 
 use super::{
     graph::{
-        Axis, AxisLabels, FunctionNode, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Periods,
-        key,
+        Axis, AxisLabels, FunctionNode, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Part,
+        Periods, Role, key,
     },
     keys, select,
     take::Picks,
@@ -37,15 +37,6 @@ use crate::view::hull;
 const MAX_SHARE: f64 = 0.75;
 /// The most stretches of a part along an axis that a user's function keeps. Each takes a call.
 const MAX_FUNCTION_STRETCHES: usize = 64;
-
-/// What a slice reads in place of its whole result.
-#[derive(Clone)]
-pub(crate) struct Part {
-    pub node: NodeId,
-    pub whole: NodeId,
-    /// For each dimension whose elements the part numbers anew, their indices in the whole, ascending.
-    renumbered: Rc<BTreeMap<String, Vec<u64>>>,
-}
 
 impl Part {
     /// Where the part has the whole's `indices` of `dim`. `None` stands for those of the slice's `axis`
@@ -195,9 +186,7 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
         }
         NodeKind::Aggregate(aggregate) if !(aggregate.has_layers && place == 0) => {
             let (before, own) = (aggregate.input, &mut **aggregate);
-            let (input, grouped, keyed) = (&mut own.input, &mut own.grouped, &mut own.keyed);
-            let (cut, _) =
-                Reduced { input, time: own.time, grouped, keyed }.cut(graph, axis, kept)?;
+            let (cut, _) = cut_reduction(graph, &mut own.input, &mut own.roles, axis, kept)?;
             if let Some(at) = own.roles.iter().position(|role| !role.is_kept())
                 && let Some(dtype) = own.reduction.labels().map(NumericLabels::dtype)
                 && let reduced = &graph.nodes[own.input].axes[at]
@@ -228,9 +217,7 @@ fn cut_call(
     kept: &[Range<u64>],
 ) -> Option<Axis> {
     let before = call.input;
-    let (input, grouped, keyed) = (&mut call.input, &mut call.grouped, &mut call.keyed);
-    let (cut, elements) =
-        Reduced { input, time: call.time, grouped, keyed }.cut(graph, axis, kept)?;
+    let (cut, elements) = cut_reduction(graph, &mut call.input, &mut call.roles, axis, kept)?;
     let pairs = graph.nodes[before].axes.iter().zip(&graph.nodes[call.input].axes);
     for ((old, new), known) in pairs.zip(&mut call.function.axes) {
         if new.labels != old.labels {
@@ -258,49 +245,45 @@ fn cut_input(
     graph.nodes[*input].axis(dim).cloned()
 }
 
-/// The input and the groups of an aggregate, or of a user's function.
-struct Reduced<'a> {
-    input: &'a mut NodeId,
-    time: Option<usize>,
-    grouped: &'a mut Option<Axis>,
-    keyed: &'a mut Option<usize>,
-}
-
-impl Reduced<'_> {
-    /// Leaves only what gives the `kept` positions of the result's `axis`. Returns its new axis, and
-    /// the positions that the input has kept.
-    fn cut(
-        self,
-        graph: &mut Graph,
-        axis: &Axis,
-        kept: &[Range<u64>],
-    ) -> Option<(Axis, Vec<Range<u64>>)> {
-        if let Some(id) = self.keyed
-            && let Some(place) = graph.keyed[*id].axes.iter().position(|key| key.dim == axis.dim)
-        {
-            let (part, elements) = (place == 0).then(|| keys::part(graph, *id, kept))?;
-            let dim = graph.nodes[*self.input].axes[self.time?].dim.clone();
+/// Leaves only what gives the `kept` positions of the `axis` of a reduction of `input`, which is an
+/// aggregate or a user's function. Returns its new axis, and the positions that the input has kept.
+fn cut_reduction(
+    graph: &mut Graph,
+    input: &mut NodeId,
+    roles: &mut [Role],
+    axis: &Axis,
+    kept: &[Range<u64>],
+) -> Option<(Axis, Vec<Range<u64>>)> {
+    let gives_axis = |role: &Role| graph.group_axes(role).iter().any(|made| made.dim == axis.dim);
+    let Some(at) = roles.iter().position(gives_axis) else {
+        return Some((cut_input(graph, input, &axis.dim, kept)?, kept.to_vec()));
+    };
+    let dim = graph.nodes[*input].axes[at].dim.clone();
+    match &mut roles[at] {
+        Role::Keys(id) if graph.keyed[*id].axes[0].dim == axis.dim => {
+            let (part, elements) = keys::part(graph, *id, kept);
             let span = hull(&elements, 0..elements.len());
-            *self.input = if elements.iter().eq(span.clone()) {
-                select::narrow(graph, *self.input, &dim, &span).ok()?
+            *input = if elements.iter().eq(span.clone()) {
+                select::narrow(graph, *input, &dim, &span).ok()?
             } else {
-                Picks::along(&dim, elements.clone()).of(graph, *self.input).ok()?
+                Picks::along(&dim, elements.clone()).of(graph, *input).ok()?
             };
             *id = part;
-            return Some((graph.keyed[part].axes[0].clone(), ranges_of(&elements, 0)));
+            Some((graph.keyed[part].axes[0].clone(), ranges_of(&elements, 0)))
         }
-        let Some(grouped) = self.grouped.as_mut().filter(|grouped| grouped.dim == axis.dim) else {
-            return Some((cut_input(graph, self.input, &axis.dim, kept)?, kept.to_vec()));
-        };
-        let (extents, first) = (&graph.periods_of(grouped)?.extents, grouped.range.start);
-        let periods: Vec<_> = kept.iter().map(|own| first + own.start..first + own.end).collect();
-        let skipped = extents.range(first).start;
-        let elements = periods.iter().map(|own| extents.stored_range(own));
-        let elements = elements.map(|own| own.start - skipped..own.end - skipped);
-        let elements = merged(elements.filter(|own| !own.is_empty()).collect());
-        cut_input(graph, self.input, &axis.dim, &elements)?;
-        *grouped = only_periods(graph, grouped, &periods)?;
-        Some((grouped.clone(), elements))
+        Role::Intervals(grouped) => {
+            let (extents, first) = (graph.extents_of(grouped)?, grouped.range.start);
+            let groups: Vec<_> =
+                kept.iter().map(|run| first + run.start..first + run.end).collect();
+            let skipped = extents.range(first).start;
+            let elements = groups.iter().map(|run| extents.stored_range(run));
+            let elements = elements.map(|run| run.start - skipped..run.end - skipped);
+            let elements = merged(elements.filter(|run| !run.is_empty()).collect());
+            cut_input(graph, input, &dim, &elements)?;
+            *grouped = only_periods(graph, grouped, &groups)?;
+            Some((grouped.clone(), elements))
+        }
+        _ => None,
     }
 }
 
@@ -313,6 +296,7 @@ fn only_periods(graph: &mut Graph, grouped: &Axis, indices: &[Range<u64>]) -> Op
     if !graph.group_ids.contains_key(&known) {
         let all = graph.periods_of(grouped)?;
         graph.periods.push(Periods {
+            from: all.from.clone(),
             resampling: all.resampling,
             stored: all.stored.window(&span(indices)?),
             labels: all.labels.take(each()),

@@ -51,7 +51,7 @@ pub(super) fn bind(
         let axes = axes.map(|(dim, &len)| Axis {
             dim: dim.clone(),
             range: 0..len,
-            labels: scan.source.clone().map_or(AxisLabels::Source, AxisLabels::OtherSource),
+            labels: AxisLabels::Source(scan.source.clone()),
         });
         let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;

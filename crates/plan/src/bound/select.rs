@@ -12,7 +12,7 @@ use gridshift_grid::{
 use super::{
     aggregate::check_count,
     digest,
-    graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind},
+    graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role},
     take::Picks,
 };
 use crate::logical::operator::{Select, Selection, Selector};
@@ -183,23 +183,26 @@ impl Pushdown<'_, '_> {
     ) -> Result<Option<NodeId>, InvalidRequest> {
         let axis = narrowed.axis(self.dim).expect("the node has been narrowed along it");
         let mut positions = positions.clone();
-        let is_key = aggregate
-            .keyed
-            .is_some_and(|id| self.graph.keyed[id].axes.iter().any(|key| key.dim == self.dim));
-        if is_key || matches!(axis.labels, AxisLabels::Quantiles(_)) {
+        if matches!(axis.labels, AxisLabels::Quantiles(_)) {
             return Ok(None);
         }
-        if let Some(grouped) = aggregate.grouped.as_mut().filter(|grouped| grouped.dim == self.dim)
-        {
-            let periods = self.graph.periods_of(axis).expect("a grouped axis has periods");
-            let is_empty = |period| periods.extents.range(period).is_empty();
-            if is_empty(axis.range.start) || is_empty(axis.range.end - 1) {
-                return Ok(None);
+        let graph = &*self.graph;
+        let gives_axis =
+            |role: &&mut Role| graph.group_axes(role).iter().any(|made| made.dim == axis.dim);
+        match aggregate.roles.iter_mut().find(gives_axis) {
+            None => {}
+            Some(Role::Intervals(grouped)) => {
+                let extents = graph.extents_of(axis).expect("the axis counts intervals");
+                let is_empty = |interval| extents.range(interval).is_empty();
+                if is_empty(axis.range.start) || is_empty(axis.range.end - 1) {
+                    return Ok(None);
+                }
+                let skipped = extents.range(grouped.range.start).start;
+                let elements = extents.stored_range(&axis.range);
+                positions = elements.start - skipped..elements.end - skipped;
+                grouped.range = axis.range.clone();
             }
-            let skipped = periods.extents.range(grouped.range.start).start;
-            let elements = periods.extents.stored_range(&axis.range);
-            positions = elements.start - skipped..elements.end - skipped;
-            grouped.range = axis.range.clone();
+            Some(_) => return Ok(None),
         }
         aggregate.input = self.narrow(aggregate.input, &positions)?;
         let kind = NodeKind::Aggregate(Box::new(aggregate));

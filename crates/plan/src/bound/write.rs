@@ -211,9 +211,7 @@ fn labels_by_group<'a>(
         let of_axes = axes.iter().map(|axis| {
             let (start, end) = (axis.range.start as usize, axis.range.end as usize);
             let labels = match &axis.labels {
-                AxisLabels::Source | AxisLabels::OtherSource(_) => {
-                    ResultLabels::Source(axis.range.clone())
-                }
+                AxisLabels::Source(_) => ResultLabels::Source(axis.range.clone()),
                 AxisLabels::Taken(_) => unreachable!("the axes are unpacked"),
                 AxisLabels::Periods(id) => {
                     ResultLabels::Periods(graph.periods[*id].stored.window(&axis.range))

@@ -29,7 +29,7 @@ pub(crate) use self::{
 };
 use crate::{
     bound::{
-        graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, TileLengths, key},
+        graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
         write::Written,
     },
     options::ChunkSize,
@@ -40,13 +40,11 @@ use crate::{
 pub(crate) struct LoweredStage {
     /// The axes of the elements that the stage shuffles.
     pub axes: Vec<Axis>,
-    /// Whether the stage reduces each of its axes.
-    pub is_reduced: Vec<bool>,
-    /// The stage's time axis, if it has one.
-    pub time: Option<usize>,
-    /// The entry of [`Graph::keyed`] by which the stage groups that axis. An axis of length 1 and
-    /// without a name follows it for each further key.
-    pub keyed: Option<usize>,
+    /// The role of each axis. The periods of the outer one are in `groupings`. An axis with keys is
+    /// followed by an axis of length 1 and without a name for each further key.
+    pub roles: Vec<Role>,
+    /// The slowest axis in the numbering of sub-shuffles: the one with keys or periods, or else time.
+    pub outer: Option<usize>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
@@ -90,15 +88,19 @@ pub(crate) fn lower(
 }
 
 impl LoweredStage {
+    /// The axis that is grouped by keys, if there is one, and their entry of [`Graph::keyed`].
+    pub fn keys(&self) -> Option<(usize, usize)> {
+        self.roles.iter().enumerate().find_map(|(at, role)| Some((at, role.keys()?)))
+    }
+
     /// The stage that copies the intermediate output `target.node` into the result, with `chunks`.
     pub fn copy(graph: &Graph, target: Target, chunks: TileLengths) -> Self {
         let node = &graph.nodes[target.node];
         let operand = Operand { node: target.node, dropped: BTreeSet::new() };
         Self {
             axes: node.axes.clone(),
-            is_reduced: vec![false; node.axes.len()],
-            time: graph.time_axis(&node.axes, &chunks, &[]),
-            keyed: None,
+            roles: vec![Role::Kept; node.axes.len()],
+            outer: graph.time_axis(&node.axes, &chunks, &[]),
             inputs: vec![LoweredInput {
                 operand,
                 stored: target.node,
@@ -194,9 +196,8 @@ impl Draft {
         let mut stage = LoweredStage {
             axes: reader.axes.clone(),
             inputs: inputs_of(graph, placements, &shuffle),
-            is_reduced: shuffle.is_reduced,
-            time: shuffle.time,
-            keyed: shuffle.keyed,
+            roles: shuffle.roles,
+            outer: shuffle.outer,
             map: if let NodeKind::Map { exprs, .. } = &reader.kind {
                 Some(exprs.clone())
             } else {
@@ -207,17 +208,17 @@ impl Draft {
             targets,
             chunks,
         };
-        let unnamed = Axis { dim: String::new(), range: 0..1, labels: AxisLabels::Source };
-        if let Some((time, keyed)) = stage.time.zip(stage.keyed) {
-            for _ in 1..graph.keyed[keyed].axes.len() {
-                stage.axes.insert(time + 1, unnamed.clone());
-                stage.is_reduced.insert(time + 1, true);
+        let unnamed = Axis { dim: String::new(), range: 0..1, labels: AxisLabels::Source(None) };
+        if let Some((at, id)) = stage.keys() {
+            for _ in 1..graph.keyed[id].axes.len() {
+                stage.axes.insert(at + 1, unnamed.clone());
+                stage.roles.insert(at + 1, Role::Collapsed);
             }
         }
         if stage.axes.is_empty() {
             // A tile needs an axis. The output of a map of scalars does not have this one.
             stage.axes.push(unnamed);
-            stage.is_reduced.push(false);
+            stage.roles.push(Role::Kept);
         }
         Ok(stage)
     }

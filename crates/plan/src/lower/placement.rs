@@ -6,9 +6,9 @@ use std::{collections::BTreeSet, rc::Rc};
 use gridshift_grid::Dtype;
 use serde::Serialize;
 
-use crate::bound::{
-    graph::FunctionNode,
-    graph::{AggregateNode, Axis, AxisRole, Graph, NodeId, NodeKind, Operand, TileLengths, key},
+use crate::bound::graph::{
+    AggregateNode, Axis, FunctionNode, Graph, Node, NodeId, NodeKind, Operand, Role, TileLengths,
+    key,
 };
 
 /// The elements that a stage shuffles, and the axes along which its tiles must be whole. Aggregates
@@ -16,16 +16,16 @@ use crate::bound::{
 #[derive(Clone, PartialEq, Serialize)]
 pub(super) struct Shuffle {
     pub reader: NodeId,
-    /// Whether each of the reader's axes is reduced.
-    pub is_reduced: Vec<bool>,
+    /// The role of each of the reader's axes. Periods of the outer axis are left out, as if it were
+    /// collapsed, since each branch may have others.
+    pub roles: Vec<Role>,
+    /// The slowest axis in the numbering of sub-shuffles: the one with keys or periods, or else time.
+    pub outer: Option<usize>,
     /// The axis along which the shuffle gathers whole series, if it reduces nothing.
     pub series_axis: Option<usize>,
     /// The user's function that takes the gathered elements, if one does.
     pub function: Option<Rc<FunctionNode>>,
-    pub time: Option<usize>,
     pub extreme_type: Dtype,
-    /// The entry of [`Graph::keyed`] by which all the stage's branches group.
-    pub keyed: Option<usize>,
     /// The groupings of the stage's one chain of aggregates, if any is not by all plain years, months
     /// or days. Those fit into one another, so only they can share tiles.
     pub chain: Vec<Option<Axis>>,
@@ -34,17 +34,39 @@ pub(super) struct Shuffle {
 impl Shuffle {
     /// The shuffle that stores the elements of `node` as they are.
     pub fn gather(graph: &Graph, node: NodeId, chunks: &TileLengths) -> Self {
-        let axes = &graph.nodes[node].axes;
-        Self {
+        Self::reducing(graph, node, &vec![Role::Kept; graph.nodes[node].axes.len()], chunks).0
+    }
+
+    /// The shuffle that reduces `node` with these `roles`, and the periods of its outer axis.
+    fn reducing(
+        graph: &Graph,
+        node: NodeId,
+        roles: &[Role],
+        chunks: &TileLengths,
+    ) -> (Self, Option<Axis>) {
+        let Node { axes, encoding, .. } = &graph.nodes[node];
+        let periods =
+            |role: &Role| role.intervals().filter(|axis| graph.periods_of(axis).is_some()).cloned();
+        let grouped =
+            roles.iter().position(|role| role.keys().is_some() || periods(role).is_some());
+        let reduced = axes.iter().zip(roles).filter(|(_, role)| !role.is_kept());
+        let reduced: Vec<_> = reduced.map(|(axis, _)| axis.dim.clone()).collect();
+        let (mut roles, mut outer_periods) = (roles.to_vec(), None);
+        if let Some(at) = grouped
+            && let Some(axis) = periods(&roles[at])
+        {
+            (roles[at], outer_periods) = (Role::Collapsed, Some(axis));
+        }
+        let shuffle = Self {
             reader: node,
-            is_reduced: vec![false; axes.len()],
+            roles,
+            outer: grouped.or_else(|| graph.time_axis(axes, chunks, &reduced)),
             series_axis: None,
             function: None,
-            time: graph.time_axis(axes, chunks, &[]),
-            extreme_type: graph.nodes[node].encoding.extreme_type,
-            keyed: None,
+            extreme_type: encoding.extreme_type,
             chain: Vec::new(),
-        }
+        };
+        (shuffle, outer_periods)
     }
 }
 
@@ -52,7 +74,7 @@ impl Shuffle {
 #[derive(Clone, PartialEq)]
 struct OnTile {
     shuffle: Shuffle,
-    /// What each aggregate on the way to the node makes of the time axis, if it groups it.
+    /// What each aggregate on the way to the node makes of the outer axis, if it groups it.
     groupings: Vec<Option<Axis>>,
 }
 
@@ -88,7 +110,7 @@ impl<'a> Placements<'a> {
                     operands.iter().map(|operand| placements.depth(operand.node)).max().unwrap_or(0)
                 }
                 NodeKind::Aggregate(aggregate) => {
-                    on_tile = Some(placements.place_aggregate(aggregate));
+                    on_tile = Some(placements.place_aggregate(aggregate, &node.chunks));
                     placements.depth(aggregate.input) + 1
                 }
                 NodeKind::Series { input, axis, .. } => {
@@ -100,14 +122,11 @@ impl<'a> Placements<'a> {
                     placements.depth(*input) + 1
                 }
                 NodeKind::Function { call, .. } => {
-                    let shuffle = Shuffle {
-                        is_reduced: call.roles.iter().map(|role| *role != AxisRole::Kept).collect(),
-                        function: Some(Rc::clone(call)),
-                        time: call.time,
-                        keyed: call.keyed,
-                        ..Shuffle::gather(graph, placements.resolve(call.input), &node.chunks)
-                    };
-                    on_tile = Some(placements.on_tile(shuffle, vec![call.grouped.clone()]));
+                    let input = placements.resolve(call.input);
+                    let (shuffle, periods) =
+                        Shuffle::reducing(graph, input, &call.roles, &node.chunks);
+                    let shuffle = Shuffle { function: Some(Rc::clone(call)), ..shuffle };
+                    on_tile = Some(placements.on_tile(shuffle, vec![periods]));
                     placements.depth(call.input) + 1
                 }
                 NodeKind::Slice { whole, pushed_down } => {
@@ -148,7 +167,7 @@ impl<'a> Placements<'a> {
         self.on_tile[node].as_ref().map(|on_tile| &on_tile.shuffle)
     }
 
-    /// What each aggregate on the way to the resolved `node` makes of its stage's time axis.
+    /// What each aggregate on the way to the resolved `node` makes of its stage's outer axis.
     pub fn groupings_of(&self, node: NodeId) -> &[Option<Axis>] {
         self.on_tile[node].as_ref().map_or(&[], |on_tile| &on_tile.groupings)
     }
@@ -176,45 +195,32 @@ impl<'a> Placements<'a> {
     /// makes periods of whole series. To
     /// reduce any other axis there, a tile would have to be whole along that too, and a few owners
     /// would get all the input. So every other aggregate is a branch of a shuffle of its own.
-    fn place_aggregate(&self, aggregate: &AggregateNode) -> OnTile {
-        let AggregateNode { input, roles, time, grouped, keyed, extreme_type, .. } = aggregate;
-        let is_reduced: Vec<_> = roles.iter().map(|role| *role != AxisRole::Kept).collect();
-        let axes = self.graph.nodes[*input].axes.iter().zip(&is_reduced);
-        let reduced: Vec<_> =
-            axes.filter_map(|(axis, is_reduced)| is_reduced.then_some(axis)).collect();
-        if let Some(earlier) = self.readable(*input)
-            && let Some(Some(periods)) = earlier.groupings.last()
-            && reduced == [periods]
-            && keyed.is_none()
-            && earlier.shuffle.series_axis.is_none()
-            && self.joins(grouped.as_ref(), periods)
+    fn place_aggregate(&self, aggregate: &AggregateNode, chunks: &TileLengths) -> OnTile {
+        let AggregateNode { input, roles, extreme_type, reduction, .. } = aggregate;
+        let (own, periods) = Shuffle::reducing(self.graph, self.resolve(*input), roles, chunks);
+        let mut reduced = own.roles.iter().enumerate().filter(|(_, role)| !role.is_kept());
+        if let (Some((at, Role::Collapsed)), None) = (reduced.next(), reduced.next())
+            && let Some(OnTile { shuffle, groupings }) = self.readable(*input)
         {
-            let groupings = earlier.groupings.iter().chain([grouped]).cloned().collect();
-            return self.on_tile(earlier.shuffle.clone(), groupings);
+            let axis = &self.graph.nodes[*input].axes[at];
+            if shuffle.series_axis.is_none()
+                && groupings.last().is_some_and(|inner| inner.as_ref() == Some(axis))
+                && self.joins(periods.as_ref(), axis)
+            {
+                let groupings = groupings.iter().cloned().chain([periods]).collect();
+                return self.on_tile(shuffle.clone(), groupings);
+            }
+            if [shuffle.series_axis, shuffle.outer] == [Some(at); 2]
+                && groupings.is_empty()
+                && periods.is_some()
+                && !reduction.spec().is_order_statistic()
+            {
+                // A tile of whole series has all their periods. Its first grouping keeps time. A
+                // quantile would need one more copy of the tile, and so a larger node (journal 161).
+                return OnTile { shuffle: shuffle.clone(), groupings: vec![None, periods] };
+            }
         }
-        if let Some(OnTile { shuffle, groupings }) = self.readable(*input)
-            && let Some(axis) = shuffle.series_axis.filter(|_| groupings.is_empty())
-            && [*time, shuffle.time] == [Some(axis); 2]
-            && reduced == [&self.graph.nodes[*input].axes[axis]]
-            && grouped.is_some()
-            && !aggregate.reduction.spec().is_order_statistic()
-            && keyed.is_none()
-        {
-            // A tile of whole series has all their periods. Its first grouping keeps time. A quantile
-            // would need one more copy of the tile, and so a larger node (journal 161).
-            return OnTile { shuffle: shuffle.clone(), groupings: vec![None, grouped.clone()] };
-        }
-        let shuffle = Shuffle {
-            reader: self.resolve(*input),
-            is_reduced,
-            series_axis: None,
-            function: None,
-            time: *time,
-            extreme_type: *extreme_type,
-            keyed: *keyed,
-            chain: Vec::new(),
-        };
-        self.on_tile(shuffle, vec![grouped.clone()])
+        self.on_tile(Shuffle { extreme_type: *extreme_type, ..own }, vec![periods])
     }
 
     fn on_tile(&self, mut shuffle: Shuffle, groupings: Vec<Option<Axis>>) -> OnTile {
@@ -243,7 +249,7 @@ pub(crate) fn mean_seconds(graph: &Graph, grouped: Option<&Axis>) -> i64 {
 /// series or one call.
 fn groups_key(graph: &Graph, node: NodeId) -> Option<String> {
     match &graph.nodes[node].kind {
-        NodeKind::Aggregate(own) => Some(key(&(own.input, &own.roles, &own.grouped, own.keyed))),
+        NodeKind::Aggregate(own) => Some(key(&(own.input, &own.roles))),
         NodeKind::Function { call, .. } => Some(key(call)),
         NodeKind::Series { .. } => Some(key(&node)),
         _ => None,

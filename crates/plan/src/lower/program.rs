@@ -7,7 +7,7 @@ use gridshift_grid::InvalidRequest;
 use gridshift_reduce::{Aggregation, MinCount, Program, Reduction, ResultType, TileOp};
 
 use super::placement::{Placements, Shuffle};
-use crate::bound::graph::{Axis, Graph, NodeId, NodeKind};
+use crate::bound::graph::{Axis, Graph, NodeId, NodeKind, Role};
 
 /// The most arrays that a stage computes on a tile, and the most that it writes. A task lists them.
 const MAX_TILE_ARRAYS: usize = 256;
@@ -22,7 +22,7 @@ pub(crate) struct Target {
     pub written: Option<usize>,
 }
 
-/// One way in which a stage groups the time axis of its tiles.
+/// One way in which a stage groups the outer axis of its tiles.
 #[derive(Clone)]
 pub(crate) struct Grouping {
     /// The periods whose cells the grouping reduces. `None` if it reduces the shuffled elements.
@@ -56,7 +56,8 @@ pub(super) fn build(
         targets.sort_by_key(number);
         let (function, outputs) =
             (Some(call.function.clone()), targets.iter().map(number).collect());
-        let grouping = Grouping { of_cells: None, periods: call.grouped.clone() };
+        let periods = placements.groupings_of(targets[0].node)[0].clone();
+        let grouping = Grouping { of_cells: None, periods };
         return Ok((Program { function, outputs, ..Program::default() }, vec![grouping]));
     }
     let mut builder = Builder {
@@ -148,12 +149,13 @@ impl Builder<'_> {
                 self.program.tile_ops.push(TileOp::Series { inputs: vec![0], axis, function });
             }
             NodeKind::Aggregate(_) if self.is_branch(node) => {
-                let window = shuffle.keyed.and_then(|id| self.graph.keyed[id].window);
+                let keys = shuffle.roles.iter().find_map(Role::keys);
+                let window = keys.and_then(|id| self.graph.keyed[id].window);
                 let aggregation = self.fuse(node, peers, None);
                 self.program.branches.push(Aggregation { window, ..aggregation });
             }
             _ => {
-                let aggregation = self.fuse(node, peers, shuffle.time);
+                let aggregation = self.fuse(node, peers, shuffle.outer);
                 self.program.tile_ops.push(TileOp::Aggregate { inputs, aggregation });
             }
         }
@@ -166,8 +168,8 @@ impl Builder<'_> {
     }
 
     /// The aggregation of `node` and its like among `peers`. A tile operation keeps all the stage's
-    /// axes, so the labels of its reductions are moved to the `time` axis among those.
-    fn fuse(&mut self, node: NodeId, peers: &[NodeId], time: Option<usize>) -> Aggregation {
+    /// axes, so the labels of its reductions are moved to the `outer` axis among those.
+    fn fuse(&mut self, node: NodeId, peers: &[NodeId], outer: Option<usize>) -> Aggregation {
         let (graph, placements) = (self.graph, self.placements);
         let step = |node: NodeId| {
             let NodeKind::Aggregate(aggregate) = &graph.nodes[node].kind else { return None };
@@ -189,8 +191,8 @@ impl Builder<'_> {
                 continue;
             }
             self.number([peer]);
-            reductions.push(match time.zip(reduction.labels()) {
-                Some((time, labels)) => reduction.clone().with_labels(time, labels.clone()),
+            reductions.push(match outer.zip(reduction.labels()) {
+                Some((outer, labels)) => reduction.clone().with_labels(outer, labels.clone()),
                 None => reduction.clone(),
             });
         }

@@ -105,7 +105,7 @@ fn choose(
     let max_elements = MAX_BOX_ELEMENTS.max(largest_chunk.saturating_mul(MAX_BOX_CHUNKS));
     let are_too_large =
         |boxes: &[Edges]| product(boxes.iter().map(|edges| longest(edges))) > max_elements;
-    let reduced = axes.iter().zip(&stage.is_reduced).filter(|(_, is_reduced)| **is_reduced);
+    let reduced = axes.iter().zip(&stage.roles).filter(|(_, role)| !role.is_kept());
     let joins =
         are_too_large(&boxes) && product(reduced.map(|(axis, _)| axis.len())) <= MAX_JOINED_ROWS;
     while !joins && are_too_large(&boxes) {

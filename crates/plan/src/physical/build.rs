@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     bound::{
-        graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind},
+        graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind, Role},
         write::{BoundResult, Written},
     },
     logical::operator::Write,
@@ -70,10 +70,10 @@ impl<'a> StageBuilder<'a> {
             .iter()
             .filter(|stage| stage.targets.iter().any(|target| target.written.is_some()));
         let has_source_times = |stage: &LoweredStage| {
-            stage.time.is_none_or(|time| stage.axes[time].labels == AxisLabels::Source)
+            stage.outer.is_none_or(|at| stage.axes[at].labels == AxisLabels::Source(None))
         };
         let may_split = writers
-            .all(|stage| !stage.is_reduced.contains(&true) && has_source_times(stage))
+            .all(|stage| stage.roles.iter().all(Role::is_kept) && has_source_times(stage))
             && result.views.is_empty()
             && written
                 .iter()
@@ -95,14 +95,14 @@ impl<'a> StageBuilder<'a> {
         let pipeline = Pipeline { reader, program: lowered.program.clone() };
         let groupings = Groupings::new(self.graph, lowered);
         let mut order: Vec<_> = (0..lowered.axes.len()).collect();
-        order.sort_by_key(|axis| lowered.time != Some(*axis));
+        order.sort_by_key(|axis| lowered.outer != Some(*axis));
         let requests = self.requests(lowered, &pipeline, &grid);
         let axes = self.cut(lowered, &pipeline, &requests, &grid, &order)?;
 
         let variable =
             lowered.targets.iter().find_map(|target| Some(&self.written[target.written?].variable));
         let ascends = |axis: &Axis| {
-            axis.labels == AxisLabels::Source && self.graph.dataset.ascends(&axis.dim)
+            axis.labels == AxisLabels::Source(None) && self.graph.dataset.ascends(&axis.dim)
         };
         let mut stage = Stage {
             name: variable.cloned().unwrap_or_else(|| format!("stage {}", self.stages.len())),
@@ -226,12 +226,12 @@ impl<'a> StageBuilder<'a> {
         let (seconds, day) =
             (mean_seconds(self.graph, by), Frequency::from(Period::Day).mean_seconds());
         let request = |(at, axis): (usize, &'b Axis)| {
-            let is_time = lowered.time == Some(at);
+            let is_time = lowered.outer == Some(at);
             let groups = groupings.groups_of(at);
             let role = match groups {
                 Some(_) => AxisRole::Grouped,
-                None if lowered.is_reduced[at] => AxisRole::Collapsed,
-                None => AxisRole::Kept,
+                None if lowered.roles[at].is_kept() => AxisRole::Kept,
+                None => AxisRole::Collapsed,
             };
             let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
@@ -327,7 +327,7 @@ impl<'a> StageBuilder<'a> {
                 || function.is_some()
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             calls_function_on_series: function
-                .zip(lowered.time)
+                .zip(lowered.outer)
                 .is_some_and(|(function, time)| function.axes[time].is_core),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
@@ -366,7 +366,7 @@ impl<'a> StageBuilder<'a> {
         let mut slices_left = if is_linked { linked } else { u64::MAX };
         let mut amplification_left = MAX_READ_AMPLIFICATION;
         let cut = |&at: &usize| {
-            let may_cut = lowered.time == Some(at) || reads_source;
+            let may_cut = lowered.outer == Some(at) || reads_source;
             let axis = AxisPlan::cut(
                 requests[at].selection.clone(),
                 grid[at].clone(),
@@ -393,10 +393,10 @@ impl<'a> StageBuilder<'a> {
             let Target { node, mut written } = *target;
             let own_axis = |at: usize| self.graph.nodes[node].axis(&stage.output_dims[at]);
             let has_axis = |&at: &usize| {
-                let has_groups = lowered.keyed.is_some()
+                let has_groups = lowered.keys().is_some()
                     || lowered.groupings.get(grouping).is_some_and(|own| own.periods.is_some());
                 let is_grouped = has_groups && (at == time || stage.roles[at] == AxisRole::Grouped);
-                is_grouped || !lowered.is_reduced[at] && own_axis(at).is_some()
+                is_grouped || lowered.roles[at].is_kept() && own_axis(at).is_some()
             };
             let axes: Vec<_> = (0..stage.dims.len()).filter(has_axis).collect();
             let origin =

@@ -4,10 +4,7 @@ use gridshift_grid::{AxisChunks, index::length};
 
 use super::tiling::{Groups, Tiling, regular_if_possible};
 use crate::{
-    bound::{
-        graph::KeyedGroups,
-        graph::{Axis, Graph, Periods},
-    },
+    bound::graph::{Axis, Graph, KeyedGroups, Periods},
     lower::{Grouping, LoweredStage, mean_seconds},
     sub_shuffle::TimeGrouping,
 };
@@ -40,8 +37,8 @@ impl<'a> Groupings<'a> {
 
     /// The keys, if the stage's axis `at` has one of them, and its place among them.
     fn key_of(&self, at: usize) -> Option<(&'a KeyedGroups, usize)> {
-        let (keyed, place) =
-            (&self.graph.keyed[self.stage.keyed?], at.checked_sub(self.stage.time?)?);
+        let (first, id) = self.stage.keys()?;
+        let (keyed, place) = (&self.graph.keyed[id], at.checked_sub(first)?);
         (place < keyed.axes.len()).then_some((keyed, place))
     }
 
@@ -50,7 +47,7 @@ impl<'a> Groupings<'a> {
         if let Some((keyed, place)) = self.key_of(at) {
             return Some(Groups::Key(keyed, place));
         }
-        let longest = self.longest().filter(|_| self.stage.time == Some(at))?;
+        let longest = self.longest().filter(|_| self.stage.outer == Some(at))?;
         let elements = self.descend((0..=longest.len()).collect(), self.chain.len());
         Some(Groups::Periods(self.periods(longest).resampling, between(&elements)))
     }
@@ -63,7 +60,7 @@ impl<'a> Groupings<'a> {
 
     /// The period or the keys of each grouping, in words.
     pub fn descriptions(&self) -> Vec<Option<String>> {
-        let keys = self.stage.keyed.map(|id| {
+        let keys = self.stage.keys().map(|(_, id)| {
             let KeyedGroups { axes, window, .. } = &self.graph.keyed[id];
             let names: Vec<_> = axes.iter().map(|axis| axis.dim.as_str()).collect();
             let window = window.map(|window| format!(":window={}", window.elements()));
@@ -76,7 +73,7 @@ impl<'a> Groupings<'a> {
 
     /// Each grouping on the tiles of the time axis, if there are several.
     pub fn on_tiles(&self, tiling: &Tiling) -> Vec<TimeGrouping> {
-        let (Some(time), all @ [_, _, ..]) = (self.stage.time, &self.stage.groupings[..]) else {
+        let (Some(time), all @ [_, _, ..]) = (self.stage.outer, &self.stage.groupings[..]) else {
             return Vec::new();
         };
         let on_tiles = |grouping: &Grouping| {
@@ -84,7 +81,7 @@ impl<'a> Groupings<'a> {
             let (extents, in_tiles) = if let Some(axis) = &grouping.periods {
                 (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
             } else {
-                let cells = if self.stage.is_reduced[time] { 1 } else { length(reduced) };
+                let cells = if self.stage.roles[time].is_kept() { length(reduced) } else { 1 };
                 (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(cells, cells))
             };
             let reduces_cells = grouping.of_cells.is_some();

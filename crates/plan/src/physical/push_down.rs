@@ -10,7 +10,7 @@ use gridshift_grid::{
 use gridshift_reduce::{Expr, MinCount, Program, Store, TileOp};
 
 use crate::{
-    bound::graph::Graph,
+    bound::graph::{Graph, Role},
     fold::Fold,
     lower::{Grouping, LoweredStage, mean_seconds},
     options::ChunkSize,
@@ -42,7 +42,7 @@ pub(super) fn fold(
     let (store, then, program) = without_first_aggregate(&stage.program)?;
     let is_gather = program.branches.is_empty();
     let then = if is_gather { as_stored(stage, then, mapped)? } else { then };
-    let axis = stage.groupings[0].periods.as_ref().filter(|_| stage.keyed.is_none())?;
+    let axis = stage.groupings[0].periods.as_ref()?;
     let fold = Fold {
         store,
         then,
@@ -51,7 +51,7 @@ pub(super) fn fold(
         periods: graph.periods_of(axis)?.extents.window(&axis.range),
         steps: grid[0].clone(),
     };
-    let reduces_only_first = stage.time == Some(0) && !stage.is_reduced[1..].contains(&true);
+    let reduces_only_first = stage.outer == Some(0) && stage.roles[1..].iter().all(Role::is_kept);
     let is_empty = |period| fold.periods.range(period).is_empty();
     if !reduces_only_first
         || fold.periods.longest() < 2
@@ -93,7 +93,7 @@ pub(super) fn fold(
     };
     folded.axes[0] = axis.clone();
     if is_gather {
-        folded.is_reduced[0] = false;
+        folded.roles[0] = Role::Kept;
         let seconds = mean_seconds(graph, Some(axis));
         let tile_seconds = Frequency::from(intermediate_period(seconds)).mean_seconds();
         let len = ChunkSize::Length(tile_seconds.cast_unsigned().div_ceil(seconds.cast_unsigned()));

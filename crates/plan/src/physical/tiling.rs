@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     bound::{
         aggregate::{ascending_times, check_count},
-        graph::{Axis, AxisRole},
-        graph::{KeyedGroups, Section},
+        graph::{Axis, AxisRole, KeyedGroups, Section},
     },
     options::ChunkSize,
     sub_shuffle::AxisGroups,

@@ -1,20 +1,26 @@
 //! The graph of a bound plan: one node for each distinct array that it computes, with its schema.
 
+mod axis;
+mod groups;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     rc::Rc,
-    sync::Arc,
+    slice,
 };
 
 use gridshift_grid::{
-    AxisChunks, Dataset, Dtype, Encoding, GroupKeys, IndexMap, InvalidRequest, Labels,
-    PeriodLabels, Resampling, Times, index::length,
+    AxisChunks, Dataset, Dtype, Encoding, IndexMap, InvalidRequest, Labels, Resampling, Times,
 };
-use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction, Window};
+use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction};
 use serde::{Deserialize, Serialize};
 
-use super::{derivation::Derivation, parts::Part};
+pub use self::groups::AxisRole;
+pub(crate) use self::{
+    axis::{Axis, AxisLabels},
+    groups::{KeyedGroups, Periods, Role, Section},
+};
+use super::derivation::Derivation;
 use crate::{
     logical::literal::qualified_name,
     options::{AbsentChunks, ChunkSize, KeyLabels},
@@ -31,69 +37,6 @@ pub const QUANTILE: &str = "quantile";
 
 /// A node's index in its graph. A node's inputs have lower indices.
 pub(crate) type NodeId = usize;
-
-/// One dimension of an array.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub(crate) struct Axis {
-    pub dim: String,
-    /// The indices of the array's elements among `labels`. A selection only narrows this.
-    pub range: Range<u64>,
-    pub labels: AxisLabels,
-}
-
-impl Axis {
-    pub fn len(&self) -> u64 {
-        length(&self.range)
-    }
-}
-
-/// What the indices of an [`Axis`] count.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub(crate) enum AxisLabels {
-    /// The elements of the source's dimension.
-    Source,
-    /// The elements of the dimension in this other source.
-    OtherSource(String),
-    /// The picked elements in this entry of [`Graph::takes`].
-    Taken(usize),
-    /// The periods in this entry of [`Graph::periods`].
-    Periods(usize),
-    /// The groups in this entry of [`Graph::key_labels`].
-    Keys(usize),
-    /// The labels are these quantile levels.
-    Quantiles(Vec<f64>),
-    /// The labels in this entry of [`Graph::given`].
-    Given(usize),
-}
-
-/// The periods into which an aggregate groups an axis, from the first with a time step to the last.
-pub(crate) struct Periods {
-    pub resampling: Resampling,
-    pub stored: PeriodLabels,
-    /// The date of each period.
-    pub labels: Labels,
-    /// How many elements of the grouped axis each period holds.
-    pub extents: AxisChunks,
-    /// Whether these are only some of `stored`. Only a [`Part`] has such, so they are never written.
-    pub has_gaps: bool,
-}
-
-/// Whether an aggregate keeps an axis, groups it, or reduces it away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AxisRole {
-    /// The result has each selected element of the axis.
-    Kept,
-    /// The result has one element for each period.
-    Grouped,
-    /// The axis is reduced to one value, and the result does not have it.
-    Collapsed,
-}
-
-impl AxisRole {
-    pub(crate) fn is_kept(self) -> bool {
-        self == Self::Kept
-    }
-}
 
 /// One array: its schema, and how it is computed.
 #[derive(Clone)]
@@ -149,13 +92,7 @@ pub(crate) struct Operand {
 pub(crate) struct AggregateNode {
     pub input: NodeId,
     /// The role of each of the input's axes.
-    pub roles: Vec<AxisRole>,
-    /// The input's time axis, if it has one.
-    pub time: Option<usize>,
-    /// What the time axis becomes, if it is grouped into periods.
-    pub grouped: Option<Axis>,
-    /// The entry of [`Graph::keyed`], if the time axis is grouped by keys.
-    pub keyed: Option<usize>,
+    pub roles: Vec<Role>,
     pub reduction: Reduction,
     pub min_count: MinCount,
     /// Whether the reduction adds the dimension of its quantiles.
@@ -169,9 +106,8 @@ impl AggregateNode {
     /// axes that the aggregate keeps.
     pub fn move_to_axes(&mut self, old: &[Axis], new: &[Axis]) {
         let place = |axes: &[Axis], axis: &Axis| axes.iter().position(|own| own.dim == axis.dim);
-        let role = |axis| place(old, axis).map_or(AxisRole::Kept, |at| self.roles[at]);
+        let role = |axis| place(old, axis).map_or(Role::Kept, |at| self.roles[at].clone());
         self.roles = new.iter().map(role).collect();
-        self.time = self.time.and_then(|at| place(new, &old[at]));
         if let Some(labels) = self.reduction.labels()
             && let Some(reduced) = self.roles.iter().position(|role| !role.is_kept())
         {
@@ -232,13 +168,7 @@ pub(crate) struct FunctionNode {
     /// A node with an expression for each argument, or else the only argument.
     pub input: NodeId,
     /// The role of each of the input's axes.
-    pub roles: Vec<AxisRole>,
-    /// The input's time axis, if it has one.
-    pub time: Option<usize>,
-    /// What the time axis becomes, if it is grouped.
-    pub grouped: Option<Axis>,
-    /// The entry of [`Graph::keyed`] by which that axis is grouped instead.
-    pub keyed: Option<usize>,
+    pub roles: Vec<Role>,
     /// The tile lengths that the function needs, whatever is asked for later.
     pub chunks: TileLengths,
     pub function: TileFunction,
@@ -253,30 +183,6 @@ pub struct GivenLabels {
     pub attributes: String,
 }
 
-/// The groups of an aggregate that has keys. They are numbered in C order of their labels.
-pub(crate) struct KeyedGroups {
-    /// The result's axis for each key.
-    pub axes: Vec<Axis>,
-    pub window: Option<Window>,
-    /// Whether some combination of several keys' labels never occurs.
-    pub has_empty_group: bool,
-    /// The labels of the first key in a section. The last section may have fewer.
-    pub per_section: u64,
-    pub sections: Vec<Section>,
-    /// The position on the grouped axis of each element of each section.
-    pub(super) positions: IndexMap,
-    /// The group of each element of the grouped axis.
-    pub(super) groups: IndexMap,
-}
-
-/// The groups of one tile along the grouped axis.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Section {
-    /// What users see, such as `dayofyear=1..16`.
-    pub label: String,
-    pub keys: Arc<GroupKeys>,
-}
-
 /// An axis whose elements were picked from others.
 pub(crate) struct Taken {
     /// Each axis that was picked from, with an index among its labels for each element.
@@ -286,6 +192,15 @@ pub(crate) struct Taken {
     /// Whether those labels leave the dimension its other coordinates.
     pub keeps_coordinates: bool,
     pub labels: Option<Labels>,
+}
+
+/// What a slice reads in place of its whole result.
+#[derive(Clone)]
+pub(crate) struct Part {
+    pub node: NodeId,
+    pub whole: NodeId,
+    /// For each dimension whose elements the part numbers anew, their indices in the whole, ascending.
+    pub(super) renumbered: Rc<BTreeMap<String, Vec<u64>>>,
 }
 
 /// The nodes of a plan. Equal nodes are stored once (hash consing), so a step that several
@@ -310,8 +225,6 @@ pub(crate) struct Graph<'a> {
     /// The part that each slice may read in place of its whole result.
     pub parts: BTreeMap<NodeId, Part>,
     pub(super) take_ids: BTreeMap<String, usize>,
-    /// The source of the times that an entry of `periods` groups, unless it is the job's own.
-    period_sources: BTreeMap<usize, String>,
     node_ids: BTreeMap<String, NodeId>,
     /// The index in `periods` or `keyed` of each way to group an axis.
     pub(super) group_ids: BTreeMap<String, usize>,
@@ -333,7 +246,6 @@ impl<'a> Graph<'a> {
             takes: Vec::new(),
             parts: BTreeMap::new(),
             take_ids: BTreeMap::new(),
-            period_sources: BTreeMap::new(),
             node_ids: BTreeMap::new(),
             group_ids: BTreeMap::new(),
         }
@@ -390,7 +302,6 @@ impl<'a> Graph<'a> {
             self.group_ids.insert(key.clone(), self.periods.len() - 1);
         }
         let id = self.group_ids[&key];
-        self.period_sources.extend(self.source_of(axis).map(|source| (id, source.clone())));
         let range = 0..self.periods[id].extents.count();
         Ok(Axis { dim: axis.dim.clone(), range, labels: AxisLabels::Periods(id) })
     }
@@ -409,12 +320,43 @@ impl<'a> Graph<'a> {
         if let AxisLabels::Periods(id) = axis.labels { Some(&self.periods[id]) } else { None }
     }
 
+    /// How many elements of the grouped axis lie in each interval that `axis` counts, if it counts any.
+    pub fn extents_of(&self, axis: &Axis) -> Option<&AxisChunks> {
+        self.periods_of(axis).map(|periods| &periods.extents)
+    }
+
+    /// The axes of a result that stand for the groups of an axis with this `role`.
+    pub fn group_axes<'b>(&'b self, role: &'b Role) -> &'b [Axis] {
+        match role {
+            Role::Kept | Role::Collapsed => &[],
+            Role::Intervals(axis) => slice::from_ref(axis),
+            Role::Keys(id) => &self.keyed[*id].axes,
+        }
+    }
+
+    /// The axes that are left of the node `input` by a reduction with these `roles`.
+    pub fn reduced_axes(&self, input: NodeId, roles: &[Role]) -> Vec<Axis> {
+        let axes = self.nodes[input].axes.iter().zip(roles);
+        let left = axes.flat_map(|(axis, role)| {
+            if role.is_kept() { slice::from_ref(axis) } else { self.group_axes(role) }
+        });
+        left.cloned().collect()
+    }
+
+    /// Whether a reduction with these `roles` has a group without any element.
+    pub fn has_empty_group(&self, roles: &[Role]) -> bool {
+        roles.iter().any(|role| match role {
+            Role::Kept | Role::Collapsed => false,
+            Role::Intervals(axis) => self.extents_of(axis).is_some_and(|all| all.shortest() == 0),
+            Role::Keys(id) => self.keyed[*id].has_empty_group,
+        })
+    }
+
     /// The labels of `axis`, unless they are quantiles or the source has none.
     pub fn labels(&self, axis: &Axis) -> Option<&Labels> {
         match &axis.labels {
-            AxisLabels::Source => self.dataset.labels.get(&axis.dim),
-            AxisLabels::OtherSource(source) => {
-                self.dataset.labels.get(&qualified_name(Some(source), &axis.dim))
+            AxisLabels::Source(source) => {
+                self.dataset.labels.get(&qualified_name(source.as_deref(), &axis.dim))
             }
             AxisLabels::Taken(id) => self.takes[*id].labels.as_ref(),
             AxisLabels::Periods(id) => Some(&self.periods[*id].labels),
@@ -433,14 +375,14 @@ impl<'a> Graph<'a> {
     /// The source that the labels of `axis` come from, unless it is the job's own.
     pub fn source_of<'b>(&'b self, axis: &'b Axis) -> Option<&'b String> {
         match &axis.labels {
-            AxisLabels::OtherSource(source) => Some(source),
+            AxisLabels::Source(source) => source.as_ref(),
             AxisLabels::Taken(id) => {
                 let Taken { from, named_by, .. } = &self.takes[*id];
                 // Points keep the labels of the dimension whose name they have.
                 let namesake = from.iter().map(|(own, _)| own).find(|own| own.dim == axis.dim);
                 self.source_of(named_by.as_ref().or(namesake).unwrap_or(&from[0].0))
             }
-            AxisLabels::Periods(id) => self.period_sources.get(id),
+            AxisLabels::Periods(id) => self.source_of(&self.periods[*id].from),
             _ => None,
         }
     }
