@@ -113,7 +113,7 @@ def test_month_ends_follow_the_calendar(cluster, tmp_path, dest):
 
 
 @pytest.mark.filterwarnings("ignore:Numcodecs codecs are not in the Zarr version 3")
-def test_what_cannot_be_reduced_is_left_out_with_a_warning(cluster, tmp_path, dest):
+def test_what_cannot_be_read_is_left_out_with_a_warning(cluster, tmp_path, dest):
     days = weather(100)
     days = days.assign(orography=days["t2m"].isel(time=0, drop=True), version=3, odd=days["t2m"])
     raw = {"format": lzma.FORMAT_RAW, "filters": [{"id": lzma.FILTER_LZMA2}]}
@@ -123,9 +123,8 @@ def test_what_cannot_be_reduced_is_left_out_with_a_warning(cluster, tmp_path, de
         gridshift.source(tmp_path / "in")
     with pytest.warns(UserWarning, match="leaving out odd.*lzma"):
         surface = gridshift.source(tmp_path / "in", group="surface")
-    with pytest.warns(UserWarning, match="leaving out .*orography"):
-        peaks = surface.max("time")
-    assert set(peaks.to_zarr(dest, cluster=cluster.location)) == {"t2m", "t2m_count"}
+    peaks = surface.max("time").to_zarr(dest, cluster=cluster.location)
+    assert set(peaks) == {"orography", "t2m", "t2m_count"}
 
 
 def test_a_repeat_with_other_keywords_is_not_reused(cluster, t2m, tmp_path):

@@ -22,7 +22,7 @@ use crate::{
 /// operators. It prints as those flags.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RequestFlags {
-    /// The variables. If empty, all that have the dimensions which the request names.
+    /// The variables. If empty, all.
     pub vars: Vec<String>,
     /// An expression of variables, which takes the place of `vars`.
     pub expr: Option<Formula>,

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import copy
-import warnings
 from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, Mapping, Sequence
 from dataclasses import replace
 from types import MappingProxyType
@@ -14,12 +13,20 @@ from typing import (
     Literal,
     NoReturn,
     Self,
+    cast,
     overload,
 )
 
 import xarray as xr
 
-from gridshift.api import coordinates, expressions, joins, statistics, user_functions
+from gridshift.api import (
+    coordinates,
+    expressions,
+    joins,
+    static_variables,
+    statistics,
+    user_functions,
+)
 from gridshift.api.computation import Computation
 from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import chunk_rule
@@ -182,8 +189,8 @@ class Lazy(Shorthands, AlongSeries):
         It gets NumPy arrays that are whole along `dim`, and may have any part of the others.
         `gridshift.function` sets limits on its memory and time.
         """
-        mean: Self = self.mean(dim, keep_attrs=keep_attrs)
-        return user_functions.reduce(self, mean, func, kwargs, passes_axis=dim not in (None, ...))
+        how = user_functions.reduction(func, kwargs, keep_attrs, passes_axis=dim not in (None, ...))
+        return cast(Self, self._reduce(how, dim))
 
     def map_blocks(
         self,
@@ -234,26 +241,47 @@ class Lazy(Shorthands, AlongSeries):
             raise RequestRefused("a reduction needs at least one operation and one dimension")
         if how.grouped and how.grouped.dim not in over:
             raise RequestRefused(f"after resample or groupby, dim must include {how.grouped.dim!r}")
-        how, kept = replace(how, over=over), self
+        how = replace(how, over=over)
         if how.gives_labels() and over[0] in self.coords:
             how = replace(how, of_float32_labels=self.coords[over[0]].dtype == "float32")
-        having = [
+        lacking = [
             name
             for name, own in self._variables.items()
-            if all(map(own.has, over)) and (not how.grouped or how.grouped.dim in own.form.dims)
+            if not all(map(own.has, over)) or (how.grouped and how.grouped.dim not in own.form.dims)
         ]
-        if (
-            isinstance(self, Dataset)
-            and having
-            and (missing := [name for name in self if name not in having])
-        ):
-            warnings.warn(f"leaving out {missing}, which lack some of {over}", stacklevel=3)
-            kept = self[having]
-        reduced = kept._each(lambda own: own.aggregate(how, isinstance(self, Dataset)), how.node)
+        if lacking and all(any(own.has(dim) for own in self._variables.values()) for dim in over):
+            return self._reduce_unlike(how, lacking)
+        reduced = self._each(lambda own: own.aggregate(how, isinstance(self, Dataset)), how.node)
         scalars = {dim for own in self._variables.values() for dim in own.form.scalars}
         if self._joint and (self._joint.is_grouped() or scalars & {*over, *how.new_coordinates()}):
             reduced._joint = None  # What the variables' own nodes read may have been rewritten.
+        reduced._joint = None if how.replacement else reduced._joint
         return Computation(reduced._variables, reduced._joint) if how.functions[1:] else reduced
+
+    def _reduce_unlike(self, how: Aggregate, lacking: Sequence[str]) -> Computation:
+        """`how` of a Dataset, in which the variables `lacking` do not have all its dimensions."""
+        groups = None
+        if (grouping := how.grouped) and not all(
+            grouping.dim in own.form.dims for own in self._variables.values()
+        ):
+            self = self._pinned([grouping.dim])
+            name, first = next(
+                (name, own)
+                for name, own in self._variables.items()
+                if grouping.dim in own.form.dims
+            )
+            first = static_variables.reduce(
+                name, first, replace(how, functions=how.functions[:1]), None
+            )
+            groups = static_variables.groups_of(first, grouping, self._coordinate(grouping.dim))
+        reduced = self._changed(
+            lambda name, own: (
+                static_variables.reduce(name, own, how, groups)
+                if name in lacking
+                else own.aggregate(how, in_dataset=True)
+            )
+        )
+        return Computation(reduced._variables) if how.functions[1:] else reduced
 
     def _reduced_dims(self, dim: Dims) -> tuple[str, ...]:
         shown = self.dims if dim is None or dim is ... else (dim,) if isinstance(dim, str) else dim
@@ -294,7 +322,9 @@ class Lazy(Shorthands, AlongSeries):
             return grouped[0]._in_xarrays_order(result, each[place], earlier)
 
         if datasets:
-            shared = [name for name in datasets[0] if all(name in other for other in datasets)]
+            shared = [
+                name for name in datasets[0] if all(name in other._written for other in datasets)
+            ]
             of_variables = Dataset._of_unjoined if datasets[1:] else Dataset._of
             return of_variables({name: of_variable(name) for name in shared})
         ordered = [operands[place] for place in order or range(len(operands))]
@@ -400,6 +430,10 @@ class Dataset(Lazy):
     def __iter__(self) -> Iterator[str]:
         return iter(self._written)
 
+    def __contains__(self, name: object) -> bool:
+        """Whether there is a variable or a coordinate of that name."""
+        return name in self._written or name in self._template().coords
+
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *self._written]
 
@@ -430,7 +464,7 @@ class Dataset(Lazy):
         """
         if isinstance(key, str) and key not in self._written:
             with contextlib.suppress(KeyError):
-                return self._template()[key].copy()
+                return self._coordinate(key)
         names = (key,) if isinstance(key, str) else tuple(key)
         if not names or not set(names) <= set(self):
             raise RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
@@ -459,7 +493,7 @@ class Dataset(Lazy):
     def drop_vars(self, names: str | Iterable[str]) -> Dataset:
         """The Dataset without some of its data variables."""
         dropped = self[[names] if isinstance(names, str) else list(names)]
-        return self[[name for name in self if name not in dropped]]
+        return self[[name for name in self if name not in dropped._written]]
 
     def rename(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Dataset:
         """The Dataset with other names for some of its data variables."""

@@ -78,7 +78,8 @@ def from_xarray(
         lazy = source(_copy(data, temp_store))
     noted = {
         key: replace(own, node=origins[key].noted_on(own.node)) if key in origins else own
-        for key, own in lazy._variables.items()
+        for key in data.variables
+        if (own := lazy._variables.get(key))
     }
     scalars = {}
     # One that the files name as a coordinate, as after `reset_coords`, is there already.

@@ -162,8 +162,7 @@ class Resample(Reductions):
         **kwargs: Any,
     ) -> Any:
         """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
-        mean = self.mean(dim, keep_attrs=keep_attrs)
-        return user_functions.reduce(self._array, mean, func, kwargs)
+        return self._reduce(user_functions.reduction(func, kwargs, keep_attrs), dim)
 
     def any(self, dim: Dims = None) -> Any:
         """Whether any element of each group is true."""

@@ -9,11 +9,12 @@ from __future__ import annotations
 import html
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 import xarray as xr
 
+from gridshift.api import read_only
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.escape import escape
@@ -31,7 +32,7 @@ class Schema(ABC):
     @property
     def coords(self) -> Any:
         """The coordinates, as `xarray.Coordinates`. `assign_coords` changes them."""
-        return _ReadOnlyCoordinates(self._template().coords)
+        return read_only.coordinates_of(self._template())
 
     @property
     def indexes(self) -> Any:
@@ -41,7 +42,7 @@ class Schema(ABC):
     @property
     def attrs(self) -> dict[str, Any]:
         """The attributes that the result will have. `assign_attrs` changes those of an array."""
-        return _ReadOnlyAttributes(self._template().attrs)
+        return read_only.ReadOnlyAttributes(self._template().attrs)
 
     @property
     def nbytes(self) -> int:
@@ -50,7 +51,7 @@ class Schema(ABC):
 
     def __setattr__(self, name: str, value: Any) -> None:
         if not name.startswith("_"):
-            _refuse_change()
+            read_only.refuse_change()
         super().__setattr__(name, value)
 
     def __repr__(self) -> str:
@@ -72,8 +73,9 @@ class Schema(ABC):
 
     def _coordinate(self, name: str) -> xr.DataArray:
         """The coordinate `name`, which may be one of xarray's virtual ones, as "time.month" is."""
-        coordinate: xr.DataArray = self._template()[name]
-        return coordinate.copy()
+        template = self._template()
+        coordinate: xr.DataArray = (self.coords if name in template.coords else template)[name]
+        return coordinate
 
     @abstractmethod
     def _template(self) -> Any:
@@ -191,25 +193,3 @@ class _NotComputed:
 
     def _repr_inline_(self, _max_width: int) -> str:
         return "not computed"
-
-
-def _refuse_change(*_: Any, **__: Any) -> NoReturn:
-    """Refuses a change in place, which would otherwise be lost without a word."""
-    raise RequestRefused(
-        "a lazy array cannot be changed in place\n"
-        "  Use assign, assign_coords, assign_attrs or rename, which return a new one."
-    )
-
-
-class _ReadOnlyCoordinates(xr.Coordinates):
-    __slots__ = ()
-    __setitem__ = __delitem__ = update = _refuse_change
-
-
-class _ReadOnlyAttributes(dict[str, Any]):
-    __setitem__ = __delitem__ = __ior__ = _refuse_change
-    clear = pop = popitem = setdefault = update = _refuse_change
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """A copy is an ordinary dict."""
-        return dict, (dict(self),)

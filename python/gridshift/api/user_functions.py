@@ -2,13 +2,12 @@
 
 from __future__ import annotations
 
-import copy
 import functools
 import json
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import xarray as xr
@@ -17,7 +16,8 @@ from gridshift.api.computation import Computation
 from gridshift.api.expressions import broadcast
 from gridshift.api.logical_plan import Node
 from gridshift.api.operands import in_one_source
-from gridshift.api.variable import Variable, as_operand
+from gridshift.api.reductions import is_false
+from gridshift.api.variable import Aggregate, Variable, as_operand
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import function, stored_type
@@ -27,27 +27,22 @@ _MAX_SAMPLE_GROUP = 100
 _MAX_SENT_LABELS = 25_000
 """Longer coordinates are not sent just for messages, unless they are dates, which compress well."""
 
-ComputationT = TypeVar("ComputationT", bound=Computation)
 
-
-def reduce(
-    lazy: Computation,
-    mean: ComputationT,
+def reduction(
     func: Callable[..., Any],
     kwargs: Mapping[str, Any],
+    keep_attrs: bool | None,
     passes_axis: bool = True,
-) -> ComputationT:
-    """`func` of each variable of `lazy`, over the same elements as its `mean`."""
+) -> Aggregate:
+    """The reduction that calls `func` on the elements of which a mean would be taken."""
     if refused := kwargs.keys() & {"axis", "keepdims"}:
         raise RequestRefused(f"reduce takes no {min(refused)} here\n  Name the dimensions in dim.")
-    template, result = lazy._template(), copy.copy(mean)
-    result._joint, result._variables = None, {}
-    for name, own in mean._variables.items():
-        array = template[name] if isinstance(template, xr.Dataset) else template
-        result._variables[name] = _reduced(
-            lazy._variables[name], array, own, func, kwargs, passes_axis
-        )
-    return result
+
+    def replacement(variable: Variable, mean: Variable) -> Variable:
+        template = Computation({"reduced values": variable})._template()["reduced values"]
+        return _reduced(variable, template, mean, func, kwargs, passes_axis)
+
+    return Aggregate([{"name": "mean"}], (), bare=is_false(keep_attrs), replacement=replacement)
 
 
 def _reduced(

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -28,6 +28,8 @@ class Aggregate:
     """Whether `keep_attrs` was False."""
     of_float32_labels: bool = False
     """Whether it gives labels, as `idxmax` does, and those are float32."""
+    replacement: Callable[[Variable, Variable], Variable] | None = None
+    """For a user's function: makes its result of a variable and of that variable's mean."""
 
     def gives_labels(self) -> bool:
         specs = [reductions().get(function["name"]) for function in self.functions]
@@ -153,7 +155,8 @@ class Variable:
         is_boolean = self.is_boolean and names in (["min"], ["max"])
         if is_boolean:  # An aggregate is stored as a number, and a map in its own type.
             node = node.then("map", expr=[{"input": 0}])
-        return replace(self, node=node, form=form, is_boolean=is_boolean)
+        reduced = replace(self, node=node, form=form, is_boolean=is_boolean)
+        return how.replacement(self, reduced) if how.replacement else reduced
 
     def look_up(
         self, dim: str, like: Variable, grouping: Grouping, level: tuple[str | None, float] | None

@@ -13,12 +13,10 @@ from support.fuzz.grammar import (
     BLURS,
     DECIDES,
     KEEPS,
-    REDUCTIONS,
     ROUNDS,
     STEPS,
     Value,
     arrays,
-    is_array,
 )
 from support.fuzz.scope import namespace
 from support.fuzz.selections import (
@@ -155,16 +153,6 @@ def draw_program(r, archives, dyadic, depth):
             value = evaluate(f"v{len(values)}", code, kind, values, scope)
         except Exception:  # The step does not apply, or xarray refuses it.
             continue
-        if value and leaves_nothing_out(code, used_by(code, values)):
+        if value:
             values.append(value)
     return values
-
-
-def leaves_nothing_out(code, inputs):
-    """Gridshift reduces no variable of a Dataset that lacks a reduced dimension, and says so."""
-    call = re.search(rf"\.({'|'.join(REDUCTIONS)})\((.*)", code)
-    if not call or re.search(r"(weighted|rolling)\((?!.*construct)", code):
-        return True
-    datasets = [own.x for own in inputs if not is_array(own)]
-    lacking = {dim for own in datasets for it in own.values() for dim in {*own.dims} - {*it.dims}}
-    return not any(dim in call[2] or "dim=" not in call[2] for dim in lacking)

@@ -162,7 +162,8 @@ impl DescribeCommand {
     async fn describe(&self, output: Output) -> Result<ExitState> {
         let catalog = open_catalog(&OsStores, &self.source, &CatalogQuery::schema_only()).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
-        for (name, variable) in &catalog.dataset().variables {
+        for name in catalog.schema().variables_in_order() {
+            let variable = &catalog.dataset().variables[name];
             let (described, row) = describe(name, variable, catalog.variable_attributes(name));
             variables.insert(name.clone(), described);
             rows.push(row);

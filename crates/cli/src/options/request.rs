@@ -57,7 +57,7 @@ fn read_plan(path: &Path) -> Result<String, UsageError> {
 
 #[derive(Args)]
 struct FlagArgs {
-    /// A variable; repeatable [default: all that have the dimensions which the request names]
+    /// A variable; repeatable [default: all]
     #[arg(long = "var", value_name = "NAME")]
     vars: Vec<String>,
     /// Compute this in place of a variable: 'wind=hypot(u10, v10)', 't2m > 303.15'. It has Python's

@@ -52,7 +52,8 @@ impl NetCdfCatalog {
         let mut files =
             index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0]), query).await?;
         let attributes = std::mem::take(&mut files[0].attributes);
-        let schema = SourceSchema { attributes, ..SourceSchema::default() };
+        let mut schema = SourceSchema { attributes, ..SourceSchema::default() };
+        schema.note_order(files.iter().flat_map(|file| &file.variable_order));
         let mut catalog = Self { schema, variables: BTreeMap::new(), coordinates: BTreeMap::new() };
         let mut holders = BTreeMap::<&str, Vec<&NetCdfFile>>::new();
         for file in &files {

@@ -29,6 +29,8 @@ pub(super) struct NetCdfFile {
     /// The global attributes, if the dataset takes them from this file.
     pub attributes: Attributes,
     pub variables: BTreeMap<String, Result<Box<FileVariable>, Unreadable>>,
+    /// The names of `variables`, in the order in which they were defined.
+    pub variable_order: Vec<String>,
     pub coordinates: BTreeMap<String, Result<Arc<FileCoordinate>, String>>,
     /// The name and the number of dimensions of each variable in other groups, which are not read.
     pub in_groups: BTreeSet<(String, usize)>,

@@ -75,6 +75,7 @@ impl Indexer for NetCdfIndexer {
                 Attributes::new()
             },
             variables: BTreeMap::new(),
+            variable_order: Vec::new(),
             coordinates: BTreeMap::new(),
             in_groups: in_groups.decode()?,
         };
@@ -92,6 +93,7 @@ impl Indexer for NetCdfIndexer {
                         let (dims, stored, encoding) = *stored;
                         Box::new(FileVariable { dims, stored, encoding, attributes })
                     });
+                    file.variable_order.push(String::clone(&name));
                     file.variables.insert(name, variable);
                 }
                 (name, Member::Coordinate(stored)) => {

@@ -26,9 +26,28 @@ pub struct SourceSchema {
     pub coordinates: BTreeMap<String, Coordinate>,
     /// The arrays that cannot be processed, each with the reason.
     pub left_out: BTreeMap<String, String>,
+    /// The place of each variable, in a format that keeps their order.
+    pub places: BTreeMap<String, usize>,
 }
 
 impl SourceSchema {
+    /// Notes that the source has its variables in the order in which they first appear in `names`.
+    pub fn note_order<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        for name in names {
+            if !self.places.contains_key(name) {
+                self.places.insert(name.clone(), self.places.len());
+            }
+        }
+    }
+
+    /// The names of the variables in xarray's order. Zarr keeps none, and its consolidated metadata
+    /// is sorted by name whatever the case.
+    pub fn variables_in_order(&self) -> Vec<&String> {
+        let mut names: Vec<_> = self.dataset.variables.keys().collect();
+        names.sort_by_cached_key(|name| (self.places.get(*name), name.to_lowercase()));
+        names
+    }
+
     /// Adds a data variable.
     pub fn add_variable(&mut self, name: &str, variable: Variable, attributes: Attributes) {
         self.dataset.variables.insert(name.to_owned(), variable);

@@ -42,6 +42,8 @@ pub(crate) struct VirtualStore {
     pub references: Box<dyn References>,
     /// The variables that have no documents, each with the reason.
     pub left_out: BTreeMap<String, String>,
+    /// The names of the variables, if the format keeps their order.
+    pub order: Vec<String>,
     /// What the user should be told of each variable.
     pub warnings: BTreeMap<String, Vec<String>>,
 }
@@ -106,6 +108,7 @@ impl VirtualStore {
             documents: documents.into_iter().filter_map(inside).collect(),
             references: Box::new(references),
             left_out: BTreeMap::new(),
+            order: Vec::new(),
             warnings: BTreeMap::new(),
         }
     }

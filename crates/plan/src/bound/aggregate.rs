@@ -48,8 +48,15 @@ pub(super) fn bind(
     for dim in aggregate.over.iter().flatten().chain(grouped_dim) {
         graph.check_dim(&input, dim)?;
     }
-    let mut arrays = Vec::new();
-    for array in &input {
+    let fitted: Vec<_> = input.iter().map(|array| fitted_to(graph, aggregate, array)).collect();
+    // If no array has all the dimensions, reducing the first one says which it lacks.
+    let fits_any = fitted.iter().flatten().any(|fitted| fitted == aggregate);
+    let (mut arrays, mut unchanged) = (Vec::new(), Vec::new());
+    for (array, fitted) in input.iter().zip(&fitted) {
+        let Some(aggregate) = (if fits_any { fitted.as_ref() } else { Some(aggregate) }) else {
+            unchanged.push(array.clone());
+            continue;
+        };
         let array = &with_room_for_keys(graph, id, aggregate, array)?;
         let counting = count_of(graph, aggregate, array, true)?;
         let count = add_reduction(graph, array, counting.clone())?;
@@ -72,7 +79,21 @@ pub(super) fn bind(
             });
         }
     }
-    Ok(arrays)
+    Ok([arrays, unchanged].concat())
+}
+
+/// `aggregate` along only those of its dimensions that `array` has. `None` if it has none of them, as
+/// a land mask has no time: such an array is passed on unchanged.
+fn fitted_to(graph: &Graph, aggregate: &Aggregate, array: &Array) -> Option<Aggregate> {
+    let node = &graph.nodes[array.node];
+    let has = |dim: &String| node.axis(dim).is_some();
+    let grouped_dim = aggregate.grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
+    let has_time = || graph.time_axis(&node.axes, &array.chunks, &[]).is_some();
+    let has_grouped_dim = grouped_dim.map_or_else(has_time, has);
+    let mut fitted = aggregate.clone();
+    fitted.grouping = fitted.grouping.filter(|_| has_grouped_dim);
+    fitted.over.iter_mut().for_each(|over| over.retain(has));
+    fitted.over.as_ref().map_or(has_grouped_dim, |over| !over.is_empty()).then_some(fitted)
 }
 
 /// `array`, as a map if `aggregate` has several keys. The stage then has an axis of length 1 for each

@@ -49,16 +49,12 @@ pub(crate) fn bind<'a>(
             operator.inputs().into_iter().map(|input| &yielded[input][..]).collect();
         let arrays = match operator {
             Operator::Scan(scan) => {
-                let whole = scan::bind(&mut graph, plan, id, scan)?;
+                let whole = scan::bind(&mut graph, id, scan)?;
                 keep_pinned(&mut graph, scan, whole)?
             }
             Operator::Select(select) => select::bind(&mut graph, select, inputs[0])?,
-            Operator::Literal(literal) => {
-                scan::bind(&mut graph, plan, id, &of_values(literal.source()))?
-            }
-            Operator::Labels(labels) => {
-                scan::bind(&mut graph, plan, id, &of_values(labels.source()))?
-            }
+            Operator::Literal(literal) => scan::bind(&mut graph, id, &of_values(literal.source()))?,
+            Operator::Labels(labels) => scan::bind(&mut graph, id, &of_values(labels.source()))?,
             Operator::Lookup(lookup) => lookup::bind(&mut graph, id, lookup, &inputs)?,
             Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
             Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,

@@ -1,28 +1,25 @@
 //! Binding a `Scan`: finds its variables in the source's metadata, and checks them.
 
-use std::collections::BTreeSet;
-
 use gridshift_failure::{Flag, message};
-use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
+use gridshift_grid::{Dataset, InvalidRequest, Variable};
 
 use super::{
     derivation::Derivation,
     graph::{Array, Axis, AxisLabels, Graph, NodeKind, repeated},
 };
 use crate::logical::{
-    LogicalPlan, invalid_operator,
+    invalid_operator,
     literal::qualified_name,
-    operator::{Operator, OperatorId, Scan},
+    operator::{OperatorId, Scan},
 };
 
 /// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
 /// plan then stay far from overflow.
 pub(crate) const MAX_TOTAL_BYTES: u64 = 1 << 56;
 
-/// The arrays of `scan`, which is the operator `id` of `plan`.
+/// The arrays of `scan`, which is the operator `id`.
 pub(super) fn bind(
     graph: &mut Graph,
-    plan: &LogicalPlan,
     id: OperatorId,
     scan: &Scan,
 ) -> Result<Vec<Array>, InvalidRequest> {
@@ -42,7 +39,7 @@ pub(super) fn bind(
         [] if source.is_some() => {
             return Err(invalid_operator(id, "a scan of another source must name its variables"));
         }
-        [] => suitable_variables(dataset, plan, id)?,
+        [] => all_variables(dataset)?,
         names => names.iter().map(find).collect::<Result<_, _>>()?,
     };
     let bind_variable = |(name, variable): (&String, &Variable)| {
@@ -61,62 +58,16 @@ pub(super) fn bind(
     chosen.into_iter().map(bind_variable).collect()
 }
 
-/// The variables that have all the dimensions which the operators after the scan `id` need, up to
-/// the first aggregate.
-fn suitable_variables<'a>(
-    dataset: &'a Dataset,
-    plan: &LogicalPlan,
-    id: OperatorId,
-) -> Result<Vec<(&'a String, &'a Variable)>, InvalidRequest> {
-    let (mut reached, mut named, mut needs_time) = (BTreeSet::from([id]), Vec::new(), false);
-    for (reader, operator) in plan.operators().iter().enumerate() {
-        match operator {
-            _ if !operator.inputs().iter().any(|input| reached.contains(input)) => {}
-            Operator::Select(select) => {
-                named.push(&select.dim);
-                reached.insert(reader);
-            }
-            Operator::Take(take) => {
-                named.extend(take.positions.keys());
-                reached.extend(take.positions.contains_key(&take.dim).then_some(reader));
-            }
-            Operator::Rechunk(rechunk) => {
-                named.extend(rechunk.chunks.keys());
-                reached.insert(reader);
-            }
-            Operator::Aggregate(aggregate) => {
-                let grouped = aggregate.grouping.as_ref().map(|grouping| grouping.dim.as_ref());
-                named.extend(aggregate.over.iter().flatten().chain(grouped.flatten()));
-                needs_time |= grouped.map_or(aggregate.over.is_none(), |dim| dim.is_none());
-            }
-            _ => {}
-        }
+/// The variables of the job's own source that have elements along a dimension.
+fn all_variables(dataset: &Dataset) -> Result<Vec<(&String, &Variable)>, InvalidRequest> {
+    let is_array = |Variable { shape, .. }: &Variable| !shape.is_empty() && !shape.contains(&0);
+    let of_source = dataset.variables.iter().filter(|(name, _)| !name.contains('/'));
+    let arrays: Vec<_> = of_source.filter(|(_, variable)| is_array(variable)).collect();
+    if arrays.is_empty() {
+        let problem = "each variable of the source is a scalar or is empty";
+        return Err(InvalidRequest::option(Flag::Var, problem, "name a group that has others"));
     }
-    let dims: BTreeSet<_> =
-        dataset.variables.values().flat_map(|variable| &variable.dims).collect();
-    if let Some(dim) = named.iter().find(|dim| !dims.contains(*dim)) {
-        return Err(InvalidRequest::unknown("dimension", dim, dims));
-    }
-    let is_suitable = |Variable { dims, .. }: &Variable| {
-        !dims.is_empty()
-            && named.iter().all(|dim| dims.contains(dim))
-            && (!needs_time || dims.iter().any(|dim| dataset.times(dim).is_some() || dim == "time"))
-    };
-    let suitable: Vec<_> = dataset
-        .variables
-        .iter()
-        .filter(|(name, variable)| !name.contains('/') && is_suitable(variable))
-        .collect();
-    if suitable.is_empty() {
-        let shapes = dataset
-            .variables
-            .iter()
-            .map(|(name, variable)| format!("{name}({})", list(&variable.dims)));
-        let problem = "no variable has all the dimensions that the request needs";
-        let advice = format!("the source has {}", list(shapes));
-        return Err(InvalidRequest::option(Flag::Var, problem, advice));
-    }
-    Ok(suitable)
+    Ok(arrays)
 }
 
 /// Refuses inconsistent metadata. It is untrusted, and the rest of the planner relies on these

@@ -76,7 +76,7 @@ impl Operator {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scan {
-    /// The variables. If empty, all that have the dimensions which the plan names.
+    /// The variables. If empty, all.
     #[serde(default)]
     pub variables: Vec<String>,
     /// What a missing input chunk means.

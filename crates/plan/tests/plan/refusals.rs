@@ -70,7 +70,7 @@ fn sources_that_cannot_be_planned_are_refused() {
     assert_refused(&dated(&[0, 1, 300_000_000]), "--by day --reduce sum", "periods");
     assert_refused(&dated(&[0, 1]), "", "but 2 labels");
     assert_refused(&line(), "--by day --reduce sum", "CF dates");
-    assert_refused(&source(&[("x", 3, 1)]), "--reduce sum", "the source has t2m(x)");
+    assert_refused(&source(&[("x", 3, 1)]), "--reduce sum", "has no time dimension");
     assert_refused(&source(&[("x", 3, 0)]), "", "chunks that do not fit");
     assert_refused(&source(&[("x", 0, 1)]), "", "empty");
 }

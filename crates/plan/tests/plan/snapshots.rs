@@ -140,13 +140,13 @@ fn periods_without_times_are_tiles_without_inputs() {
 }
 
 #[test]
-fn without_var_all_that_have_the_dimensions_are_planned() {
+fn without_var_all_are_planned_and_the_reduced_ones_come_first() {
     let mut dataset = source(&[("time", 4, 4), ("x", 2, 2)]);
     dataset.variables.insert("tp".into(), dataset.variables["t2m"].clone());
     dataset.variables.insert("height".into(), source(&[("x", 2, 2)]).variables["t2m"].clone());
     let plan = plan(&dataset, "--reduce mean").unwrap();
     let labels: Vec<_> = plan.largest().into_iter().map(|sub| sub.label).collect();
-    assert_eq!(labels, ["t2m", "tp"]);
+    assert_eq!(labels, ["t2m", "tp", "height"]);
 }
 
 #[test]

@@ -1,0 +1,170 @@
+"""A lazy Dataset as a container: what it holds, in which order, and what reductions keep of it."""
+
+import copy
+import pickle
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+
+TIME = xr.date_range("2000-11-01", periods=30, freq="5D").delete(slice(12, 19))
+RANDOM = np.random.default_rng(0)
+DS = xr.Dataset(
+    {
+        "t": (("time", "y", "x"), RANDOM.random((TIME.size, 2, 3)), {"units": "K"}),
+        "mask": (("y", "x"), [[1, np.nan, 0], [0, 1, 1]], {"units": "1", "comment": "land"}),
+        "zonal": (("time", "y"), RANDOM.random((TIME.size, 2))),
+        "Basin": ("x", np.int16([3, 4, 4])),
+    },
+    {
+        "time": TIME,
+        "y": [10.0, 20.0],
+        "lon": (("y", "x"), [[10.0, 100, 350], [15, 105, 355]], {"units": "degrees_east"}),
+    },
+)
+
+
+@pytest.fixture
+def both(new_both):
+    return new_both(ds=DS)
+
+
+@pytest.mark.parametrize("step", ["", ".isel(y=0)", ".isel(y=0, drop=True)", "[['Basin']]"])
+def test_a_dataset_contains_its_variables_and_its_coordinates(both, step):
+    ours, theirs = (eval(f"ds{step}", scope) for scope in (both.lazy, both.eager))
+    for name in [*DS.variables, "x", "time.month", "other", 0]:
+        assert (name in ours) == (name in theirs), name
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT", "zarr", "memory"])
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_variables_come_in_xarrays_order(tmp_path, cluster, format):
+    # HDF5 stores the names of more than eight members in a hash table.
+    many = DS.assign({name: DS.t for name in "qZbwEac"})
+    if format == "zarr":
+        many.to_zarr(given := tmp_path / "in.zarr")
+    elif format != "memory":
+        many.to_netcdf(given := tmp_path / "in.nc", format=format)
+    expected = many if format == "memory" else xr.load_dataset(given)
+    lazy = gridshift.source(many if format == "memory" else given)
+    assert list(lazy) == list(lazy.data_vars) == list(expected)
+    assert list(lazy.mean("time").compute(cluster=cluster.location)) == list(expected)
+    if format != "memory":
+        backwards = xr.open_dataset(given)[list(expected)[::-1]]
+        assert list(gridshift.source(backwards)) == list(backwards)
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        "ds.lon.values[0] -= 360",
+        "ds['lon'].values = ds.lon.values - 360",
+        "ds.lon.data = ds.lon.values - 360",
+        "ds.lon[:] = 0",
+        "ds.lon.loc[{'y': 10}] = 0",
+        "ds.lon[0].values[:] = 0",
+        "np.asarray(ds.lon)[:] = 0",
+        "lon = ds.lon; lon -= 360",
+        "ds.t.lon.variable.values = ds.lon.values - 360",
+        "ds.t['lon'].values[:] = 0",
+        "ds.coords['lon'].values[:] = 0",
+        "ds.coords['lon'] = ds.lon - 360",
+        "ds.y.values[0] = 0",
+        "ds.lon.y.attrs['units'] = 'm'",
+        "ds.lon.attrs['units'] = 'radians'",
+        "ds.lon.attrs.update(units='radians')",
+        "ds.lon.attrs = {}",
+        "ds.time.encoding['units'] = 'days since 2000-01-01'",
+        "ds.time.encoding = {}",
+        "ds.t.attrs['units'] = 'degC'",
+        "ds.t.values = 0",
+        "ds['lon'] = ds.t",
+    ],
+)
+def test_an_edit_in_place_is_refused(both, edit):
+    with pytest.raises((gridshift.RequestRefused, ValueError), match=r"in place|read-only|assign"):
+        exec(edit, both.lazy)
+    xr.testing.assert_identical(both.lazy["ds"].lon, DS.lon)
+
+
+@pytest.mark.parametrize(
+    "make", [xr.DataArray.copy, copy.deepcopy, np.negative, lambda x: pickle.loads(pickle.dumps(x))]
+)
+def test_what_is_made_of_a_coordinate_can_be_edited(both, make):
+    made = make(both.lazy["ds"].lon)
+    made[0] = 0
+    made.attrs["units"] = "m"
+    assert made.values[0, 0] == 0
+    xr.testing.assert_identical(both.lazy["ds"].lon, DS.lon)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.lon * ds.y + ds.lon",
+        "xr.where(ds.lon > 180, ds.lon - 360, ds.lon, keep_attrs=True)",
+        "xr.merge([ds.lon.rename('a'), ds.lon.to_dataset(name='b')], compat='equals')",
+        "ds.time.dt.month.groupby('time.year').max()",
+        "xr.DataArray(np.ones(ds.t.shape), ds.coords, ['time', 'y', 'x']).assign_coords(east=ds.lon).sortby('y')",
+    ],
+)
+def test_xarray_computes_with_the_coordinates(both, code):
+    xr.testing.assert_identical(eval(code, both.lazy), eval(code, both.eager))
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.mean('time')",
+        "ds.sum(['time', 'x'])",
+        "ds.count('time')",
+        "ds.std('time')",
+        "ds.any('time')",
+        "ds.max()",
+        "ds.quantile(0.9, 'time')",
+        "ds.quantile([0.1, 0.9], 'time')",
+        "ds.reduce(np.ptp, 'time')",
+        "ds.resample(time='YS').mean()",
+        "ds.resample(time='MS').max()",
+        "ds.resample(time='YS').var(['time', 'y'])",
+        "ds.resample(time='YS').reduce(np.ptp)",
+        "ds.groupby('time.season').quantile([0.1, 0.9])",
+        "ds.groupby('time.year').sum()",
+        "ds.groupby(['time.year', 'time.season']).min()",
+        "ds.groupby('time.month') - ds.groupby('time.month').mean()",
+    ],
+)
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_reduction_keeps_the_variables_that_lack_its_dimensions(both, code):
+    ours, theirs = both.ours(code), eval(code, both.eager)
+    xr.testing.assert_allclose(ours, theirs)
+
+
+@pytest.mark.parametrize("code", ["ds.mean('time')", "ds.resample(time='YS').mean()"])
+def test_a_stored_reduction_has_the_static_variables_in_its_root(both, cluster, tmp_path, code):
+    eval(code, both.lazy).to_zarr(tmp_path / "out", cluster=cluster.location)
+    stored, expected = xr.open_zarr(tmp_path / "out"), eval(code, both.eager)
+    xr.testing.assert_allclose(stored[list(expected)], expected, check_dim_order=False)
+    assert stored.mask.attrs.items() >= DS.mask.attrs.items()
+    assert stored.Basin.dtype.kind == "i"
+
+
+@pytest.mark.parametrize(
+    ("flags", "code"),
+    [
+        ("--chunks time=7", "ds"),
+        ("--isel time=2:9", "ds.isel(time=slice(2, 9))"),
+        ("--reduce mean", "ds.mean('time')"),
+        ("--reduce max --over time,x", "ds.max(['time', 'x'])"),
+        (
+            "--reduce std --by year",
+            "ds.drop_dims('time').merge(ds[['t', 'zonal']].resample(time='YS').std())",
+        ),
+    ],
+)
+def test_the_command_line_keeps_static_variables(both, cluster, tmp_path, flags, code):
+    cluster.run(both.paths["ds"], tmp_path / "out", *flags.split())
+    expected = eval(code, both.eager)
+    xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out")[list(expected)], expected)
