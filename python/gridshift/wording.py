@@ -20,6 +20,7 @@ OPTION_WORDS = {
     "absent_chunks_fill": 'absent_chunks="fill" to gridshift.source',
     "valid_range_apply": 'valid_range="apply" to gridshift.source',
     "valid_range_ignore": 'valid_range="ignore"',
+    "extra_bytes_padding": 'extra_bytes="padding" to gridshift.source',
 }
 """The options of a request, by the keys that messages have for them (crates/failure)."""
 

@@ -24,6 +24,7 @@ pub enum Flag {
     AbsentChunksFill,
     ValidRangeApply,
     ValidRangeIgnore,
+    ExtraBytesPadding,
 }
 
 impl Flag {
@@ -48,6 +49,7 @@ impl Flag {
             Self::AbsentChunksFill => "--absent-chunks fill",
             Self::ValidRangeApply => "--valid-range apply",
             Self::ValidRangeIgnore => "--valid-range ignore",
+            Self::ExtraBytesPadding => "--extra-bytes padding",
         }
     }
 }

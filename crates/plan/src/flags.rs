@@ -11,8 +11,8 @@ use crate::{
     logical::{
         LogicalPlan,
         operator::{
-            Aggregate, FunctionCall, Map, Operator, OperatorId, Rechunk, Scan, Select, Selection,
-            Selector, Write, WriteOutput,
+            Aggregate, ExtraBytes, FunctionCall, Map, Operator, OperatorId, Rechunk, Scan, Select,
+            Selection, Selector, Write, WriteOutput,
         },
     },
     options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
@@ -50,6 +50,8 @@ pub struct RequestFlags {
     pub absent_chunks: AbsentChunks,
     /// What a value outside a variable's valid range means.
     pub valid_range: ValidRange,
+    /// What bytes mean that a file does not account for.
+    pub extra_bytes: ExtraBytes,
     /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
     /// How result chunks are compressed.
@@ -113,6 +115,7 @@ impl RequestFlags {
             variables: self.vars.clone(),
             absent_chunks: self.absent_chunks,
             valid_range: self.valid_range,
+            extra_bytes: self.extra_bytes,
             ..Scan::default()
         };
         match &self.expr {
@@ -149,7 +152,7 @@ impl RequestFlags {
     }
 
     /// The flags that write `plan`, if there are any. Selections are sorted by dimension, and
-    /// `absent_chunks` is left out.
+    /// `absent_chunks` and `extra_bytes` are left out.
     pub(crate) fn spelling(plan: &LogicalPlan) -> Option<Self> {
         let write = plan.write();
         let mut chains = write.outputs.iter().map(|output| {
@@ -373,6 +376,7 @@ impl fmt::Display for RequestFlags {
             each("min-count", changed(self.min_count)),
             each("absent-chunks", changed(self.absent_chunks)),
             each("valid-range", changed(self.valid_range)),
+            each("extra-bytes", changed(self.extra_bytes)),
             each("layout", changed(self.layout)),
             each("codec", changed(self.codec)),
             Vec::from_iter(self.compact.then(|| "--compact".into())),

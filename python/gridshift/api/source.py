@@ -31,6 +31,7 @@ class _SourceOptions(TypedDict, total=False):
     group: str | None
     absent_chunks: Literal["error", "fill"]
     valid_range: Literal["error", "apply", "ignore"]
+    extra_bytes: Literal["error", "padding"]
     storage_options: StorageOptions
     temp_store: Location | None
 
@@ -45,6 +46,7 @@ def source(
     group: str | None = None,
     absent_chunks: Literal["error", "fill"] = "error",
     valid_range: Literal["error", "apply", "ignore"] = "error",
+    extra_bytes: Literal["error", "padding"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
 ) -> Dataset | DataArray:
@@ -67,6 +69,9 @@ def source(
         Whether a value outside its variable's `valid_range`, `valid_min` or `valid_max` fails the
         job, is missing as in netCDF4, or is data as in xarray. A plain rechunk keeps every value,
         and an xarray object gives the values that it shows.
+    extra_bytes
+        Whether bytes that could hold a lost GRIB message or NetCDF record are refused, or are
+        padding.
     storage_options
         `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
         that this call's job starts get the latter: those of a running cluster have their own.
@@ -75,13 +80,16 @@ def source(
     """
     if valid_range not in ("error", "apply", "ignore"):
         raise RequestRefused(f'valid_range is "error", "apply" or "ignore", not {valid_range!r}')
+    if extra_bytes not in ("error", "padding"):
+        raise RequestRefused(f'extra_bytes is "error" or "padding", not {extra_bytes!r}')
     if isinstance(location, xr.Dataset | xr.DataArray):
         if valid_range == "apply":
             raise RequestRefused(
                 "an xarray object gives the values that it shows, whatever its valid range\n"
                 "  Mask them with where(), or pass the path of its files."
             )
-        return from_xarray(location, partial(source, absent_chunks=absent_chunks), temp_store)  # type: ignore[no-any-return]
+        of_files = partial(source, absent_chunks=absent_chunks, extra_bytes=extra_bytes)
+        return from_xarray(location, of_files, temp_store)  # type: ignore[no-any-return]
     if icechunk_stores.is_icechunk(location):
         location = icechunk_stores.address(location)
     files: list[Address] = []
@@ -92,7 +100,8 @@ def source(
 
     location = as_one(location, register)
     address = Address.of(absolute(f"{location}/{group.strip('/')}" if group else location), files)
-    described = engine.call("describe", address, "--no-dates")
+    padding = ["--extra-bytes=padding"] if extra_bytes == "padding" else []
+    described = engine.call("describe", address, "--no-dates", *padding)
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
     for name, reason in described["left_out"].items():
@@ -108,6 +117,7 @@ def source(
         "variables": list(dims),
         "absent_chunks": absent_chunks,
         "valid_range": None if valid_range == "error" else valid_range,
+        "extra_bytes": extra_bytes if padding else None,
     }
     scan = Node("scan", fields, opened=Opened(address, described["variables"]))
     variables = {}

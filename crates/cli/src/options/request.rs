@@ -11,7 +11,7 @@ use clap::Args;
 use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
-    ValidRange,
+    ValidRange, operator::ExtraBytes,
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
@@ -103,6 +103,9 @@ struct FlagArgs {
     /// plain rechunk keeps every value
     #[arg(long, value_name = "error|apply|ignore", default_value_t)]
     valid_range: ValidRange,
+    /// Whether bytes that could hold a lost GRIB message or NetCDF record are refused, or are padding
+    #[arg(long, value_name = "error|padding", default_value_t)]
+    extra_bytes: ExtraBytes,
     /// For a rechunk into periods of unequal length: a Zarr group for each, which every reader
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
@@ -165,6 +168,7 @@ impl From<FlagArgs> for RequestFlags {
             min_count: args.min_count,
             absent_chunks: args.absent_chunks,
             valid_range: args.valid_range,
+            extra_bytes: args.extra_bytes,
             layout: args.layout,
             codec: args.codec,
             compact: args.compact,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
+use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel, keyword_enum};
 use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,9 @@ pub struct Scan {
     /// What a value outside a variable's valid range means.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub valid_range: ValidRange,
+    /// What bytes mean that a file does not account for.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub extra_bytes: ExtraBytes,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).
@@ -96,6 +99,17 @@ pub struct Scan {
     /// The `units` that some of the variables must have, because the plan's numbers rest on them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub units: BTreeMap<String, String>,
+}
+
+keyword_enum! {
+    /// What bytes mean that a GRIB or NetCDF file does not account for, if they could hold a lost
+    /// message or record (journal 1141).
+    #[derive(Default)]
+    ExtraBytes as "way to treat extra bytes" {
+        #[default]
+        Error = "error",
+        Padding = "padding",
+    }
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
