@@ -73,7 +73,10 @@ def test_arithmetic_keeps_integers_missing(cluster, tmp_path, dtype, mask):
     values = np.array([[-9, 1, 2], [-9, -9, 5], [-9, 7, 3]], dtype)
     held = xr.DataArray(values, {"time": xr.date_range("2019", periods=3), "x": [0, 1, 2]})
     held.assign_attrs(mask).to_dataset(name="n").to_netcdf(tmp_path / "in.nc")
-    ours, theirs = gridshift.source(tmp_path / "in.nc").n, held.where(held >= 0)
+    ours, theirs = (
+        gridshift.source(tmp_path / "in.nc", valid_range="apply").n,
+        held.where(held >= 0),
+    )
     for code in ("n + 1", "n.diff('time')", "n.max('time') + 1"):
         expected = eval(code, {"n": theirs})
         np.testing.assert_array_equal(

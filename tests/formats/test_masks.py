@@ -15,7 +15,6 @@ from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
 from support import gridshift
-from support.data.archives import weather
 from support.data.oracle import Request, assert_same, open_zarr
 
 EXAMPLES = int(os.environ.get("GRIDSHIFT_EXAMPLES", 60))
@@ -114,7 +113,7 @@ def test_the_reference_is_an_xarray_that_masks_at_the_stored_precision(tmp_path)
         ("i1", {"valid_range": [10, -56], "_Unsigned": "True"}, 10, 200),
     ],
 )
-def test_values_outside_the_valid_range_are_missing(
+def test_values_outside_an_applied_valid_range_are_missing(
     tmp_path, cluster, dtype, attributes, least, greatest, reduce
 ):
     values = np.random.default_rng(0).integers(-128, 128, (400, 37)).astype(dtype)
@@ -124,7 +123,8 @@ def test_values_outside_the_valid_range_are_missing(
     scaled = viewed.astype("f8") * attributes.get("scale_factor", 1)
     reference = store(tmp_path / "reference", np.where(is_valid, scaled, np.nan), {})
     request = Request(reduce=reduce)
-    cluster.run(store(tmp_path / "in", values, attributes), tmp_path / "out", *request)
+    source = store(tmp_path / "in", values, attributes)
+    cluster.run(source, tmp_path / "out", *request, "--valid-range=apply")
     request.check(reference, tmp_path / "out")
 
 
@@ -158,37 +158,11 @@ def test_the_fill_value_of_v2_bytes_that_are_read_as_signed_masks(tmp_path, clus
         ({"_FillValue": 2.5}, "has a fraction"),
         ({"missing_value": "-99 (land)"}, "is not a number"),
         ({"scale_factor": [1.0, 2.0]}, "is not one number"),
-        ({"valid_range": [5, 0]}, "is empty"),
-        ({"valid_range": [0, 5], "valid_max": 7}, "contradicts"),
     ],
 )
 def test_masks_that_are_refused(tmp_path, cluster, attributes, reason):
     source = store(tmp_path / "in", np.ones((4, 2), "i4"), attributes)
     assert reason in cluster.run(source, tmp_path / "out", "--var=t2m", status=2)["error"]
-
-
-@pytest.mark.parametrize("scale", [0.01, np.float32(0.01)], ids=["double", "single"])
-@pytest.mark.parametrize("name", ["in.zarr", "in.nc"])
-def test_packed_integers_with_a_range_in_floats_are_only_rechunked(tmp_path, cluster, name, scale):
-    """As in NCEP's reanalyses, the range is that of the unpacked values."""
-    data = weather(30)
-    data["t2m"].attrs["valid_range"] = [185.0, 331.0]
-    packing = {
-        "dtype": "i2",
-        "scale_factor": scale,
-        "add_offset": 300 * (scale / scale),
-        "_FillValue": 32766,
-    }
-    save = data.to_zarr if name.endswith("zarr") else data.to_netcdf
-    save(source := tmp_path / name, encoding={"t2m": packing})
-
-    cluster.run(source, tmp_path / "copy", "--isel=time=2:20", "--chunks=lat=2")
-    error = cluster.run(source, tmp_path / "mean", "--reduce=mean", status=2)["error"]
-
-    assert "is given in floats" in error
-    xr.testing.assert_equal(
-        xr.open_zarr(tmp_path / "copy"), xr.open_dataset(source).isel(time=slice(2, 20))
-    )
 
 
 @st.composite

@@ -57,11 +57,12 @@ def test_an_auxiliary_count_from_zero_in_chunks_of_one_step(tmp_path, cluster):
     assert "is missing" in cluster.run(tmp_path / "in", tmp_path / "lost", status=1)["error"]
 
 
-@pytest.mark.xfail(reason="zarr omits a 0, so its absence proves nothing", raises=AssertionError)
-def test_a_lost_scalar_coordinate_is_not_read_as_zero(tmp_path, cluster):
-    weather(3).assign_coords(level=850).to_zarr(tmp_path / "in")
-    (tmp_path / "in/level/c").unlink()
-    assert cluster.run(tmp_path / "in", tmp_path / "out", status=None)["error"]
+def test_a_lost_scalar_reads_as_the_zero_that_zarr_omits(tmp_path, cluster):
+    """As docs/limits.md says. A test below shows that both stores have the same bytes."""
+    weather(3).assign_coords(number=7).to_zarr(tmp_path / "in")
+    (tmp_path / "in/number/c").unlink()
+    cluster.run(tmp_path / "in", tmp_path / "out")
+    assert open_zarr(tmp_path / "out")["number"] == open_zarr(tmp_path / "in")["number"] == 0
 
 
 @pytest.mark.parametrize(
@@ -104,17 +105,11 @@ def test_a_grid_mapping_needs_no_values(tmp_path, cluster):
 
 def without_label(path, labels, lost=None):
     """A store whose longitudes are in chunks of one, of which that at `lost` is gone."""
-    data = weather(3, (3, 4)).assign_coords(lon=labels)
+    data = weather(3, (3, len(labels))).assign_coords(lon=labels)
     data.to_zarr(path, encoding={"lon": {"chunks": 1}})
     if lost is not None:
         (path / f"lon/c/{lost}").unlink()
     return path
-
-
-@pytest.mark.parametrize("labels", [[180, 270, 0, 90], [0, 10, -20, -10]], ids=str)
-def test_an_omitted_label_among_others_that_are_not_in_order(tmp_path, cluster, labels):
-    cluster.run(without_label(tmp_path / "in", labels), tmp_path / "out")
-    assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
 @pytest.mark.parametrize(
@@ -131,27 +126,24 @@ def test_a_lost_label_for_which_zero_would_be_out_of_order(tmp_path, cluster, la
 )
 def test_a_lost_label_for_which_zero_would_be_off_an_even_grid(tmp_path, cluster, labels, lost):
     source = without_label(tmp_path / "in", labels, lost)
-    assert "is missing" in cluster.run(source, tmp_path / "out", status=1)["error"]
+    for absent in ("error", "fill"):
+        failed = cluster.run(source, tmp_path / "out", f"--absent-chunks={absent}", status=1)
+        assert "is missing" in failed["error"]
 
 
-@pytest.mark.parametrize("labels", [[0, 28, 59, 89], [0, 7, 11, 20], [-10, 0, 5, 20]], ids=str)
+@pytest.mark.parametrize(
+    "labels",
+    [[0, 28, 59, 89], [0, 7, 11, 20], [0, 5, 15, 30], [30, 20, 10, 0], [0, 24], [0, 1, 3]],
+    ids=str,
+)
 def test_an_omitted_label_among_months_or_uneven_labels(tmp_path, cluster, labels):
     cluster.run(without_label(tmp_path / "in", labels), tmp_path / "out")
     assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
-@pytest.mark.parametrize(("labels", "units"), [([0, 2, 3, 4], "m"), ([0], "Pa")])
-def test_an_omitted_label_that_is_in_doubt_may_be_filled(tmp_path, cluster, labels, units):
-    data = weather(3).expand_dims(level=labels)
-    data["level"].attrs["units"] = units
-    data.to_zarr(tmp_path / "in", encoding={"level": {"chunks": 1}})
-    error = cluster.run(tmp_path / "in", tmp_path / "out", status=1)["error"]
-    assert "--absent-chunks fill" in error
-    cluster.run(tmp_path / "in", tmp_path / "out", "--absent-chunks=fill")
-    xr.testing.assert_equal(open_zarr(tmp_path / "out"), data)
-
-
-@pytest.mark.parametrize("labels", [[0, 50, 60, 70], [5, 0, 7, 9]], ids=str)
+@pytest.mark.parametrize(
+    "labels", [[0, 50, 60, 70], [5, 0, 7, 9], [0, 2, 3, 4], [180, 270, 0, 90]], ids=str
+)
 def test_any_other_omitted_label_must_be_stored(tmp_path, cluster, labels):
     source = without_label(tmp_path / "in", labels)
     error = cluster.run(source, tmp_path / "out", "--absent-chunks=fill", status=1)["error"]
@@ -161,34 +153,22 @@ def test_any_other_omitted_label_must_be_stored(tmp_path, cluster, labels):
     assert list(open_zarr(tmp_path / "out")["lon"]) == labels
 
 
-def test_a_store_that_has_lost_its_first_label_equals_one_that_starts_at_zero(tmp_path):
-    """No reader can accept the one and refuse the other (journal 775)."""
-    sound = without_label(tmp_path / "sound", [0, 2, 3, 4])
-    assert tree_hashes(sound) == tree_hashes(without_label(tmp_path / "damaged", [1, 2, 3, 4], 0))
+@pytest.mark.parametrize(
+    ("sound", "damaged"), [([0, 2, 3, 4], [1, 2, 3, 4]), ([0, 7, 11, 20], [2, 7, 11, 20])], ids=str
+)
+def test_a_store_that_has_lost_its_first_label_equals_one_that_starts_at_zero(
+    tmp_path, sound, damaged
+):
+    """No reader can accept the one and refuse the other (journal 1122)."""
+    stores = without_label(tmp_path / "sound", sound), without_label(tmp_path / "lost", damaged, 0)
+    assert tree_hashes(stores[0]) == tree_hashes(stores[1])
 
 
-@pytest.mark.xfail(reason="a store that has lost a 1 there is the same", raises=AssertionError)
-def test_an_omitted_label_off_an_even_grid_needs_no_option(tmp_path, cluster):
-    source = without_label(tmp_path / "in", [0, 2, 3, 4])
-    assert not cluster.run(source, tmp_path / "out", status=None)["error"]
-
-
-@pytest.mark.xfail(reason="a store that starts at 0 is the same", raises=AssertionError)
-def test_a_lost_label_is_not_filled_with_the_chunks_of_the_data(tmp_path, cluster):
-    source = without_label(tmp_path / "in", [1, 2, 3, 4], 0)
-    assert cluster.run(source, tmp_path / "out", "--absent-chunks=fill", status=None)["error"]
-
-
-@pytest.mark.xfail(reason="a store that has lost a 40 there is the same", raises=AssertionError)
-def test_an_omitted_label_far_from_the_others(tmp_path, cluster):
-    source = without_label(tmp_path / "in", [0, 50, 60, 70])
-    assert not cluster.run(source, tmp_path / "out", status=None)["error"]
-
-
-@pytest.mark.xfail(reason="a store that has lost other hours is the same", raises=AssertionError)
-def test_an_auxiliary_coordinate_of_zeros_needs_no_option(tmp_path, cluster):
+def test_an_auxiliary_coordinate_of_zeros_fails_as_a_lost_one_does(tmp_path, cluster):
     weather(3).assign_coords(hour=("time", [0, 0, 0])).to_zarr(tmp_path / "in")
-    assert not cluster.run(tmp_path / "in", tmp_path / "out", status=None)["error"]
+    assert (
+        "--absent-chunks fill" in cluster.run(tmp_path / "in", tmp_path / "out", status=1)["error"]
+    )
 
 
 @pytest.mark.parametrize(

@@ -53,6 +53,7 @@ impl Error {
                     error,
                     SourceError::UnknownFormat(_)
                         | SourceError::Unlisted(_)
+                        | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
                 )
@@ -95,6 +96,19 @@ pub enum SourceError {
          Use the bucket's own URL if it has one, or have zarr.consolidate_metadata run on the group."
     )]
     Unlisted(Location),
+
+    /// A Zarr document with an extension that every reader must understand.
+    #[error(
+        "the metadata {object} has the unknown field `{name}`, which may change what the values mean\n  \
+         Copy the data with a program that knows this extension. If it can be ignored, mark it with \
+         \"must_understand\": false."
+    )]
+    UnknownField {
+        /// The document's address.
+        object: Location,
+        /// The field's name.
+        name: String,
+    },
 
     /// A file of a file set that is missing, truncated, corrupt or of another format.
     #[error(
@@ -159,6 +173,17 @@ pub enum SourceError {
     /// A chunk of a result's input that may hold such an integer, which its job took for data.
     #[error("{}", Failure::from(self))]
     MaybeDefaultFill(String),
+
+    /// A value that only its variable's valid range would mask, in a request that does not say whether it should.
+    #[error("{}", Failure::from(self))]
+    OutOfRange {
+        /// The chunk's name.
+        chunk: String,
+        /// The value, as it is shown.
+        value: String,
+        /// The range, as it is shown.
+        range: String,
+    },
 
     /// Stored bytes that do not decode to the chunk that the metadata describes.
     #[error(
@@ -271,6 +296,7 @@ impl From<&SourceError> for Failure {
         match error {
             SourceError::UnknownFormat(location)
             | SourceError::Unlisted(location)
+            | SourceError::UnknownField { object: location, .. }
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
                 plain(CorruptInput).about(file)
@@ -313,6 +339,20 @@ impl From<&SourceError> for Failure {
                     ".",
                 ];
                 Self::new(MissingInput, message).about(chunk)
+            }
+            SourceError::OutOfRange { chunk, value, range } => {
+                let message = message![
+                    format!(
+                        "input chunk {chunk} holds {value}, which is outside the variable's valid \
+                         range, {range}\n  netCDF4 takes such a value for missing, and xarray for \
+                         data. If it is missing, pass "
+                    ),
+                    Flag::ValidRangeApply,
+                    ".\n  If the range is outdated, as after a change of units, pass ",
+                    Flag::ValidRangeIgnore,
+                    ".\n  Either makes another request, which needs a new DEST or --overwrite.",
+                ];
+                Self::new(CorruptInput, message).about(chunk)
             }
             SourceError::MaybeDefaultFill(chunk) => {
                 let message = message![

@@ -32,6 +32,7 @@ mod literal;
 mod lru;
 mod mapped;
 mod netcdf;
+mod range_check;
 mod references;
 mod registry;
 mod sink;
@@ -47,6 +48,7 @@ pub use error::{Error, Result, SourceError};
 pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
 pub use mapped::MappedSource;
+pub use range_check::RangeCheck;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{

@@ -55,7 +55,11 @@ pub async fn open_catalog(
     for (source, variables) in &query.other_sources {
         let other: Location = source.parse()?;
         let other = if location.is_confined() { other.confined() } else { other };
-        let query = CatalogQuery { variables: Some(variables.clone()), ..query.clone() };
+        let query = CatalogQuery {
+            variables: Some(variables.clone()),
+            source: Some(source.clone()),
+            ..query.clone()
+        };
         joined.add(source, Box::pin(open_one(stores, &other, &query)).await?);
     }
     for literal in &query.literals {

@@ -24,7 +24,7 @@ mod time;
 
 pub use error::{InvalidRequest, list};
 pub use geometry::{AxisChunks, GroupKeys, IndexMap, IndexRun, Input, Region, Shard, Tile};
-pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, Variable};
+pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule, Variable};
 pub use select::{Isel, LabelQuery, Sel};
 pub use shared::Shared;
 pub use time::{

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{MappedSource, ResultEncoder, Source, SourceArray, ViewSource};
+use gridshift_formats::{MappedSource, RangeCheck, ResultEncoder, Source, SourceArray, ViewSource};
 use gridshift_grid::Tile;
 use gridshift_local_cache::{ArrayKey, CachePlacement};
 use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle};
@@ -49,8 +49,11 @@ impl Task {
         open: impl Fn(&SourceArray, AbsentChunks) -> gridshift_formats::Result<Arc<dyn Source>>,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let inputs = self.arrays.iter().zip(self.pipeline.inputs());
-        let sources = inputs
-            .map(|(array, input)| Ok(ViewSource::wrap(open(array, input.absent_chunks)?, input)));
+        let sources = inputs.map(|(array, input)| {
+            let source = ViewSource::wrap(open(array, input.absent_chunks)?, input);
+            let selected = || self.pipeline.source_region(&self.sub_shuffle.region());
+            Ok(RangeCheck::wrap(source, array, input, selected))
+        });
         let mut sources = sources.collect::<gridshift_formats::Result<Vec<_>>>()?;
         Ok(match self.pipeline.reader {
             Reader::Stored(_) => sources.remove(0),

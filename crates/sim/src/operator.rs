@@ -45,7 +45,7 @@ async fn declare(
         reductions: precomputing.reductions.clone(),
         space_bytes: precomputing.space_bytes,
     };
-    let (_, fill) = client.declare(vec![declaration]).await?;
+    let (_, fill) = client.declare(vec![declaration], gridshift_plan::ValidRange::Error).await?;
     if precomputing.fills {
         client.submit(fill).await?;
     }

@@ -141,13 +141,16 @@ class Lazy(Shorthands, AlongSeries):
                 f'diff takes one of {self.dims}, an n of 0 or more, and "upper" or "lower"'
             )
 
-        def of(_: str, own: Variable) -> Variable:
+        def of(name: str, own: Variable) -> Variable:
             if self._stored(dim) not in own.form.dims:
                 return own
             differences = own
             for _step in range(n):
                 differences = statistics.difference(differences, self._stored(dim), label)
-            return differences.with_quantity(own)
+            scale = str(self._describe().parts[name][name].attrs.get("units_metadata"))
+            changed = {"units_metadata": "temperature: difference"}
+            is_temperature = n > 0 and scale.startswith("temperature:")
+            return differences.with_quantity(own, changed if is_temperature else None)
 
         return self._changed(of)
 

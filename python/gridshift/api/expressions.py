@@ -49,8 +49,8 @@ _KEEP_TYPES = _names("min max quantile positive multiply absolute maximum minimu
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill"
 )
-_QUANTILE = re.compile(r": (quantile \(comment|median)")
-_RANK_OF_SUMS = re.compile(r": (sum|mean|median).*: (quantile \(comment|median|maximum|minimum)")
+_QUANTILE = re.compile(r": (quantile\b|median)")
+_RANK_OF_SUMS = re.compile(r": (sum|mean|median).*: (quantile\b|median|maximum|minimum)")
 
 
 def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = None) -> Variable:

@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use gridshift_cluster::{Client, Declaration, JobId, Precomputed, estimate};
 use gridshift_grid::Period;
+use gridshift_plan::ValidRange;
 use gridshift_reduce::Reduction;
 use gridshift_storage::{DeclarationId, Location, OsStores};
 use serde::Serialize;
@@ -47,6 +48,9 @@ pub struct PrecomputeCommand {
     /// Also start a job that computes the missing periods while no other job reads the store
     #[arg(long, requires = "source", conflicts_with_all = ["drop", "list"])]
     fill: bool,
+    /// As for `run`. The statistics that --fill computes serve the requests that have the same
+    #[arg(long, value_name = "error|apply|ignore", default_value_t, requires = "fill")]
+    valid_range: ValidRange,
     /// Drop the declarations of SOURCE, and delete their statistics
     #[arg(long, requires = "source", conflicts_with = "list")]
     drop: bool,
@@ -85,7 +89,8 @@ impl PrecomputeCommand {
             Some(source) if !self.drop && !self.list => {
                 let declarations =
                     metadata_limit::within(source, output, self.declarations(source));
-                let (precomputed, fill) = client.declare(declarations.await?).await?;
+                let (precomputed, fill) =
+                    client.declare(declarations.await?, self.valid_range).await?;
                 (precomputed, if self.fill { Some(client.submit(fill).await?.job) } else { None })
             }
             _ => {
@@ -127,7 +132,8 @@ impl PrecomputeCommand {
                 },
                 space_bytes: 0,
             };
-            let request = Client::fill_request(std::slice::from_ref(&declaration))?;
+            let request =
+                Client::fill_request(std::slice::from_ref(&declaration), self.valid_range)?;
             let decoded_bytes = estimate(&OsStores, source, &request, None).await?.bytes_read;
             let default_bytes =
                 (decoded_bytes / DEFAULT_SPACE_DIVISOR).max(MIN_DEFAULT_SPACE_BYTES);

@@ -1,7 +1,7 @@
 //! The client's side of precomputed statistics.
 
 use gridshift_formats::{CatalogQuery, open_catalog};
-use gridshift_plan::{LogicalPlan, RequestFlags};
+use gridshift_plan::{LogicalPlan, RequestFlags, ValidRange};
 use gridshift_reduce::Reduction;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_scheduler::JobPlan;
@@ -25,12 +25,13 @@ pub struct StatisticsUse {
 
 impl Client {
     /// Records the `declarations`, which are of one archive and one period. Returns all of that archive's,
-    /// and a job that would precompute whatever the new ones lack.
+    /// and a job that would precompute whatever the new ones lack, for requests with this `valid_range`.
     pub async fn declare(
         &self,
         declarations: Vec<Declaration>,
+        valid_range: ValidRange,
     ) -> Result<(Vec<Precomputed>, Submission), Error> {
-        let request = Self::fill_request(&declarations)?;
+        let request = Self::fill_request(&declarations, valid_range)?;
         let (source, precomputed) =
             self.call_precompute(PrecomputeRequest::Declare(declarations)).await?;
         let fill = Submission {
@@ -48,11 +49,15 @@ impl Client {
     }
 
     /// The cheapest request that reads every period of the `declarations`.
-    pub fn fill_request(declarations: &[Declaration]) -> Result<LogicalPlan, Error> {
+    pub fn fill_request(
+        declarations: &[Declaration],
+        valid_range: ValidRange,
+    ) -> Result<LogicalPlan, Error> {
         let flags = RequestFlags {
             vars: declarations.iter().map(|declaration| declaration.variable.clone()).collect(),
             by: declarations.first().map(|declaration| declaration.period.into()),
             reduce: vec![Reduction::of("count")],
+            valid_range,
             ..RequestFlags::default()
         };
         Ok(flags.to_plan().map_err(gridshift_formats::Error::from)?)

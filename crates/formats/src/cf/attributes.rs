@@ -30,6 +30,10 @@ pub(crate) const CFTIME_FILL: &str = "cftime_fill_value";
 /// place of that dimension, such as the level of a GRIB variable beside others with several levels.
 pub const OWN_LABEL: &str = "label_of_";
 
+/// Says whether a temperature is on its scale or is a difference, or how dates treat leap seconds
+/// (CF conventions, section 3.1.2). It is allowed only beside such units.
+const UNITS_METADATA: &str = "units_metadata";
+
 /// Attributes that name other arrays.
 const REFERENCES: [&str; 5] =
     ["ancillary_variables", "bounds", "climatology", "coordinates", "grid_mapping"];
@@ -87,6 +91,9 @@ pub(crate) fn of_reduction(
             describe_count(&mut attributes, description("number of valid values"));
         }
     }
+    if ["std", "var", "cov", "slope"].contains(&reduction.name()) {
+        describe_difference(&mut attributes);
+    }
     if written.is_some_and(|(result, _)| result.has_scalar_quantile) {
         add_coordinates(&mut attributes, [QUANTILE]);
     }
@@ -104,7 +111,7 @@ pub(crate) fn of_map(
     quantity: Option<&Attributes>,
     given: &Attributes,
 ) -> Attributes {
-    const OF_QUANTITY: [&str; 3] = ["long_name", "standard_name", "units"];
+    const OF_QUANTITY: [&str; 4] = ["long_name", "standard_name", "units", UNITS_METADATA];
     let mut attributes = derived(operands[0]);
     attributes.retain(|key, value| {
         key != "ancillary_variables"
@@ -115,6 +122,10 @@ pub(crate) fn of_map(
     let of_quantity = |key: &str| Some((key.into(), quantity?.get(key)?.clone()));
     attributes.extend(OF_QUANTITY.into_iter().filter_map(of_quantity));
     attributes.extend(derived(given));
+    let methods = attributes.get("cell_methods").and_then(Value::as_str).unwrap_or_default();
+    if [": variance", ": standard_deviation"].iter().any(|spread| methods.contains(spread)) {
+        describe_difference(&mut attributes);
+    }
     attributes
 }
 
@@ -267,9 +278,18 @@ fn square_units(attributes: &mut Attributes) {
     }
 }
 
+/// Marks a temperature as a difference, which converts to other units without an offset.
+fn describe_difference(attributes: &mut Attributes) {
+    if let Some(Value::String(text)) = attributes.get_mut(UNITS_METADATA)
+        && text.starts_with("temperature:")
+    {
+        *text = "temperature: difference".into();
+    }
+}
+
 /// Takes out what describes the input's quantity, for a result that is another quantity.
 fn describe_other_quantity(attributes: &mut Attributes, long_name: String) {
-    let of_input = ["standard_name", "units", "calendar", CFTIME_FILL];
+    let of_input = ["standard_name", "units", UNITS_METADATA, "calendar", CFTIME_FILL];
     attributes.retain(|key, _| !of_input.contains(&key.as_str()));
     attributes.insert("long_name".into(), long_name.into());
 }
@@ -283,7 +303,7 @@ fn describe_labels(
 ) {
     if let Some(coordinate) = coordinate {
         let entry = |key: &str| Some((key.into(), coordinate.get(key)?.clone()));
-        attributes.extend(["units", "calendar"].into_iter().filter_map(entry));
+        attributes.extend(["units", UNITS_METADATA, "calendar"].into_iter().filter_map(entry));
         keep_duration_type(attributes, coordinate);
     }
     let fill_key = match reduction.labels() {
@@ -299,6 +319,7 @@ fn describe_count(attributes: &mut Attributes, long_name: String) {
     attributes.insert("standard_name".into(), "number_of_observations".into());
     attributes.insert("long_name".into(), long_name.into());
     attributes.insert("units".into(), "1".into());
+    attributes.remove(UNITS_METADATA);
     attributes.remove("calendar");
     attributes.remove(CFTIME_FILL);
     attributes.remove("cell_methods");

@@ -128,6 +128,11 @@ pub(crate) fn decode_value(encoding: &Encoding, bits: u64) -> StoredNumber {
     {
         return StoredNumber::Float(f64::NAN);
     }
+    scaled(encoding, stored)
+}
+
+/// The value that the number `stored` stands for, if it is not masked.
+pub(crate) fn scaled(encoding: &Encoding, stored: StoredNumber) -> StoredNumber {
     match (encoding.scale, encoding.offset) {
         (None, None) => stored,
         (scale, offset) if encoding.decoded == Dtype::F32 => {

@@ -1,15 +1,15 @@
-//! Which stored numbers are not data: `_FillValue`, `missing_value` and the valid range.
+//! Which stored numbers are not data: `_FillValue` and `missing_value`.
 //!
 //! This follows the [CF
 //! conventions](https://cfconventions.org/cf-conventions/cf-conventions.html#missing-data), also
 //! where xarray does not, and refuses attributes whose meaning is unclear (journal 071).
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use gridshift_grid::{Dtype, Encoding};
+use gridshift_grid::Dtype;
 use serde_json::Value;
 
 use super::scalar::{StoredNumber, numbers, values};
-use crate::{Attributes, CatalogQuery, json};
+use crate::{Attributes, json};
 
 pub(super) const FILL_VALUE: &str = "_FillValue";
 pub(super) const MISSING_VALUE: &str = "missing_value";
@@ -150,85 +150,5 @@ fn to_json(number: StoredNumber) -> Value {
             serde_json::Number::from_i128(value).map_or(number.float().into(), Value::Number)
         }
         StoredNumber::Float(value) => json::mask(value),
-    }
-}
-
-/// Adds `valid_range`, `valid_min` and `valid_max` to the `encoding` of a data variable. They bound
-/// the stored numbers, before any scaling. An unclear range is left out, so the caller must also
-/// call [`check_range_is_clear`].
-pub(crate) fn add_valid_range(
-    encoding: &mut Encoding,
-    attributes: &Attributes,
-) -> Result<(), String> {
-    if has_unclear_range(encoding, attributes) {
-        return Ok(());
-    }
-    let one = |key| match numbers(attributes, key)?[..] {
-        [] => Ok(None),
-        [bound] => Ok(Some(bound)),
-        _ => Err(format!("its {key} is not one number")),
-    };
-    let (mut least, mut greatest) = (one("valid_min")?, one("valid_max")?);
-    match numbers(attributes, "valid_range")?[..] {
-        [] => {}
-        [low, high]
-            if least.is_none_or(|min| min.equals(low))
-                && greatest.is_none_or(|max| max.equals(high)) =>
-        {
-            (least, greatest) = (Some(low), Some(high));
-        }
-        [_, _] => return Err("its valid_range contradicts its valid_min or valid_max".into()),
-        _ => return Err("its valid_range is not two numbers".into()),
-    }
-    let stored = |bound: Option<_>| bound.map(|bound| stored_bound(encoding, bound)).transpose();
-    let (least, greatest) = (stored(least)?.flatten(), stored(greatest)?.flatten());
-    if least.zip(greatest).is_some_and(|(least, greatest)| least > greatest) {
-        return Err("its valid range is empty".into());
-    }
-    (encoding.valid_min, encoding.valid_max) = (least, greatest);
-    // As with any other mask, a cell may now be empty, and plain integers have no value for that.
-    if least.or(greatest).is_some() && encoding.missing.is_empty() {
-        encoding.extreme_type = Dtype::F64;
-    }
-    Ok(())
-}
-
-/// Whether packed integers have a valid range in floats, as NCEP's reanalyses do. Readers take such
-/// a range for packed numbers, for unpacked ones, or for nothing.
-fn has_unclear_range(encoding: &Encoding, attributes: &Attributes) -> bool {
-    let is_float = |bound| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
-    let keys = ["valid_range", "valid_min", "valid_max"].into_iter();
-    !encoding.dtype.is_float()
-        && encoding.scale.or(encoding.offset).is_some()
-        && keys.flat_map(|key| numbers(attributes, key).unwrap_or_default()).any(is_float)
-}
-
-/// Refuses a variable whose valid range is unclear, unless `query` only copies its elements.
-pub(crate) fn check_range_is_clear(
-    encoding: &Encoding,
-    attributes: &Attributes,
-    query: &CatalogQuery,
-) -> Result<(), &'static str> {
-    if query.needs_masks && has_unclear_range(encoding, attributes) {
-        return Err("it holds packed integers, but its valid range is given in floats, so it can \
-                    only be rechunked");
-    }
-    Ok(())
-}
-
-/// One end of a valid range, as a stored number. `None` if it is infinite, NaN or the type's own end.
-fn stored_bound(encoding: &Encoding, bound: StoredNumber) -> Result<Option<f64>, String> {
-    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
-    if viewed.is_float() || !bound.float().is_finite() {
-        let rounded = if viewed.is_float() { bound.cast(viewed) } else { bound };
-        return Ok(Some(rounded.float()).filter(|bound| bound.is_finite()));
-    }
-    let element = bound.equals_in(encoding.dtype).first().copied();
-    let bound = element.map_or(bound, |bits| StoredNumber::of(viewed, bits)).float();
-    let end = if viewed == Dtype::U64 { 2_f64.powi(64) } else { 2_f64.powi(63) };
-    match bound.abs() {
-        size if size < 2_f64.powi(53) || !viewed.is_wide_integer() => Ok(Some(bound)),
-        size if size >= end => Ok(None),
-        _ => Err("its valid range ends above 2^53".into()),
     }
 }

@@ -7,3 +7,4 @@ pub(crate) mod labels;
 pub(crate) mod mask;
 pub(crate) mod scalar;
 pub(crate) mod units;
+pub(crate) mod valid_range;

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{file::Values, header::default_fill};
 use crate::{
     Attributes,
-    cf::{decode, mask, scalar::StoredNumber},
+    cf::{decode, scalar::StoredNumber, valid_range},
     json,
 };
 
@@ -76,7 +76,7 @@ pub(super) fn encoding(
         attributes.insert("_FillValue".into(), default.into());
     }
     let mut encoding = decode::encoding(dtype, fill, false, attributes)?;
-    mask::add_valid_range(&mut encoding, attributes)?;
+    valid_range::add(&mut encoding, attributes);
     if [encoding.scale, encoding.offset].iter().flatten().any(|number| !number.is_finite()) {
         return Err("its scale_factor or add_offset is not finite".into());
     }

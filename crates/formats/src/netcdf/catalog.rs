@@ -4,19 +4,20 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use async_trait::async_trait;
 use gridshift_grid::Region;
+use gridshift_plan::ValidRange;
 use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
 use xxhash_rust::xxh3::xxh3_128;
 use zarrs::array::ArraySubset;
 
 use super::{
     NetCdfArray,
-    file::{FileCoordinate, NetCdfFile, Unreadable},
+    file::{FileCoordinate, FileVariable, NetCdfFile, Unreadable},
     index::NetCdfIndexer,
     join::{Joined, Part, conflict},
 };
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Error, Result, SourceArray, SourceError, SourceSchema,
-    cf::{labels, mask},
+    cf::{labels, valid_range},
     files::{FileList, FileSource, index_files},
 };
 
@@ -97,12 +98,12 @@ impl NetCdfCatalog {
         holders: &[&NetCdfFile],
         query: &CatalogQuery,
     ) -> Result<()> {
-        let mut parts = Vec::new();
+        let (mut parts, mut way) = (Vec::new(), ValidRange::Ignore);
         for &file in holders {
             match &file.variables[name] {
                 Ok(variable) => {
-                    mask::check_range_is_clear(&variable.encoding, &variable.attributes, query)
-                        .map_err(|problem| file.unsupported(name, problem))?;
+                    let FileVariable { encoding, attributes, .. } = &**variable;
+                    way = valid_range::requested(query, name, encoding, attributes)?;
                     parts.push(Part { file, variable, skipped: 0 });
                 }
                 Err(Unreadable::Unsupported(problem)) => {
@@ -112,8 +113,9 @@ impl NetCdfCatalog {
             }
         }
         let mut joined = Joined::new(name, parts)?;
-        let (coordinates, (variable, attributes, array)) =
+        let (coordinates, (mut variable, mut attributes, mut array)) =
             (joined.coordinates()?, joined.describe()?);
+        array.resolve_valid_range(&mut variable.encoding, &mut attributes, way);
         if query.includes(name) {
             with_retries(|| joined.check_repeats(objects)).await?;
         }

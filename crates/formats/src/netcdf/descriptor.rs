@@ -24,7 +24,7 @@ use crate::{
 pub struct NetCdfArray {
     pub(crate) source: FileSource,
     pub(super) variable: String,
-    pub(super) array: ReferencedArray,
+    pub(crate) array: ReferencedArray,
     pub(super) warnings: Vec<String>,
 }
 

@@ -55,7 +55,7 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    const FORMAT: &str = "NetCDF 7";
+    const FORMAT: &str = "NetCDF 8";
     type File = NetCdfFile;
 
     /// Starts again if the file changes meanwhile.

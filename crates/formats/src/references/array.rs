@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use gridshift_grid::{AxisChunks, Dtype, Encoding, Region, Shared, index::product};
+use gridshift_plan::ValidRange;
 use gridshift_storage::Version;
 use serde::{Deserialize, Serialize};
 
 use super::StoredArray;
+use crate::{Attributes, cf::valid_range};
 
 /// A set of files is refused if one input chunk would be made of more stored chunks than this.
 const MAX_CHUNKS_PER_INPUT: u64 = 1 << 16;
@@ -122,6 +124,28 @@ impl ReferencedArray {
             let kept: Vec<_> = kept.iter().map(|&(_, segment)| segment.clone()).collect();
             self.segments = kept.into();
         }
+    }
+
+    /// Treats the valid range of each file, and of the variable with this `encoding` and these
+    /// `attributes`, in the `way` that the request asks for.
+    pub fn resolve_valid_range(
+        &mut self,
+        encoding: &mut Encoding,
+        attributes: &mut Attributes,
+        way: ValidRange,
+    ) {
+        valid_range::resolve(encoding, way);
+        if self.segments[0].packing.is_some() {
+            let mut segments = self.segments.to_vec();
+            let packings = segments.iter_mut().filter_map(|segment| segment.packing.as_deref_mut());
+            valid_range::resolve_in_each_file((encoding, attributes), packings.collect(), way);
+            self.segments = segments.into();
+        }
+    }
+
+    /// The masks and packing by which the reader unpacks the input chunk `region`, if it does.
+    pub fn packing_of(&self, region: &Region) -> Option<&Encoding> {
+        self.segments[self.locate(region).0].packing.as_deref()
     }
 
     /// The number of the segment that holds the input chunk `region`, and that region in the

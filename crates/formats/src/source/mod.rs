@@ -38,7 +38,7 @@ pub use self::{
 pub(crate) use self::{
     chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes, shared_versions},
     joined_catalog::JoinedCatalog,
-    resolver::ChunkResolver,
+    resolver::{ChunkResolver, wanted_bytes},
 };
 use crate::Result;
 

@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_plan::{
     AbsentChunks, Literal, LogicalPlan,
-    operator::{CoordinateLabels, Operator},
+    operator::{CoordinateLabels, Operator, Scan},
 };
 use gridshift_storage::ReadAccess;
 
@@ -22,8 +22,10 @@ pub struct CatalogQuery {
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
     /// groups by time without naming one.
     pub needs_all_dates: bool,
-    /// Whether the request computes with values, and so must know which are missing.
-    pub needs_masks: bool,
+    /// The scans whose values the request computes with. The others' are only copied.
+    pub computed_scans: Vec<Scan>,
+    /// Which of the `other_sources` is asked. `None` for the job's own source.
+    pub source: Option<String>,
     /// Whether the request reads absent chunks as the fill value.
     pub fills_absent_chunks: bool,
     /// The other sources that are needed, each with its variables.
@@ -65,6 +67,14 @@ impl CatalogQuery {
         self.variables.as_ref().is_some_and(|names| names.contains(name))
     }
 
+    /// The scans of the variable `name` whose values are computed with.
+    pub fn scans_to_compute(&self, name: &str) -> impl Iterator<Item = &Scan> {
+        self.computed_scans.iter().filter(move |scan| {
+            let is_named = scan.variables.iter().any(|variable| variable == name);
+            scan.source == self.source && (is_named || scan.variables.is_empty())
+        })
+    }
+
     /// Whether it is an error if the labels of `dim` are dates that cannot be decoded.
     pub fn needs_dates(&self, dim: &str) -> bool {
         self.needs_all_dates || self.date_dims.contains(dim)
@@ -85,10 +95,6 @@ impl From<&LogicalPlan> for CatalogQuery {
             Operator::Labels(labels) => Some(labels.clone()),
             _ => None,
         });
-        let only_copies = |operator: &Operator| {
-            use Operator::{Rechunk, Scan, Select, Take, Write};
-            matches!(operator, Scan(_) | Select(_) | Take(_) | Rechunk(_) | Write(_))
-        };
         let fills = |operator: &Operator| matches!(operator, Operator::Scan(scan) if scan.absent_chunks == AbsentChunks::Fill);
         // Dates that cannot be decoded must not pass for no labels, which match those of any operand.
         let mut date_dims = plan.labelled_dims().filter(|_| plan.other_sources().is_empty());
@@ -100,7 +106,8 @@ impl From<&LogicalPlan> for CatalogQuery {
         }
         let (needs_all_dates, date_dims) = (date_dims.is_none(), date_dims.map(owned));
         Self {
-            needs_masks: !plan.operators().iter().all(only_copies),
+            computed_scans: computed_scans(plan),
+            source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
@@ -114,4 +121,18 @@ impl From<&LogicalPlan> for CatalogQuery {
             settle_time: Duration::ZERO,
         }
     }
+}
+
+/// The scans of `plan` whose values reach an operator that does more than copy them.
+fn computed_scans(plan: &LogicalPlan) -> Vec<Scan> {
+    use Operator::{Rechunk, Scan, Select, Take, Write};
+    let (mut is_computed, mut scans) = (vec![false; plan.operators().len()], Vec::new());
+    for (id, operator) in plan.operators().iter().enumerate().rev() {
+        match operator {
+            Scan(scan) if is_computed[id] => scans.push(scan.clone()),
+            Select(_) | Take(_) | Rechunk(_) | Write(_) if !is_computed[id] => {}
+            _ => operator.inputs().into_iter().for_each(|input| is_computed[input] = true),
+        }
+    }
+    scans
 }

@@ -146,7 +146,7 @@ impl<R: ChunkResolver> ChunkReader for R {
 }
 
 /// The decoded bytes of `input`, from its first element in `wanted` to its last.
-fn wanted_bytes(input: &Input, wanted: &Region, element_bytes: usize) -> Range<usize> {
+pub(crate) fn wanted_bytes(input: &Input, wanted: &Region, element_bytes: usize) -> Range<usize> {
     let Some(shared) = input.region.intersect(wanted) else { return 0..0 };
     let (mut first, mut last) = (0, 0);
     for (chunk, shared) in input.region.0.iter().zip(&shared.0) {

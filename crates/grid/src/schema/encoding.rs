@@ -67,6 +67,8 @@ pub struct Encoding {
     pub valid_min: Option<f64>,
     /// CF `valid_max`: a stored number above this is missing.
     pub valid_max: Option<f64>,
+    /// What readers do about a valid range that `valid_min` and `valid_max` do not stand for.
+    pub range_rule: Option<RangeRule>,
     /// CF `scale_factor`.
     pub scale: Option<f64>,
     /// CF `add_offset`.
@@ -86,6 +88,17 @@ pub struct Encoding {
     pub date_range: Option<[f64; 2]>,
 }
 
+/// What readers do about a variable's valid range, before its elements are decoded (journal 1120).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RangeRule {
+    /// A stored number below the first bound or above the second fails the job, unless it is masked.
+    Checked([Option<f64>; 2]),
+    /// Readers unpack each file, and a value outside that file's range fails the job.
+    CheckedInEachFile,
+    /// Readers unpack each file, and a value outside that file's range becomes NaN.
+    AppliedInEachFile,
+}
+
 impl Encoding {
     /// An encoding with no mask and no packing. The fill value is NaN, or 0 for integers.
     pub fn plain(dtype: Dtype) -> Self {
@@ -102,6 +115,7 @@ impl Encoding {
             missing: Vec::new(),
             valid_min: None,
             valid_max: None,
+            range_rule: None,
             scale: None,
             offset: None,
             decoded: dtype,

@@ -8,7 +8,7 @@ mod numeric_labels;
 pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
     dataset::{Dataset, Labels, Variable},
-    encoding::{Dtype, Encoding},
+    encoding::{Dtype, Encoding, RangeRule},
     integers::Integers,
     numeric_labels::NumericLabels,
 };

@@ -27,7 +27,7 @@ const MAX_LISTED_NUMBERS: usize = 10_001;
 /// use gridshift_reduce::Reduction;
 ///
 /// let p90: Reduction = "quantile:0.9:method=hazen".parse()?;
-/// assert_eq!(p90.cell_method(), "quantile (comment: hazen method)");
+/// assert_eq!(p90.cell_method(), "point (comment: quantile, hazen method)");
 /// assert_eq!(p90.with("method", "linear")?.to_string(), "quantile:0.9");
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```

@@ -26,7 +26,7 @@ pub struct ReductionSpec {
     /// The type and the units of the reduction's result.
     pub result: ResultType,
     /// The reduction's entry in the result's `cell_methods` (CF conventions, appendix E). `{NAME}`
-    /// stands for the value of a parameter.
+    /// stands for the value of a parameter. What CF has no method for is a `point` with a comment.
     pub cell_method: &'static str,
     #[serde(skip)]
     pub(crate) algorithm: Algorithm,
@@ -170,6 +170,9 @@ mod tests {
                 assert!(texts.all(|text| parameter.parse(text).is_some()), "{name}");
             }
             assert!(!Reduction::example(spec).cell_method().contains('{'), "{name}");
+            let of_cf = "point sum maximum median minimum mean standard_deviation variance";
+            let method = spec.cell_method.split(" (comment: ").next();
+            assert!(of_cf.split(' ').any(|known| Some(known) == method), "{name}");
         }
     }
 }

@@ -30,7 +30,7 @@ use super::{
 use crate::{
     Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceArray,
     SourceError, SourceSchema,
-    cf::{decode, labels, mask},
+    cf::{decode, labels, valid_range},
 };
 
 /// How many coordinates the planner reads at once. Each is held in memory whole.
@@ -107,7 +107,7 @@ impl ZarrCatalog {
         for (name, array) in listing.arrays {
             let member = array.and_then(|array| {
                 let is_coordinate = referenced.contains(&name) || array.dims == [name.as_str()];
-                GroupMember::new(&location, &store, array, is_coordinate, query)
+                GroupMember::new(&location, &store, (&name, array), is_coordinate, query)
             });
             match member {
                 Err(fault) if !query.includes(&name) => {
@@ -215,13 +215,9 @@ async fn read_labels(
     let all = Region(array.subset_all().to_ranges());
     let (digests, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, dim)).await?;
-    let lost = |fills| absent_labels::lost_chunk(array, coordinate, &bytes, &absent, fills);
-    if let Some(chunk) = lost(query.fills_absent_chunks) {
+    if let Some(chunk) = absent_labels::lost_chunk(array, coordinate, &bytes, &absent) {
         let chunk = objects.address(array.chunk_key(chunk).as_str());
-        return Err(match lost(true) {
-            Some(_) => SourceError::AbsentLabels(chunk).into(),
-            None => SourceError::Absent(chunk.to_string()).into(),
-        });
+        return Err(SourceError::AbsentLabels(chunk).into());
     }
     stored.fingerprint.labels = digests;
     labels::decode(coordinate, stored.values(bytes), &address, query)
@@ -248,7 +244,7 @@ async fn is_one_label_omitted(
     let all = Region(array.subset_all().to_ranges());
     let (_, bytes, absent) =
         with_retries(|| CoordinateDigests::read(array, &all, objects, name)).await?;
-    Ok(absent_labels::lost_chunk(array, coordinate, &bytes, &absent, false).is_none())
+    Ok(absent_labels::lost_chunk(array, coordinate, &bytes, &absent).is_none())
 }
 
 #[async_trait]
@@ -323,7 +319,7 @@ impl GroupMember {
     fn new(
         location: &Location,
         store: &Arc<dyn ObjectStore>,
-        description: ArrayDescription,
+        (name, description): (&str, ArrayDescription),
         is_coordinate: bool,
         query: &CatalogQuery,
     ) -> Result<Self> {
@@ -361,9 +357,9 @@ impl GroupMember {
             return Ok(Self::Unsupported(format!("its type is {}", array.data_type())));
         };
         // Not for coordinates, in which the conventions allow no missing values.
-        mask::add_valid_range(&mut encoding, &attributes).map_err(unsupported)?;
-        mask::check_range_is_clear(&encoding, &attributes, query)
-            .map_err(|problem| unsupported(problem.into()))?;
+        let way = valid_range::requested(query, name, &encoding, &attributes)?;
+        valid_range::add(&mut encoding, &attributes);
+        valid_range::resolve(&mut encoding, way);
         let chunks = ChunkLayout::of(&array).map_err(unsupported)?.chunks;
         let mut descriptor = ZarrArray::new(location, folder, array.metadata());
         descriptor.fingerprint.variable = Some(fingerprint);

@@ -23,6 +23,23 @@ const CONCURRENT_METADATA_READS: usize = 32;
 /// A larger metadata document is reported as malformed without being read.
 const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
 
+/// The fields of a group's document in version 3. zarr-python may write `consolidated_metadata` as null.
+const GROUP_FIELDS: [&str; 4] = ["zarr_format", "node_type", "attributes", "consolidated_metadata"];
+/// The fields of an array's document in version 3.
+const ARRAY_FIELDS: [&str; 11] = [
+    "zarr_format",
+    "node_type",
+    "attributes",
+    "shape",
+    "data_type",
+    "chunk_grid",
+    "chunk_key_encoding",
+    "fill_value",
+    "codecs",
+    "storage_transformers",
+    "dimension_names",
+];
+
 /// A source's group attributes and arrays. A faulty array's error is kept, in case it is needed.
 pub(crate) struct GroupListing {
     pub attributes: Attributes,
@@ -118,6 +135,7 @@ impl DocumentReader<'_> {
                     let object = self.location.join("zarr.json");
                     return Err(SourceError::malformed(&object, "it has no valid node_type"));
                 }
+                self.check_fields("zarr.json", &group, &GROUP_FIELDS)?;
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
                 let attributes = attributes.map(|value| self.typed("zarr.json", value));
                 let copies = object_at(group, "/consolidated_metadata/metadata");
@@ -216,6 +234,9 @@ impl DocumentReader<'_> {
         if document.get("node_type") == Some(&json!("group")) {
             return Ok(None);
         }
+        if format == ZarrFormat::V3 {
+            self.check_fields(&key, &document, &ARRAY_FIELDS)?;
+        }
         chunk_grid::check_rectilinear_size(&document)
             .map_err(|problem| SourceError::unsupported(self.location.join(folder), problem))?;
         codecs::normalize(&mut document);
@@ -248,6 +269,18 @@ impl DocumentReader<'_> {
         let dims = names.into_iter().enumerate().map(name_axis).collect();
         let folder = folder.to_owned();
         Ok(Some(ArrayDescription { folder, object, metadata, dims, attributes, documents }))
+    }
+
+    /// Refuses a `document` with other fields than the `known` ones, unless they say that they can be
+    /// ignored. As an [extension](https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#extension-definition-must-understand)
+    /// they may change what the values mean.
+    fn check_fields(&self, key: &str, document: &Attributes, known: &[&str]) -> Result<()> {
+        let is_mandatory = |(name, field): &(&String, &Value)| {
+            !known.contains(&name.as_str()) && field["must_understand"] != false
+        };
+        let Some((name, _)) = document.iter().find(is_mandatory) else { return Ok(()) };
+        Err(SourceError::UnknownField { object: self.location.join(key), name: name.clone() }
+            .into())
     }
 
     async fn json(&self, key: &str) -> Result<Option<Attributes>> {

@@ -26,7 +26,7 @@ pub(crate) static QUANTILE: ReductionSpec = ReductionSpec {
     inputs: 1,
     uses_position: false,
     result: ResultType::Float,
-    cell_method: "quantile (comment: {method} method)",
+    cell_method: "point (comment: quantile, {method} method)",
     algorithm: Algorithm::OrderStatistics(|reduction| {
         (reduction.quantile_levels().unwrap_or_default(), Estimator::Method(reduction.get("method")))
     }),

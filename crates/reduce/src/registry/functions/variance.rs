@@ -42,7 +42,7 @@ pub(crate) static COV: ReductionSpec = ReductionSpec {
     name: "cov",
     help: "The covariance of two variables, over the elements in which both are valid.",
     inputs: 2,
-    cell_method: "covariance",
+    cell_method: "point (comment: covariance)",
     ..VAR
 };
 
@@ -51,7 +51,7 @@ pub(crate) static CORR: ReductionSpec = ReductionSpec {
     help: "Pearson's correlation of two variables, over the elements in which both are valid.",
     parameters: &[],
     result: ResultType::Dimensionless,
-    cell_method: "correlation",
+    cell_method: "point (comment: correlation)",
     algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Correlation))),
     ..COV
 };

@@ -1,0 +1,165 @@
+//! `valid_range`, `valid_min` and `valid_max` of a data variable (journal 1120).
+//!
+//! By the [CF conventions](https://cfconventions.org/cf-conventions/cf-conventions.html#missing-data)
+//! a value outside them is missing. But xarray ignores them, and keeps them on values that it has
+//! converted or unpacked. So a catalog first [reads](add) the range, and then [resolves](resolve) it
+//! as the request asks.
+
+use gridshift_failure::{Flag, message};
+use gridshift_grid::{Dtype, Encoding, InvalidRequest, RangeRule};
+use gridshift_plan::ValidRange;
+
+use super::scalar::{StoredNumber, numbers};
+use crate::{Attributes, CatalogQuery};
+
+/// The least and the greatest valid number. `None` is an open end.
+pub(crate) type Bounds = [Option<f64>; 2];
+
+/// Makes `encoding` mask by the valid range in `attributes`. An unclear range is left out, and
+/// [`requested`] refuses it if it matters.
+pub(crate) fn add(encoding: &mut Encoding, attributes: &Attributes) {
+    [encoding.valid_min, encoding.valid_max] =
+        stored_bounds(encoding, attributes).unwrap_or_default();
+}
+
+/// What `query` wants of the valid range of the variable `name`, or why that cannot be done.
+pub(crate) fn requested(
+    query: &CatalogQuery,
+    name: &str,
+    encoding: &Encoding,
+    attributes: &Attributes,
+) -> Result<ValidRange, InvalidRequest> {
+    let [fails, applies, ignores] = [ValidRange::Error, ValidRange::Apply, ValidRange::Ignore]
+        .map(|way| query.scans_to_compute(name).any(|scan| scan.valid_range == way));
+    if !fails && !applies {
+        return Ok(ValidRange::Ignore);
+    }
+    let bounds = stored_bounds(encoding, attributes).map_err(|problem| {
+        let advice = message!["correct it, or open the source with ", Flag::ValidRangeIgnore];
+        InvalidRequest::variable(name, format!("has an unclear valid range: {problem}"), advice)
+    })?;
+    if applies && ignores && bounds != [None; 2] {
+        let problem = "is read both with its valid range applied and with it ignored";
+        return Err(InvalidRequest::variable(name, problem, "compute each in a job of its own"));
+    }
+    // If the check passes, the range masks nothing, which suits every scan.
+    Ok(if fails { ValidRange::Error } else { ValidRange::Apply })
+}
+
+/// Keeps the range that [`add`] gave `encoding` as a mask, makes it a check, or removes it.
+pub(crate) fn resolve(encoding: &mut Encoding, way: ValidRange) {
+    if !is_declared(encoding) {
+        return;
+    }
+    if way != ValidRange::Apply {
+        let bounds = [encoding.valid_min.take(), encoding.valid_max.take()];
+        encoding.range_rule = (way == ValidRange::Error).then_some(RangeRule::Checked(bounds));
+    } else if encoding.missing.is_empty() {
+        // As with any other mask, a cell may now be empty, and plain integers have no value for that.
+        encoding.extreme_type = Dtype::F64;
+    }
+}
+
+/// Like [`resolve`], for a variable that readers unpack to `encoding` by the `packings` of its files.
+/// Its `attributes` get the widest of their ranges, so that a later job on a rechunk of it still checks.
+pub(crate) fn resolve_in_each_file(
+    (encoding, attributes): (&mut Encoding, &mut Attributes),
+    packings: Vec<&mut Encoding>,
+    way: ValidRange,
+) {
+    if !packings.iter().any(|packing| is_declared(packing)) {
+        return;
+    }
+    let of_file =
+        |packing: &&mut Encoding| unpacked(packing, [packing.valid_min, packing.valid_max]);
+    let widest = packings.iter().map(of_file).reduce(|[least, greatest], [low, high]| {
+        [least.zip(low).map(|(a, b)| a.min(b)), greatest.zip(high).map(|(a, b)| a.max(b))]
+    });
+    for (key, bound) in ["valid_min", "valid_max"].into_iter().zip(widest.unwrap_or_default()) {
+        attributes.extend(bound.map(|bound| (key.into(), bound.into())));
+    }
+    for packing in packings {
+        resolve(packing, way);
+    }
+    encoding.range_rule = match way {
+        ValidRange::Error => Some(RangeRule::CheckedInEachFile),
+        ValidRange::Apply => Some(RangeRule::AppliedInEachFile),
+        ValidRange::Ignore => None,
+    };
+}
+
+/// The values that the stored numbers `bounds` stand for.
+pub(crate) fn unpacked(packing: &Encoding, bounds: Bounds) -> Bounds {
+    let value = |bound| super::decode::scaled(packing, StoredNumber::Float(bound)).float();
+    let [first, last] = bounds.map(|bound| bound.map(value).filter(|value| value.is_finite()));
+    if packing.scale.is_some_and(|scale| scale < 0.0) { [last, first] } else { [first, last] }
+}
+
+fn is_declared(encoding: &Encoding) -> bool {
+    encoding.valid_min.or(encoding.valid_max).is_some()
+}
+
+/// The valid range in `attributes`, as stored numbers.
+fn stored_bounds(encoding: &Encoding, attributes: &Attributes) -> Result<Bounds, String> {
+    let given = given_bounds(attributes)?;
+    let is_float = |bound: &_| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
+    let is_packed = !encoding.dtype.is_float() && encoding.scale.or(encoding.offset).is_some();
+    let [least, greatest] = if is_packed && given.iter().flatten().any(is_float) {
+        packed(encoding, given.map(|bound| bound.map(StoredNumber::float)))
+    } else {
+        let [least, greatest] =
+            given.map(|bound| bound.map_or(Ok(None), |bound| stored_bound(encoding, bound)));
+        [least?, greatest?]
+    };
+    if least.zip(greatest).is_some_and(|(least, greatest)| least > greatest) {
+        return Err("it is empty".into());
+    }
+    Ok([least, greatest])
+}
+
+/// The ends of the valid range, as `attributes` spell them.
+fn given_bounds(attributes: &Attributes) -> Result<[Option<StoredNumber>; 2], String> {
+    let one = |key| match numbers(attributes, key)?[..] {
+        [] => Ok(None),
+        [bound] => Ok(Some(bound)),
+        _ => Err(format!("its {key} is not one number")),
+    };
+    let (least, greatest) = (one("valid_min")?, one("valid_max")?);
+    match numbers(attributes, "valid_range")?[..] {
+        [] => Ok([least, greatest]),
+        [low, high]
+            if least.is_none_or(|min| min.equals(low))
+                && greatest.is_none_or(|max| max.equals(high)) =>
+        {
+            Ok([Some(low), Some(high)])
+        }
+        [_, _] => Err("its valid_range contradicts its valid_min or valid_max".into()),
+        _ => Err("its valid_range is not two numbers".into()),
+    }
+}
+
+/// The integers to which a writer would pack the values `bounds`. As in netCDF-Java, a range in floats
+/// on packed integers, which NCEP and ROMS write, bounds the unpacked values.
+fn packed(encoding: &Encoding, bounds: Bounds) -> Bounds {
+    let (scale, offset) = (encoding.scale.unwrap_or(1.0), encoding.offset.unwrap_or(0.0));
+    let pack = |value: f64| ((value - offset) / scale).round();
+    let [first, last] = bounds.map(|bound| bound.map(pack).filter(|bound| bound.is_finite()));
+    if scale < 0.0 { [last, first] } else { [first, last] }
+}
+
+/// One end of a valid range, as a stored number. `None` if it is infinite, NaN or the type's own end.
+fn stored_bound(encoding: &Encoding, bound: StoredNumber) -> Result<Option<f64>, String> {
+    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
+    if viewed.is_float() || !bound.float().is_finite() {
+        let rounded = if viewed.is_float() { bound.cast(viewed) } else { bound };
+        return Ok(Some(rounded.float()).filter(|bound| bound.is_finite()));
+    }
+    let element = bound.equals_in(encoding.dtype).first().copied();
+    let bound = element.map_or(bound, |bits| StoredNumber::of(viewed, bits)).float();
+    let end = if viewed == Dtype::U64 { 2_f64.powi(64) } else { 2_f64.powi(63) };
+    match bound.abs() {
+        size if size < 2_f64.powi(53) || !viewed.is_wide_integer() => Ok(Some(bound)),
+        size if size >= end => Ok(None),
+        _ => Err("it ends above 2^53".into()),
+    }
+}
