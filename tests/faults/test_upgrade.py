@@ -254,16 +254,13 @@ def test_no_cache_serves_what_a_released_version_has_put_there(tmp_path):
             assert outcome["sub_shuffles_from_statistics"] == 2, "they are still declared"
 
 
-def test_netcdf_files_of_an_earlier_version_beside_new_ones_give_a_warning(tmp_path):
+def test_netcdf_files_of_an_earlier_version_are_replaced_but_not_mixed_with_new_ones(tmp_path):
     shutil.unpack_archive(RELEASES / "warm/0.5.0.tar.xz", tmp_path, filter="data")
-    pattern = tmp_path / "machine/p_{year}.nc"
+    run = ("run", SOURCE, tmp_path / "machine/p_{year}.nc", *CORRECTED["percent"], "--overwrite")
 
-    def warnings_of(years: str) -> list[str]:
-        request = (f"--sel=time={years}", *CORRECTED["percent"], "--overwrite")
-        return gridshift("run", SOURCE, pattern, *request)["warnings"]
-
-    assert "p_2000.nc, from Gridshift 0.5.0 or older" in warnings_of("2001")[0]
-    assert warnings_of("2000..2001") == warnings_of("2001") == []
+    assert "such as p_2000.nc" in gridshift(*run, "--sel=time=2001", status=2)["error"]
+    for years in ("2000..2001", "2001"):
+        gridshift(*run, f"--sel=time={years}")
 
 
 def test_a_result_is_not_kept_if_its_version_could_miss_a_change_of_the_source(tmp_path):

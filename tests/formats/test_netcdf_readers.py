@@ -53,10 +53,10 @@ def stored_series(draw) -> tuple[np.ndarray, dict, np.ndarray]:
         elif draw(st.booleans()):
             attrs[key] = draw(unreachable)
     if key := draw(st.sampled_from([None, None, "valid_range", "valid_min", "valid_max"])):
+        # A copy keeps the values outside the range, and no reader may mask them.
         least, greatest = 1 if key != "valid_max" else -np.inf, 7 if key != "valid_min" else np.inf
         attrs[key] = np.array([end for end in (least, greatest) if np.isfinite(end)], dtype)
-        values[(numbers < least) | (numbers > greatest)] = np.nan
-    if draw(st.booleans()):
+    if not (key and dtype.kind == "f") and draw(st.booleans()):
         number = draw(st.sampled_from([np.float32, np.float64]))
         attrs |= {"scale_factor": number(-0.5), "add_offset": number(256)}
         values = values * -0.5 + 256
@@ -112,6 +112,27 @@ def test_a_missing_value_without_a_fill_value_stays_missing(tmp_path, cluster):
     )
     cluster.run(source, tmp_path / "out.nc", COPY)
     assert_all_read(tmp_path / "out.nc", [1, np.nan, 3])
+
+
+def series_with_a_range(folder, values):
+    attrs = {"valid_range": np.float32([150, 400])}
+    return write_series(folder / "in.nc", values, attrs=attrs)
+
+
+def test_a_stale_valid_range_erases_no_value_and_masks_none(tmp_path, cluster):
+    done = cluster.run(series_with_a_range(tmp_path, [7, 280]), tmp_path / "out.nc", COPY)
+    assert "outside its valid_range" in done["warnings"][0]
+    assert_all_read(tmp_path / "out.nc", [7, 280])
+    assert list(xr.load_dataset(tmp_path / "out.nc")["air"].source_valid_range) == [150, 400]
+
+
+@pytest.mark.parametrize(("first", "option"), [(200, "error"), (7, "apply")])
+def test_a_valid_range_that_holds_or_is_applied_is_kept(tmp_path, cluster, first, option):
+    source = series_with_a_range(tmp_path, [first, 280])
+    done = cluster.run(source, tmp_path / "out.nc", COPY, f"--valid-range={option}")
+    air = xr.load_dataset(tmp_path / "out.nc")["air"]
+    assert air.values[:, 0, 0].tolist() == [first, 280]
+    assert (list(air.valid_range), done["warnings"]) == ([150, 400], [])
 
 
 def test_a_range_in_floats_masks_no_packed_integer(tmp_path, cluster):
@@ -213,7 +234,7 @@ def test_unusual_types_of_coordinates_and_an_open_range(tmp_path, cluster):
     cluster.run(write(data, tmp_path / "in", {}), tmp_path / "out.nc", COPY)
     found = xr.load_dataset(tmp_path / "out.nc")
     assert (list(found["lat"]), list(found["weight"])) == ([1, 255], [0.5, 2])
-    np.testing.assert_array_equal(found["t2m"], data["t2m"].where(data["t2m"] <= 280))
+    np.testing.assert_array_equal(found["t2m"], data["t2m"])
     cluster.run(tmp_path / "out.nc", tmp_path / "again", "--reduce=max")
 
 

@@ -132,18 +132,18 @@ def test_an_overwrite_leaves_no_period_of_the_old_result(source, cluster, out):
 
 
 def test_the_same_request_is_written_again_for_fewer_or_more_years(source, cluster, out):
-    def write_years(years, reduce=lambda t2m: t2m.resample(time="YS").max()):
+    def write_years(years, reduce=lambda t2m: t2m.resample(time="YS").max(), mode=None):
         t2m = package.source(source).t2m.sel(time=years)
-        reduce(t2m).to_netcdf(out / "p_{year}.nc", cluster=cluster.location)
+        reduce(t2m).to_netcdf(out / "p_{year}.nc", mode, cluster=cluster.location)
 
     for years in (slice("2019", "2020"), "2020", slice(None), slice("2020", "2021")):
         write_years(years)
     with xr.open_mfdataset(f"{out}/p_*.nc") as joined:
         np.testing.assert_array_equal(joined.t2m, weather().t2m.resample(time="YS").max())
 
-    write_years(slice(None), lambda t2m: t2m - t2m.mean("time"))
+    write_years(slice(None), lambda t2m: t2m - t2m.mean("time"), "w")
     with pytest.raises(package.DestinationInUse, match=r"such as p_2019\.nc"):
-        write_years(slice("2020", "2021"), lambda t2m: t2m - t2m.mean("time"))
+        write_years(slice("2020", "2021"), lambda t2m: t2m - t2m.mean("time"), "w")
 
 
 def test_lists_of_other_seasons_are_another_request(source, cluster, out):

@@ -47,6 +47,7 @@ pub use bound::{
     digest::label_digests,
     graph::GivenLabels,
     graph::{AxisRole, QUANTILE},
+    recipe::recipes,
     result_view::{DimView, GroupView},
     write::{GroupLabels, ResultArray, ResultLabels},
 };

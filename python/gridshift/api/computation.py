@@ -32,7 +32,7 @@ from gridshift.engine.clusters import Cluster, NamedCluster, cluster_folder, or_
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
-from gridshift.netcdf.export import NetCdfExport
+from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result.store import StoredResult, default_chunks, opened_for, planned_objects
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
 from gridshift.stores import StorageOptions
@@ -152,8 +152,9 @@ class Computation(Schema):
     def to_netcdf(
         self,
         path: Location,
-        mode: Mode = "w",
+        mode: Mode | None = None,
         *,
+        series: str | None = None,
         cluster: Cluster = None,
         progress: bool | None = None,
         **options: Unpack[Options],
@@ -167,11 +168,15 @@ class Computation(Schema):
         path
             With `{year}`, `{month}` or `{day}` in the name, there is a file for each period.
         mode
-            "w" replaces a file that Gridshift has written, and "w-" refuses to. Any other file
-            is never replaced.
+            "w" replaces an earlier result of Gridshift, and is the default for a file that is
+            named in full. "w-", the default for a file for each period, only adds steps. Another
+            program's file is never replaced.
+        series
+            A name for files of each period, to which any request with this name may add periods.
+            Without it, a request may if it computes the same from the same source.
         """
-        overwrite, (plan, _) = _overwrites(mode), self._split(options)
-        request, _ = self._split(options, written=[absolute(path)])
+        overwrite = not is_pattern(absolute(path)) if mode is None else _overwrites(mode)
+        plan, _ = self._split(options)
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
             for dim in joined.indexes:
                 check_labels_are_alike(joined.variables[dim])
@@ -185,18 +190,19 @@ class Computation(Schema):
             absolute(path),
             self._source,
             plan,
-            request=request,
+            series=series,
             shape=lambda stored: self._combine(with_attrs._parts(stored), _merge),
             overwrite=overwrite,
             memory=options.get("memory"),
         ) as export:
-            for warning in export.warnings:
-                warnings.warn(warning, stacklevel=2)
             job = self._start(
                 export.staging, cluster, options, replaces=export.replaces, staging=True
             )
             job.wait(progress)
-            return export.write()
+            files = export.write()
+        for warning in export.warnings:
+            warnings.warn(warning, stacklevel=2)
+        return files
 
     def to_zarr(
         self,

@@ -1,9 +1,9 @@
 """The child process through which `gridshift run` writes NetCDF.
 
 It reads the request as one line of JSON, and answers `{"staging": {"folder": FOLDER, "replaces":
-[...], "warnings": [...]}}`. A second line says that the job has committed there, and the answer is
-`{"files": [...]}`. Either answer may instead be `{"refused": MESSAGE}` or `{"failed": MESSAGE}`.
-The process ends when stdin closes.
+[...]}}`. A second line says that the job has committed there, and the answer is `{"written":
+{"files": [...], "warnings": [...]}}`. Either may instead be `{"refused": TEXT}` or
+`{"failed": TEXT}`. The process ends when stdin closes.
 """
 
 import _thread
@@ -31,15 +31,15 @@ def main() -> None:
         shape=_root,
         overwrite=request["overwrite"],
         memory=request["memory"],
+        series=request["series"],
     )
     with export:
-        places = {"folder": export.staging, "replaces": export.replaces}
-        _reply(staging=places | {"warnings": export.warnings})
+        _reply(staging={"folder": export.staging, "replaces": export.replaces})
         if not sys.stdin.readline():
             return
         threading.Thread(target=_interrupt_when_stdin_closes, daemon=True).start()
         files = export.write()
-    _reply(files=files)
+    _reply(written={"files": files, "warnings": export.warnings})
 
 
 def _interrupt_when_stdin_closes() -> None:
@@ -62,6 +62,6 @@ if __name__ == "__main__":
             main()
         except RequestRefused as error:
             _reply(refused=str(error))
-        except GridshiftError as error:
+        except (GridshiftError, OSError) as error:
             _reply(failed=str(error))
         signal.signal(signal.SIGINT, signal.SIG_IGN)

@@ -3,15 +3,13 @@
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import importlib.util
 import json
 import os
 import re
 import shutil
-import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any, Self
 
@@ -21,18 +19,19 @@ from gridshift import engine
 from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.escape import escape
-from gridshift.netcdf import identity, labels, numbers, trailer, writer
-from gridshift.netcdf.sources import Sources
+from gridshift.netcdf import contents, files, labels, numbers, trailer, writer
+from gridshift.netcdf.series import UNKNOWN, origin_of
 from gridshift.result.store import StoredResult, planned_objects
 
-_ACCESS_ACL = "system.posix_acl_access"
 _PERIOD_FIELD = re.compile(r"\{(year|month|day)\}")
 _COPIES_OF_A_BLOCK = 5
 """A block is held compressed, decoded, joined, transposed, and in the NetCDF library."""
-_VALUE_OF_A_PERIOD = (
-    "\n  A function's value for each period, such as a year's CO2, counts as another way. Give it "
-    "the table of all periods' values instead, and let it choose."
-)
+_OVERWRITE = 'replace it: --overwrite, or in Python mode="w"'
+
+
+def is_pattern(path: str) -> bool:
+    """Whether `path` stands for a file for each period."""
+    return _PERIOD_FIELD.search(path) is not None
 
 
 class NetCdfExport:
@@ -51,12 +50,9 @@ class NetCdfExport:
         shape: Callable[[Mapping[str, xr.Dataset]], Any],
         overwrite: bool,
         memory: int | str | None,
-        request: str | None = None,
+        series: str | None,
     ) -> None:
-        """`shape` makes what is written from the groups that the job stores.
-
-        `request` is the plan by which the files are known, if that is not `plan`.
-        """
+        """`shape` makes what is written from the groups that the job stores."""
         if "://" in path:
             raise RequestRefused(f"cannot write NetCDF to {path}\n  Give a path, or write Zarr.")
         if not all(map(importlib.util.find_spec, ("netCDF4", "dask"))):
@@ -64,27 +60,25 @@ class NetCdfExport:
         from dask.utils import parse_bytes
 
         self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
-        self._shape, self._overwrite, self._known_by = shape, overwrite, request or plan
+        self._shape, self._overwrite, self._series = shape, overwrite, series
         self._memory_bytes = None if memory is None else parse_bytes(memory)
-        self._request = trailer.Request(b"", b"", None)
+        self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
         self._exits = contextlib.ExitStack()
         self.staging = str(self._hidden("new"))
         self.replaces: list[str] = []
         """The files whose contents `write` will destroy, and which the job must not read."""
         self.warnings: list[str] = []
-        """Reasons to doubt the files that will lie beside the new ones."""
+        """What the user should know of the files that `write` has made."""
 
     def __enter__(self) -> Self:
         planned, _ = planned_objects(self._source, self._plan)
-        files = self._files(dataset := self._open(planned))
-        self._request = identity.of(self._source, self._known_by, dataset, len(files))
-        self.replaces = [str(file) for file in files if file.exists() and not file.is_symlink()]
-        self._check_are_not_read({str(file) for file in files if file.exists()})
-        for file in files:
-            self._check_may_replace(file)
+        parts = self._parts(dataset := self._open(planned))
+        self._origin = origin_of(self._source, self._plan, dataset, self._series)
+        self.replaces = [str(file) for file in parts if file.exists() and not file.is_symlink()]
+        self._check_are_not_read({str(file) for file in parts if file.exists()})
         with contextlib.ExitStack() as exits:
-            exits.enter_context(self._locked())
-            self._check_other_periods(set(files), str(writer.time_dim(dataset)))
+            exits.enter_context(files.locked(self._hidden("lock"), self._path))
+            self._check(parts)
             self._exits = exits.pop_all()
         return self
 
@@ -93,55 +87,49 @@ class NetCdfExport:
 
     def write(self) -> list[str]:
         """Copies the committed result into its files, removes `staging`, and lists the files."""
-        files, folder = self._files(self._open(self.staging)), self._hidden("files")
-        is_compressed = json.loads(self._plan)["operators"][-1].get("codec") != "none"
-        within_budget = (
-            writer.returning_freed_blocks if self._memory_bytes else contextlib.nullcontext
-        )
+        parts, folder = self._parts(dataset := self._open(self.staging)), self._hidden("files")
+        kept = f"The new result is kept in {self.staging}, and the same request resumes from it."
+        # If the source has grown since the job was planned, its baseline is not known.
+        recipes = origin_of(self._source, self._plan, dataset, self._series).recipes
+        self._origin = self._origin._replace(recipes=sorted({*recipes} & {*self._origin.recipes}))
         try:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(0o700)
-            for file, dataset in files.items():
-                with within_budget():
-                    writer.write(dataset, folder / file.name, is_compressed)
-                trailer.append(folder / file.name, self._request_of(dataset))
-                _copy_permissions(file, folder / file.name)
-                self._keep_private(folder / file.name)
-                _sync(folder / file.name)
-            for file in files:
-                self._check_may_replace(file)
-            for file in files:
-                os.replace(folder / file.name, file)
-            _sync(self._path.parent)
+            for file, part in parts.items():
+                self._copy(part, folder / file.name, file)
+            versions = {file: files.version_of(file) for file in parts}
+            self._check(parts)
+            for file, version in versions.items():
+                if version is not None and not self._overwrite:
+                    _check_has_the_same_values(file, folder / file.name)
+            for file, version in versions.items():
+                try:
+                    files.publish(folder / file.name, file, version)
+                except FileExistsError:
+                    raise _refusal(file, "another program has just written it") from None
+            files.sync(self._path.parent)
             # After this rename no half-deleted result can be resumed.
             os.rename(self.staging, folder / "staging")
+        except DestinationInUse as error:
+            raise DestinationInUse(f"{error}\n  {kept}") from None
         except (OSError, RuntimeError) as error:
-            raise GridshiftError(
-                f"cannot write {self._path}: {error}\n"
-                f"  The result is kept in {self.staging}, and the same request resumes from it."
-            ) from error
+            raise GridshiftError(f"cannot write {self._path}: {error}\n  {kept}") from error
         finally:
             shutil.rmtree(folder, ignore_errors=True)
-        return list(map(str, files))
+        return list(map(str, parts))
 
-    def _request_of(self, part: xr.Dataset) -> trailer.Request:
-        """What the file with this `part` of the result records."""
-        if self._request.method is None or (dates := identity.dates_of(part)) is None:
-            return self._request
-        is_whole_year = set(_PERIOD_FIELD.findall(self._path.name)) <= {"year"}
-        period = f"{dates[0].year}" if is_whole_year else f"{dates[0].year}-{dates[0].month}"
-        return self._request._replace(method=self._request.method._replace(period=period))
-
-    def _keep_private(self, file: Path) -> None:
-        """Closes `file` to other accounts if the nodes have closed `staging`.
-
-        A team's folder, which is setgid or has a default ACL, still gives its group what it would.
-        """
-        if os.stat(self.staging).st_mode & stat.S_IROTH:
-            return
-        folder, mode = self._path.parent, file.stat().st_mode & ~stat.S_IRWXO
-        is_teams = folder.stat().st_mode & stat.S_ISGID or _has_default_acl(folder)
-        file.chmod(mode if is_teams else mode & ~stat.S_IRWXG)
+    def _copy(self, part: xr.Dataset, new: Path, file: Path) -> None:
+        """Writes `part` to `new`, which is to become `file`."""
+        operators = json.loads(self._plan)["operators"]
+        if not any(operator.get("valid_range") == "apply" for operator in operators):
+            part, warnings = numbers.without_ranges_that_mask(part)
+            self.warnings += [warning for warning in warnings if warning not in self.warnings]
+        with writer.returning_freed_blocks() if self._memory_bytes else contextlib.nullcontext():
+            writer.write(part, new, is_compressed=operators[-1].get("codec") != "none")
+        trailer.append(new, self._origin)
+        files.copy_permissions(file, new)
+        files.keep_private(new, self.staging, file.parent)
+        files.sync(new)
 
     def _open(self, result: str | Mapping[str, bytes]) -> xr.Dataset:
         """The result with its stored values, in blocks that fit the memory budget."""
@@ -171,170 +159,104 @@ class NetCdfExport:
             )
         return labels.as_stored(dataset, stored.values())
 
-    def _files(self, dataset: xr.Dataset) -> dict[Path, xr.Dataset]:
+    def _parts(self, dataset: xr.Dataset) -> dict[Path, xr.Dataset]:
         """The part of `dataset` that each file holds."""
         fields = _PERIOD_FIELD.findall(self._path.name)
         if _PERIOD_FIELD.search(str(self._path.parent)):
             raise RequestRefused("a period may be part of a file's name, but not of its folder's")
         if not fields:
             return {self._path: dataset}
-        time, dates = writer.time_dim(dataset), identity.dates_of(dataset)
+        time, dates = labels.time_dim(dataset), labels.dates_of(dataset)
         if dates is None:
             raise RequestRefused(f"the result has no dates to put in {self._path.name}")
         steps = defaultdict(list)
         periods = zip(*(getattr(dates, field) for field in fields), strict=True)
         for step, period in enumerate(periods):
             steps[period].append(step)
-        files = {}
-        for period, own in steps.items():
+        parts = {}
+        for period, positions in steps.items():
             name = self._path.name
             for field, number in zip(fields, period, strict=True):
                 name = name.replace(f"{{{field}}}", f"{number:0{4 if field == 'year' else 2}d}")
-            is_run = own[-1] - own[0] + 1 == len(own)
-            files[self._path.with_name(name)] = dataset.isel(
-                {time: slice(own[0], own[-1] + 1) if is_run else own}
-            )
-        return files
+            first, last = positions[0], positions[-1]
+            indexer = slice(first, last + 1) if last - first + 1 == len(positions) else positions
+            parts[self._path.with_name(name)] = dataset.isel({time: indexer})
+        return parts
 
-    def _check_are_not_read(self, files: set[str]) -> None:
-        if not files:
+    def _check_are_not_read(self, replaced: set[str]) -> None:
+        if not replaced:
             return
         read = engine.call("schema", self._source, "--files", plan=self._plan)["files"]
-        # A link among `files` is itself replaced, which harms only a source that names it.
+        # A link among `replaced` is itself replaced, which harms only a source that names it.
         names = (os.path.join(os.path.realpath(it.parent), it.name) for it in map(Path, read))
-        if both := files.intersection([*names, *map(os.path.realpath, read)]):
-            raise DestinationInUse(
-                f"{min(both)} is not overwritten: the request reads it\n  Choose another name."
-            )
+        if both := replaced.intersection([*names, *map(os.path.realpath, read)]):
+            raise _refusal(min(both), "the request reads it", "Choose another name.")
 
-    def _check_may_replace(self, file: Path) -> None:
-        if not os.path.lexists(file):
+    def _check(self, parts: Mapping[Path, xr.Dataset]) -> None:
+        """Refuses to write `parts` if the files that are there now do not allow it."""
+        for file, part in parts.items():
+            if os.path.lexists(file):
+                self._check_may_replace(file, part)
+        if self._is_pattern:
+            self._check_continues_the_series(parts)
+
+    def _check_may_replace(self, file: Path, part: xr.Dataset) -> None:
+        """No step is lost unless the user has asked for this file to be replaced (journal 1081).
+
+        Overwriting a pattern asks for the steps that the result covers, and for all that the same
+        request wrote before.
+        """
+        if not trailer.is_unchanged(file):
+            raise _refusal(file, "Gridshift did not write it, or it was changed since")
+        theirs = trailer.origin_of(file)
+        is_rerun = theirs.request == self._origin.request
+        if self._overwrite and (is_rerun or not self._is_pattern):
             return
-        request = trailer.request_of(file)
-        if request is None:
-            raise DestinationInUse(
-                f"{file} is not overwritten: Gridshift did not write it, or it was changed since\n"
-                "  Choose another name, or remove this one."
+        if lost := contents.lost_steps(file, part, may_regroup=self._overwrite):
+            remedy = _OVERWRITE if is_rerun or not self._is_pattern else "remove the file"
+            raise _refusal(
+                file,
+                f"the new result lacks {len(lost)} of its steps, from {lost[0]} to {lost[-1]}",
+                f"Select those too, or choose another name. To give them up, {remedy}.",
             )
-        if request.whole != self._request.whole and not self._overwrite:
-            raise DestinationInUse(
-                f"{file} holds the result of another request\n"
-                '  Choose another name, or replace it: --overwrite, or in Python mode="w".'
-            )
+        # The values are compared in the end. This refuses at once where they will hardly be equal.
+        may_be_equal = theirs == UNKNOWN or (self._is_pattern and self._origin.continues(theirs))
+        if not (self._overwrite or is_rerun or may_be_equal):
+            problem = "it holds the result of another request"
+            raise _refusal(file, problem, f"Choose another name, or {_OVERWRITE}.")
 
-    def _check_other_periods(self, files: set[Path], time: str) -> None:
+    def _check_continues_the_series(self, replaced: Collection[Path]) -> None:
         """Refuses to leave files of another result under the pattern, which would pass for its own.
 
         Removing those could cost decades of a user who only meant to correct a year.
         """
-        ours, parts = self._request, _PERIOD_FIELD.split(self._path.name)[::2]
-        if not parts[1:] or ours.method is None:
-            return
-        pattern = re.compile(r"-?\d+".join(map(re.escape, parts)))
-        replaced = {own.whole for own in map(trailer.recorded_request, files) if own}
-        has_own_baseline = identity.has_own_baseline(self._plan, time)
-        sources = Sources(self._source, ours.method.scans, time)
-        for file in sorted(set(self._path.parent.iterdir()) - files):
-            theirs = trailer.recorded_request(file) if pattern.fullmatch(file.name) else None
-            if theirs is None:
+        pattern = re.escape(self._path.name).replace(r"\{year\}", r"-?\d{3,5}")
+        pattern = re.sub(r"\\\{(month|day)\\\}", r"\\d\\d", pattern)
+        for file in sorted(self._path.parent.iterdir()):
+            if file in replaced or not re.fullmatch(pattern, file.name):
                 continue
-            if theirs.method is None and not self.warnings:
-                self.warnings.append(
-                    f"{self._path} has other periods, such as {file.name}, from Gridshift 0.5.0 or "
-                    "older, which gave wrong answers to some requests. See in "
-                    "docs/wrong-answers.md whether to write those again."
-                )
-            # The same request lacks a period if its source has lost it, and a baseline moves then.
-            is_alike = theirs.method and theirs.method.readings[1:] == ours.method.readings[1:]
-            has_moved = theirs.method and set(theirs.method.readings).isdisjoint(
-                ours.method.readings
+            if self._origin.continues(theirs := trailer.origin_of(file)):
+                continue
+            advice = "Choose another name, or remove those. To write a series in several requests, "
+            advice += "give each the same --series NAME, or in Python series="
+            if names := theirs.names():
+                advice += f". This one is named {escape(repr(names[0]))}"
+            raise DestinationInUse(
+                f"{self._path} has periods that are not known to be computed in the same way from "
+                f"the same source, such as {file.name}\n  {advice}."
             )
-            may_have_moved = has_moved or (has_own_baseline and (len(files) > 1 or not is_alike))
-            if (theirs.whole == ours.whole or theirs.recipe == ours.recipe) and not may_have_moved:
-                continue
-            if theirs.method and not identity.compute_the_same(theirs.method, ours.method):
-                advice = _VALUE_OF_A_PERIOD if identity.has_function(self._plan) else ""
-                raise self._other_periods("were computed in another way", file, advice)
-            if theirs.method and (other := sources.other_than_in(theirs.method)):
-                raise self._other_periods(f"come from {escape(other)}, with other values", file)
-            if theirs.whole in replaced:
-                raise DestinationInUse(
-                    f"{self._path} is not overwritten: the earlier result has periods that this "
-                    f"one lacks, such as {file.name}\n"
-                    "  Remove all its files. To keep those periods, remove only those to replace."
-                )
-
-    def _other_periods(self, problem: str, file: Path, advice: str = "") -> DestinationInUse:
-        return DestinationInUse(
-            f"{self._path} has periods that {problem}, such as {file.name}\n  Choose another name, "
-            f"or remove those. To mix them all the same, name each file in full.{advice}"
-        )
-
-    @contextlib.contextmanager
-    def _locked(self) -> Iterator[None]:
-        """Holds a lock that the kernel releases however this process ends."""
-        path = self._hidden("lock")
-        try:
-            _create_folders(path.parent)
-            lock = path.open("a")
-        except OSError as error:
-            raise RequestRefused(f"cannot write beside {self._path}: {error}") from error
-        with lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                # The last holder may have removed the file after it was opened here.
-                is_ours = os.path.samestat(path.stat(), os.fstat(lock.fileno()))
-            except (BlockingIOError, FileNotFoundError):
-                is_ours = False
-            if not is_ours:
-                raise DestinationInUse(f"{self._path} is being written by another command")
-            try:
-                yield
-            finally:
-                path.unlink(missing_ok=True)
 
     def _hidden(self, purpose: str) -> Path:
         return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")
 
 
-def _copy_permissions(old: Path, new: Path) -> None:
-    """Gives `new` the group, mode and ACL of the file that it replaces."""
-    try:
-        found = old.stat()
-    except FileNotFoundError:
-        return
-    mode = stat.S_IMODE(found.st_mode)
-    if found.st_uid != new.stat().st_uid:  # Another account's choice may only close it further.
-        mode &= new.stat().st_mode
-    else:
-        with contextlib.suppress(OSError):
-            os.setxattr(new, _ACCESS_ACL, os.getxattr(old, _ACCESS_ACL))
-    try:
-        os.chown(new, -1, found.st_gid)
-    except OSError:
-        mode &= ~stat.S_IRWXG | mode << 3  # Another group gets no more than others had.
-    with contextlib.suppress(PermissionError):  # Some file systems have no permissions.
-        new.chmod(mode)
+def _check_has_the_same_values(file: Path, new: Path) -> None:
+    if name := contents.changed_variable(file, new):
+        problem = f"the new result has other values of {escape(name)}"
+        raise _refusal(file, problem, f"Choose another name, or {_OVERWRITE}.")
 
 
-def _has_default_acl(folder: Path) -> bool:
-    try:
-        return bool(os.getxattr(folder, "system.posix_acl_default"))
-    except OSError:
-        return False
-
-
-def _create_folders(folder: Path) -> None:
-    """Creates `folder` and those above it, so that they survive a power loss."""
-    missing = [path for path in (folder, *folder.parents) if not path.exists()]
-    folder.mkdir(parents=True, exist_ok=True)
-    for path in missing:
-        _sync(path.parent)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def _refusal(
+    file: Path | str, problem: str, advice: str = "Choose another name, or remove this one."
+) -> DestinationInUse:
+    return DestinationInUse(f"{file} is not overwritten: {problem}\n  {advice}")

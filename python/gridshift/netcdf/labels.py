@@ -9,6 +9,7 @@ from __future__ import annotations
 import re
 import warnings
 from collections.abc import Hashable, Iterable
+from typing import Any
 
 import numpy as np
 import xarray as xr
@@ -48,6 +49,33 @@ def _encoded(group: xr.Dataset) -> list[Hashable]:
 
 def holds_dates(variable: xr.Variable) -> bool:
     return variable.dtype.kind in "iuf" and " since " in str(variable.attrs.get("units"))
+
+
+def time_dim(dataset: xr.Dataset) -> Hashable | None:
+    """The dimension whose labels are dates. Among several, the one that is called `time`."""
+    dated = [dim for dim in dataset.indexes if holds_dates(dataset.variables[dim])]
+    return "time" if "time" in dated else next(iter(dated), None)
+
+
+def dates_of(dataset: xr.Dataset) -> Any:
+    """The index of the undecoded `dataset` along time, or None if it has no dates."""
+    time = time_dim(dataset)
+    return None if time is None else _dates(dataset.variables[time])
+
+
+def bounds_of(dataset: xr.Dataset) -> list[Any] | None:
+    """The indexes of the starts and of the ends of the steps of `dataset`, if it has those."""
+    times = dataset.variables[time_dim(dataset)]
+    if (bounds := dataset.variables.get(times.attrs.get("bounds"))) is None:
+        return None
+    sides = np.sort(bounds.transpose(*times.dims, ...).values).T
+    dates = [_dates(xr.Variable("step", sides[at], _meaning(times))) for at in (0, -1)]
+    return None if any(side is None for side in dates) else dates
+
+
+def _dates(stored: xr.Variable) -> Any:
+    dates = decoded(stored).to_index()
+    return dates if hasattr(dates, "year") else None
 
 
 def as_stored(shaped: xr.Dataset, groups: Iterable[xr.Dataset]) -> xr.Dataset:

@@ -1,8 +1,8 @@
 """Stores numbers so that xarray, netCDF4 and CDO all read the same values and the same gaps.
 
-Each of them honours other masks: CDO only one, xarray no valid range. CDO also ignores `_Unsigned`
-and the masks of 64-bit integers. So a variable gets a plain type and one `_FillValue`, and every
-element that is missing for any reason is stored as that (journal 300).
+CDO honours only one mask, and ignores `_Unsigned` and the masks of 64-bit integers. So a variable
+gets a plain type and one `_FillValue`, and every missing element is stored as that (journal 300).
+A valid range changes no stored number (journal 1082).
 """
 
 from __future__ import annotations
@@ -42,6 +42,24 @@ def of_values(variable: xr.Variable) -> xr.Variable:
         # UDUNITS and cftime also take capitals (journal 669).
         attrs["units"] = attrs["units"].replace(" since ", " SINCE ")
     return xr.Variable(variable.dims, data, attrs)
+
+
+def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]]:
+    """Renames each valid range by which netCDF4 and CDO would hide a value, and warns of it."""
+    dataset, warnings = dataset.copy(), []
+    for name, variable in dataset.variables.items():
+        if variable.chunks is None or not variable.attrs.keys() & _RANGES:
+            continue
+        if (numbers := _Numbers(variable)).bounds and numbers.any(numbers.is_outside_range):
+            for key in numbers.bounds:
+                variable.attrs[f"source_{key}"] = variable.attrs.pop(key)
+            keys = " and ".join(numbers.bounds)
+            warnings.append(
+                f"{name} has values outside its {keys}. They are kept, and the range has the "
+                "prefix source_, so no reader masks them. If they are no data, give "
+                '--valid-range apply, or in Python valid_range="apply".'
+            )
+    return dataset, warnings
 
 
 def of_labels(variable: xr.Variable) -> xr.Variable:
@@ -119,10 +137,10 @@ class _Numbers:
         values = block.view(self.dtype)
         for mask in self.masks:
             is_missing |= values == mask
-        return values, is_missing | self.is_outside_range(values) if self.bounds else is_missing
+        return values, is_missing
 
     def convert(self, block: np.ndarray, dtype: np.dtype[Any], fill: Any) -> np.ndarray:
-        if not (self.masks or self.bounds or self._is_padded):
+        if not (self.masks or self._is_padded):
             return np.asarray(block.view(self.dtype), dtype)
         values, is_missing = self.read(block)
         return np.where(is_missing, dtype.type(fill), values.astype(dtype, copy=False))
@@ -131,7 +149,7 @@ class _Numbers:
         """The type in the file, and the `_FillValue`, which integers without gaps do not have."""
         if self.is_float:
             return np.promote_types(self.dtype, "f4"), next(iter(self.masks), np.nan)
-        has_gaps = self.masks or self.bounds or self._is_padded
+        has_gaps = self.masks or self._is_padded
         if self.dtype.itemsize == 8:
             return self._narrowed() if has_gaps else (self.dtype, None)
         if self.masks:
@@ -141,14 +159,14 @@ class _Numbers:
             return wider, _default_fill(wider)
         # Without a `_FillValue`, netCDF4 and CDO take the default one for missing.
         default = _default_fill(self.dtype)
-        holds_default = self._any(lambda values: values == default)
+        holds_default = self.any(lambda values: values == default)
         return wider if holds_default else self.dtype, None
 
     def _narrowed(self) -> tuple[np.dtype[Any], Any]:
         """A type for 64-bit integers with gaps, in which CDO sees those, if one holds the rest."""
-        if not self._any(lambda values: np.abs(values.astype("f8")) >= -_default_fill("i4")):
+        if not self.any(lambda values: np.abs(values.astype("f8")) >= -_default_fill("i4")):
             return np.dtype("i4"), _default_fill("i4")
-        is_exact = not self._any(lambda values: np.abs(values.astype("f8")) >= _EXACT_IN_FLOAT64)
+        is_exact = not self.any(lambda values: np.abs(values.astype("f8")) >= _EXACT_IN_FLOAT64)
         if self._is_padded and not is_exact:
             raise GridshiftError(
                 "integers above 2^53 cannot be joined with other labels\n"
@@ -166,7 +184,7 @@ class _Numbers:
         are_dates = " since " in str(self._attrs.get("units"))
         return are_dates and needs_cftime and self._any_element(lambda _, is_missing: is_missing)
 
-    def _any(self, test: Any) -> bool:
+    def any(self, test: Any) -> bool:
         """Whether `test` holds for an element that is not missing."""
         return self._any_element(lambda values, is_missing: test(values) & ~is_missing)
 
@@ -186,8 +204,8 @@ class _Numbers:
         for key in attrs.keys() & _PACKING:
             attrs[key] = np.array(_parse(attrs[key]) or [key == "scale_factor"], "f8")
         for key, ends in self.bounds.items():
-            if (cast := _exactly(ends, dtype)) is not None:
-                attrs[key] = cast
+            cast = _exactly(ends, dtype)
+            attrs[key] = np.array(ends, "f8") if cast is None else cast
         if "valid_max" in attrs and not attrs.keys() & {"valid_min", "valid_range"}:
             # CDO would take the least positive float for the other end.
             attrs["valid_min"] = dtype.type(-np.inf if dtype.kind == "f" else np.iinfo(dtype).min)

@@ -1,4 +1,4 @@
-"""The last bytes of a NetCDF result, which tell that the file is still as Gridshift wrote it.
+"""The last bytes of a NetCDF result, which tell what made the file, and that it is unchanged.
 
 HDF5 records where its own data ends, and readers ignore what follows. Unlike an attribute, the
 trailer is not copied into a file that is derived from the result (journal 147).
@@ -11,81 +11,48 @@ import os
 import struct
 import zlib
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
+
+from gridshift.netcdf.series import UNKNOWN, Origin
 
 _MAGIC = b"gridshift result"
-HASH_BYTES = 16
-_TRAILER = struct.Struct(f"<16s{HASH_BYTES}s{HASH_BYTES}sI")
-"""The magic, two hashes of the `Request`, and the CRC-32 of all bytes before the trailer."""
-_METHOD_MAGIC = b"gridshift method"
-_METHOD = struct.Struct("<16sQ")
-"""Another magic, and the length of the `Method` before it, as JSON. Files of 0.5.0 have neither."""
-_MAX_METHOD_BYTES = 16 << 20
+_TRAILER = struct.Struct("<16s24sQI")
+"""The magic, `_HAS_ORIGIN`, the length of the origin's JSON before it, and the CRC-32 up to it."""
+_HAS_ORIGIN = b"gridshift origin as JSON"
+"""Gridshift 0.6.0 wrote a hash in the place of this and of the length."""
 _READ_BYTES = 1 << 20
 
 
-class Method(NamedTuple):
-    """What a request computes, from any source and for any times."""
-
-    readings: list[str]
-    """A hash if its baselines are meant to stay, and one if they move with the period."""
-    numbers: list[int]
-    """What its functions are given, and may be meant to move with the period."""
-    calendar: list[int]
-    """The year, month and day of its first date, and the days of that month, February and year."""
-    model: dict[str, str]
-    """The attributes that name a model and its run."""
-    scans: list[tuple[str, list[str]]]
-    """Each source that it reads, with the variables."""
-    period: str
-    """The year, or the month, in which this file begins."""
-
-
-class Request(NamedTuple):
-    """The beginnings of SHA-256 hashes. Gridshift 0.5.0 wrote all of the first one."""
-
-    whole: bytes
-    recipe: bytes
-    """Of the request without its choice of periods."""
-    method: Method | None
-
-
-def append(path: Path, request: Request) -> None:
-    """Marks the finished file at `path` as the result of `request`."""
+def append(path: Path, origin: Origin) -> None:
+    """Marks the finished file at `path` as a result with this `origin`."""
     with path.open("r+b") as file:
-        method = json.dumps(request.method).encode()
-        method += _METHOD.pack(_METHOD_MAGIC, len(method))
-        length = file.seek(0, os.SEEK_END) + file.write(method)
-        file.write(_TRAILER.pack(_MAGIC, request.whole, request.recipe, _checksum(file, length)))
+        text = json.dumps(origin._asdict()).encode()
+        length = file.seek(0, os.SEEK_END) + file.write(text)
+        file.write(_TRAILER.pack(_MAGIC, _HAS_ORIGIN, len(text), _checksum(file, length)))
 
 
-def request_of(path: Path) -> Request | None:
-    """None unless `path` is a file that `append` has marked, and that has not changed since."""
-    return _read(path, is_checked=True)
+def is_unchanged(path: Path) -> bool:
+    """Whether Gridshift wrote `path`, and it has not changed since. Reads the whole file."""
+    if not path.is_file() or (length := path.stat().st_size - _TRAILER.size) < 0:
+        return False
+    with path.open("rb") as file:
+        file.seek(length)
+        magic, _, _, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
+        return bool(magic == _MAGIC and checksum == _checksum(file, length))
 
 
-def recorded_request(path: Path) -> Request | None:
-    """Like `request_of`, but reads only the trailer, and so does not notice a change."""
-    return _read(path, is_checked=False)
-
-
-def _read(path: Path, is_checked: bool) -> Request | None:
+def origin_of(path: Path) -> Origin:
+    """What the trailer of `path` records, or `UNKNOWN`."""
     try:
-        if not path.is_file() or (length := path.stat().st_size - _TRAILER.size) < _METHOD.size:
-            return None
         with path.open("rb") as file:
-            file.seek(length - _METHOD.size)
-            method_magic, method_bytes = _METHOD.unpack(file.read(_METHOD.size))
-            magic, whole, recipe, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
-            is_own = magic == _MAGIC and (not is_checked or checksum == _checksum(file, length))
-            method = None
-            if is_own and method_magic == _METHOD_MAGIC and method_bytes <= _MAX_METHOD_BYTES:
-                file.seek(length - _METHOD.size - method_bytes)
-                fields = json.loads(file.read(method_bytes))
-                method = Method(*fields) if fields else None
-            return Request(whole, recipe, method) if is_own else None
-    except (OSError, TypeError, ValueError, struct.error):
-        return None
+            end = file.seek(-_TRAILER.size, os.SEEK_END)
+            magic, has_origin, length, _ = _TRAILER.unpack(file.read(_TRAILER.size))
+            if (magic, has_origin) != (_MAGIC, _HAS_ORIGIN):
+                return UNKNOWN
+            file.seek(end - length)
+            return Origin(**json.loads(file.read(length)))
+    except (OSError, TypeError, ValueError):
+        return UNKNOWN
 
 
 def _checksum(file: BinaryIO, length: int) -> int:

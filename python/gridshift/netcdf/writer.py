@@ -144,7 +144,7 @@ def largest_block_bytes(dataset: xr.Dataset) -> int:
 
 def _record_dim(dataset: xr.Dataset) -> Hashable | None:
     """Time, or what stands for it in a climatology: CDO reads no four dimensions without one."""
-    if (time := time_dim(dataset)) is not None:
+    if (time := labels.time_dim(dataset)) is not None:
         return time
     dims = max((dataset[name].dims for name in _computed(dataset)), key=len)
     others = (dim for dim in dims if "degree" not in str(dataset[dim].attrs.get("units")))
@@ -153,9 +153,3 @@ def _record_dim(dataset: xr.Dataset) -> Hashable | None:
         if dims[3:]
         else None
     )
-
-
-def time_dim(dataset: xr.Dataset) -> Hashable | None:
-    """The dimension whose labels are dates. Among several, the one that is called `time`."""
-    dated = [dim for dim in dataset.indexes if labels.holds_dates(dataset.variables[dim])]
-    return "time" if "time" in dated else next(iter(dated), None)

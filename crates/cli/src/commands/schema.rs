@@ -9,7 +9,7 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{ResultSink, ZarrSink, local_files, open_catalog};
-use gridshift_plan::{PhysicalPlan, label_digests};
+use gridshift_plan::{PhysicalPlan, label_digests, recipes};
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
 
@@ -25,6 +25,9 @@ pub struct SchemaCommand {
     /// List the local files that the request reads, and nothing else
     #[arg(long)]
     files: bool,
+    /// List the recipes by which a series of NetCDF files is continued, and nothing else
+    #[arg(long, conflicts_with = "files")]
+    recipes: bool,
     #[command(flatten)]
     request: RequestArgs,
 }
@@ -45,6 +48,11 @@ impl SchemaCommand {
             return Ok(ExitState::Done);
         }
         let catalog = open_catalog(&OsStores, &self.source, &(&request).into()).await?;
+        if self.recipes {
+            let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
+            output.answer(&json!({ "recipes": found }), Vec::from_iter(found.clone()).join("\n"));
+            return Ok(ExitState::Done);
+        }
         let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
         let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())
             .map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes)))

@@ -73,6 +73,14 @@ impl PeriodLabels {
         format!("{unit} since 1970-01-01")
     }
 
+    /// The period that holds the time `nanos_since_1970`, if the periods were made by `how`.
+    pub fn holding(&self, how: &Resampling, nanos_since_1970: i128) -> Option<u64> {
+        let unit = CalendarNanos::from(self.unit_seconds) * SECOND;
+        let time = nanos_since_1970 - CalendarNanos::from(how.holds_end());
+        let passed = self.edges.partition_point(|&edge| CalendarNanos::from(edge) * unit <= time);
+        (1..self.edges.len()).contains(&passed).then(|| passed as u64 - 1)
+    }
+
     /// The labels and the bounds of only these `periods`.
     #[must_use]
     pub fn window(&self, periods: &Range<u64>) -> Self {
@@ -103,6 +111,11 @@ impl Resampling {
             && self.origin != Some(TimeOrigin::Start)
             && self.offset.unwrap_or_default().0 == 0;
         self.frequency.period().filter(|_| is_plain)
+    }
+
+    /// Whether a period holds the instant at which it ends.
+    fn holds_end(&self) -> bool {
+        self.is_right(self.closed) && !self.frequency.is_anchored_at_end()
     }
 
     fn is_right(&self, side: Option<Side>) -> bool {
@@ -136,12 +149,11 @@ impl Times {
 
         // A period that is closed on its last day holds all of that day.
         let holds_last_day = how.is_right(how.closed) && how.frequency.is_anchored_at_end();
-        let holds_end = how.is_right(how.closed) && !holds_last_day;
         let edges: Vec<_> =
             boundaries.iter().map(|at| at + i64::from(holds_last_day) * DAY_SECONDS).collect();
         let mut rest = indices.clone();
         let extents = AxisChunks::from_lengths(edges[1..].iter().map(|&edge| {
-            let end = CalendarNanos::from(edge) * SECOND + CalendarNanos::from(holds_end);
+            let end = CalendarNanos::from(edge) * SECOND + CalendarNanos::from(how.holds_end());
             let start = rest.start;
             rest.start = bisect(&rest, |index| self.nanos_since_1970(index) < end);
             rest.start - start

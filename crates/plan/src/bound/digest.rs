@@ -78,7 +78,7 @@ fn check_days(graph: &Graph, axis: &Axis, months: &str) -> Result<(), InvalidReq
 }
 
 /// A hash of the length and the labels of `axis`. Dates count as instants, whatever their units.
-fn digest(graph: &Graph, axis: &Axis) -> String {
+pub(super) fn digest(graph: &Graph, axis: &Axis) -> String {
     let mut hasher = Xxh3::new();
     hasher.update(&axis.len().to_le_bytes());
     if let Some(labels) = graph.labels(axis) {

@@ -15,6 +15,7 @@ pub(crate) mod keys;
 mod lookup;
 mod map;
 pub(crate) mod parts;
+pub(crate) mod recipe;
 pub(crate) mod result_view;
 pub(crate) mod scan;
 mod select;
@@ -41,6 +42,18 @@ pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
+    let (mut graph, yielded) = bind_operators(dataset, plan)?;
+    let outputs = plan.write().outputs.iter();
+    let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();
+    graph.written = inputs.iter().map(|arrays| arrays.to_vec()).collect();
+    write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
+}
+
+/// The graph of `plan`, and the arrays that each operator before its write yields.
+fn bind_operators<'a>(
+    dataset: &'a Dataset,
+    plan: &LogicalPlan,
+) -> Result<(Graph<'a>, Vec<Vec<Array>>), InvalidRequest> {
     crate::flags::check_noted_method(plan)?;
     let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
     graph.has_narrow_extremes = plan.has_narrow_extremes();
@@ -66,15 +79,12 @@ pub(crate) fn bind<'a>(
                 let lacks = || invalid_operator(id, "its input has no array with that `index`");
                 vec![inputs[0].get(pick.index).ok_or_else(lacks)?.clone()]
             }
-            Operator::Write(write) => {
-                graph.written = inputs.iter().map(|arrays| arrays.to_vec()).collect();
-                return write::bind(&graph, id, write, &inputs).map(|result| (graph, result));
-            }
+            Operator::Write(_) => break,
         };
         yielded.push(arrays);
         check_array_count(yielded.iter().map(Vec::len).sum())?;
     }
-    unreachable!("a plan ends with a write")
+    Ok((graph, yielded))
 }
 
 /// The scan of a `source` that the catalog has made of a literal.

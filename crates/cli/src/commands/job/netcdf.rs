@@ -31,7 +31,14 @@ pub struct Staging {
     pub folder: Location,
     /// The existing files that the writer will replace or remove.
     pub replaces: Vec<Location>,
-    /// Reasons to doubt the files that will lie beside the new ones.
+}
+
+/// What the writer has made.
+#[derive(Deserialize)]
+pub struct Written {
+    /// The paths of the files.
+    pub files: Vec<String>,
+    /// What the user should know of the files.
     pub warnings: Vec<String>,
 }
 
@@ -39,8 +46,7 @@ pub struct Staging {
 #[serde(rename_all = "lowercase")]
 enum Reply {
     Staging(Staging),
-    /// The files that have been written.
-    Files(Vec<String>),
+    Written(Written),
     Refused(String),
     Failed(String),
 }
@@ -60,6 +66,7 @@ impl NetCdfWriter {
         dest: &Location,
         plan: &LogicalPlan,
         overwrite: bool,
+        series: Option<&str>,
         memory: Option<ByteSize>,
     ) -> Result<(Self, Staging)> {
         let mut child = Command::new(interpreter())
@@ -75,7 +82,8 @@ impl NetCdfWriter {
         let mut writer = Self { _child: child, requests, replies };
         let memory = memory.map(|size| size.0);
         let request = json!({
-            "source": source, "dest": dest, "plan": plan, "overwrite": overwrite, "memory": memory
+            "source": source, "dest": dest, "plan": plan, "overwrite": overwrite,
+            "series": series, "memory": memory
         });
         match writer.ask(&request.to_string()).await? {
             Some(Reply::Staging(staging)) => Ok((writer, staging)),
@@ -83,10 +91,10 @@ impl NetCdfWriter {
         }
     }
 
-    /// Copies the committed result into its files, and returns their paths.
-    pub async fn finish(mut self) -> Result<Vec<String>> {
+    /// Copies the committed result into its files.
+    pub async fn finish(mut self) -> Result<Written> {
         match self.ask("write").await? {
-            Some(Reply::Files(files)) => Ok(files),
+            Some(Reply::Written(written)) => Ok(written),
             _ => bail!("the NetCDF writer died\n  The result is kept: run the same command again."),
         }
     }

@@ -64,6 +64,9 @@ struct RunningArgs {
     /// Replace an earlier result at DEST, once the new one is complete
     #[arg(long, conflicts_with_all = ["detach", "sink"])]
     overwrite: bool,
+    /// Name a series of NetCDF files, to which any request with this name may add periods
+    #[arg(long, value_name = "NAME")]
+    series: Option<String>,
     /// Run on this cluster [default: on local nodes, which are started and stopped]
     #[arg(long)]
     cluster: Option<Location>,
@@ -115,6 +118,9 @@ impl RunCommand {
         }
         if args.user.is_some() && args.cluster.is_some() && args.client.token()?.is_some() {
             print_stderr("warning: --user is ignored, since your token says whose job this is");
+        }
+        if args.series.is_some() && !is_netcdf(&dest) {
+            bail!(UsageError(format!("--series is for NetCDF files, and {dest} is a Zarr store")));
         }
         let submission = Submission {
             source,
@@ -187,19 +193,20 @@ impl Runner {
             bail!(UsageError("this command writes the NetCDF file, so it cannot --detach".into()));
         }
         let Submission { source, dest, request, .. } = &submission;
-        let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, args.node.memory);
+        let (series, memory) = (args.series.as_deref(), args.node.memory);
+        let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, series, memory);
         let ((writer, staging), dest) = (unless_stopped(stop, writer).await?, dest.to_string());
         let staged = Submission { dest: staging.folder, ..submission };
-        let mut status = self.run_in_staging(staged, &staging.replaces).await?;
-        status.warnings.extend(staging.warnings);
-        let status = JobStatus { dest, ..status };
+        let mut status =
+            JobStatus { dest, ..self.run_in_staging(staged, &staging.replaces).await? };
         if status.state != JobState::Committed {
             return Ok(conclude(&status, *output));
         }
         output.note("writing NetCDF");
         let stopped = || anyhow!("stopped while writing NetCDF; the same request resumes");
-        let files = stop.run_until_cancelled(writer.finish()).await.ok_or_else(stopped)??;
-        print_files(&status, &files, *output);
+        let written = stop.run_until_cancelled(writer.finish()).await.ok_or_else(stopped)??;
+        status.warnings.extend(written.warnings);
+        print_files(&status, &written.files, *output);
         Ok(ExitState::Done)
     }
 

@@ -1,0 +1,354 @@
+//! The recipe of a result: what it computes for each period, whichever periods are selected. Results
+//! with a recipe in common form one series (journal 1080).
+//!
+//! Each operator is hashed with its inputs' hashes, as in a Merkle tree. A selection along time is
+//! left out, and counts only where it changes a value:
+//!
+//! ```text
+//!   x.sel(time="2020") - x.sel(time=base).mean("time")     the mean hashes the times that it takes
+//!   x.sel(time=summers).resample(time="YS").max()          the maximum hashes the days that are kept
+//! ```
+//!
+//! An operator that is not known to work step by step counts as using all its inputs' times. So a new
+//! operator can make two equal recipes differ, but cannot make two different ones equal.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use gridshift_grid::{
+    AxisChunks, Dataset, DateComponent, InvalidRequest, PeriodLabels, Resampling, Times,
+    index::length,
+};
+use gridshift_reduce::SeriesFunction;
+use serde::Serialize;
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    digest::digest,
+    graph::{Array, Axis, Graph, MAX_TILES_PER_AXIS, key},
+};
+use crate::{
+    GroupKey, Grouping, LogicalPlan,
+    operator::{Aggregate, Function, Lookup, Operator, OperatorId, Select, Selector},
+};
+
+const DAY_NANOS: i128 = 86_400_000_000_000;
+/// The fields of operators that change no value, or whose effect is hashed in another way.
+const UNHASHED_FIELDS: [&str; 9] = [
+    "input",
+    "inputs",
+    "variables",
+    "absent_chunks",
+    "units",
+    "pinned",
+    "attributes",
+    "over",
+    "grouping",
+];
+
+/// The recipes of `plan` on `source`. There are none if the result has no dates, or if a function
+/// has no version.
+///
+/// There are two if the result lies in one year and takes a statistic of that year, as in
+/// `year - year.mean("time")`. Its baseline may be meant to stay, or to move with the year.
+pub fn recipes(
+    source: &str,
+    dataset: &Dataset,
+    plan: &LogicalPlan,
+) -> Result<BTreeSet<String>, InvalidRequest> {
+    let (graph, yielded) = super::bind_operators(dataset, plan)?;
+    let written = plan.write().outputs.iter().flat_map(|output| &yielded[output.input]);
+    let written: Vec<_> = written.cloned().collect();
+    let axes = written.iter().flat_map(|array| &graph.nodes[array.node].axes);
+    let dated: Vec<_> = axes.filter(|axis| graph.times(axis).is_some()).collect();
+    let Some(time) = dated.iter().find(|axis| axis.dim == "time").or(dated.first()) else {
+        return Ok(BTreeSet::new());
+    };
+    let fixed = Hasher { graph: &graph, plan, yielded: &yielded, time: &time.dim, own_year: None };
+    let steps = fixed.steps(&written);
+    let years: BTreeSet<_> = steps.iter().flat_map(Steps::iter).map(Step::year).collect();
+    let moving = Hasher { own_year: years.first().copied().filter(|_| years.len() == 1), ..fixed };
+    let hashes = [fixed, moving].into_iter().filter_map(|hasher| hasher.of_plan(source));
+    Ok(hashes.map(|hash| format!("{hash:032x}")).collect())
+}
+
+/// Hashes a plan in one of the two ways.
+#[derive(Clone, Copy)]
+struct Hasher<'a> {
+    graph: &'a Graph<'a>,
+    plan: &'a LogicalPlan,
+    /// The arrays of each operator but the write.
+    yielded: &'a [Vec<Array>],
+    /// The result's dimension of dates.
+    time: &'a str,
+    /// If set, a baseline of at most a year that ends in this year is hashed relative to it.
+    own_year: Option<i64>,
+}
+
+impl<'a> Hasher<'a> {
+    fn of_plan(self, source: &str) -> Option<u128> {
+        let mut hashes = Vec::new();
+        // For each operator, the selections and the periods of time above it that no hash has covered.
+        let mut uncovered: Vec<BTreeSet<OperatorId>> = Vec::new();
+        for (id, operator) in self.plan.operators().iter().enumerate() {
+            let inputs = operator.inputs();
+            let mut open: BTreeSet<_> =
+                inputs.iter().flat_map(|&input| &uncovered[input]).copied().collect();
+            let of_inputs: Vec<u128> = inputs.iter().map(|&input| hashes[input]).collect();
+            hashes.push(match operator {
+                Operator::Write(_) => hash(&(source, of_inputs)),
+                Operator::Select(Select { by: Selector::Digest(_), .. }) => of_inputs[0],
+                // A user's function may depend on its blocks.
+                Operator::Rechunk(_) if !self.plan.has_functions() => of_inputs[0],
+                _ if self.only_selects_times(operator) => {
+                    open.insert(id);
+                    of_inputs[0]
+                }
+                _ => {
+                    let (times, covered) = self.times_used(id, operator, &open);
+                    let others = inputs.iter().filter(|input| !covered.contains(input));
+                    open = others.flat_map(|&input| &uncovered[input]).copied().collect();
+                    open.extend(self.resampling(id).map(|_| id));
+                    hash(&(self.parameters(id, operator)?, of_inputs, times))
+                }
+            });
+            uncovered.push(open);
+        }
+        hashes.pop()
+    }
+
+    fn only_selects_times(self, operator: &Operator) -> bool {
+        match operator {
+            Operator::Select(select) => select.dim == self.time,
+            Operator::Take(take) => {
+                take.inputs.len() == 1
+                    && take.dim == self.time
+                    && take.positions.keys().eq([self.time])
+            }
+            _ => false,
+        }
+    }
+
+    /// What the operator `id` does, alike from the command line and from Python, with the names and
+    /// the undated labels of what it yields. `None` for a function that has no version.
+    fn parameters(self, id: OperatorId, operator: &Operator) -> Option<Value> {
+        let mut fields = json!(operator);
+        fields.as_object_mut()?.retain(|name, _| !UNHASHED_FIELDS.contains(&name.as_str()));
+        if let Some(grouping) = grouping_of(operator) {
+            fields["grouping"] = json!(Grouping { dim: None, ..grouping.clone() });
+        }
+        match operator {
+            Operator::Function(Function { code, .. }) => {
+                fields["code"]["version"].as_str()?;
+                fields["code"] = json!(code.identity());
+            }
+            Operator::Lookup(lookup) => {
+                if let Some(labels) = self.label_of_each_day(lookup) {
+                    fields["key"] = json!(Vec::from_iter(labels));
+                }
+            }
+            _ => {}
+        }
+        let schema = |array: &Array| {
+            let labels = |axis: &Axis| (axis.dim != self.time).then(|| digest(self.graph, axis));
+            let axes = self.graph.nodes[array.node].axes.iter();
+            json!([array.name(), Vec::from_iter(axes.map(|axis| (&axis.dim, labels(axis))))])
+        };
+        fields["yields"] = self.yielded[id].iter().map(schema).collect();
+        Some(fields)
+    }
+
+    /// The label that a key which is spelled out gives to each day of the year, if it gives only one.
+    fn label_of_each_day(self, lookup: &Lookup) -> Option<BTreeMap<CalendarDay, String>> {
+        let GroupKey::Given { labels, codes, .. } = &lookup.key else { return None };
+        let steps = self.steps_of(lookup.inputs[1]).pop().filter(|_| lookup.dim == self.time)?;
+        let codes = codes.iter().flat_map(|&[first, step, len]| {
+            (0..len).map(move |at| first.wrapping_add(at.wrapping_mul(step)))
+        });
+        let (labels, mut of_days) = (labels.to_labels(), BTreeMap::new());
+        for (day, code) in steps.iter().map(Step::day).zip(codes) {
+            if day.is_some_and(|day| *of_days.entry(day).or_insert(code) != code) {
+                return None;
+            }
+        }
+        Some(of_days.into_iter().map(|(day, code)| (day, labels.show(code))).collect())
+    }
+
+    /// What the values of the operator `id` depend on, of the times that its inputs have. Also
+    /// returns the inputs whose times this covers in full. `open` are the uncovered
+    /// selections and periods above it.
+    fn times_used(
+        self,
+        id: OperatorId,
+        operator: &Operator,
+        open: &BTreeSet<OperatorId>,
+    ) -> (Value, Vec<OperatorId>) {
+        let (inputs, keeps_time) = (operator.inputs(), !self.steps_of(id).is_empty());
+        let is_time = |dim: &String| dim == self.time;
+        let along_time = grouping_of(operator).filter(|by| by.dim.as_ref().is_none_or(is_time));
+        let mut selections = open.iter().copied().filter(|&at| self.resampling(at).is_none());
+        if let Some(resampling) = self.resampling(id) {
+            let periods = self.steps_of(inputs[0]);
+            let cuts = selections.filter_map(|at| self.cut(at, periods.first()?, &resampling));
+            return (cuts.collect(), Vec::new());
+        }
+        let used: Vec<OperatorId> = match operator {
+            Operator::Select(_) | Operator::Rechunk(_) | Operator::Pick(_) => Vec::new(),
+            Operator::Take(take) if keeps_time && !is_time(&take.dim) => Vec::new(),
+            Operator::Aggregate(_) if keeps_time && along_time.is_none() => Vec::new(),
+            Operator::Series(series) if !is_time(&series.dim) => Vec::new(),
+            // A window that is taken after a selection is short at the ends of that.
+            Operator::Series(series) if matches!(series.function, SeriesFunction::Rolling(_)) => {
+                return (json!(selections.next().is_some()), Vec::new());
+            }
+            Operator::Lookup(lookup) if is_time(&lookup.on) => vec![inputs[0]],
+            Operator::Lookup(_) => Vec::new(),
+            Operator::Map(map) if !map.by_position.iter().any(is_time) => {
+                let operands = inputs.iter().zip(&map.drop);
+                operands.filter(|(_, dims)| dims.iter().any(is_time)).map(|(&at, _)| at).collect()
+            }
+            _ => inputs.clone(),
+        };
+        let steps = used.iter().flat_map(|&input| self.steps_of(input));
+        (steps.map(|steps| self.baseline(&steps, open)).collect(), used)
+    }
+
+    /// The periods into which the operator `id` groups time, if it does.
+    fn resampling(self, id: OperatorId) -> Option<Resampling> {
+        let grouping = grouping_of(&self.plan.operators()[id])?;
+        grouping.resampling().ok()?.filter(|_| grouping.dim.iter().all(|dim| dim == self.time))
+    }
+
+    /// How many steps each period of the operator `id` holds that has one of `instants` as its label.
+    fn period_lengths(self, id: OperatorId, instants: &[i128]) -> Option<Vec<u64>> {
+        let grouped = self.steps_of(self.plan.operators()[id].inputs()[0]).pop()?;
+        let (periods, lengths) = grouped.resample(&self.resampling(id)?)?;
+        let labels = grouped.times.of_periods(&periods);
+        let wanted: BTreeSet<_> = instants.iter().collect();
+        let used = (0..lengths.count()).filter(|&at| wanted.contains(&labels.nanos_since_1970(at)));
+        Some(used.map(|at| length(&lengths.range(at))).collect())
+    }
+
+    /// The times of a statistic: their places in the result's own year, or else their instants, with
+    /// the lengths of the `open` periods that they label.
+    fn baseline(self, steps: &Steps, open: &BTreeSet<OperatorId>) -> Value {
+        let instants: Vec<_> = steps.iter().map(Step::nanos).collect();
+        let span = instants.iter().max().zip(instants.iter().min()).map(|(max, min)| max - min);
+        let last_year = steps.iter().map(Step::year).max();
+        match self.own_year {
+            Some(year) if last_year == Some(year) && span <= Some(366 * DAY_NANOS) => {
+                let day = |step: Step| Some((step.year() - year, step.day()?));
+                let days: BTreeSet<_> = steps.iter().filter_map(day).collect();
+                json!([days, times_of_day(steps.iter())])
+            }
+            _ => {
+                let lengths = open.iter().filter_map(|&at| self.period_lengths(at, &instants));
+                json!(hash(&(&instants, Vec::from_iter(lengths))).to_string())
+            }
+        }
+    }
+
+    /// What the operator `selection` keeps of the calendar, if it leaves out steps of the periods
+    /// into which `resampling` groups `grouped`. Taking whole years leaves out none.
+    fn cut(self, selection: OperatorId, grouped: &Steps, resampling: &Resampling) -> Option<Value> {
+        let before = self.steps_of(self.plan.operators()[selection].inputs()[0]).pop()?;
+        let kept = self.steps_of(selection).pop()?;
+        let (periods, lengths) = grouped.resample(resampling)?;
+        let instants: BTreeSet<_> = kept.iter().map(Step::nanos).collect();
+        let years: BTreeSet<_> = kept.iter().map(Step::year).collect();
+        let is_missed = |step: &Step| {
+            let period = periods.holding(resampling, step.nanos());
+            period.is_some_and(|period| !lengths.range(period).is_empty())
+                && !instants.contains(&step.nanos())
+                && years.contains(&step.year())
+        };
+        let missed: Vec<_> = before.iter().filter(is_missed).collect();
+        let days: BTreeSet<_> = kept.iter().filter_map(Step::day).collect();
+        let misses_days =
+            missed.iter().filter_map(|step| step.day()).any(|day| !days.contains(&day));
+        let times = times_of_day(kept.iter());
+        let misses_times = !times_of_day(missed.iter().copied()).is_subset(&times);
+        if misses_days || misses_times {
+            return Some(json!([misses_days.then_some(days), misses_times.then_some(times)]));
+        }
+        let instants: Vec<_> = missed.into_iter().map(Step::nanos).collect();
+        (!instants.is_empty()).then(|| json!(hash(&instants).to_string()))
+    }
+
+    fn steps_of(self, id: OperatorId) -> Vec<Steps<'a>> {
+        self.steps(&self.yielded[id])
+    }
+
+    /// The dates of those `arrays` that have any.
+    fn steps(self, arrays: &[Array]) -> Vec<Steps<'a>> {
+        let axes = arrays.iter().filter_map(|array| self.graph.nodes[array.node].axis(self.time));
+        let mut axes: Vec<_> = axes.collect();
+        axes.dedup();
+        let steps =
+            |axis| Some(Steps { times: self.graph.times(axis)?, range: axis.range.clone() });
+        axes.into_iter().filter_map(steps).collect()
+    }
+}
+
+/// The dates along an axis.
+struct Steps<'a> {
+    times: &'a Times,
+    range: Range<u64>,
+}
+
+impl<'a> Steps<'a> {
+    /// The periods of these dates, and how many dates each holds.
+    fn resample(&self, how: &Resampling) -> Option<(PeriodLabels, AxisChunks)> {
+        self.times.resample(how, &self.range, MAX_TILES_PER_AXIS).ok()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Step<'a>> {
+        self.range.clone().map(|index| Step { times: self.times, index })
+    }
+}
+
+/// One date along an axis.
+#[derive(Clone, Copy)]
+struct Step<'a> {
+    times: &'a Times,
+    index: u64,
+}
+
+/// A month, and a day in it.
+type CalendarDay = [i64; 2];
+
+impl Step<'_> {
+    fn nanos(self) -> i128 {
+        self.times.nanos_since_1970(self.index)
+    }
+
+    fn year(self) -> i64 {
+        self.times.component(DateComponent::Year, self.index)
+    }
+
+    /// `None` for 29 February, so that a leap year has the same days as any other.
+    fn day(self) -> Option<CalendarDay> {
+        let parts = [DateComponent::Month, DateComponent::Day];
+        Some(parts.map(|part| self.times.component(part, self.index))).filter(|day| *day != [2, 29])
+    }
+}
+
+/// The nanoseconds since midnight that occur among `steps`.
+fn times_of_day<'a>(steps: impl Iterator<Item = Step<'a>>) -> BTreeSet<i64> {
+    steps.map(|step| step.nanos().rem_euclid(DAY_NANOS) as i64).collect()
+}
+
+fn grouping_of(operator: &Operator) -> Option<&Grouping> {
+    match operator {
+        Operator::Aggregate(Aggregate { grouping, .. })
+        | Operator::Function(Function { grouping, .. }) => grouping.as_ref(),
+        _ => None,
+    }
+}
+
+fn hash(value: &impl Serialize) -> u128 {
+    xxh3_128(key(value).as_bytes())
+}

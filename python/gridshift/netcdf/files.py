@@ -1,0 +1,123 @@
+"""The file system's part of an export: its lock, permissions, and the step that names a file."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+from gridshift.errors import DestinationInUse, RequestRefused
+
+_ACCESS_ACL = "system.posix_acl_access"
+Version = tuple[int, int, int] | None
+"""The inode, the size and the modification time of a file, or None if there is no such file."""
+
+
+def version_of(file: Path) -> Version:
+    try:
+        found = file.lstat()
+    except FileNotFoundError:
+        return None
+    return found.st_ino, found.st_size, found.st_mtime_ns
+
+
+def publish(new: Path, file: Path, expected: Version) -> None:
+    """Renames `new` to `file`. Raises FileExistsError unless that has the `expected` version."""
+    if expected is None:
+        try:
+            return os.link(new, file)
+        except FileExistsError:
+            raise
+        except OSError:  # The file system has no hard links.
+            file.touch(exist_ok=False)
+    elif version_of(file) not in (expected, None):
+        raise FileExistsError(file)
+    os.replace(new, file)
+
+
+@contextlib.contextmanager
+def locked(path: Path, dest: Path) -> Iterator[None]:
+    """Locks `dest` by the file `path`. The kernel releases the lock however this process ends."""
+    try:
+        _create_folders(path.parent)
+        lock = path.open("a")
+    except OSError as error:
+        raise RequestRefused(f"cannot write beside {dest}: {error}") from error
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # The last holder may have removed the file after it was opened here.
+            is_ours = os.path.samestat(path.stat(), os.fstat(lock.fileno()))
+        except (BlockingIOError, FileNotFoundError):
+            is_ours = False
+        except OSError as error:
+            path.unlink(missing_ok=True)
+            raise RequestRefused(
+                f"the file system of {dest} cannot lock files (flock: {error.strerror})\n"
+                "  Nothing was written. Write to another file system, or have this one mounted "
+                "with locks, as Lustre is by the option `flock`."
+            ) from error
+        if not is_ours:
+            raise DestinationInUse(f"{dest} is being written by another command")
+        try:
+            yield
+        finally:
+            path.unlink(missing_ok=True)
+
+
+def keep_private(file: Path, staging: str, folder: Path) -> None:
+    """Closes `file`, which goes to `folder`, to other accounts if the nodes have closed `staging`.
+
+    A shared folder, which is setgid or has a default ACL, still gives its group what it would.
+    """
+    if os.stat(staging).st_mode & stat.S_IROTH:
+        return
+    mode = file.stat().st_mode & ~stat.S_IRWXO
+    is_shared = folder.stat().st_mode & stat.S_ISGID or _has_default_acl(folder)
+    file.chmod(mode if is_shared else mode & ~stat.S_IRWXG)
+
+
+def copy_permissions(old: Path, new: Path) -> None:
+    """Gives `new` the group, mode and ACL of the file that it replaces."""
+    try:
+        found = old.stat()
+    except FileNotFoundError:
+        return
+    mode = stat.S_IMODE(found.st_mode)
+    if found.st_uid != new.stat().st_uid:  # Another account's choice may only close it further.
+        mode &= new.stat().st_mode
+    else:
+        with contextlib.suppress(OSError):
+            os.setxattr(new, _ACCESS_ACL, os.getxattr(old, _ACCESS_ACL))
+    try:
+        os.chown(new, -1, found.st_gid)
+    except OSError:
+        mode &= ~stat.S_IRWXG | mode << 3  # Another group gets no more than others had.
+    with contextlib.suppress(PermissionError):  # Some file systems have no permissions.
+        new.chmod(mode)
+
+
+def _has_default_acl(folder: Path) -> bool:
+    try:
+        return bool(os.getxattr(folder, "system.posix_acl_default"))
+    except OSError:
+        return False
+
+
+def _create_folders(folder: Path) -> None:
+    """Creates `folder` and those above it, so that they survive a power loss."""
+    missing = [path for path in (folder, *folder.parents) if not path.exists()]
+    folder.mkdir(parents=True, exist_ok=True)
+    for path in missing:
+        sync(path.parent)
+
+
+def sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
