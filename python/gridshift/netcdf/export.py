@@ -121,9 +121,11 @@ class NetCdfExport:
     def _copy(self, part: xr.Dataset, new: Path, file: Path) -> None:
         """Writes `part` to `new`, which is to become `file`."""
         operators = json.loads(self._plan)["operators"]
-        if not any(operator.get("valid_range") == "apply" for operator in operators):
+        range_rules = {operator.get("valid_range") for operator in operators}
+        if "apply" not in range_rules:
             part, warnings = numbers.without_ranges_that_mask(part)
-            self.warnings += [warning for warning in warnings if warning not in self.warnings]
+            if "ignore" not in range_rules:
+                self.warnings += [warning for warning in warnings if warning not in self.warnings]
         with writer.returning_freed_blocks() if self._memory_bytes else contextlib.nullcontext():
             writer.write(part, new, is_compressed=operators[-1].get("codec") != "none")
         trailer.append(new, self._origin)

@@ -33,7 +33,8 @@ def append(path: Path, origin: Origin) -> None:
 
 def is_unchanged(path: Path) -> bool:
     """Whether Gridshift wrote `path`, and it has not changed since. Reads the whole file."""
-    if not path.is_file() or (length := path.stat().st_size - _TRAILER.size) < 0:
+    is_readable = path.is_file() and os.access(path, os.R_OK)
+    if not is_readable or (length := path.stat().st_size - _TRAILER.size) < 0:
         return False
     with path.open("rb") as file:
         file.seek(length)

@@ -155,7 +155,8 @@ impl<'a> Hasher<'a> {
         let schema = |array: &Array| {
             let labels = |axis: &Axis| (axis.dim != self.time).then(|| digest(self.graph, axis));
             let axes = self.graph.nodes[array.node].axes.iter();
-            json!([array.name(), Vec::from_iter(axes.map(|axis| (&axis.dim, labels(axis))))])
+            let axes: Vec<_> = axes.map(|axis| (&axis.dim, labels(axis))).collect();
+            json!([array.name(), axes])
         };
         fields["yields"] = self.yielded[id].iter().map(schema).collect();
         Some(fields)
@@ -196,7 +197,6 @@ impl<'a> Hasher<'a> {
             return (cuts.collect(), Vec::new());
         }
         let used: Vec<OperatorId> = match operator {
-            Operator::Select(_) | Operator::Rechunk(_) | Operator::Pick(_) => Vec::new(),
             Operator::Take(take) if keeps_time && !is_time(&take.dim) => Vec::new(),
             Operator::Aggregate(_) if keeps_time && along_time.is_none() => Vec::new(),
             Operator::Series(series) if !is_time(&series.dim) => Vec::new(),
@@ -205,7 +205,10 @@ impl<'a> Hasher<'a> {
                 return (json!(selections.next().is_some()), Vec::new());
             }
             Operator::Lookup(lookup) if is_time(&lookup.on) => vec![inputs[0]],
-            Operator::Lookup(_) => Vec::new(),
+            Operator::Select(_)
+            | Operator::Rechunk(_)
+            | Operator::Pick(_)
+            | Operator::Lookup(_) => Vec::new(),
             Operator::Map(map) if !map.by_position.iter().any(is_time) => {
                 let operands = inputs.iter().zip(&map.drop);
                 operands.filter(|(_, dims)| dims.iter().any(is_time)).map(|(&at, _)| at).collect()
@@ -246,7 +249,7 @@ impl<'a> Hasher<'a> {
             }
             _ => {
                 let lengths = open.iter().filter_map(|&at| self.period_lengths(at, &instants));
-                json!(hash(&(&instants, Vec::from_iter(lengths))).to_string())
+                json!(hash(&(&instants, lengths.collect::<Vec<_>>())).to_string())
             }
         }
     }
