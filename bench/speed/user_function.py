@@ -51,7 +51,7 @@ def on_gridshift(cluster: Cluster, source: Path, func, by_year: bool, dest: Path
     if by_year:
         result = t2m.resample(time="YS").reduce(func)
     else:
-        result = gridshift.apply_ufunc(func, t2m, input_core_dims=[["time"]])
+        result = gridshift.apply_ufunc(func, t2m, input_core_dims=[["time"]], dask="parallelized")
     result.to_zarr(dest, cluster=cluster.location)
 
 

@@ -29,6 +29,7 @@ def numbered(x) -> xr.DataArray:
 def reversed_along(x, dim):
     module = gridshift if isinstance(x, gridshift.DataArray) else xr
     cores = {"input_core_dims": [[dim], [dim]], "output_core_dims": [[dim]]}
+    cores["dask"] = "parallelized"
     return module.apply_ufunc(lambda a, b: a[..., ::-1] + b, x, numbered(x), **cores)
 
 

@@ -343,7 +343,7 @@ def test_reduce(case, archive, cluster):
 def along_time(module, func, *args, out=((),), **keywords):
     core = [["time"] if "time" in getattr(arg, "dims", ()) else [] for arg in args]
     keywords = {"input_core_dims": core, "output_core_dims": out} | keywords
-    return module.apply_ufunc(func, *args, **keywords)
+    return module.apply_ufunc(func, *args, dask="parallelized", **keywords)
 
 
 def sort_in_place(values):

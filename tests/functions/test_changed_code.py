@@ -1,4 +1,4 @@
-"""The nodes run the code that the user's Python has, and a change anywhere in it is noticed.
+"""The nodes give the numbers that the user's Python would, or the function is refused.
 
 In each case's files, `{k}` is 1 at first, and then 2. The function `f` returns it.
 """
@@ -7,11 +7,8 @@ import os
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
-import gridshift
-from gridshift.udf.fingerprint import Fingerprint
 from support import BINARY, ROOT, Cluster
 
 SCIENCE = ROOT / ".tools/science/bin/python"
@@ -20,15 +17,12 @@ import sys, gridshift
 t2m = gridshift.source("synth://?years=2019..2020&grid=1x1").t2m.fillna(0)
 
 def call(block):
-    assert block.time.dt.year[0] == 2019 or not os.path.exists({stop!r})
-    return block * 0 + f()
+    return block * 0 + (f(block) if f.__code__.co_argcount else f())
 
 try:
-    limited = gridshift.function(call, memory="600MiB", dtype="f8")
+    limited = gridshift.function(call, memory="600MiB", dtype="f8", **globals().get("options", {}))
     result = t2m.chunk(time="year").map_blocks(limited, template=t2m)
-    print(*set(result.to_zarr("out.zarr", cluster=sys.argv[1]).t2m.values.ravel()))
-except gridshift.DestinationInUse:
-    print("another request")
+    print(*set(result.compute(cluster=sys.argv[1]).values.ravel()))
 except gridshift.FunctionFailed as error:
     print("failed:", error)
 except gridshift.RequestRefused as error:
@@ -62,10 +56,6 @@ CHANGES = {
     "package imported inside": (INSIDE.format("drought"), PACKAGE),
     "own module imported inside": (INSIDE.format("own"), {"own.py": LEVEL}),
     "lazily opened array": (LAZY, {}),
-    "setting of a package": (
-        "import own\nown.K = {k}\ndef f(): return own.level()",
-        {"site-packages/own.py": "K = 0\ndef level(): return K"},
-    ),
     "metaclass": (METACLASS, {}),
 }
 MODEL = """
@@ -199,8 +189,7 @@ class Project:
     def run(self, script: str, files=None, k=1, python=sys.executable, seed="1") -> str:
         for old in self.folder.glob("site-packages/*.dist-info/*"):
             old.unlink()
-        run = RUN.format(stop=str(self.folder / "stop"))
-        for name, text in {**(files or {}), "script.py": f"import os\n{script}{run}"}.items():
+        for name, text in {**(files or {}), "script.py": f"import os\n{script}{RUN}"}.items():
             path = self.folder / name.replace("{k}", str(k))
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_text(text.replace("{k}", str(k)))
@@ -218,41 +207,8 @@ def project(new_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("case", CHANGES)
-def test_a_half_finished_result_resumes_only_without_the_change(project, case):
-    (project.folder / "stop").touch()
-    assert "2019 or not" in project.run(*CHANGES[case], k=1)
-    (project.folder / "stop").unlink()
-
-    assert project.run(*CHANGES[case], k=2) == "another request"
-    assert project.run(*CHANGES[case], k=1, seed="2") == "1.0"
-
-
-@pytest.mark.parametrize(
-    "script",
-    [
-        "import importlib\ndef f(): return importlib.import_module('own').level()",
-        "from importlib import import_module as load\ndef f(): return load('own').level()",
-        "import pkgutil\ndef f(): return pkgutil.resolve_name('own:level')()",
-        "def f(): return eval('__import__(\"own\")').level()",
-        "import pydoc\ndef f(): return pydoc.locate('own.level')()",
-        "from pydoc import locate\ndef f(): return locate('own.level')()",
-    ],
-    ids=["import_module", "under another name", "resolve_name", "eval", "locate", "locate alone"],
-)
-def test_a_function_that_cannot_be_shown_to_be_the_same_does_not_resume(project, script):
-    assert project.run(script, {"own.py": LEVEL}) == "1.0"
-    assert project.run(script, {"own.py": LEVEL}, k=2) == "another request"
-
-
-def test_only_the_real_ways_to_load_code_make_a_function_differ_from_itself():
-    def from_the_table():
-        return sys.modules["own"].level()
-
-    def by_methods(model):
-        return model.eval().locate(model.modules)
-
-    assert Fingerprint(from_the_table).hex != Fingerprint(from_the_table).hex
-    assert Fingerprint(by_methods).hex == Fingerprint(by_methods).hex
+def test_the_nodes_run_the_code_as_it_is_now(project, case):
+    assert [project.run(*CHANGES[case], k=k) for k in (1, 2)] == ["1.0", "2.0"]
 
 
 @pytest.mark.parametrize("case", SETTINGS)
@@ -262,11 +218,36 @@ def test_a_module_and_its_functions_share_their_globals(project, case):
 
 
 @pytest.mark.parametrize("case", [*INSTALLED_SETTINGS, *HIDDEN_SETTINGS])
-def test_a_setting_of_an_installed_package_reaches_the_nodes(project, case):
+def test_a_setting_of_an_installed_package_is_refused_unless_setup_makes_it(project, case):
     setting, model = (INSTALLED_SETTINGS | HIDDEN_SETTINGS)[case]
-    script = f"import model\n{setting}\ndef f(): return model.scale()"
+    script = f"import model\ndef setup(): {setting}\ndef f(): return model.scale()\n"
+    files = {"site-packages/model.py": model}
 
-    assert project.run(script, {"site-packages/model.py": model}) == "3.0"
+    answer = project.run(f"{script}setup()", files)
+    assert answer.startswith("refused: the function call gives other numbers")
+    assert "setup=" in answer
+    assert project.run(f"{script}options = dict(setup=setup)", files) == "3.0"
+
+
+@pytest.mark.parametrize(
+    "case", ["global", "function", "setter", "new item", "array", "attribute", "removed item"]
+)
+def test_a_changed_global_is_refused_although_no_compared_block_shows_it(project, case):
+    setting, model = INSTALLED_SETTINGS[case]
+    script = f"import model\n{setting}\ndef f(b): return model.scale() if b.max() > 1e9 else 1"
+
+    answer = project.run(script, {"site-packages/model.py": model})
+    assert "may give other numbers" in answer
+    assert "There model." in answer
+
+
+def test_a_variable_that_a_package_reads_as_it_is_imported_is_refused_unless_sent(project):
+    model = "import os\nSCALE = int(os.environ.get('SCALE', 2))\ndef scale(): return SCALE"
+    script = "os.environ['SCALE'] = '3'\nimport model\ndef f(): return model.scale()\n"
+    files = {"site-packages/model.py": model}
+
+    assert "There model.SCALE has another value" in project.run(script, files)
+    assert project.run(f"{script}options = dict(environment=['SCALE'])", files) == "3.0"
 
 
 def test_what_a_package_keeps_for_itself_is_no_setting(project):
@@ -328,12 +309,20 @@ def test_a_setting_in_compiled_code_refuses_the_function(project):
     assert project.run(inside, files) == "3.0"
 
 
-@pytest.mark.xfail(reason="no sample has the year in which it counts", raises=AssertionError)
-def test_a_hidden_setting_that_counts_only_for_some_blocks_is_noticed(project):
-    year = "sys._getframe(1).f_locals['block'].time.dt.year[0]"
-    script = "import sys\n" + AFTER_SETTING.format(f"model.scale() if {year} == 2020 else 3")
-    answer = project.run(script, {"site-packages/model.py": COMPILED_MODEL})
-    assert answer == "3.0" or "other numbers" in answer
+@pytest.mark.parametrize(
+    "condition",
+    ["block.time.dt.year[0] == 2020", "(block.values.ravel()[:2] == FIRST).all()"],
+    ids=["labels", "values"],
+)
+def test_a_hidden_setting_that_counts_only_for_some_real_blocks_is_noticed(project, condition):
+    script = f"""
+import sys, gridshift, model
+FIRST = gridshift.source("synth://?years=2019..2020&grid=1x1").t2m.fillna(0).isel(time=[0, 1])
+FIRST = FIRST.compute(cluster=sys.argv[1]).values.ravel()
+model.set_scale(3)
+def f(block): return model.scale() if {condition} else 3
+"""
+    assert "gives other numbers" in project.run(script, {"site-packages/model.py": COMPILED_MODEL})
 
 
 @pytest.mark.parametrize(
@@ -359,27 +348,9 @@ def test_nodes_with_another_version_of_a_package_do_not_run_the_function(project
     assert "another drought than" in project.run(script, files)
 
 
-def test_a_function_that_uses_a_distribution_of_scipy_resumes(project):
+def test_a_function_may_use_a_distribution_of_scipy(project):
     if not SCIENCE.exists():
         pytest.skip("run `make .tools/science/.synced`")
-    script = """
-import enum
-from scipy.stats import gamma
-SEASONS = set(enum.Enum("Season", "DJF MAM JJA SON"))
-def f(): return gamma.mean(len(SEASONS) / 2)
-"""
+    script = "from scipy.stats import gamma\ndef f(): return gamma.mean(2)"
 
-    assert [project.run(script, python=SCIENCE, seed=seed) for seed in "12"] == ["2.0", "2.0"]
-
-
-def test_map_blocks_resumes_with_more_memory(cluster, tmp_path):
-    t2m = gridshift.source("synth://?years=2019&grid=1x1").t2m.isel(time=slice(4))
-
-    def third(block):
-        return block.astype("f8") / 3
-
-    for func in (third, gridshift.function(third, memory="300MiB")):
-        result = t2m.map_blocks(func, template=t2m).to_zarr(
-            tmp_path / "out", cluster=cluster.location
-        )
-        assert result.t2m.dtype == np.float64
+    assert project.run(script, python=SCIENCE) == "2.0"

@@ -118,7 +118,7 @@ def test_a_fault_fails_the_job_and_the_same_function_resumes(fault, source, new_
         return values.max(axis)
 
     timeout = 15 if fault is hangs_with_the_lock else None
-    job = yearly(source, peak, timeout=timeout).submit(dest, cluster=cluster.location)
+    job = yearly(source, peak, timeout=timeout, version=1).submit(dest, cluster=cluster.location)
     wait_until(lambda: cluster.status(job.id)["sub_shuffles_committed"], "2019")
     may_go_on.touch()
     with pytest.raises(gs.FunctionFailed) as raised:
@@ -129,7 +129,7 @@ def test_a_fault_fails_the_job_and_the_same_function_resumes(fault, source, new_
     assert [node.poll() for node in cluster.nodes] == [None, None]
     wait_until(lambda: gone(pids_in(tmp_path)), "the children to end")
     is_mended.touch()
-    job = yearly(source, peak, memory="250MiB").submit(dest, cluster=cluster.location)
+    job = yearly(source, peak, memory="250MiB", version=1).submit(dest, cluster=cluster.location)
     check(job.result())
     assert cluster.status(job.id)["sub_shuffles_reused"] == 1
 

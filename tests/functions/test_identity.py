@@ -1,4 +1,4 @@
-"""The same function resumes from another Python process, and any other is another request."""
+"""An earlier result of a function is kept only under the same version and arguments."""
 
 import base64
 import glob
@@ -7,14 +7,14 @@ import os
 import subprocess
 import sys
 import textwrap
+import time
 
 import numpy as np
 import pytest
 import xarray as xr
-import zarr
-from numcodecs import Blosc
 
 import gridshift
+from support import BINARY, wait_until
 
 HELPERS = """
 SCALE = 2
@@ -23,7 +23,7 @@ def scaled(values):
 """
 SCRIPT = """
 import dataclasses, enum, functools, re, sys
-import numpy as np
+import numpy as np, xarray as xr
 import gridshift, helpers
 
 NAMES = {"north", "south", "east", "west"}
@@ -43,14 +43,16 @@ def depth(n, step=1):
 
 def make(offset):
     shift, pattern = Shift(0.5), re.compile("a+")
-    def peak(values, axis, extra):
+    def peak(values, axis, extra, names, table):
         assert "north" in {"north", "south", "up"} and pattern
         total = WEIGHTS.sum() + len(NAMES) + depth(3) + offset + extra
         return shift(helpers.scaled(values.max(axis))) + total
     return peak
 
 t2m = gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"]
-request = t2m.resample(time="YS").reduce(functools.partial(make(1), extra=7))
+peak = gridshift.function(functools.partial(make(1), extra=7), version="1")
+table = xr.DataArray([1.0, 2.0], {"q": ["low", "high"]})
+request = t2m.resample(time="YS").reduce(peak, names={"north", "south", "up"}, table=table)
 try:
     job = request.submit(sys.argv[1], cluster=sys.argv[2])
     job.result()
@@ -59,17 +61,13 @@ except gridshift.DestinationInUse:
     print("another request")
 """
 CHANGES = {
-    "code": ("values.max", "values.min"),
-    "constant": ("depth(3)", "depth(4)"),
-    "global array": ("arange(5.0)", "arange(1.0, 6.0)"),
-    "global set": ('"east", "west"', '"east"'),
-    "closure": ("make(1)", "make(2)"),
-    "keyword": ("extra=7", "extra=8"),
-    "default": ("step=1", "step=2"),
-    "instance": ("Shift(0.5)", "Shift(1.5)"),
-    "method": ("values + self.by", "values - self.by"),
-    "enum": ("LOW = 1", "LOW = 2"),
-    "own module": ("SCALE = 2", "SCALE = 3"),
+    "version": ('version="1"', 'version="2"'),
+    "no version": (', version="1"', ""),
+    "environment": ('version="1"', 'version="1", environment={"LEVEL": 1}'),
+    "keyword of a partial": ("extra=7", "extra=8"),
+    "set": ('names={"north", ', "names={"),
+    "values": ("[1.0, 2.0]", "[1.0, 3.0]"),
+    "labels": ('"high"', '"top"'),
 }
 
 
@@ -96,122 +94,131 @@ def test_the_same_function_resumes_from_other_files_and_lines(done, cluster, tmp
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_changed_function_is_another_request(change, done, cluster, tmp_path):
+def test_another_version_or_argument_is_another_request(change, done, cluster, tmp_path):
     old, new = CHANGES[change]
     assert old in SCRIPT + HELPERS
 
     assert run(tmp_path, done, cluster, lambda text: text.replace(old, new)) == "another request"
 
 
-UNSEEN = pytest.mark.xfail(reason="no text names the file", raises=pytest.fail.Exception)
+def synthetic():
+    return gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"]
 
 
-@pytest.mark.parametrize(
-    "named", ["path", "folder and name", "store", pytest.param("pattern", marks=UNSEEN)]
-)
-def test_a_function_whose_file_was_corrected_is_another_request(named, cluster, tmp_path):
-    file = tmp_path / "masks.zarr/land.npy"
-    file.parent.mkdir()
-    parts = {
-        "path": [file],
-        "folder and name": [str(tmp_path), "masks.zarr/land.npy"],
-        "store": [file.parent, "*"],
-        "pattern": [tmp_path, "*/*.npy"],
-    }[named]
-    settings = {"mask": parts, "dest": tmp_path / "out.zarr"}
+def times_mask(folder, **options):
+    """The yearly maxima times the number in a file that no text of the function names."""
 
-    def times_mask(values, axis):
-        return values.max(axis) * np.load(*glob.glob(os.path.join(*settings["mask"])))
+    def masked(values, axis):
+        return values.max(axis) * np.load(*glob.glob(os.path.join(folder, "*.npy")))
 
-    def run_with(mask: float):
-        np.save(file, mask)
-        masked = gridshift.function(times_mask, memory="100MiB", dtype="float32")
-        t2m = gridshift.source("synth://?years=2019..2019&grid=2x3")["t2m"]
-        job = t2m.reduce(masked, "time").submit(settings["dest"], cluster=cluster.location)
-        job.result()
-        return job.status().sub_shuffles_reused
-
-    assert [run_with(1.0), run_with(1.0)] == [0, 1]
-    with pytest.raises(gridshift.DestinationInUse):
-        run_with(0.0)
+    limited = gridshift.function(masked, memory="100MiB", dtype="float32", **options)
+    return synthetic().resample(time="YS").reduce(limited)
 
 
-def maximum_by(func):
-    t2m = gridshift.source("synth://?years=2019..2019&grid=2x3")["t2m"]
-    return t2m.reduce(gridshift.function(func, memory="300MiB", dtype="float32"), "time")
-
-
-def resumes(lazy, dest, cluster) -> bool:
-    job = lazy.submit(dest, cluster=cluster.location)
-    job.result()
-    return job.status().sub_shuffles_reused == 1
-
-
-@pytest.mark.parametrize("kind", ["result", "large store"])
-def test_a_store_that_was_corrected_after_its_function_was_applied_is_seen(kind, cluster, tmp_path):
-    settings = {"mask": tmp_path / "mask.zarr", "dest": tmp_path / "out.zarr"}
-
-    def store(value: float):
-        if kind == "result":
-            mask = gridshift.source(xr.DataArray([value], dims="x", name="mask"))
-            mask.to_zarr(settings["mask"], mode="w", cluster=cluster.location)
-        elif settings["mask"].exists():
-            zarr.open_array(settings["mask"] / "mask")[0] = value
-            os.utime(settings["mask"] / "mask/c/0", (1, 1))
-        else:
-            zarr.create_array(settings["mask"] / "mask", data=np.full(1001, value), chunks=(1,))
-
-    def times_mask(values, axis):
-        return values.max(axis) * zarr.open_array(settings["mask"] / "mask")[0]
-
-    store(1.0)
-    masked = maximum_by(times_mask)
-    assert [resumes(masked, settings["dest"], cluster) for _ in range(2)] == [False, True]
-    store(2.0)
-    with pytest.raises(gridshift.DestinationInUse):
-        resumes(masked, settings["dest"], cluster)
-
-
-def test_files_that_a_function_names_but_does_not_read_let_it_resume(
-    cluster, tmp_path, monkeypatch
-):
-    calls, folder = tmp_path / "calls.csv", str(tmp_path)
-    settings = {"pipe": tmp_path / "pipe.txt", "next": tmp_path / "next.zarr"}
-    os.mkfifo(settings["pipe"])
+def test_without_a_version_a_corrected_file_never_leaves_the_old_numbers(cluster, tmp_path):
+    lazy, dest = times_mask(tmp_path), tmp_path / "out.zarr"
     np.save(tmp_path / "mask.npy", 1.0)
+    first = lazy.to_zarr(dest, cluster=cluster.location).t2m.load()
+    np.save(tmp_path / "mask.npy", 2.0)
 
-    def noting(values, axis):
-        with calls.open("a") as file, open(os.path.join(folder, "log.txt"), "w") as log:
-            print(len(settings), file=file)
-            print(os.getpid(), file=log)
-        return values.max(axis) * np.load(os.path.join(folder, "mask.npy"))
-
-    assert not resumes(maximum_by(noting), tmp_path / "out", cluster)
-    gridshift.source(tmp_path / "out").to_zarr(settings["next"], cluster=cluster.location)
-    monkeypatch.chdir(tmp_path)
-    assert resumes(maximum_by(noting), tmp_path / "out", cluster)
+    with pytest.raises(gridshift.DestinationInUse, match=r'(?s)mode="w".*version='):
+        lazy.to_zarr(dest, cluster=cluster.location)
+    xr.testing.assert_equal(gridshift.open(dest).t2m, first)
+    xr.testing.assert_equal(lazy.to_zarr(dest, mode="w", cluster=cluster.location).t2m, 2 * first)
 
 
-def test_a_chunk_that_moves_within_a_functions_store_is_a_change(cluster, tmp_path):
-    mask = tmp_path / "mask.zarr"
-    stored = zarr.create_array(mask, data=np.array([1.0, 0.0]), chunks=(1,))
-    masked = maximum_by(lambda values, axis: values.max(axis) * zarr.open_array(mask)[0])
-    assert not resumes(masked, tmp_path / "out", cluster)
-    stored[:] = [0.0, 1.0]
-    with pytest.raises(gridshift.DestinationInUse):
-        resumes(masked, tmp_path / "out", cluster)
+@pytest.mark.parametrize("way", ["in place", "overwriting", "netcdf"])
+def test_without_a_version_a_half_finished_result_is_not_resumed(way, cluster, tmp_path):
+    def level(values, axis):
+        number = float((tmp_path / "level").read_text())
+        if number == 1 and len(values) == 366 * 24:
+            while not list(tmp_path.glob("*out*/t2m/c/0/*/*")):
+                time.sleep(0.02)
+            raise ValueError("2019 is published")
+        return values.max(axis) * 0 + number
+
+    limited = gridshift.function(level, memory="100MiB", dtype="float32")
+    lazy = synthetic().fillna(0).resample(time="YS").reduce(limited)
+
+    def write():
+        if way == "netcdf":
+            return xr.load_dataset(*lazy.to_netcdf(tmp_path / "out.nc", cluster=cluster.location))
+        mode = "w" if way == "overwriting" else "w-"
+        return lazy.to_zarr(tmp_path / "out.zarr", mode=mode, cluster=cluster.location)
+
+    (tmp_path / "level").write_text("1")
+    with pytest.raises(gridshift.FunctionFailed, match="2019 is published"):
+        write()
+    (tmp_path / "level").write_text("2")
+    if way == "in place":
+        with pytest.raises(gridshift.DestinationInUse, match="version="):
+            write()
+    else:
+        assert (write().t2m == 2).all()
 
 
-def test_a_function_that_uses_zarr_resumes_after_this_process_has_used_blosc(cluster, tmp_path):
-    mask = tmp_path / "mask.zarr"
-    zarr.create_array(mask, data=np.ones(1))
+@pytest.mark.parametrize("version", [None, "1"])
+def test_a_running_job_is_joined_only_with_a_version(version, cluster, tmp_path):
+    def waiting(values, axis):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.02)
+        return values.max(axis)
 
-    def times_mask(values, axis):
-        return values.max(axis) * zarr.open_array(mask)[0]
+    limited = gridshift.function(waiting, version=version, memory="100MiB", dtype="float32")
+    lazy, dest = synthetic().reduce(limited, "time"), tmp_path / "out.zarr"
+    first = lazy.submit(dest, cluster=cluster.location)
+    if version:
+        assert lazy.submit(dest, cluster=cluster.location).id == first.id
+    else:
+        with pytest.raises(gridshift.DestinationInUse, match="version="):
+            lazy.submit(dest, cluster=cluster.location)
+    (tmp_path / "go").touch()
+    assert first.result().t2m.notnull().any()
 
-    assert not resumes(maximum_by(times_mask), tmp_path / "out", cluster)
-    Blosc().encode(np.zeros(9))  # It makes a lock, and keeps it in a global.
-    assert resumes(maximum_by(times_mask), tmp_path / "out", cluster)
+
+@pytest.mark.parametrize("version", [None, "1"])
+def test_a_saved_plan_runs_twice_in_one_store_only_with_a_version(version, cluster, tmp_path):
+    np.save(tmp_path / "mask.npy", 1.0)
+    times_mask(tmp_path, version=version).plan().save(tmp_path / "plan.json")
+    command = [BINARY, "run", "synth://?years=2019..2020&grid=2x3", tmp_path / "out.zarr"]
+    command += ["--plan", tmp_path / "plan.json", "--cluster", cluster.location]
+    subprocess.run(command, check=True)
+
+    again = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (again.returncode == 0) == bool(version)
+    assert ("has no version" in again.stderr) != bool(version)
+
+
+def test_a_job_without_a_version_outlives_its_coordinator(new_cluster, tmp_path):
+    def waiting(values, axis):
+        (tmp_path / "called").touch()
+        while not (tmp_path / "go").exists():
+            time.sleep(0.02)
+        return values.max(axis)
+
+    cluster = new_cluster(1)
+    limited = gridshift.function(waiting, memory="100MiB", dtype="float32")
+    job = synthetic().reduce(limited, "time").submit(tmp_path / "out", cluster=cluster.location)
+    wait_until((tmp_path / "called").exists, "the function to start")
+    cluster.nodes[0].kill()
+    (tmp_path / "go").touch()
+    cluster.add(1)
+
+    expected = synthetic().compute(cluster=cluster.location).reduce(np.max, "time")
+    np.testing.assert_array_equal(job.result().t2m, expected)
+
+
+def test_map_blocks_resumes_with_more_memory(cluster, tmp_path):
+    def third(block):
+        return block.astype("f8") / 3
+
+    t2m, reused = synthetic().isel(time=slice(4)), []
+    for memory in (None, "300MiB"):
+        lazy = t2m.map_blocks(gridshift.function(third, version=1, memory=memory), template=t2m)
+        job = lazy.submit(tmp_path / "out", cluster=cluster.location)
+        assert job.result().t2m.dtype == np.float64
+        reused.append(job.status().sub_shuffles_reused)
+    assert reused == [0, 1]
 
 
 def install(folder, source: str):
@@ -230,8 +237,12 @@ def test_a_package_on_pythonpath_is_sent_only_if_it_was_edited(new_cluster, tmp_
 
     install(tmp_path, with_lock(HELPERS))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    cluster, dest = new_cluster(1), tmp_path / "out"
+    cluster, plain = new_cluster(1), tmp_path / "plain"
+    assert run(tmp_path, plain, cluster, with_lock) == "reused 0"
 
-    assert run(tmp_path, dest, cluster, with_lock) == "reused 0"
-    edited = run(tmp_path, dest, cluster, lambda text: text.replace("SCALE = 2", "SCALE = 3"))
-    assert edited == "another request"
+    # The node's copy of the module stays as it was installed.
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    install(elsewhere, HELPERS)
+    monkeypatch.setenv("PYTHONPATH", str(elsewhere))
+    run(elsewhere, tmp_path / "edited", cluster, lambda text: text.replace("E = 2", "E = 3"))
+    assert (gridshift.open(tmp_path / "edited").t2m > gridshift.open(plain).t2m + 100).any()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal
@@ -19,6 +20,9 @@ from gridshift.udf import adapters
 from gridshift.udf.function import Function, function, stored_type
 from gridshift.udf.trial import Sample, Trial
 
+_MAX_WHOLE_ELEMENTS = 1 << 24
+"""The most elements of each argument that a function is given whole."""
+
 
 def apply_ufunc(
     func: Callable[..., Any],
@@ -30,18 +34,22 @@ def apply_ufunc(
     join: Literal["exact"] = "exact",
     keep_attrs: bool | None = None,
     kwargs: Mapping[str, Any] | None = None,
-    dask: str = "parallelized",
+    dask: Literal["forbidden", "allowed", "parallelized"] = "forbidden",
     output_dtypes: Sequence[DTypeLike] | None = None,
     output_sizes: Mapping[str, int] | None = None,
     dask_gufunc_kwargs: Mapping[str, Any] | None = None,
 ) -> Any:
-    """Applies `func` at the nodes, as `xarray.apply_ufunc` does with `dask="parallelized"`.
+    """Applies `func` at the nodes, as `xarray.apply_ufunc` does.
 
-    `func` gets NumPy arrays with the core dimensions last and whole. It must treat the elements of
-    all other dimensions independently, since it may get any part of those. `args` are lazy arrays
-    from one source, or small xarray objects, or scalars. Types and sizes that are not given are
+    `func` gets NumPy arrays with the core dimensions last. As in xarray, they are whole, which only
+    small ones can be. With `dask="parallelized"` it may get any part of the other dimensions, and
+    must treat their cells independently. So it may with `vectorize`, or if it is a NumPy ufunc.
+
+    `args` are lazy arrays, small xarray objects, or scalars. Types and sizes that are not given are
     found by a trial on a small sample. `gridshift.function` sets limits on memory and time.
     """
+    if dask not in ("forbidden", "allowed", "parallelized"):
+        raise RequestRefused(f'dask must be "parallelized", "allowed" or "forbidden", not {dask!r}')
     input_core_dims = [()] * len(args) if input_core_dims is None else input_core_dims
     if len(input_core_dims) != len(args):
         raise RequestRefused(f"input_core_dims needs a list for each of the {len(args)} arguments")
@@ -57,6 +65,7 @@ def apply_ufunc(
         outputs=[tuple(core) for core in output_core_dims],
         excluded=frozenset(exclude_dims),
         vectorize=vectorize,
+        may_cut=dask == "parallelized" or vectorize or _is_elementwise(udf.func, kwargs),
         dtypes=None if output_dtypes is None else list(np.atleast_1d(output_dtypes)),  # type: ignore[arg-type]
         sizes={**(output_sizes or {}), **(dask_gufunc_kwargs or {}).get("output_sizes", {})},
         keeps_attrs=keep_attrs not in (False, "drop"),
@@ -79,6 +88,11 @@ def apply_ufunc(
     return tuple(results) if results[1:] else results[0]
 
 
+def _is_elementwise(func: Callable[..., Any], kwargs: Mapping[str, Any] | None) -> bool:
+    """Whether NumPy itself loops over the elements. A keyword could be an array for all of them."""
+    return isinstance(func, np.ufunc | np.vectorize) and func.signature is None and not kwargs
+
+
 @dataclass(frozen=True)
 class _Signature:
     """The arguments of `apply_ufunc`, but for the arrays. Dimensions have xarray's names."""
@@ -89,6 +103,8 @@ class _Signature:
     outputs: Sequence[tuple[str, ...]]
     excluded: frozenset[str]
     vectorize: bool
+    may_cut: bool
+    """Whether the function may be given parts of the dimensions that are not core ones."""
     dtypes: Sequence[DTypeLike] | None
     sizes: Mapping[str, int]
     keeps_attrs: bool
@@ -139,6 +155,7 @@ class _Call:
         self._core = list(dict.fromkeys(dim for core in signature.inputs for dim in core))
         every_dim = dict.fromkeys(str(dim) for array in self._arrays for dim in array.dims)
         self._loop_dims = [dim for dim in every_dim if dim not in self._core]
+        self._cut_dims = self._loop_dims if signature.may_cut else []
         self._check()
 
     def _check(self) -> None:
@@ -159,6 +176,14 @@ class _Call:
             raise RequestRefused(f"no lazy argument has {unknown}\n  Make them core dimensions.")
         if made := set(self._loop_dims).intersection(sum(self._signature.outputs, ())):
             raise RequestRefused(f"{made} must be in input_core_dims, to be in output_core_dims")
+        elements = math.prod(self._sizes.values())
+        if self._loop_dims and not self._cut_dims and elements > _MAX_WHOLE_ELEMENTS:
+            raise RequestRefused(
+                f"xarray would give {self._signature.udf.name} whole arrays, and these are too "
+                f"large for that, with {elements:,} elements\n"
+                f'  Pass dask="parallelized" if it treats each cell of {self._loop_dims} by itself.'
+                " Name the dimensions along which it works in input_core_dims."
+            )
         arrays = [xr.DataArray(array) for array in self._arrays]
         try:
             xr.align(*arrays, join="exact", copy=False, exclude=self._signature.excluded)
@@ -221,25 +246,22 @@ class _Call:
         if not signature.dtypes:
             stored = [output["dtype"] for output, _ in outputs]
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=stored)
-        given = (
-            [arg for arg in self._args if not isinstance(arg, DataArray)],
-            dict(signature.kwargs),
-        )
+        whole = [*kept, *(dim for dim in self._loop_dims if dim not in self._cut_dims)]
         variables = user_functions.call(
             self._variables,
             outputs,
             over=over,
-            whole=sorted(map(self._name, kept)),
-            code=udf.code(user_functions.located(adapter, lazy), given, sample, tried),
+            whole=sorted(map(self._name, whole)),
+            code=user_functions.code(udf, adapter, list(lazy), sample, tried),
         )
         is_bare = not signature.keeps_attrs
         return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]
 
     def _sample(self) -> Sample:
-        sizes = {
-            self._name(dim): size if dim in self._core else 1 for dim, size in self._sizes.items()
-        }
-        return Sample([array.dtype.name for array in self._lazy], sizes)
+        sizes = {self._name(dim): size for dim, size in self._sizes.items()}
+        extents = {self._name(dim): self._sizes[dim] for dim in self._cut_dims}
+        dtypes = [array.dtype.name for array in self._lazy]
+        return Sample(dtypes, sizes | dict.fromkeys(extents, 1), extents)
 
     def _results_of(
         self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]

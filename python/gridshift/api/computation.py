@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
 import xarray as xr
 
 from gridshift import engine, stores
-from gridshift.api import logical_plan, updates
+from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import check_have_their_units, required_units
@@ -273,7 +273,7 @@ class Computation(Schema):
         nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
         check_are_not_origins([dest] if switches.get("overwrite") else replaces, nodes)
         check_have_their_units(nodes)
-        plan, node_flags = self._split(options, written=[dest, *replaces])
+        plan, node_flags = self._split(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         run += [f"--replaces={file}" for file in replaces]
         if (folder := cluster_folder(cluster, dest)) is not None:
@@ -395,21 +395,12 @@ class Computation(Schema):
         return combined
 
     def _split(
-        self,
-        options: Options,
-        units: logical_plan.Units | None = None,
-        written: Sequence[str] = (),
+        self, options: Options, units: logical_plan.Units | None = None
     ) -> tuple[str, list[str]]:
-        """The logical plan, with the options of the write, and the other options as flags.
-
-        The job writes to the places `written`.
-        """
+        """The logical plan, with the options of the write, and the other options as flags."""
         of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
         for_nodes = {name: it for name, it in options.items() if name not in of_write}
-        outputs = self._outputs()
-        updated = updates.of_functions([node for node, _ in outputs], written)
-        plan = logical_plan.to_json(outputs, units, updated, **of_write)
-        return plan, engine.flags(for_nodes)
+        return logical_plan.to_json(self._outputs(), units, **of_write), engine.flags(for_nodes)
 
 
 def _overwrites(mode: str) -> bool:

@@ -70,8 +70,6 @@ class Node:
 
 Units = Mapping[Node, Mapping[str, str]]
 """For some scans, the units that their variables must have."""
-Updates = Mapping[Node, Mapping[str, Any]]
-"""For some nodes, fields that replace theirs."""
 
 
 def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
@@ -85,7 +83,7 @@ def with_all_inputs(nodes: Iterable[Node]) -> set[Node]:
 
 
 def operators(
-    nodes: Sequence[Node], units: Units | None = None, updates: Updates | None = None
+    nodes: Sequence[Node], units: Units | None = None
 ) -> tuple[list[dict[str, Any]], list[int]]:
     """The distinct operators that `nodes` need, in order, and the index of each node."""
     by_text: dict[str, int] = {}
@@ -97,8 +95,7 @@ def operators(
     def index(node: Node) -> int:
         if node not in by_node:
             inputs = [index(earlier) for earlier in node.inputs]
-            fields = (updates or {}).get(node, {})
-            operator = _operator(node.op, {**node.fields, **fields})
+            operator = _operator(node.op, node.fields)
             if units and units.get(node):
                 operator["units"] = units[node]
             if inputs:
@@ -117,11 +114,10 @@ def operators(
 def to_json(
     outputs: Sequence[tuple[Node, Mapping[str, Any]]],
     units: Units | None = None,
-    updates: Updates | None = None,
     **options: Any,
 ) -> str:
     """The plan that writes `outputs`, each of which is a node with its `name` and `group`."""
-    needed, indices = operators([node for node, _ in outputs], units, updates)
+    needed, indices = operators([node for node, _ in outputs], units)
     written = [
         {"input": index} | {key: value for key, value in fields.items() if value}
         for index, (_, fields) in zip(indices, outputs, strict=True)

@@ -144,13 +144,12 @@ class MapBlocks:
         dtypes = [stored_type(own, self._udf.name) for own in self._types(arrays.values(), tried)]
         if self._udf.dtype is None:
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
-        given = [arg for arg in self._args if not isinstance(arg, Computation)], dict(self._kwargs)
         return user_functions.call(
             with_xarrays_chunks([variable for variable, _ in self._lazy], over),
             [self._output(name, dtype, kept) for name, dtype in zip(names, dtypes, strict=True)],
             over=over,
             needs_exact_blocks=True,
-            code=self._udf.code(user_functions.located(adapter, self._lazy), given, sample, tried),
+            code=user_functions.code(self._udf, adapter, self._lazy, sample, tried),
         )
 
     def _sample(self, kept: frozenset[Hashable]) -> Sample:
@@ -158,7 +157,8 @@ class MapBlocks:
             self._stored[str(dim)]: 1 if dim in kept and not self._is_time(dim) else size
             for dim, size in self._sizes.items()
         }
-        return Sample([own.dtype.name for _, own in self._lazy], sizes)
+        extents = {self._stored[str(dim)]: size for dim, size in self._sizes.items() if dim in kept}
+        return Sample([array.dtype.name for _, array in self._lazy], sizes, extents)
 
     def _types(self, templates: Iterable[xr.DataArray], tried: Trial | None) -> list[Any]:
         """The results' types. As in xarray, a template's type does not narrow what is returned."""

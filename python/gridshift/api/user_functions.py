@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import json
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -14,14 +14,15 @@ import xarray as xr
 
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import broadcast
+from gridshift.api.function_input import read_block
 from gridshift.api.logical_plan import Node
 from gridshift.api.operands import in_one_source
 from gridshift.api.reductions import is_false
 from gridshift.api.variable import Aggregate, Variable, as_operand
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
-from gridshift.udf.function import function, stored_type
-from gridshift.udf.trial import Sample
+from gridshift.udf.function import Function, function, stored_type
+from gridshift.udf.trial import Sample, Trial
 
 _MAX_SAMPLE_GROUP = 100
 _MAX_SENT_LABELS = 25_000
@@ -66,11 +67,20 @@ def _reduced(
     )
     dtype, tried = udf.dtype, None
     lengths = {dim: size if dim in over else 1 for dim, size in sizes.items()}
+    extents = {dim: size for dim, size in sizes.items() if dim not in over}
+    cell_dims = [dim for dim, size in extents.items() if size > 1]
     if grouping := fields["grouping"]:
+        extents[grouping["dim"]] = sizes[grouping["dim"]]
         lengths[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
-    sample = Sample([template.dtype.name], lengths)
+    sample = Sample([template.dtype.name], lengths, extents)
     if dtype is None or udf.memory_bytes is None:
-        tried = udf.try_on_sample(adapter, sample)
+        tried = udf.try_on_sample(adapter, sample, cell_dims)
+        if tried.mixed_dims:
+            raise RequestRefused(
+                f"the result of {udf.name} for a cell depends on the values of other cells along "
+                f"{tried.mixed_dims}, of which reduce may give it any part\n"
+                "  Use apply_ufunc or map_blocks, which give it whole arrays."
+            )
         if dtype is None:
             dtype = tried.results[0][0] if tried.results else np.float64
             dtypes = [stored_type(dtype, udf.name)]
@@ -78,8 +88,8 @@ def _reduced(
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     if mean.form.bare:
         output["attributes"] = {}
-    code = udf.code(located(adapter, [(variable, template)]), dict(kwargs), sample, tried)
-    call = {"over": over, "grouping": fields["grouping"], "code": code}
+    planned = code(udf, adapter, [(variable, template)], sample, tried)
+    call = {"over": over, "grouping": fields["grouping"], "code": planned}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
     return replace(mean, node=node, is_boolean=output["dtype"] == "bool")
 
@@ -90,8 +100,14 @@ def _stored_sizes(variable: Variable, template: xr.DataArray) -> dict[str, int]:
     return {stored[str(shown)]: size for shown, size in template.sizes.items()}
 
 
-def located(adapter: Any, arguments: Iterable[tuple[Variable, xr.DataArray]]) -> Any:
-    """`adapter`, whose exceptions name the labels of the block. Each argument has its template."""
+def code(
+    udf: Function,
+    adapter: Any,
+    arguments: Sequence[tuple[Variable, xr.DataArray]],
+    sample: Sample,
+    tried: Trial | None,
+) -> dict[str, Any]:
+    """The plan's `code` for `adapter`, which holds `udf`. Each argument has its template."""
     labels = {}
     for variable, template in arguments:
         for dim in variable.form.dims:
@@ -99,7 +115,8 @@ def located(adapter: Any, arguments: Iterable[tuple[Variable, xr.DataArray]]) ->
             if index is not None and (index.dtype.kind == "M" or len(index) <= _MAX_SENT_LABELS):
                 values = np.asarray(index)
                 labels[dim] = values.astype(str) if values.dtype.hasobject else values
-    return functools.partial(adapters.located, adapter=adapter, labels=labels)
+    variables = [variable for variable, _ in arguments]
+    return udf.code(adapter, labels, sample, tried, lambda: read_block(variables, sample))
 
 
 def call(

@@ -1,6 +1,6 @@
-"""User-defined functions, on their way from this process to the nodes' children (journal 142).
+"""User-defined functions, on their way from this process to the nodes' children (journal 1100).
 
-func ─► adapters: xarray's conventions ─► pickling ─┬► the plan's `code`
-                                                    ├► comparison: settings that only a call shows
-                                                    └► trial: types, and memory
+func ─► adapters: xarray's conventions ─► pickling, with preparation ─┬► the plan's `code`
+                                                                      ├► trial: types and memory
+                                                                      └► comparison: settings
 """

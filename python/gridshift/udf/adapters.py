@@ -7,11 +7,8 @@ axes, in that order. Each result has its new dimensions first, and then those th
 
 from __future__ import annotations
 
-import contextlib
 import copy
 import functools
-import importlib
-import inspect
 import itertools
 import random
 from collections.abc import Callable, Mapping, Sequence
@@ -42,75 +39,6 @@ def located(
         raise
 
 
-def with_settings(
-    arguments: Sequence[np.ndarray],
-    region: Region,
-    *,
-    adapter: Callable[..., list[np.ndarray]],
-    values: Sequence[tuple[Sequence[Any], Any]],
-    contexts: Sequence[tuple[str, str, Mapping[str, Any]]],
-    removed: Sequence[Sequence[Any]],
-) -> list[np.ndarray]:
-    """Calls `adapter` with the user's `settings.Settings`, and takes them back afterwards."""
-    with contextlib.ExitStack() as made:
-        # The function cannot use a package that this node lacks.
-        for (module, *steps), value in values:
-            with contextlib.suppress(ModuleNotFoundError):
-                _set(made, importlib.import_module(module), steps, fresh(value))
-        for module, *steps, (key,) in removed:
-            with contextlib.suppress(ModuleNotFoundError):
-                holder = functools.reduce(_inner, steps, importlib.import_module(module))
-                _remove(made, holder, key)
-        for module, name, keywords in contexts:
-            with contextlib.suppress(ModuleNotFoundError):
-                made.enter_context(getattr(importlib.import_module(module), name)(**keywords))
-        return adapter(arguments, region)
-
-
-def _set(made: contextlib.ExitStack, holder: Any, steps: Sequence[Any], value: Any) -> None:
-    """Puts `value` where the `steps` of a setting lead from `holder`, until `made` is closed."""
-    step, *further = steps
-    if further:
-        _set(made, _inner(holder, step), further, value)
-    elif step is None:
-        made.callback(holder.reset, holder.set(value))
-    elif isinstance(step, int):
-        cell = holder.__closure__[step]
-        made.callback(setattr, cell, "cell_contents", cell.cell_contents)
-        cell.cell_contents = value
-    elif isinstance(step, str) and inspect.ismemberdescriptor(getattr(type(holder), step, None)):
-        made.callback(object.__setattr__, holder, step, getattr(holder, step))
-        object.__setattr__(holder, step, value)
-    elif isinstance(step, str) and not isinstance(holder, type):  # It may be frozen.
-        _set(made, vars(holder), [(step,)], value)
-    elif isinstance(step, str):
-        made.callback(setattr, holder, step, getattr(holder, step))
-        setattr(holder, step, value)
-    else:
-        (key,) = step
-        if key in holder:
-            made.callback(holder.__setitem__, key, holder[key])
-        else:
-            made.callback(holder.pop, key, None)
-        holder[key] = value
-
-
-def _remove(made: contextlib.ExitStack, holder: Any, key: Any) -> None:
-    """Takes `key` out of the dict `holder`, until `made` is closed. Its order is restored too."""
-    if key in holder:
-        made.callback(holder.update, list(holder.items()))
-        made.callback(holder.clear)
-        del holder[key]
-
-
-def _inner(holder: Any, step: Any) -> Any:
-    if isinstance(step, tuple):
-        return holder[step[0]]
-    if isinstance(step, int):
-        return holder.__closure__[step].cell_contents
-    return getattr(holder, step) if step else holder.get()
-
-
 def reduce(
     arguments: Sequence[np.ndarray],
     region: Region,
@@ -121,11 +49,11 @@ def reduce(
     over: Dims,
 ) -> list[np.ndarray]:
     """`DataArray.reduce`, of an array that has `dims`."""
-    values = _with_dims(arguments[0], list(region), dims)
+    values = with_dims(arguments[0], list(region), dims)
     result = np.asarray(_unmasked(call_on_copies(func, kwargs, values)))
     kept = [dim for dim in dims if dim not in over]
     _check_shape(result, kept, {dim: _length(region[dim]) for dim in kept})
-    return [_with_dims(result, kept, [dim for dim in region if dim not in over])]
+    return [with_dims(result, kept, [dim for dim in region if dim not in over])]
 
 
 def ufunc(
@@ -152,14 +80,12 @@ def ufunc(
             values = fresh(values)
         else:
             if values is None:
-                values = _with_dims(next(lazy), list(region), dims)
+                values = with_dims(next(lazy), list(region), dims)
             else:
                 cut = (region[dim] if dim in loop_dims else slice(None) for dim in dims)
                 values = values[(*cut, ...)].copy()
             first = min((loop_dims.index(dim) for dim in dims if dim not in core), default=None)
-            values = _with_dims(
-                values, dims, [*([] if first is None else loop_dims[first:]), *core]
-            )
+            values = with_dims(values, dims, [*([] if first is None else loop_dims[first:]), *core])
         passed.append(values)
     returned = func(*passed)
     if output_count == 1:
@@ -172,7 +98,7 @@ def ufunc(
     for number, (core, new) in outputs.items():
         result, dims = np.asarray(_unmasked(returned[number])), [*loop_dims, *core]
         _check_shape(result, dims, {**{dim: _length(region[dim]) for dim in kept}, **sizes})
-        results.append(_with_dims(result, dims, [*new, *kept]))
+        results.append(with_dims(result, dims, [*new, *kept]))
     return results
 
 
@@ -210,7 +136,7 @@ def blocks(
             value = fresh(value)
         if variables is not None:
             for name, dims, attrs in variables:
-                value[name] = (dims, _with_dims(next(lazy), order, dims), dict(attrs))
+                value[name] = (dims, with_dims(next(lazy), order, dims), dict(attrs))
             value = finish(value) if finish else value
         passed.append(value)
     returned = call_on_copies(func, kwargs, *passed)
@@ -237,7 +163,7 @@ def blocks(
         for coordinates, variables, _ in inputs:
             if variables is not None:
                 check_coordinates(result, coordinates.isel(cuts, missing_dims="ignore"), kept)
-        results.append(_with_dims(result.values, result.dims, [*new, *kept]))
+        results.append(with_dims(result.values, result.dims, [*new, *kept]))
     return results
 
 
@@ -359,7 +285,7 @@ def _unmasked(result: Any) -> Any:
     return np.where(mask, values.dtype.type(np.nan), values)
 
 
-def _with_dims(values: np.ndarray, dims: Dims, wanted: Dims) -> np.ndarray:
+def with_dims(values: np.ndarray, dims: Dims, wanted: Dims) -> np.ndarray:
     """A view along `wanted`. Other axes are cut to their first element. New ones have length 1."""
     values = values[(*(slice(None) if dim in wanted else 0 for dim in dims), ...)]
     dims = [dim for dim in dims if dim in wanted]

@@ -1,99 +1,96 @@
-"""Tells whether a function gives other numbers in a new process than in this one (journal 932).
+"""Tells whether a function behaves otherwise in a fresh process than in this one (journal 1101).
 
-That shows a setting which no inspection finds. This Python's side runs in a fork, so that neither a
-crash nor a side effect reaches the session. A comparison that fails, or that varies, shows nothing.
+Nodes import packages afresh, so a setting that was made here is lost unless `setup=` makes it.
+This Python's side runs in a fork, so that neither a crash nor a side effect reaches the session.
+What fails or varies on either side shows nothing.
 """
 
 from __future__ import annotations
 
 import contextlib
-import json
+import itertools
 import os
+import pickle
 import signal
 import subprocess
 import sys
 import time
 import warnings
-from collections.abc import Collection
+from collections.abc import Iterator, Mapping, Sequence
 from tempfile import TemporaryFile
+from typing import Any
 
-import numpy as np
+from gridshift.udf import trial
+from gridshift.udf.pickling import Pickled
+from gridshift.udf.preparation import INHERITED_VARIABLES
+from gridshift.udf.trial import Block, Observed, Sample
 
-from gridshift.udf import settings, trial
-from gridshift.udf.trial import Observed, Sample
-
-_KNOWN_PACKAGES = "cftime h5py netCDF4 numpy pandas scipy sklearn xarray xclim zarr"
-"""`settings` finds what users set in these, so their functions are spared the comparison."""
+_RANGES = ((1, 100, 0), (230, 320, 0), (-2, 2, 0), (0, 30, 0.2))
+"""The least and the greatest value of each random block, and the share of its gaps."""
+_PARTS = 8
 _TIMEOUT_S = 120
 _REPEATS = 8
 _FORK_SPARE_S = 10
 """A fork gets this and five times a new process's time. It may wait for a thread that it lacks."""
 
 
-def may_hide_settings(packages: Collection[str]) -> list[str]:
-    """Those of these `packages` that are loaded, and that Gridshift knows nothing about."""
-    known = f"{_KNOWN_PACKAGES} {settings.LEFT_OUT_PACKAGES}".split()
-    return sorted(name for name in packages if name in sys.modules and name not in known)
+def differences(pickled: Pickled, sample: Sample, real: Block | None) -> list[int | str]:
+    """The blocks, and the packages' globals, that are always one way here and another on a node.
 
-
-def differs(pickled: str, sample: Sample) -> bool:
-    """Whether the adapter always gives one result here, and always another in a new process."""
-    began = time.monotonic()
+    The blocks are random ones, and the `real` input of the job, whole and in parts.
+    """
+    blocks = [sample.random_block(*values) for values in _RANGES]
+    blocks += [*_parts(real, sample.extents), real] if real else []
+    request, began = (pickled.text, blocks, pickled.unfamiliar_packages), time.monotonic()
     try:
-        new = [trial.observe_in_new_process(pickled, sample, 1, _TIMEOUT_S)]
-        limit_s = _FORK_SPARE_S + 5 * (time.monotonic() - began)
-        here = [_observe_in_fork(pickled, sample, 1, limit_s)]
+        new = [trial.in_new_process("observe", (*request, 1), _TIMEOUT_S, INHERITED_VARIABLES)]
+    except (OSError, subprocess.SubprocessError):
+        return []
+    limit_s = _FORK_SPARE_S + 5 * (time.monotonic() - began)
+    with contextlib.suppress(OSError, EOFError, pickle.PickleError, subprocess.SubprocessError):
+        here = [_observe_in_fork((*request, 1), limit_s)]
         # Random numbers, the time, and the number of threads each make one of the sides vary.
-        for is_as_on_a_node in (False, True):
-            if not _disagree(here, new):
-                return False
-            here.append(_observe_in_fork(pickled, sample, _REPEATS, _REPEATS * limit_s))
-            repeated = (pickled, sample, _REPEATS, _REPEATS * limit_s, is_as_on_a_node)
-            new.append(trial.observe_in_new_process(*repeated))
-    except (OSError, ValueError, subprocess.SubprocessError):
-        return False
-    return _disagree(here, new)
+        for has_threads in (True, False):
+            if not _disagreements(here, new):
+                return []
+            repeated = (*request, _REPEATS), _REPEATS * limit_s
+            here.append(_observe_in_fork(*repeated))
+            new.append(trial.in_new_process("observe", *repeated, INHERITED_VARIABLES, has_threads))
+        return _disagreements(here, new)
+    return []
 
 
-def agrees(pickled: str, sample: Sample) -> bool:
-    """Whether the adapter is shown to give the same results here and in a new process."""
-    try:
-        new = trial.observe_in_new_process(pickled, sample, 1, _TIMEOUT_S)
-        here = _observe_in_fork(pickled, sample, 1, _TIMEOUT_S)
-    except (OSError, ValueError, subprocess.SubprocessError):
-        return False
-    return all(
-        ours is None or _are_equal(ours, theirs)
-        for (ours,), (theirs,) in zip(here, new, strict=True)
-    )
+def _parts(block: Block, extents: Mapping[str, int]) -> Iterator[Block]:
+    """Cuts `block` along the longest of its dimensions that are in `extents`."""
+    arguments, region = block
+    lengths = {dim: region[dim].stop - region[dim].start for dim in extents}
+    if lengths and lengths[dim := max(lengths, key=lengths.__getitem__)] > 1:
+        axis, first = list(region).index(dim), region[dim].start
+        edges = sorted({lengths[dim] * number // _PARTS for number in range(_PARTS + 1)})
+        for start, stop in itertools.pairwise(edges):
+            part = [values.take(range(start, stop), axis) for values in arguments]
+            yield part, {**region, dim: slice(first + start, first + stop)}
 
 
-def _disagree(here: list[Observed], new: list[Observed]) -> bool:
-    """Whether for some arguments all calls `here` have one result, and all `new` ones another."""
-    for number in range(len(here[0])):
-        sides = [[call for own in side for call in own[number]] for side in (here, new)]
-        is_steady = all(_are_equal(call, calls[0]) for calls in sides for call in calls)
-        if is_steady and not _are_equal(sides[0][0], sides[1][0]):
-            return True
-    return False
+def _disagreements(here: list[Observed], new: list[Observed]) -> list[int | str]:
+    def disagree(key: int | str) -> bool:
+        sides = [[it for run in side for it in run.get(key, [None])] for side in (here, new)]
+        is_steady = all(trial.are_close(it, side[0]) for side in sides for it in side)
+        return is_steady and not trial.are_close(sides[0][0], sides[1][0])
+
+    return list(filter(disagree, here[0]))
 
 
-def _are_equal(first: list[float] | None, second: list[float] | None) -> bool:
-    if first is None or second is None or len(first) != len(second):
-        return False
-    return bool(np.allclose(first, second, rtol=1e-9, atol=0, equal_nan=True))
-
-
-def _observe_in_fork(pickled: str, sample: Sample, repeats: int, limit_s: float) -> Observed:
-    """Raises `ValueError` if the fork crashes, or takes longer than `limit_s`."""
-    with TemporaryFile("w+") as exchange, warnings.catch_warnings():
-        warnings.simplefilter("ignore")  # Python warns of a fork beside threads.
+def _observe_in_fork(request: Sequence[Any], limit_s: float) -> Observed:
+    """Raises `EOFError` if the fork crashes, or takes longer than `limit_s`."""
+    with TemporaryFile() as exchange, warnings.catch_warnings():
+        warnings.filterwarnings("ignore", ".*fork")  # Python warns of a fork beside threads.
         if not (child := os.fork()):
             try:
                 _detach(limit_s)
-                own_id, observed = os.getpid(), trial.observe(pickled, sample, repeats)
+                own_id, observed = os.getpid(), trial.observe(*request)
                 if os.getpid() == own_id:  # A process that the function has forked may return too.
-                    json.dump(observed, exchange)
+                    pickle.dump(observed, exchange)
                     exchange.flush()
             finally:
                 os._exit(0)
@@ -103,7 +100,7 @@ def _observe_in_fork(pickled: str, sample: Sample, repeats: int, limit_s: float)
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 os.killpg(child, signal.SIGKILL)
         exchange.seek(0)
-        result: Observed = json.load(exchange)
+        result: Observed = pickle.load(exchange)
     return result
 
 

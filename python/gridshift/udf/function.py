@@ -1,46 +1,40 @@
-"""A user's function with its limits, and the `code` that stands for it in a plan."""
+"""A user's function with its options, and the `code` that stands for it in a plan."""
 
 from __future__ import annotations
 
-import contextlib
+import functools
 import math
+import os
 import re
 import subprocess
 import sys
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import comparison, named_files, pickling, trial
-from gridshift.udf.method import Method
+from gridshift.udf import adapters, comparison, pickling, trial
+from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
 
 _SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
 _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
 _SHOWN_LINES = 20
-
-
-class Code(dict[str, Any]):
-    """A plan's `code`, whose fingerprint still lacks the files that the function names."""
-
-    texts: Collection[str] = ()
-
-    def with_files(self, written: Collection[str]) -> dict[str, Any]:
-        """The code of a job that starts now, and writes to the places `written` (journal 793)."""
-        files = named_files.digest(self.texts, written)
-        return self | {"fingerprint": self["fingerprint"] + (files and f"-files{files}")}
+_SHOWN_GLOBALS = 5
 
 
 @dataclass(frozen=True)
 class Function:
-    """A function with the limits that `gridshift.function` has given it. Calling it calls that."""
+    """A function with the options that `gridshift.function` has given it. Calling it calls that."""
 
     func: Callable[..., Any]
+    version: str | None = None
+    setup: Callable[[], object] | None = None
+    environment: Mapping[str, str | None] | None = field(default=None, repr=False)
     memory_bytes: int | None = None
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
@@ -53,77 +47,107 @@ class Function:
         named = getattr(self.func, "func", self.func)  # A partial has no name.
         return str(getattr(named, "__name__", type(named).__name__))
 
-    def try_on_sample(self, adapter: Any, sample: trial.Sample) -> trial.Trial:
-        """Calls `adapter`, which holds this function, on random arguments."""
-        pickled = pickling.dumps(adapter, self.name).text
+    def try_on_sample(
+        self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str] = ()
+    ) -> trial.Trial:
+        """Calls `adapter`, which holds this function, on random arguments in a fresh process."""
+        arguments = self._pickled(adapter).text, sample.random_block(), cell_dims
         try:
-            return trial.run(pickled, sample, self.timeout_s)
+            report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
         except subprocess.TimeoutExpired:
             problem = f"took more than {self.timeout_s} s"
         except subprocess.CalledProcessError as error:
             lines = [line for line in error.stderr.splitlines() if not line.startswith("Extension")]
             problem = "\n  ".join([f"ended with status {error.returncode}", *lines[-_SHOWN_LINES:]])
+        else:
+            tried = trial.Trial(*report)
+            kind, _, reason = tried.error.partition(": ")
+            if kind == UnsentVariableError.__name__:
+                raise RequestRefused(f"the function {self.name} cannot run on the nodes: {reason}")
+            return tried
         raise RequestRefused(
             f"a trial of the function {self.name} on a random sample {problem}\n"
             "  There is no trial if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
 
     def code(
-        self, adapter: Any, given: Any, sample: trial.Sample, tried: trial.Trial | None
-    ) -> Code:
+        self,
+        adapter: Any,
+        labels: Mapping[str, np.ndarray],
+        sample: trial.Sample,
+        tried: trial.Trial | None,
+        read_input: Callable[[], trial.Block | None],
+    ) -> dict[str, Any]:
         """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given.
 
-        `given` is what the user passes to the function, apart from lazy arrays.
+        Exceptions name the `labels` of their block. `read_input` gives some of the real input.
         """
         memory_bytes, bytes_per_element = self.memory_bytes, 0
         if memory_bytes is None:
             assert tried is not None
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
-        pickled = self._with_hidden_settings(adapter, sample)
-        method = Method((given, self.func, pickled.settings))
-        code = Code(
-            name=self.name,
-            fingerprint="-".join([method.hex + pickled.fingerprint, *map(str, method.numbers)]),
-            pickle=pickled.text,
-            python=sys.executable,
-            memory_bytes=memory_bytes,
-            bytes_per_element=bytes_per_element,
-            timeout_s=math.ceil(min(self.timeout_s, 2**31)),
-        )
-        code.texts = pickled.texts
-        return code
+        pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
+        if pickled.unfamiliar_packages:
+            self._check_behaves_alike(pickled, sample, read_input())
+        given = adapter, self.setup, self.environment
+        return {
+            "name": self.name,
+            "version": self.version,
+            "fingerprint": "" if self.version is None else pickling.fingerprint(given),
+            "pickle": pickled.text,
+            "python": sys.executable,
+            "memory_bytes": memory_bytes,
+            "bytes_per_element": bytes_per_element,
+            "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
+        }
 
-    def _with_hidden_settings(self, adapter: Any, sample: trial.Sample) -> pickling.Pickled:
-        """The pickle of `adapter`, with what it needs to give on the nodes what it gives here."""
-        pickled = pickling.dumps(adapter, self.name)
-        packages = comparison.may_hide_settings(pickled.packages)
-        if not packages or not comparison.differs(pickled.text, sample):
-            return pickled
-        with contextlib.suppress(RequestRefused):
-            pickled = pickling.dumps(adapter, self.name, sends_all_state=True)
-            if comparison.agrees(pickled.text, sample):
-                return pickled
+    def _pickled(self, adapter: Any) -> pickling.Pickled:
+        return pickling.dumps(adapter, self.name, self.setup, self.environment)
+
+    def _check_behaves_alike(
+        self, pickled: pickling.Pickled, sample: trial.Sample, real: trial.Block | None
+    ) -> None:
+        if not (differences := comparison.differences(pickled, sample, real)):
+            return
+        names = [key for key in differences if isinstance(key, str)]
+        gives = "may give" if names == differences else "gives"
+        cause = (
+            f"There {', '.join(names[:_SHOWN_GLOBALS])} has another value."
+            if names
+            else f"A setting of {' or '.join(pickled.unfamiliar_packages)} may differ there."
+        )
         raise RequestRefused(
-            f"the function {self.name} gives other numbers in a new process than in this one, and "
-            f"so would on the nodes\n  If you have made a setting in {' or '.join(packages)}, make "
-            "it inside the function. If you have edited a package, start Python again."
+            f"the function {self.name} {gives} other numbers in a new process than in this one, and"
+            f" so on the nodes\n  {cause}\n  Make your settings in gridshift.function(func, "
+            "setup=FUNCTION), and name variables of the environment in its environment=[NAME]. "
+            "If you have edited a package, start Python again."
         )
 
 
 def function(
     func: Callable[..., Any],
     *,
+    version: str | int | None = None,
+    setup: Callable[[], object] | None = None,
+    environment: Collection[str] | Mapping[str, str | None] | None = None,
     memory: int | str | None = None,
     timeout: float | None = None,
     dtype: DTypeLike | None = None,
 ) -> Function:
-    """`func` with limits of its own, for `reduce`, `apply_ufunc` and `map_blocks`.
-
-    The same request with other limits resumes a job that has failed.
+    """`func` with options of its own, for `reduce`, `apply_ufunc` and `map_blocks`.
 
     Parameters
     ----------
+    version
+        Your name for the state of its code, its globals, its packages' settings and the files that
+        it reads. Change it whenever one of those changes. A job resumes, or takes a finished result
+        for current, only with the same version and the same arguments. Without one it never does.
+    setup
+        Called without arguments in each process that will run `func`, to make settings there.
+    environment
+        The names of the environment variables to send, or a dict of their values, in which None
+        leaves one unset. They are stored with the job, so send no secret.
     memory
         What one process that runs it may allocate, with Python and its imports: bytes, or text such
         as "2GiB". By default it is estimated from a trial on a small sample.
@@ -132,13 +156,30 @@ def function(
     dtype
         The type of its results. By default, the type that it returns in the trial.
     """
-    if not callable(func):
-        raise RequestRefused(f"a {type(func).__name__} is not a function")
+    for given in (func, func if setup is None else setup):
+        if not callable(given):
+            raise RequestRefused(f"a {type(given).__name__} is not a function")
     if timeout is not None and not timeout > 0:
         raise RequestRefused(f"timeout must be a positive number of seconds, not {timeout!r}")
-    limits = {"memory_bytes": memory and _bytes(memory), "timeout_s": timeout, "dtype": dtype}
-    given: dict[str, Any] = {name: limit for name, limit in limits.items() if limit is not None}
-    return replace(func if isinstance(func, Function) else Function(func), **given)
+    if version is not None and (version == "" or not isinstance(version, str | int)):
+        raise RequestRefused(f'version must be text such as "2", or an integer, not {version!r}')
+    options = {
+        "version": None if version is None else str(version),
+        "setup": setup,
+        "environment": None if environment is None else _variables(environment),
+        "memory_bytes": memory and _bytes(memory),
+        "timeout_s": timeout,
+        "dtype": dtype,
+    }
+    changes: dict[str, Any] = {name: it for name, it in options.items() if it is not None}
+    return replace(func if isinstance(func, Function) else Function(func), **changes)
+
+
+def _variables(environment: Collection[str] | Mapping[str, str | None]) -> dict[str, str | None]:
+    if isinstance(environment, Mapping):
+        return {name: None if it is None else str(it) for name, it in sorted(environment.items())}
+    names = [environment] if isinstance(environment, str) else sorted(environment)
+    return {name: os.environ.get(name) for name in names}
 
 
 def stored_type(dtype: DTypeLike, name: str) -> str:

@@ -1,4 +1,4 @@
-"""What stands for the packages that nodes import by name: their files, and their versions.
+"""Tells the user's own modules from installed packages, and finds the versions of those.
 
 It is pickled by value, so that a node's child can check its own copies. So it must import nothing
 of Gridshift.
@@ -14,10 +14,15 @@ import importlib.metadata
 import os
 import re
 import sys
-from collections.abc import Collection, Iterator, Mapping
+import sysconfig
+from collections.abc import Collection, Mapping
 from pathlib import Path
 
-_CODE_SUFFIXES = (".py", ".so", ".dylib")
+_COMMON_PACKAGES = (
+    "IPython _pytest cftime dask distributed fsspec h5py llvmlite matplotlib netCDF4 numba numpy "
+    "pandas pytest scipy sklearn xarray xclim zarr"
+)
+"""Their options are sent by `preparation`, or say only where and how this process runs."""
 
 
 def places(name: str) -> list[Path]:
@@ -31,15 +36,6 @@ def places(name: str) -> list[Path]:
     # A folder without __init__.py is listed once for each entry of sys.path that leads to it.
     paths = [Path(os.path.abspath(str(path))) for path in found]
     return list({os.path.realpath(path): path for path in paths}.values())
-
-
-def code_files(place: Path) -> Iterator[Path]:
-    """The files of code at one of a package's `places`."""
-    if place.is_file():
-        yield place
-    for folder, inner, names in os.walk(place):
-        inner[:] = sorted(name for name in inner if name.isidentifier() and name != "__pycache__")
-        yield from (Path(folder, name) for name in sorted(names) if name.endswith(_CODE_SUFFIXES))
 
 
 def hash_of(path: Path) -> str:
@@ -60,50 +56,56 @@ def records(place: Path) -> dict[Path, dict[str, str]]:
     return found
 
 
-def contents(name: str) -> list[tuple[str, str]]:
-    """Each file of the package's code, with its hash. Only those newer than a RECORD are read."""
-    hashes = []
-    for place in places(name):
-        recorded: dict[str, tuple[str, float]] = {}
-        for record, rows in records(place).items():
-            installed = record.stat().st_mtime
-            recorded |= {key: (digest, installed) for key, digest in rows.items() if digest}
-        for file in filter(Path.exists, code_files(place)):
-            key = str(file)[len(str(place)) - len(place.name) :]
-            digest, installed = recorded.get(key, ("", -1))
-            hashes.append((key, digest if file.stat().st_mtime <= installed else hash_of(file)))
-    return hashes
-
-
 def version(name: str) -> str:
     """What is equal for two copies of a package, on any platform. Empty if it is not there."""
     found = places(name)
     releases = [record.parent.stem for place in found for record in records(place)]
     if releases or not found:
         return " ".join(release.rpartition("-")[2] for release in releases)
-    sources = [hash_of(file) for at in found for file in code_files(at) if file.suffix == ".py"]
+    files = (file for at in found for file in ([at] if at.is_file() else sorted(at.rglob("*.py"))))
+    sources = [hash_of(file) for file in files if file.suffix == ".py" and file.exists()]
     return f"the files {hashlib.sha256(' '.join(sources).encode()).hexdigest()[:16]}"
 
 
-def requirements(name: str) -> dict[str, str]:
-    """The version of each installed distribution that the package needs, directly or not."""
-    own = [record.parent for place in places(name) for record in records(place)]
+def with_required(names: Collection[str]) -> set[str]:
+    """These packages, and all that they need, as far as a distribution's name tells."""
+    folders = [record.parent for name in names for at in places(name) for record in records(at)]
     waiting: list[importlib.metadata.Distribution]
-    waiting, versions = [importlib.metadata.Distribution.at(folder) for folder in own], {}
+    waiting, found = [*map(importlib.metadata.Distribution.at, folders)], set(names)
     while waiting:
         for requirement in waiting.pop().requires or ():
             needed = re.split(r"[^\w.-]", requirement)[0]
-            if needed and needed not in versions and "extra" not in requirement.partition(";")[2]:
+            name = needed.lower().replace("-", "_").replace("scikit_learn", "sklearn")
+            if name and name not in found and "extra" not in requirement.partition(";")[2]:
                 with contextlib.suppress(importlib.metadata.PackageNotFoundError):
                     waiting.append(importlib.metadata.distribution(needed))
-                    versions[needed] = waiting[-1].version
-    return versions
+                    found.add(name)
+    return found
 
 
-def with_required(names: Collection[str]) -> set[str]:
-    """These packages, and those that they need, as far as a distribution's name tells."""
-    needed = {own.lower().replace("-", "_") for name in names for own in requirements(name)}
-    return {*names, *needed, *(["sklearn"] if "scikit_learn" in needed else [])}
+def unfamiliar(names: Collection[str]) -> list[str]:
+    """Those of these packages whose settings Gridshift does not know, and what only they need."""
+    common = _COMMON_PACKAGES.split()
+    others = [name for name in names if name not in common]
+    return sorted({*others, *with_required(others) - with_required(common)}) if others else []
+
+
+def is_in_installation(path: Path) -> bool:
+    is_in_site = not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+    return is_in_site or path.is_relative_to(sysconfig.get_path("stdlib"))
+
+
+def is_installed_at(path: Path) -> bool:
+    """That includes what pip has put in a folder of PYTHONPATH, if nobody has edited it since."""
+    if is_in_installation(path):
+        return True
+    for entry in filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep)):
+        if (folder := Path(os.path.abspath(entry))) in path.parents:
+            relative = path.relative_to(folder)
+            for hashes in records(folder / relative.parts[0]).values():
+                if path.is_dir() or hashes.get(str(relative)) == hash_of(path):
+                    return True
+    return False
 
 
 def check(versions: Mapping[str, str]) -> None:

@@ -1,129 +1,180 @@
-"""Turns a function into the text that a plan holds."""
+"""Turns a function into the text that a plan holds, and its arguments into a fingerprint."""
 
 from __future__ import annotations
 
 import base64
 import contextlib
+import dis
 import functools
+import hashlib
 import importlib
 import io
+import linecache
 import marshal
 import operator
+import os
 import pickle
-import subprocess
+import random
 import sys
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
+from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
+import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, packages, settings
-from gridshift.udf.fingerprint import CACHED_FUNCTION, Fingerprint, shared_generator
+from gridshift.udf import adapters, packages, preparation
 
 _MAX_PICKLE_CHARS = 900_000
 """The engine reads plans of up to 1 MiB."""
+_MAX_LOADED_BYTES = 256 << 20
+"""A larger lazily opened array is sent by its place, and never with its values."""
 _MIN_DELTA_ENCODED_DATES = 1000
 _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
+_CACHED_FUNCTION = type(functools.cache(len))
+_SENT_MODULES = (adapters, packages, preparation)
+"""The parts of Gridshift that run in the nodes' children, which need not have it installed."""
 
 
 class Pickled(NamedTuple):
-    fingerprint: str
     text: str
-    packages: set[str]
-    """Those that the nodes import by name."""
-    settings: settings.Settings
-    texts: set[str]
-    """Those that may name a file which the function reads."""
+    unfamiliar_packages: list[str]
+    """Those that the nodes import afresh, and whose settings are not sent."""
 
 
-def dumps(adapter: Any, name: str, sends_all_state: bool = False) -> Pickled:
+def dumps(
+    adapter: Any,
+    name: str,
+    setup: Callable[[], object] | None,
+    environment: Mapping[str, str | None] | None,
+) -> Pickled:
     """The pickle of `adapter`, which holds the function `name`, with all that is not installed."""
     try:
-        fingerprint = Fingerprint(adapter)
-        made = settings.changed(packages.with_required(fingerprint.imported), sends_all_state)
-        if any(made):
-            adapter = functools.partial(adapters.with_settings, adapter=adapter, **made._asdict())
-            fingerprint = Fingerprint(adapter)
-        # A lazily opened array goes with the values that were hashed, if there is room for them.
-        text = _text(adapter, fingerprint, {id(lazy): own for lazy, own in fingerprint.loaded})
-        if fingerprint.loaded and len(text) > _MAX_PICKLE_CHARS:
-            text = _text(adapter, fingerprint, {})
+        # A lazily opened array goes with its values, if there is room for them.
+        for loads_arrays in (True, False):
+            pickled = _dumps(adapter, setup, environment, loads_arrays)
+            if len(pickled.text) <= _MAX_PICKLE_CHARS:
+                return pickled
     except (TypeError, pickle.PicklingError, RecursionError) as error:
         raise RequestRefused(
             f"the function {name} cannot be sent to the nodes: {error}\n"
             "  Create such objects inside the function."
         ) from error
-    except subprocess.SubprocessError as error:
-        raise RequestRefused(
-            f"the packages of the function {name} cannot be imported in a new process: {error}"
-        ) from error
-    if len(text) > _MAX_PICKLE_CHARS:
-        raise RequestRefused(
-            f"the function {name}, with its arguments and coordinates, takes {len(text):,} bytes, "
-            f"and may take {_MAX_PICKLE_CHARS:,}\n"
-            "  Pass large arrays as lazy arguments, or read them inside the function."
-        )
-    return Pickled(fingerprint.hex, text, fingerprint.imported, made, fingerprint.texts)
+    raise RequestRefused(
+        f"the function {name}, with its arguments and coordinates, takes {len(pickled.text):,} "
+        f"bytes, and may take {_MAX_PICKLE_CHARS:,}\n"
+        "  Pass large arrays as lazy arguments, or read them inside the function."
+    )
 
 
-def _text(adapter: Any, fingerprint: Fingerprint, replaced: Mapping[int, Any]) -> str:
-    versions = {name: packages.version(name) for name in sorted(fingerprint.imported)}
-    check = _Call(packages.check, {name: own for name, own in versions.items() if own})
-    modules = fingerprint.own_modules | {packages}
-    with _pickled_by_value(modules):
-        pickler = _Pickler(inner := io.BytesIO(), modules, replaced)
-        pickler.dump(_Call(operator.getitem, (check, adapter), 1))
-    outer = pickle.dumps((sys.version_info[:2], fingerprint.source_lines, inner.getvalue()))
-    return base64.b64encode(zlib.compress(outer)).decode()
+def _dumps(
+    adapter: Any, setup: Any, environment: Mapping[str, str | None] | None, loads_arrays: bool
+) -> Pickled:
+    # A first pass finds the packages, which decide what comes before and after the adapter.
+    imported = _Pickler(io.BytesIO(), loads_arrays=False).dump_by_value((adapter, setup)).imported
+    versions = {name: version for name in sorted(imported) if (version := packages.version(name))}
+    required, unfamiliar = packages.with_required(imported), packages.unfamiliar(imported)
+    # Only the names of the user's other variables are sent.
+    unsent = {*os.environ} - {*preparation.INHERITED_VARIABLES.split(), *(environment or ())}
+    unsent |= {preparation.EVERY_VARIABLE} if environment is None else set()
+    settings = preparation.options_of(required), preparation.filters_of(required), setup
+    steps = (
+        _Call(packages.check, versions),
+        _Call(preparation.set_environment, environment or {}),
+        _Call(preparation.prepared, adapter, *settings, sorted(unsent), unfamiliar),
+    )
+    pickler = _Pickler(inner := io.BytesIO(), loads_arrays)
+    pickler.dump_by_value(_Call(operator.getitem, steps, -1))
+    outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
+    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar)
 
 
-@contextlib.contextmanager
-def _pickled_by_value(modules: set[ModuleType]) -> Iterator[None]:
-    """Has cloudpickle send the functions and classes of `modules`, and not their names."""
-    registered = cloudpickle.list_registry_pickle_by_value()
-    # A folder without __init__.py defines nothing, and may have installed packages under it.
-    new = [own for own in modules if own.__name__ not in registered and vars(own).get("__file__")]
+def fingerprint(value: Any) -> str:
+    """A hash of the data in `value` that is the same in every process. Code counts by its name."""
+    pickler = _DataPickler(written := io.BytesIO())
+    pickler.fast = True  # A memo would tell equal objects from identical ones.
     try:
-        for module in new:
-            cloudpickle.register_pickle_by_value(module)
-        yield
-    finally:
-        for module in new:
-            cloudpickle.unregister_pickle_by_value(module)
+        pickler.dump(value)
+    except (RecursionError, ValueError, pickle.PicklingError):  # It refers to itself.
+        return os.urandom(16).hex()
+    return hashlib.sha256(written.getvalue()).hexdigest()[:32]
+
+
+class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Leaves out code, and all that depends on how or where values are held."""
+
+    def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, ModuleType):
+            return value.__name__
+        if callable(value) and not isinstance(value, functools.partial):
+            return str(getattr(value, "__name__", type(value).__name__))
+        if isinstance(value, set | frozenset):
+            return sorted(map(fingerprint, value))
+        if isinstance(value, xr.DataArray):
+            return value.name, value.variable, dict(value.coords.variables)
+        if isinstance(value, xr.Dataset):
+            return dict(value.variables), value.attrs
+        if isinstance(value, xr.Variable):
+            return value.dims, value.values, value.attrs
+        if type(value) is np.ndarray or isinstance(value, pd.Index):
+            array = np.asarray(value)
+            items = array.tolist() if array.dtype.hasobject else array.tobytes()
+            return str(array.dtype), array.shape, items
+        return None
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: Any, modules: set[ModuleType], replaced: Mapping[int, Any]) -> None:
-        """Sends `modules` by value, and for the object with each id in `replaced` another."""
+    """Sends the modules that are not installed, such as a file beside a notebook, by value."""
+
+    def __init__(self, file: Any, loads_arrays: bool) -> None:
         super().__init__(file)
-        self._replaced = replaced
-        self._empty_modules = {module: _Call(ModuleType, module.__name__) for module in modules}
-        # A module's functions get its own dict as their globals, so that both see what either sets.
-        for module, empty in self._empty_modules.items():
-            names = {name: vars(module)[name] for name in _MODULE_NAMES if name in vars(module)}
-            self.globals_ref[id(vars(module))] = _Call(operator.ior, _Call(vars, empty), names)
+        self.imported: set[str] = set()
+        """The packages that the nodes import by name, apart from the standard library."""
+        self.source_lines: dict[str, dict[int, str]] = {}
+        """The lines of the user's code that is pickled by value, by file and number."""
+        self._loads_arrays = loads_arrays
+        self._registrations = contextlib.ExitStack()
+        self._seen_modules: set[str] = set()
+        self._empty_modules: dict[ModuleType, _Call] = {}
+
+    def dump_by_value(self, value: Any) -> _Pickler:
+        with self._registrations:
+            self.dump(value)
+        return self
 
     def reducer_override(self, value: Any) -> Any:
-        if id(value) in self._replaced:
-            return operator.getitem, ((self._replaced[id(value)],), 0)
+        if isinstance(value, ModuleType):
+            self._note_module(value.__name__)
+        elif isinstance(value, np.ufunc):
+            self._note_module(pickle.whichmodule(value, value.__name__))  # type: ignore[attr-defined]
+        elif callable(value):
+            self._note_module(getattr(value, "__module__", None))
         if isinstance(value, ModuleType) and value in self._empty_modules:
             members = {name: it for name, it in vars(value).items() if name not in _IMPORT_STATE}
             members |= {"__path__": list(members["__path__"])} if "__path__" in members else {}
             return operator.getitem, ((self._empty_modules[value],), 0), members
-        if place := shared_generator(value):
-            return getattr, (_Call(importlib.import_module, place[0]), place[1])
-        if type(value) is CACHED_FUNCTION and self._is_sent(value.__module__):
+        # SciPy's distributions and `from numpy.random import normal` refer to these generators.
+        if value is np.random.mtrand._rand:
+            return getattr, (_Call(importlib.import_module, "numpy.random.mtrand"), "_rand")
+        if value is random._inst:
+            return getattr, (random, "_inst")
+        if type(value) is _CACHED_FUNCTION and self._is_sent(value.__module__):
             parameters = value.cache_parameters()
             cache = _Call(functools.lru_cache, parameters["maxsize"], parameters["typed"])
             return operator.call, (cache, value.__wrapped__)
         if isinstance(value, CodeType):  # cloudpickle would drop the file's name from tracebacks.
+            self._note_code(value)
             return marshal.loads, (marshal.dumps(value),)
+        is_lazy = isinstance(value, xr.Variable) and not value._in_memory
+        if is_lazy and self._loads_arrays and value.nbytes <= _MAX_LOADED_BYTES:
+            return operator.getitem, ((value.compute(),), 0)
         # Dates are written as differences, so that 45 years of hours compress to a few kilobytes.
         is_dates = type(value) is np.ndarray and value.dtype.kind == "M" and value.ndim == 1
         if not is_dates or value.size < _MIN_DELTA_ENCODED_DATES:
@@ -131,9 +182,62 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         steps = np.diff(value.astype("i8"), prepend=0)
         return np.ndarray.astype, (_Call(np.cumsum, steps), value.dtype)
 
+    def _note_module(self, name: object) -> None:
+        """Decides whether the module is sent or imported, before anything of it is pickled."""
+        if not isinstance(name, str) or name in self._seen_modules or name == "__main__":
+            return
+        self._seen_modules.add(name)
+        if (module := sys.modules.get(name)) is None:
+            return
+        if not _is_users_own(module):
+            self._note_import(name)
+            return
+        self._empty_modules[module] = empty = _Call(ModuleType, name)
+        # A module's functions get its own dict as their globals, so that both see what either sets.
+        names = {key: vars(module)[key] for key in _MODULE_NAMES if key in vars(module)}
+        self.globals_ref[id(vars(module))] = _Call(operator.ior, _Call(vars, empty), names)
+        # A folder without __init__.py defines nothing, and may have installed packages under it.
+        if names.get("__file__") and name not in cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(module)
+            self._registrations.callback(cloudpickle.unregister_pickle_by_value, module)
+
+    def _note_import(self, module: str) -> None:
+        name = module.partition(".")[0]
+        if name in self.imported or name in ("", "__main__", "cloudpickle", "gridshift"):
+            return
+        is_standard = name in sys.stdlib_module_names
+        if not is_standard or not all(map(packages.is_in_installation, packages.places(name))):
+            self.imported.add(name)
+
+    def _note_code(self, code: CodeType) -> None:
+        """Keeps the lines of `code` for tracebacks, and notes what it imports when it runs."""
+        if all(code.co_filename != module.__file__ for module in _SENT_MODULES):
+            for _, _, number in code.co_lines():
+                if number and (line := linecache.getline(code.co_filename, number)):
+                    self.source_lines.setdefault(code.co_filename, {})[number] = line
+        steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+        for at, step in enumerate(steps):
+            if step.opname == "IMPORT_NAME" and steps[at - 2].argval == 0:  # It is not relative.
+                self._note_import(step.argval)
+        for inner in code.co_consts:
+            if isinstance(inner, CodeType):
+                self._note_code(inner)
+
     def _is_sent(self, name: str) -> bool:
         module = sys.modules.get(name)
         return module is None or name == "__main__" or module in self._empty_modules
+
+
+def _is_users_own(module: ModuleType) -> bool:
+    """Whether `module` is pickled by value, since the nodes may not have it."""
+    if module in _SENT_MODULES or cloudpickle.cloudpickle._is_registered_pickle_by_value(module):
+        return True
+    if module.__name__.partition(".")[0] == "gridshift":
+        return False
+    if file := getattr(module, "__file__", None):
+        return file.endswith(".py") and not packages.is_installed_at(Path(file))
+    # It is built in, or a folder without __init__.py.
+    return not all(packages.is_installed_at(Path(at)) for at in vars(module).get("__path__", ()))
 
 
 class _Call:

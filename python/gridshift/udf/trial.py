@@ -1,7 +1,7 @@
-"""Tries a function on a small sample, to learn what it returns and how much memory it starts with.
+"""Calls a function in a fresh process like a node's child, to learn how it behaves there.
 
-The trial has a process of its own, which runs this file. So it imports only what a node's child
-will, and a crash does not end the user's session.
+That process runs this file, which imports nothing of Gridshift. So it imports only what a node's
+child will, and a crash does not end the user's session.
 """
 
 from __future__ import annotations
@@ -9,7 +9,6 @@ from __future__ import annotations
 import base64
 import contextlib
 import fcntl
-import json
 import math
 import os
 import pickle
@@ -18,25 +17,31 @@ import resource
 import signal
 import subprocess
 import sys
+import time
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryFile
+from types import FunctionType
 from typing import Any, NamedTuple
+
+import numpy as np
 
 _MAX_SAMPLE_ELEMENTS = 1 << 22
 _MAX_MEMORY_BYTES = 8 << 30
-_ENVIRONMENT = {
-    **{f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")},
-    "ARROW_DEFAULT_MEMORY_POOL": "system",
+_ONE_THREAD = {
+    f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")
 }
-"""What a node sets for its children, as far as it changes their memory."""
-_RANGES = ((1, 100, 0), (230, 320, 0), (-2, 2, 0), (0, 30, 0.2))
-"""The least and the greatest value of each set of observed arguments, and the share of its gaps."""
-_MAX_OBSERVED_ELEMENTS = 1 << 12
+_OBSERVING_S = 10
+"""After so long for each repeat, no further block is begun."""
+_MAX_STATE_DEPTH = 4
+_MAX_STATE_ITEMS = 1000
 
-Observed = list[list[list[float] | None]]
-"""For each set of arguments, some values from each call. None for a call that raised."""
+Block = tuple[Sequence[np.ndarray], Mapping[str, slice]]
+"""The arguments and the region with which an adapter is called."""
+Observed = dict[int | str, list[Any]]
+"""By a block's number, the values of each call, or None for one that raised. By the name of a
+package's global, its text before and after the calls."""
 
 
 class Sample(NamedTuple):
@@ -44,12 +49,19 @@ class Sample(NamedTuple):
 
     dtypes: Sequence[str]
     sizes: Mapping[str, int]
+    extents: Mapping[str, int]
+    """The whole length of each dimension of which a block may have any part."""
 
-    def limited(self) -> Sample:
-        sizes = dict(self.sizes)
+    def random_block(self, low: float = 1, high: float = 100, gaps: float = 0) -> Block:
+        """The first block, with values from `low` to `high`, of which the share `gaps` is NaN."""
+        sizes, random = dict(self.sizes), np.random.default_rng(0)
         while math.prod(sizes.values()) > _MAX_SAMPLE_ELEMENTS:
             sizes[max(sizes, key=sizes.__getitem__)] //= 2
-        return Sample(self.dtypes, sizes)
+        shape = list(sizes.values())
+        arguments = [random.uniform(low, high, shape).astype(dtype) for dtype in self.dtypes]
+        for values in (values for values in arguments if values.dtype.kind == "f"):
+            values[random.random(shape) < gaps] = np.nan
+        return arguments, {dim: slice(0, size) for dim, size in sizes.items()}
 
 
 class Trial(NamedTuple):
@@ -58,30 +70,27 @@ class Trial(NamedTuple):
     results: list[tuple[str, list[int]]] | None
     """The type and the shape of each result. None if the function raised an exception."""
     error: str
+    mixed_dims: list[str]
+    """Those along which one cell's values have changed another's result."""
 
 
-def run(pickled: str, sample: Sample, timeout_s: float) -> Trial:
-    """Calls an adapter on a `sample`. Raises `SubprocessError` if it cannot."""
-    return Trial(*_in_new_process([pickled, sample, None], timeout_s, _ENVIRONMENT))
+def in_new_process(
+    task: str, arguments: Sequence[Any], timeout_s: float, inherited: str, has_threads: bool = False
+) -> Any:
+    """Runs this file's function `task` with only the `inherited` variables of the environment.
 
-
-def observe_in_new_process(
-    pickled: str, sample: Sample, repeats: int, timeout_s: float, is_as_on_a_node: bool = True
-) -> Observed:
-    """Like `observe`. Raises `SubprocessError` if it cannot."""
-    environment = _ENVIRONMENT if is_as_on_a_node else {}
-    return _in_new_process([pickled, sample, repeats], timeout_s, environment)
-
-
-def _in_new_process(request: list[Any], timeout_s: float, environment: dict[str, str]) -> list[Any]:
+    Raises `SubprocessError` if it cannot.
+    """
+    environment = {name: os.environ[name] for name in inherited.split() if name in os.environ}
+    environment |= {"ARROW_DEFAULT_MEMORY_POOL": "system", **({} if has_threads else _ONE_THREAD)}
     # Files, because the workers of a pool that the function keeps would hold pipes open.
-    with TemporaryFile("w+") as exchange, TemporaryFile("w+", errors="replace") as output:
-        json.dump(request, exchange)
+    with TemporaryFile() as exchange, TemporaryFile("w+", errors="replace") as output:
+        pickle.dump((task, arguments), exchange)
         exchange.seek(0)
         command = [sys.executable, "-P", "-X", "faulthandler", __file__, str(exchange.fileno())]
         with subprocess.Popen(
             command,
-            env=os.environ | environment,
+            env=environment,
             stdin=subprocess.PIPE,
             stdout=output,
             stderr=output,
@@ -97,53 +106,118 @@ def _in_new_process(request: list[Any], timeout_s: float, environment: dict[str,
         output.seek(0)
         if status or not (report := exchange.read()):
             raise subprocess.CalledProcessError(status, command, stderr=output.read())
-    return list(json.loads(report))
+    return pickle.loads(report)
 
 
-def observe(pickled: str, sample: Sample, repeats: int) -> Observed:
-    """Calls an adapter so many times on each of a few sets of arguments, which never change."""
-    import numpy as np
+def try_on(pickled: str, block: Block, cell_dims: Collection[str]) -> tuple[Any, ...]:
+    """The fields of a `Trial`. It also tells whether the cells along `cell_dims` are mixed."""
+    adapter, results, error = _load(pickled), None, ""
+    try:
+        results = [(result.dtype.name, list(result.shape)) for result in adapter(*_copy(block))]
+    except Exception as raised:
+        error = f"{type(raised).__name__}: {raised}"
+    memory_bytes = _peak_memory_bytes()
+    mixed = [dim for dim in cell_dims if results and _mixes_cells(adapter, block, dim)]
+    return memory_bytes, results, error, mixed
 
-    adapter, (dtypes, sizes) = _load(pickled), sample.limited()
-    random, shape = np.random.default_rng(0), list(sizes.values())
 
-    def call(arguments: list[Any]) -> list[float] | None:
-        try:
-            returned = adapter([own.copy() for own in arguments], _region(sizes))
-            values = np.concatenate([np.ravel(own).astype("f8") for own in returned])
-        except Exception:
-            return None
-        return list(values[:: 1 + values.size // _MAX_OBSERVED_ELEMENTS].tolist())
+def _mixes_cells(adapter: Any, block: Block, dim: str) -> bool:
+    """Whether a cell's result steadily changes with the values of its neighbours along `dim`."""
+    arguments, region = block
+    axis, row = list(region).index(dim), {**region, dim: slice(0, 3)}
 
-    observed = []
-    for low, high, gaps in _RANGES:
-        arguments = [random.uniform(low, high, shape).astype(dtype) for dtype in dtypes]
-        for own in (own for own in arguments if own.dtype.kind == "f"):
-            own[random.random(shape) < gaps] = np.nan
-        observed.append([call(arguments) for _ in range(repeats)])
+    def between(factor: float) -> Any:
+        cells = [(values * factor, values, values * factor) for values in arguments]
+        joined = [np.concatenate(three, axis).astype(three[1].dtype) for three in cells]
+        found = _values(adapter, (joined, row))
+        return None if found is None else found[1:2]
+
+    if (low := between(0.5)) is None or are_close(low, high := between(1.25), 1e-3):
+        return False
+    # A random function may give the same number twice.
+    repeats = ((low, 0.5), (high, 1.25)) * 8
+    return all(are_close(found, between(factor), 0) for found, factor in repeats)
+
+
+def observe(
+    pickled: str, blocks: Sequence[Block], packages: Collection[str], repeats: int
+) -> Observed:
+    """Calls an adapter so many times on each block, and notes the globals of `packages`."""
+    adapter = _load(pickled)
+    observed: Observed = {name: [text] for name, text in _globals_of(packages).items()}
+    deadline = time.monotonic() + _OBSERVING_S * repeats
+    for number, block in enumerate(blocks):
+        if time.monotonic() < deadline:
+            observed[number] = [_values(adapter, block) for _ in range(repeats)]
+    for name, text in _globals_of(packages).items():
+        observed.setdefault(name, []).append(text)
     return observed
+
+
+def are_close(first: Any, second: Any, tolerance: float = 1e-9) -> bool:
+    """Whether two observations are equal. None, which stands for an exception, equals nothing."""
+    if first is None or second is None or isinstance(first, str):
+        return isinstance(first, str) and first == second
+    return len(first) == len(second) and np.allclose(first, second, tolerance, 0, equal_nan=True)
 
 
 def _load(pickled: str) -> Any:
     return pickle.loads(pickle.loads(zlib.decompress(base64.b64decode(pickled)))[-1])
 
 
-def _region(sizes: Mapping[str, int]) -> dict[str, slice]:
-    return {dim: slice(0, size) for dim, size in sizes.items()}
+def _copy(block: Block) -> Block:
+    return [values.copy() for values in block[0]], block[1]
 
 
-def _try(pickled: str, wanted: Sample) -> Trial:
-    import numpy as np
-
-    adapter, (dtypes, sizes) = _load(pickled), wanted.limited()
-    random, results, error = np.random.default_rng(0), None, ""
-    sample = [random.uniform(1, 100, list(sizes.values())).astype(dtype) for dtype in dtypes]
+def _values(adapter: Any, block: Block) -> np.ndarray | None:
     try:
-        returned = adapter(sample, _region(sizes))
-        results = [(result.dtype.name, list(result.shape)) for result in returned]
-    except Exception as raised:
-        error = f"{type(raised).__name__}: {raised}"
-    return Trial(_peak_memory_bytes(), results, error)
+        return np.concatenate([np.ravel(result).astype("f8") for result in adapter(*_copy(block))])
+    except Exception:
+        return None
+
+
+def _globals_of(packages: Collection[str]) -> dict[str, str]:
+    """The text of each global in the loaded modules of `packages`.
+
+    Of private ones only numbers and strings count: the others are mostly caches and flags.
+    """
+    modules = [item for item in list(sys.modules.items()) if item[0].split(".")[0] in packages]
+    return {
+        f"{module_name}.{name}": text
+        for module_name, module in modules
+        for name, value in list(getattr(module, "__dict__", {}).items())
+        if not name.startswith("_") or (name[:2] != "__" and type(value) in (int, float, str))
+        if (text := _text(value, module_name.split(".")[0], _MAX_STATE_DEPTH))
+    }
+
+
+def _text(value: Any, package: str, depth: int) -> str:
+    """The plain data in `value`, and in the objects that `package` defines. Empty if none."""
+    kind = type(value)
+    if value is None or kind in (bool, float, complex, str, bytes) or issubclass(kind, np.generic):
+        return ascii(value)
+    if kind is int:
+        return hex(value)
+    if kind is np.ndarray and not value.dtype.hasobject:
+        return f"{value.shape}{zlib.crc32(value.tobytes())}"
+    if kind is FunctionType:
+        return f"{value.__module__}.{value.__qualname__}" if depth == _MAX_STATE_DEPTH else ""
+    items: list[Any] = []
+    if issubclass(kind, dict):
+        items = list(dict.items(value))
+    elif kind in (list, tuple):
+        items = list(enumerate(value))
+    elif kind in (set, frozenset):
+        items = [(member, None) for member in value]
+    elif str((value if issubclass(kind, type) else kind).__module__).split(".")[0] == package:
+        with contextlib.suppress(TypeError):
+            items = [item for item in vars(value).items() if not item[0].startswith("_")]
+    else:
+        return ""
+    if not depth or len(items) > _MAX_STATE_ITEMS:
+        return ""
+    texts = [[_text(part, package, depth - 1) for part in item] for item in items]
+    return ascii(sorted(filter(all, texts)))
 
 
 def _peak_memory_bytes() -> int:
@@ -171,14 +245,13 @@ def _main() -> None:
     with contextlib.suppress(OSError):
         fcntl.fcntl(lifeline, fcntl.F_SETOWN, -own_id)
         fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
-    with os.fdopen(int(sys.argv[1]), "r+") as exchange:
-        pickled, fields, repeats = json.load(exchange)
+    with os.fdopen(int(sys.argv[1]), "r+b") as exchange:
+        task, arguments = pickle.load(exchange)
         exchange.seek(0)
         exchange.truncate()
-        sample = Sample(*fields)
-        tried = observe(pickled, sample, repeats) if repeats else _try(pickled, sample)
+        report = globals()[task](*arguments)
         if os.getpid() == own_id:  # A process that the function has forked may return too.
-            json.dump(tried, exchange)
+            pickle.dump(report, exchange)
 
 
 if __name__ == "__main__":

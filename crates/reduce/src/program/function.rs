@@ -30,8 +30,12 @@ const MAX_BLOCK_ELEMENTS: u64 = 1 << 20;
 pub struct FunctionCode {
     /// What messages call the function.
     pub name: String,
-    /// The client's hash of the function's code and of all that it refers to. Unlike the pickle, it is
-    /// the same in every Python process.
+    /// The user's name for the state of the function's code and of all that it reads. Without one, no
+    /// other job may keep its results (journal 1100).
+    #[serde(default)]
+    pub version: Option<String>,
+    /// The client's hash of the arguments that the user passes to a function with a version. Unlike
+    /// the pickle, it is the same in every Python process.
     pub fingerprint: String,
     /// The pickle, compressed with zlib and written in Base64.
     pub pickle: Shared<String>,
@@ -49,7 +53,8 @@ impl FunctionCode {
     /// Only what decides the function's results. So a job can resume with more memory or time.
     #[must_use]
     pub fn identity(&self) -> Self {
-        Self { name: self.name.clone(), fingerprint: self.fingerprint.clone(), ..Self::default() }
+        let (name, version) = (self.name.clone(), self.version.clone());
+        Self { name, version, fingerprint: self.fingerprint.clone(), ..Self::default() }
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 
 use futures::TryFutureExt;
 use gridshift_events::Event;
-use gridshift_failure::FailureKind;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{Job, JobPlan, JobRecord, RetryBudget, Subscribers};
 use gridshift_storage::{Claim, Costs, Destination, Location, ReadAccess, ResultMetadata, panics};
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ use crate::{
         jobs::{
             JobDirectory, PlannedJob, Planner,
             records::{self, decode_plan, save_job},
-            reference_tables,
+            reference_tables, unversioned_function,
         },
     },
     election::{StoreAccess, StoreNeeds},
@@ -264,11 +264,15 @@ impl SubmissionPipeline {
     /// Joins an identical job that is running, or records a new one.
     async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Option<JobId>, Error> {
         let id = authorized.id;
+        let unversioned = unversioned_function(&authorized.submission.request).map(str::to_owned);
         let joined = match self.prepare(authorized).await {
             Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Some(id)),
             Ok(Prepared::Joined(job)) => Ok(Some(job)),
             Ok(Prepared::Outdated) => Ok(None),
-            Err(error) => Err(error),
+            Err(error) => Err(match unversioned {
+                Some(function) => with_advice_on_versions(error, &function),
+                None => error,
+            }),
         };
         reference_tables::discard(&self.context, id).await;
         joined
@@ -412,7 +416,7 @@ impl SubmissionPipeline {
                 let record = job.record();
                 record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
                     && record.request_hash == request_hash
-                    // Only its user vouches for a function's fingerprint.
+                    // Only its user vouches for a function's version.
                     && (record.user == user || !record.submission.request.has_functions())
             });
             identical
@@ -488,4 +492,19 @@ fn check_location_lengths(caller: &Caller, submission: &Submission) -> Result<()
     }
     let problem = "with a token, the names of the sources and of DEST may take 32 KiB in all";
     Err(Error::refused(FailureKind::InvalidRequest, problem))
+}
+
+/// Adds the reason to an `error` that says that DEST holds another request's result.
+fn with_advice_on_versions(error: Error, function: &str) -> Error {
+    let mut failure = Failure::from(&error);
+    let is_replaceable = failure.message.to_string().contains("--overwrite");
+    if failure.kind != FailureKind::DestConflict || !is_replaceable {
+        return error;
+    }
+    failure.message = failure.message.then(format!(
+        "\n  Nothing was changed. The function {function} has no version, so what an earlier call \
+         of it has written cannot be taken for current.\n  Compute it again with --overwrite. To \
+         let later calls resume it or keep it, also give gridshift.function(func, version=\"1\")."
+    ));
+    Error::Refused(failure)
 }

@@ -26,7 +26,7 @@ pub(crate) use self::{
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     outage::{OutageCheck, until_gone},
-    planner::{PlanRequest, PlannedJob, Planner},
+    planner::{PlanRequest, PlannedJob, Planner, unversioned_function},
     quota::Quota,
     recovery::JobRecovery,
 };

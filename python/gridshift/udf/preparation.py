@@ -1,0 +1,151 @@
+"""Prepares a fresh process for a function: its environment, its options and its `setup`.
+
+It is pickled by value, so it must import nothing of Gridshift. Journal 1101 has the reasons.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import importlib
+import os
+import sys
+import traceback
+import warnings
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextvars import ContextVar
+from typing import Any
+
+INHERITED_VARIABLES = "HOME LANG LC_ALL LD_LIBRARY_PATH PATH PYTHONHOME PYTHONPATH TMPDIR TZ"
+"""What a child has of its node's environment, as in `crates/runtime/src/python/child.rs`."""
+EVERY_VARIABLE = "*"
+"""Stands for a function that lists or copies the whole environment."""
+_OPTIONS = {
+    "numpy": ("geterr", "seterr"),
+    "scipy.special": ("geterr", "seterr"),
+    "sklearn": ("get_config", "set_config"),
+    "pandas._config.config": ("_global_config", None),
+    "xarray.core.options": ("OPTIONS", None),
+    "xclim.core.options": ("OPTIONS", None),
+}
+"""By module, the function that returns its options and the one that sets them, or their dict."""
+_DISPLAY_OPTIONS = ("cmap", "display", "plotting", "styler")
+
+
+class UnsentVariableError(Exception):
+    """The function has looked for an environment variable that only the user's process has."""
+
+
+def options_of(packages: Collection[str]) -> dict[str, dict[str, Any]]:
+    """The options that this process has for those of these `packages` that are known."""
+    options = {}
+    for module, (getter, setter) in _OPTIONS.items():
+        if module.partition(".")[0] in packages and hasattr(sys.modules.get(module), getter):
+            found = getattr(sys.modules[module], getter)
+            items = (found() if setter else found).items()
+            options[module] = {
+                key: value.get() if isinstance(value, ContextVar) else value
+                for key, value in items
+                if not key.startswith(_DISPLAY_OPTIONS)
+            }
+    return options
+
+
+def filters_of(packages: Collection[str]) -> list[Any]:
+    """The filters for Python's warnings and those of `packages`, if any filter raises."""
+    modules = {"builtins", "__main__", *packages}
+    filters = [rule for rule in warnings.filters if rule[2].__module__.split(".")[0] in modules]
+    return filters if any(action == "error" for action, *_ in filters) else []
+
+
+def _set_options(module: str, values: Mapping[str, Any]) -> None:
+    found, (holder, setter) = importlib.import_module(module), _OPTIONS[module]
+    if setter:
+        getattr(found, setter)(**values)
+        return
+    options = getattr(found, holder)
+    for key, value in values.items():
+        if isinstance(options.get(key), ContextVar):
+            options[key].set(value)
+        else:
+            options[key] = value
+
+
+def set_environment(variables: Mapping[str, str | None]) -> None:
+    for name, value in variables.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+
+
+def prepared(
+    adapter: Callable[..., Any],
+    options: Mapping[str, Mapping[str, Any]],
+    filters: Sequence[Any],
+    setup: Callable[[], object] | None,
+    unsent: Collection[str],
+    packages: Collection[str],
+) -> Callable[..., Any]:
+    """Makes the settings, and returns `adapter`, which fails if it reads a variable in `unsent`."""
+    for module, values in options.items():
+        with contextlib.suppress(ModuleNotFoundError):  # The function cannot use it then.
+            _set_options(module, values)
+    if filters:
+        warnings.resetwarnings()
+        warnings.filters.extend(filters)  # type: ignore[attr-defined]
+    watched = functools.partial(_watched, _Watch(unsent, packages))
+    if setup:
+        watched(setup)
+    return functools.partial(watched, adapter)
+
+
+class _Watch:
+    """Notes which `unsent` variables the user's own code, or one of `packages`, looks for."""
+
+    def __init__(self, unsent: Collection[str], packages: Collection[str]) -> None:
+        self.missed: set[str] = set()
+        self._unsent, self._packages = unsent, packages
+        note = self._note
+
+        class WatchedEnviron(os._Environ):  # type: ignore[type-arg]
+            def __getitem__(self, name: str) -> Any:
+                try:
+                    return super().__getitem__(name)
+                except KeyError:
+                    note(name)
+                    raise
+
+            def __iter__(self) -> Iterator[str]:
+                note(EVERY_VARIABLE)
+                return super().__iter__()
+
+        os.environ.__class__ = WatchedEnviron
+
+    def _note(self, name: str) -> None:
+        if name not in self._unsent:
+            return
+        callers = [str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(None)]
+        # Imports read many variables that change no number. The comparison sees those that do.
+        if any(caller.endswith("importlib._bootstrap") for caller in callers):
+            return
+        passed_over = {*sys.stdlib_module_names, __name__.partition(".")[0]}
+        tops = (caller.partition(".")[0] for caller in callers)
+        reader = next((top for top in tops if top not in passed_over), "__main__")
+        # A module that was pickled by value is not in `sys.modules`.
+        if reader == "__main__" or reader in self._packages or reader not in sys.modules:
+            self.missed.add(name)
+
+
+def _watched(watch: _Watch, func: Callable[..., Any], *arguments: Any) -> Any:
+    """Calls `func`. Whatever that returns or raises, it fails if `func` has missed a variable."""
+    try:
+        return func(*arguments)
+    finally:
+        if watch.missed:
+            names = sorted(watch.missed - {EVERY_VARIABLE})
+            raise UnsentVariableError(
+                f"it reads {', '.join(names) or 'all'} of your environment, which is not sent "
+                "unasked, since it may hold secrets. Name what it needs in "
+                f"gridshift.function(func, environment={names or '[NAME, ...]'})."
+            )

@@ -1,0 +1,126 @@
+"""What a function takes from around it: the environment, warnings, and the other cells."""
+
+import base64
+import os
+import warnings
+import zlib
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from support.data.archives import weather
+
+T2M = weather(40).t2m.fillna(280)
+NO_TRIAL = {"memory": "200MiB", "dtype": "f8"}
+
+
+def swallowed():
+    try:
+        return os.environ["THRESHOLD"]
+    except Exception:
+        return 290
+
+
+WAYS_TO_READ = {
+    "get": lambda: os.environ.get("THRESHOLD", 290),
+    "getenv": lambda: os.getenv("threshold".upper(), 290),
+    "in": lambda: 275 if "THRESHOLD" in os.environ else 290,
+    "expandvars": lambda: os.path.expandvars("$THRESHOLD").replace("$THRESHOLD", "290"),
+    "copy": lambda: os.environ.copy().get("THRESHOLD", 290),
+    "swallowed": swallowed,
+}
+
+
+def steps_above(threshold, **options):
+    def count(values, axis):
+        return (values > float(threshold())).sum(axis)
+
+    return gridshift.source(T2M).reduce(gridshift.function(count, **options), "time")
+
+
+@pytest.mark.parametrize("way", WAYS_TO_READ)
+def test_a_variable_of_the_environment_is_sent_if_named_and_else_refused(way, cluster, monkeypatch):
+    monkeypatch.setenv("THRESHOLD", "275")
+    read = WAYS_TO_READ[way]
+
+    with pytest.raises(gridshift.RequestRefused, match="environment="):
+        steps_above(read)
+    with pytest.raises(gridshift.FunctionFailed, match="environment="):
+        steps_above(read, **NO_TRIAL).compute(cluster=cluster.location)
+    for environment, threshold in ((["THRESHOLD"], 275), ({"THRESHOLD": None}, 290)):
+        found = steps_above(read, environment=environment).compute(cluster=cluster.location)
+        np.testing.assert_array_equal(found, np.greater(T2M, threshold).sum("time"))
+
+
+def test_a_variable_that_the_user_lacks_too_has_its_default(cluster, monkeypatch):
+    monkeypatch.delenv("THRESHOLD", raising=False)
+    found = steps_above(WAYS_TO_READ["get"]).compute(cluster=cluster.location)
+    np.testing.assert_array_equal(found, np.greater(T2M, 290).sum("time"))
+
+
+def test_a_plan_holds_only_the_variables_that_were_named(monkeypatch):
+    monkeypatch.setenv("THRESHOLD", "275.125")
+    monkeypatch.setenv("PASSWORD", "hush-1")
+    plan = steps_above(WAYS_TO_READ["get"], environment=["THRESHOLD"]).plan().logical_plan
+    (code,) = (operator["code"] for operator in plan["operators"] if "code" in operator)
+
+    pickled = zlib.decompress(base64.b64decode(code["pickle"]))
+    assert b"275.125" in pickled
+    assert b"hush-1" not in pickled + str(plan).encode()
+
+
+@pytest.mark.parametrize(("action", "expected"), [("error", -1), ("ignore", np.inf)])
+def test_a_warning_raises_on_the_nodes_if_it_does_here(action, expected, cluster):
+    def guarded(values, axis):
+        try:
+            return values.max(axis) / 0
+        except RuntimeWarning:
+            return values.max(axis) * 0 - 1
+
+    with warnings.catch_warnings(action=action, category=RuntimeWarning):
+        lazy = gridshift.source(T2M).reduce(guarded, "time")
+    assert (lazy.compute(cluster=cluster.location) == expected).all()
+
+
+@pytest.mark.parametrize("core", [[], ["lon"]])
+def test_apply_ufunc_gives_whole_arrays_as_xarray_does(core, cluster):
+    def anomaly(values):
+        return values - values.min(axis=0)
+
+    # It has more elements than a block may have.
+    rising = xr.DataArray(np.arange(1.2e6).reshape(2000, 20, 30), dims=("time", "lat", "lon"))
+    cores = {"input_core_dims": [core], "output_core_dims": [core]}
+    lazy = gridshift.apply_ufunc(anomaly, gridshift.source(rising.rename("t")), **cores)
+
+    expected = xr.apply_ufunc(anomaly, rising, **cores)
+    np.testing.assert_array_equal(lazy.compute(cluster=cluster.location), expected)
+    np.testing.assert_array_equal(
+        lazy.isel(time=slice(-2, None)).compute(cluster=cluster.location), expected[-2:]
+    )
+
+
+def test_apply_ufunc_cuts_a_large_array_only_if_that_is_known_to_be_right():
+    large = gridshift.source("synth://?years=2019&grid=100x100").t2m
+
+    for dask in ("forbidden", "allowed"):
+        with pytest.raises(gridshift.RequestRefused, match='dask="parallelized"'):
+            gridshift.apply_ufunc(np.sort, large, dask=dask)
+    assert gridshift.apply_ufunc(abs, large, dask="parallelized").plan().sub_shuffles > 1
+    assert gridshift.apply_ufunc(abs, large, vectorize=True).plan().sub_shuffles > 1
+    assert gridshift.apply_ufunc(np.cbrt, large).plan().sub_shuffles > 1
+
+
+@pytest.mark.parametrize(
+    "func",
+    [
+        lambda values, axis: (values > values.mean()).sum(axis),
+        lambda values, axis: values.max(axis) / values.max(),
+        lambda values, axis: np.cumsum(values.max(axis)[:, ::-1], axis=1)[:, ::-1],
+        lambda values, axis: np.cumsum(values.max(axis), axis=0),
+    ],
+)
+def test_a_reduction_that_uses_other_cells_is_refused(func):
+    with pytest.raises(gridshift.RequestRefused, match="values of other cells"):
+        gridshift.source(T2M).reduce(func, "time")
