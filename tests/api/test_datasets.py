@@ -107,7 +107,7 @@ def test_what_is_made_of_a_coordinate_can_be_edited(both, make):
         "xr.where(ds.lon > 180, ds.lon - 360, ds.lon, keep_attrs=True)",
         "xr.merge([ds.lon.rename('a'), ds.lon.to_dataset(name='b')], compat='equals')",
         "ds.time.dt.month.groupby('time.year').max()",
-        "xr.DataArray(np.ones(ds.t.shape), ds.coords, ['time', 'y', 'x']).assign_coords(east=ds.lon).sortby('y')",
+        "xr.DataArray(np.ones(ds.t.shape), ds.coords, ds.t.dims).assign_coords(east=ds.lon)",
     ],
 )
 def test_xarray_computes_with_the_coordinates(both, code):
