@@ -1,5 +1,7 @@
 """Selections with gaps, operands from elsewhere and weights: the same code runs on xarray."""
 
+import re
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -174,43 +176,67 @@ def test_a_list_takes_each_box_of_longitudes_in_any_convention(
 
 
 @pytest.mark.parametrize(
-    ("grid", "ranges", "lon", "warns"),
+    ("grid", "ranges", "lon"),
     [
-        (range(0, 361, 30), "0..30,90..90", [0, 30, 90], False),
-        (range(0, 361, 30), "-30..,..30", [330, 0, 30], False),
-        (range(-180, 181, 30), "150..,..210", [150, -180, -150], False),
-        (range(0, 700, 50), "0..50,100..100", [0, 50, 100], False),
-        (range(330, -1, -30), "90..90,30..-30", [90, 30, 0], True),
+        (range(0, 361, 30), "0..30,90..90", [0, 30, 90]),
+        (range(0, 361, 30), "-30..,..30", [330, 0, 30]),
+        (range(-180, 181, 30), "150..,..210", [150, -180, -150]),
+        (range(0, 700, 50), "0..50,100..100", [0, 50, 100]),
+        (range(330, -1, -30), "90..90,30..0", [90, 30, 0]),
     ],
 )
-def test_a_list_on_an_unusual_grid_takes_each_part_once(
-    cluster, tmp_path, grid, ranges, lon, warns
-):
+def test_a_list_on_an_unusual_grid_takes_each_part_once(cluster, tmp_path, grid, ranges, lon):
     xr.Dataset({"x": ("lon", np.ones(len(grid)))}, {"lon": grid}).to_zarr(tmp_path / "in")
     report = cluster.run(tmp_path / "in", tmp_path / "out", f"--sel=lon={ranges}")
     assert xr.open_zarr(tmp_path / "out").lon.values.tolist() == lon
-    assert bool(report["warnings"]) == warns
+    assert not report["warnings"]
 
 
-@pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize(
-    ("source", "west", "east", "warns"),
+    ("grid", "wanted", "lon"),
     [
-        ("ds", -40, 40, True),
-        ("ds", -10, 360, False),
-        ("shifted", 90, 250, True),
-        ("ds", 330, 390, True),
-        ("shifted", -220, -140, True),
-        ("ds", 0, 360, False),
+        (range(0, 360, 30), "-40..40", [330, 0, 30]),
+        (range(0, 360, 30), "-30..30", [330, 0, 30]),
+        (range(0, 360, 30), "330..390", [330, 0, 30]),
+        (range(0, 360, 30), "-60..-30", [300, 330]),
+        (range(0, 360, 90), "-180..180", [270, 0, 90, 180]),
+        (range(0, 361, 30), "-30..30", [330, 0, 30]),
+        (range(330, -1, -30), "30..-30", [30, 0, 330]),
+        (range(-180, 180, 30), "120..220", [120, 150, -180, -150]),
+        (range(-180, 180, 10), "350..370", [-10, 0, 10]),
+        (range(-180, 180, 90), "0..360", [0, 90, -180, -90]),
+        (range(0, 360, 30), "nearest:-70", [300]),
+        (range(-180, 180, 30), "nearest:290", [-60]),
     ],
 )
-def test_longitudes_of_another_convention_warn(paths, cluster, source, west, east, warns):
-    box = gridshift.source(paths[source]).area.sel(lon=slice(west, east))
-    if warns:
-        with pytest.warns(UserWarning, match="a part of that box is left out"):
-            box.compute(cluster=cluster.location)
-    else:
-        box.compute(cluster=cluster.location)
+def test_longitudes_of_another_convention_are_refused_with_their_spelling(
+    cluster, tmp_path, grid, wanted, lon
+):
+    xr.Dataset({"x": ("lon", np.ones(len(grid)))}, {"lon": grid}).to_zarr(path := tmp_path / "in")
+    error = cluster.run(path, tmp_path / "out", f"--sel=lon={wanted}", status=2)["error"]
+    cluster.run(path, tmp_path / "out", "--sel", re.search(r"write (lon=\S+), or", error)[1])
+    assert xr.open_zarr(tmp_path / "out").lon.values.tolist() == lon
+
+    method, _, ends = wanted.rpartition(":")
+    at = float(ends) if method else slice(*map(float, ends.split("..")))
+    with pytest.raises(gridshift.RequestRefused, match="the grid's longitudes run from"):
+        gridshift.source(path).x.sel(lon=at, method=method or None).compute()
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.area.sel(lon=slice(0, 360))",
+        "ds.area.sel(lon=slice(-10, 360))",
+        "ds.area.sel(lon=slice(180, 360))",
+        "ds.area.sel(lon=slice(-20, 100))",
+        "ds.area.sel(lon=slice(0, 100)).sel(lon=slice(-60, 40))",
+        "ds.area.sel(lon=-5, method='nearest')",
+        "shifted.area.sel(lon=slice(0, 180))",
+    ],
+)
+def test_longitudes_beyond_the_grid_that_lose_nothing_are_selected_as_in_xarray(compare, code):
+    compare(code)
 
 
 @pytest.mark.parametrize(

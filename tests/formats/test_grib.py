@@ -28,6 +28,7 @@ PARAMETERS = Path(__file__).parents[2] / "crates/formats/src/grib/parameters.txt
 PACKINGS = ["grid_simple", "grid_ccsds", "grid_complex", "grid_complex_spatial_differencing"]
 FIELD = weather(1)["t2m"].values[0]
 WHOLE = np.nan_to_num(FIELD, nan=250)
+PADDING = "--extra-bytes=padding"
 
 
 def assert_as_cfgrib(cluster, path: Path, *options, name=None, **reading):
@@ -172,6 +173,41 @@ def test_grids(tmp_path, cluster, edition, grid):
 
 
 @pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("runs_west", [False, True])
+@pytest.mark.parametrize(
+    ("west", "east", "labels"),
+    [
+        (160, -170, (160, 190)),
+        (160, 190, (160, 190)),
+        (0, -10, (0, 350)),
+        (10, -20, (10, 340)),
+        (200, -170, (-160, 190)),
+        (350, 20, (-10, 20)),
+        (340, 0, (-20, 0)),
+        (340, 360, (340, 360)),
+        (180, 170, (-180, 170)),
+        (180, 180, (-180, 180)),
+        (0, 0, (0, 360)),
+    ],
+)
+def test_each_cell_has_its_own_longitude(tmp_path, cluster, edition, runs_west, west, east, labels):
+    labels = np.arange(labels[0], labels[1] + 1, 10.0)[:: -1 if runs_west else 1]
+    left, right = (east, west) if runs_west else (west, east)
+    grid = {"iScansNegatively": int(runs_west)} | degrees(left=left, right=right, across=10)
+    path = write(
+        tmp_path / "in.grib", [message(np.tile(labels, (9, 1)), edition, paramId=130, **grid)]
+    )
+    found = python_api.source(path)["t"].compute(cluster=cluster.location)
+    assert list(found["longitude"]) == list(found[0]) == list(labels)
+    # cfgrib sorts the labels and not the values, so it is right only where they are in order.
+    theirs = eccodes.codes_get_array(
+        eccodes.codes_new_from_message(path.read_bytes()), "longitudes"
+    )
+    if (np.diff(theirs[: len(labels)]) > 0).all() and not runs_west:
+        xr.testing.assert_equal(found, open_grib(path)["t"])
+
+
+@pytest.mark.parametrize("edition", [1, 2])
 def test_a_grid_that_runs_west_is_not_mirrored_as_in_cfgrib(tmp_path, cluster, edition):
     stored = message(WHOLE, edition, **degrees(left=13, right=0, across=1), iScansNegatively=1)
     cluster.run(write(tmp_path / "in.grib", [stored]), tmp_path / "out", "--chunks=latitude=all")
@@ -230,6 +266,7 @@ def with_parameter(key: str, centre: int) -> bytes:
             WHOLE, 1, deleteLocalDefinition=1, **keys, indicatorOfParameter=int(numbers[1])
         )
     names = ("discipline", "parameterCategory", "parameterNumber")
+    keys |= {"localTablesVersion": 1} if key.startswith("centre") else {}
     return message(
         WHOLE, tablesVersion=30, **keys, **dict(zip(names, map(int, numbers), strict=True))
     )
@@ -306,28 +343,31 @@ def test_a_users_set_may_take_longer_to_index_than_one_subprocess_may_run(
             file.write(message(WHOLE + number, **dated(at)))
             file.truncate(3_000_000)  # Each byte of padding is looked at.
     time.sleep(age_s)  # A file that changed in the last 10 s is not cached.
-    site.run("ada", site.ada / "*.grib", site.ada / "out", "--reduce=count")
+    site.run("ada", site.ada / "*.grib", site.ada / "out", "--reduce=count", PADDING)
     assert (open_zarr(site.ada / "out")["t"] == 200).all()
 
 
 def test_repeated_fields_and_files_on_s3(tmp_path, s3, new_cluster):
     data, bucket = weather(40)["t2m"], s3.bucket()
     first = write_grib(data[:25], tmp_path / "in/a.grib", 1)
-    second = write_grib(xr.concat([data[24:25] + 1, data[25:]], "time"), tmp_path / "in/b.grib", 1)
+    second = write_grib(data[24:], tmp_path / "in/b.grib", 1)
     write_grib(data[20:24], tmp_path / "in/c.grib", 1)
     s3.upload(tmp_path / "in", f"{bucket}/in")
     outcome = new_cluster(2, env=s3.env).run(f"{bucket}/in", tmp_path / "out", "--chunks=time=all")
-    assert all(f"in/{it}.grib repeats fields of t2m" in str(outcome["warnings"]) for it in "bc")
+    assert not outcome["warnings"]
     expected = np.concatenate([open_grib(first)["t2m"], open_grib(second)["t2m"][1:]])
     np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], expected)
 
 
-@pytest.mark.parametrize("lengths", [(3, 3), (1, 3), (3, 1)])
-def test_other_values_for_the_same_labels_are_refused(tmp_path, cluster, lengths):
-    for member, length in enumerate(lengths):
-        write_grib(weather(3)["t2m"][:length] + member, tmp_path / f"in/{member}.grib")
+@pytest.mark.parametrize(
+    "spans", [((0, 3), (0, 3)), ((0, 1), (0, 3)), ((0, 3), (0, 1)), ((0, 3), (2, 5))], ids=str
+)
+def test_other_values_for_the_same_labels_are_refused(tmp_path, cluster, spans):
+    for member, span in enumerate(spans):
+        write_grib(weather(5)["t2m"][slice(*span)] + member, tmp_path / f"in/{member}.grib")
     error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=2)["error"]
-    assert all(words in error for words in ("0.grib", "1.grib", "different values")), error
+    named = ("0.grib", "1.grib", f"2019-01-0{spans[1][0] + 1}", "different values")
+    assert all(words in error for words in named), error
 
 
 @pytest.mark.parametrize("repacked", [{"packing": "grid_ccsds"}, {"bits": 10}], ids=str)
@@ -450,4 +490,4 @@ def test_a_users_files_on_tmpfs_are_indexed_in_rounds(new_cluster, tmp_path):
         for step in range(300):
             path = write(Path(folder, f"{step}.grib"), [message(WHOLE, step=step)])
             os.truncate(path, 1 << 20)
-        site.run("ada", folder, site.ada / "out", "--reduce=max", "--over=step")
+        site.run("ada", folder, site.ada / "out", "--reduce=max", "--over=step", PADDING)

@@ -63,14 +63,15 @@ def test_random_file_sets(cluster, draws):
     cuts = [0, *sorted(draw(st.sets(st.integers(1, 89), max_size=4))), 90]
     with tempfile.TemporaryDirectory() as home:
         paths, ends, names = [], [], draw(st.permutations("abcde"))
+        shift = draw(st.sampled_from([0, 0, 1]))
         for number, (start, end) in enumerate(itertools.pairwise(cuts)):
-            # A file may reach into the next, with other values, or leave a gap before it.
+            # A file may reach into the next, perhaps with other values, or leave a gap before it.
             end = max(start + 1, end + draw(st.sampled_from([0, 0, 1, -3])))
             ends.append(min(end, 90))
-            part = data.isel(time=slice(start, end)) + number
+            part = data.isel(time=slice(start, end)) + shift * number
             path = Path(home, "in", f"{names[number]}.nc")
             paths.append(write_file(part, path, **draw(file_options(part))))
-        if len(set(ends)) < len(ends):  # A file hides all of the next.
+        if shift and any(end > cut for end, cut in zip(ends, cuts[1:], strict=True)):
             refused = cluster.run(Path(home, "in"), Path(home, "out"), *COPY, status=2)
             assert "different values" in refused["error"]
             return
@@ -196,17 +197,6 @@ def test_bounds_and_strings_are_joined_whatever_the_units(tmp_path, cluster):
         write_file(part, tmp_path / f"in/{name}.nc", "NETCDF4" if name == "a" else CLASSIC[0])
     cluster.run(tmp_path / "in", tmp_path / "out", *COPY)
     xr.testing.assert_equal(open_zarr(tmp_path / "out", decode_coords="all"), data)
-
-
-def test_repeated_steps_are_warned_about(tmp_path, cluster):
-    write_file(weather(17).isel(time=slice(10)), tmp_path / "in/b.nc")
-    write_file(weather(17).isel(time=slice(7, 17)), tmp_path / "in/a.nc")
-    warning = (
-        "a.nc repeats 3 of the time steps of t2m, from 2019-01-08 00:00; those of b.nc are kept"
-    )
-    assert warning in cluster.run(tmp_path / "in", tmp_path / "out", *COPY)["warnings"]
-    with pytest.warns(UserWarning, match=warning):
-        python_api.source(tmp_path / "in")
 
 
 LATER = weather(10, start="2019-02-01")
@@ -366,10 +356,11 @@ def test_an_actual_range_does_not_show_that_every_step_was_written(tmp_path, clu
     assert "-32767" in error
 
 
-@pytest.mark.xfail(reason="a file with an unwritten step is the same", raises=AssertionError)
 def test_a_least_value_that_is_packed_as_the_default_fill_value(tmp_path, cluster):
     source = write_series(tmp_path / "in.nc", [1001, -32767], "i2", {"scale_factor": 0.01})
-    assert not cluster.run(source, tmp_path / "out", "--reduce=min", status=None)["error"]
+    assert "-32767" in cluster.run(source, tmp_path / "no", "--reduce=min", status=1)["error"]
+    cluster.run(source, tmp_path / "out", "--reduce=min", "--absent-chunks=fill")
+    np.testing.assert_allclose(open_zarr(tmp_path / "out")["air"], -327.67)
 
 
 def test_the_local_cache_serves_no_unwritten_chunk_to_a_strict_run(tmp_path, new_cluster):

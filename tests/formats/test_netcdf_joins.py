@@ -31,14 +31,15 @@ def refusal(cluster, home, *files) -> str:
         ((3, 4), (3, 4)),
         ((0, 9), (8, 9)),
         ((0, 1), (0, 9)),
+        ((0, 5), (4, 9)),
     ],
 )
 def test_other_values_for_the_same_times_are_refused(tmp_path, cluster, first, second):
     data, other = weather(9), weather(9)
-    other["t2m"][min(first[1], second[1]) - 1, -1, -1] = 0
+    other["t2m"][step := min(first[1], second[1]) - 1, -1, -1] = 0
     files = data.isel(time=slice(*first)), other.isel(time=slice(*second))
     error = refusal(cluster, tmp_path, *files)
-    assert all(words in error for words in ("0.nc", "1.nc", "different values")), error
+    assert all(words in error for words in ("0.nc", "1.nc", f"values for 2019-01-0{step + 1}"))
 
 
 def test_repeated_steps_with_the_same_values_are_read_once_however_they_are_packed(
@@ -92,10 +93,10 @@ def test_flags_that_differ_by_one_are_two_members(tmp_path, cluster):
     assert "different values" in cluster.run(tmp_path / "in", tmp_path / "out", status=2)["error"]
 
 
-def test_a_step_that_two_files_share_at_their_boundary_comes_from_the_earlier(tmp_path, cluster):
+def test_an_equal_step_that_two_files_share_at_their_boundary_is_read_once(tmp_path, cluster):
     write_series(tmp_path / "in/b.nc", [1, 2], times=[0.0, 1.0])
-    write_series(tmp_path / "in/a.nc", [9, 3], times=[1.0, 2.0])
-    assert cluster.run(tmp_path / "in", tmp_path / "out", "--chunks=time=all")["warnings"]
+    write_series(tmp_path / "in/a.nc", [2, 3], times=[1.0, 2.0])
+    assert not cluster.run(tmp_path / "in", tmp_path / "out", "--chunks=time=all")["warnings"]
     assert list(open_zarr(tmp_path / "out")["air"][:, 0, 0]) == [1, 2, 3]
 
 
@@ -178,98 +179,8 @@ def test_a_file_that_was_never_closed_is_not_passed_over(tmp_path, cluster):
     with (tmp_path / "in/1.nc").open("r+b") as file:
         file.seek(4)  # The number of records, which the library writes last.
         file.write(bytes(4))
-    error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=1)["error"]
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=2)["error"]
     assert all(words in error for words in ("1.nc", "never closed")), error
-
-
-def test_records_that_were_appended_and_never_counted(tmp_path, cluster):
-    path = write_file(year(2000), tmp_path / "in.nc", "NETCDF3_CLASSIC")
-    whole = path.read_bytes()
-    path.write_bytes(whole[:4] + (2).to_bytes(4) + whole[8:])
-    assert "never closed" in cluster.run(path, tmp_path / "out", status=1)["error"]
-
-    sound = {
-        "one unfinished record": (whole[:4] + (3).to_bytes(4) + whole[8:-20], 3),
-        "padded with zeros": (whole + bytes(len(whole)), 4),
-        "padded with ones": (whole + b"\xff" * len(whole), 4),
-        "padded from memory": (whole + np.random.default_rng(0).bytes(len(whole)), 4),
-    }
-    for name, (contents, steps) in sound.items():
-        path.write_bytes(contents)
-        cluster.run(path, tmp_path / name)
-        assert open_zarr(tmp_path / name).sizes["time"] == steps
-
-
-@pytest.mark.parametrize(
-    ("count", "dropped", "end"),
-    [(3, [], None), (3, ["time"], None), (1, ["time"], None), (1, ["time"], -20)],
-    ids=["one record", "one without a coordinate", "no coordinate", "cut short"],
-)
-def test_any_record_that_was_never_counted_is_noticed(tmp_path, cluster, count, dropped, end):
-    path, data = tmp_path / "in.nc", year(2000).drop_vars(dropped)
-    data.to_netcdf(path, format="NETCDF3_CLASSIC", unlimited_dims=["time"])
-    whole = path.read_bytes()
-    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:end])
-    assert "never closed" in cluster.run(path, tmp_path / "out", status=1)["error"]
-
-
-def with_a_count_of_three(path, data):
-    with write_file(data, path, "NETCDF3_CLASSIC").open("r+b") as file:
-        file.seek(4)
-        file.write((3).to_bytes(4))
-    return path
-
-
-def test_a_record_that_still_holds_fill_values_was_not_finished(tmp_path, cluster):
-    data = weather(4, (40, 40))
-    data["t2m"][3, 20:] = np.nan
-    cluster.run(with_a_count_of_three(tmp_path / "in.nc", data), tmp_path / "out")
-    assert open_zarr(tmp_path / "out").sizes["time"] == 3
-
-
-@pytest.mark.xfail(reason="a padded file is the same", raises=AssertionError)
-def test_an_uncounted_record_of_zeros_without_a_label_is_noticed(tmp_path, cluster):
-    path = with_a_count_of_three(tmp_path / "in.nc", year(2000).drop_vars("time").fillna(0) * 0)
-    assert cluster.run(path, tmp_path / "out", status=None)["error"]
-
-
-def packed_records(path, count: int, end: int, dropped=(), values=None):
-    """Four records of packed values, of which the header has `count`, cut off at `end`."""
-    if values is None:  # Smooth, and in another range each day.
-        values = 3000 * np.arange(4)[:, None] + 10 * np.arange(300)
-    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as file:
-        file.createDimension("time", None)
-        file.createDimension("cell", values.shape[1])
-        if "time" not in dropped:
-            file.createVariable("time", "f8", "time")[:] = np.arange(4)
-        file.createVariable("t2m", "i2", ("time", "cell"))[:] = values
-    whole = path.read_bytes()
-    path.write_bytes(whole[:4] + count.to_bytes(4) + whole[8:end])
-    return path
-
-
-NOISE = np.random.default_rng(0).integers(8000, size=(4, 300)) + 8000 * np.arange(4)[:, None]
-UNLIKE = pytest.mark.xfail(reason="they pass for what was in memory", raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    ("count", "dropped", "values"),
-    [(1, ["time"], None), (2, [], NOISE), pytest.param(1, ["time"], NOISE, marks=UNLIKE)],
-    ids=["smooth", "labelled", "neither"],
-)
-def test_uncounted_records_of_packed_values_are_noticed(tmp_path, cluster, count, dropped, values):
-    path = packed_records(tmp_path / "in.nc", count, -20, dropped, values)
-    assert "never closed" in str(cluster.run(path, tmp_path / "out", status=None)["error"])
-
-
-BY_CHANCE = pytest.mark.xfail(reason="uncounted records are the same", raises=AssertionError)
-
-
-@pytest.mark.parametrize("dropped", [[], pytest.param(["time"], marks=BY_CHANCE)], ids=str)
-def test_padding_from_memory_may_end_with_a_short_record(tmp_path, cluster, dropped):
-    path = packed_records(tmp_path / "in.nc", 4, 10_000, dropped, np.ones((4, 2)))
-    path.write_bytes(path.read_bytes() + b"left over in memory, all" * 10)
-    assert not cluster.run(path, tmp_path / "out", status=None)["error"]
 
 
 def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_path, cluster):
@@ -307,12 +218,7 @@ def test_a_group_may_use_the_name_for_an_array_with_other_dimensions(tmp_path, c
     np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], year(2000)["t2m"])
 
 
-LOOKS_THE_SAME = pytest.mark.xfail(reason="a disk that is gone looks so", raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    "target", ["../gone.txt", "2000/gone.nc", "1999", pytest.param("../gone", marks=LOOKS_THE_SAME)]
-)
+@pytest.mark.parametrize("target", ["../gone.txt", "2000/gone.nc", "1999"])
 def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(
     tmp_path, cluster, target
 ):
@@ -320,6 +226,14 @@ def test_a_broken_link_that_never_led_to_a_file_of_the_glob_is_passed_over(
     (tmp_path / "in/notes").symlink_to(target)
     outcome = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=None)
     assert outcome["state"] == "committed"
+
+
+def test_a_broken_link_that_may_have_led_to_a_folder_fails_the_glob(tmp_path, cluster):
+    write_file(year(2000), tmp_path / "in/2000/t2m.nc")
+    (tmp_path / "in/notes").symlink_to("../gone")
+    error = cluster.run(tmp_path / "in/*/t2m.nc", tmp_path / "out", status=1)["error"]
+    assert "in/notes: it is a link" in error
+    cluster.run(tmp_path / "in/[0-9]*/t2m.nc", tmp_path / "out")
 
 
 @pytest.mark.parametrize("disk", ["disk", "era5.2001", "in/.disk", "in/era5_2001", "2001.nc"])

@@ -56,6 +56,7 @@ impl Error {
                         | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
+                        | SourceError::ExtraBytes { .. }
                 )
             }
             Self::Refused(_) => true,
@@ -118,6 +119,15 @@ pub enum SourceError {
         /// The file's address.
         file: Location,
         /// What is wrong with the file.
+        problem: String,
+    },
+
+    /// A file with bytes that it does not account for, and that could hold a message or a record.
+    #[error("{}", Failure::from(self))]
+    ExtraBytes {
+        /// The file's address.
+        file: Location,
+        /// What the bytes are, and what they could have been.
         problem: String,
     },
 
@@ -310,6 +320,14 @@ impl From<&SourceError> for Failure {
                 plain(SourceChanged).about(array)
             }
             SourceError::Intermediate { file, .. } => plain(FailureKind::DamagedResult).about(file),
+            SourceError::ExtraBytes { file, problem } => {
+                let text = format!(
+                    "{file} may have lost steps: {problem}\n  \
+                     Restore the file. If those bytes are only padding, pass "
+                );
+                let message = message![text, Flag::ExtraBytesPadding, "."];
+                Self::new(UnsupportedSource, message).about(file)
+            }
             SourceError::Malformed { object, problem } => {
                 let text = format!(
                     "the metadata {object} is malformed: {problem}\n  \

@@ -12,7 +12,7 @@ use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, StatisticsUse, estimate};
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
-use gridshift_plan::LogicalPlan;
+use gridshift_plan::{LogicalPlan, operator::ExtraBytes};
 use gridshift_storage::{Destination, Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
@@ -152,6 +152,9 @@ pub struct DescribeCommand {
     /// Show dates, which is the default
     #[arg(long, hide = true, conflicts_with = "no_dates")]
     dates: bool,
+    /// As for `run`
+    #[arg(long, value_name = "error|padding", default_value_t)]
+    extra_bytes: ExtraBytes,
 }
 
 impl DescribeCommand {
@@ -160,7 +163,7 @@ impl DescribeCommand {
     }
 
     async fn describe(&self, output: Output) -> Result<ExitState> {
-        let catalog = open_catalog(&OsStores, &self.source, &CatalogQuery::schema_only()).await?;
+        let catalog = self.open(&[]).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
         for name in catalog.schema().variables_in_order() {
             let variable = &catalog.dataset().variables[name];
@@ -194,14 +197,18 @@ impl DescribeCommand {
         Ok(ExitState::Done)
     }
 
+    /// The source's catalog, with the labels of the variables that have these `names`.
+    async fn open(&self, names: &[&str]) -> gridshift_formats::Result<Box<dyn Catalog>> {
+        let mut query = CatalogQuery::of_variables(names);
+        query.padded_sources.extend((self.extra_bytes == ExtraBytes::Padding).then_some(None));
+        open_catalog(&OsStores, &self.source, &query).await
+    }
+
     /// The labels of the variables in `outline`. If those disagree, only the first one's are read.
     async fn labels(&self, outline: &dyn Catalog) -> Result<BTreeMap<String, Labels>> {
         let names: Vec<_> = outline.dataset().variables.keys().map(String::as_str).collect();
-        let open = async |names| {
-            open_catalog(&OsStores, &self.source, &CatalogQuery::of_variables(names)).await
-        };
-        let catalog = match open(&names).await {
-            Err(error) if error.is_refusal() && names.len() > 1 => open(&names[..1]).await,
+        let catalog = match self.open(&names).await {
+            Err(error) if error.is_refusal() && names.len() > 1 => self.open(&names[..1]).await,
             catalog => catalog,
         };
         Ok(catalog?.dataset().labels.clone())

@@ -44,13 +44,18 @@ const ROUND_CPU_TIME: Duration = Duration::from_millis(2500);
 
 /// Reads the headers of one format.
 pub(crate) trait Indexer: Clone + Send + Sync + 'static {
-    /// Names the format and the version of its index. Change it with what [`Self::index`] returns.
-    const FORMAT: &str;
     /// What planning needs of one file.
     type File: Send + 'static;
 
+    /// Names the format and the version of its index. Change it with what [`Self::index`] returns.
+    fn format(&self) -> String;
+
     /// Reads the headers of the file `key`.
-    fn index(objects: &ObjectReader, key: &str) -> impl Future<Output = Result<FileIndex>> + Send;
+    fn index(
+        &self,
+        objects: &ObjectReader,
+        key: &str,
+    ) -> impl Future<Output = Result<FileIndex>> + Send;
 
     /// The file `key` with this `index`. `None` if that is not what [`Self::index`] returns.
     fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<Self::File>;
@@ -161,9 +166,9 @@ async fn index_shard<I: Indexer>(
 ) -> Result<Vec<(usize, I::File)>> {
     let objects = settled.clone().with_recent_files(RecentSince::NEVER);
     let load = |format: &str| CachedShard::load(format, &objects.address(""), settle_time, number);
-    let mut shard = load(I::FORMAT);
+    let mut shard = load(&indexer.format());
     let job = round.job.filter(|_| listed.iter().any(|(.., version)| version.is_recent()));
-    let mut unsettled = job.map(|job| load(&format!("{} for {job}", I::FORMAT)));
+    let mut unsettled = job.map(|job| load(&format!("{} for {job}", indexer.format())));
     let mut files = Vec::with_capacity(listed.len());
     let mut can_save = true;
     for (at, key, version) in listed.into_iter().take_while(|_| !round.has_ended.load(Relaxed)) {
@@ -178,7 +183,7 @@ async fn index_shard<I: Indexer>(
                 // Opening a settled file writes it back, so that a later edit gets a new timestamp.
                 settled.get(&key, ByteSpan::Range(0..0)).await.ok();
             }
-            let index = match I::index(&objects, &key).await {
+            let index = match indexer.index(&objects, &key).await {
                 Ok(index) => index,
                 Err(error) => return Err(error).inspect_err(|_| _ = shard.save()),
             };

@@ -3,12 +3,14 @@
 mod index;
 mod index_cache;
 mod listing;
+mod missing_steps;
 
 use gridshift_storage::{ByteSpan, Location, ObjectReader, StoreProvider, Version, with_retries};
 
 pub(crate) use self::{
     index::{FileIndex, Indexer, Part, index_files},
     listing::{FileFormat, FileList, FileSource, files_in_folder, named_files, one_file},
+    missing_steps::{Step, Steps},
 };
 use crate::{Result, SourceError};
 

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::{
     scan::GribIndexer,
+    series,
     variable::{self, Cell, Identity, Variable},
 };
 use crate::{
@@ -57,16 +58,26 @@ pub(crate) async fn open(
     let (indexed, mut files) =
         (index_files(&objects, &list.keys, GribIndexer, query).await?, Vec::new());
     for (key, (version, contents)) in list.keys.iter().cloned().zip(indexed) {
+        if let Some(zeros) = contents.extra_bytes.as_ref().filter(|_| !query.has_padding()) {
+            let (len, start) = (zeros.end - zeros.start, zeros.start);
+            let problem = format!(
+                "it has {len} zeros from byte {start} on, which could have been a GRIB message"
+            );
+            return Err(SourceError::ExtraBytes { file: objects.address(&key), problem }.into());
+        }
         files.push((objects.address(&key), contents));
         references.files.push(Arc::new(Target::Own { key, version: Some(version) }));
     }
     let group = json!({ "zarr_format": 3, "node_type": "group", "attributes": { "Conventions": "CF-1.7" } });
     let mut documents = vec![("zarr.json".to_owned(), group)];
-    let (mut left_out, mut warnings, mut shared) =
-        (BTreeMap::new(), BTreeMap::new(), Shared::new());
+    let (mut left_out, mut shared) = (BTreeMap::new(), Shared::new());
+    let variables = variable::group(&files);
+    series::check_are_whole(&files, &variables, |name| query.includes(name))?;
+    let mut order: Vec<_> = variables.keys().cloned().collect();
+    order.sort_by_key(|name| variables[name].1[0]);
     let mut readable = Vec::new();
-    for (name, (identity, members)) in variable::group(&files) {
-        let described = Variable::new(&name, &identity, &files, &members).and_then(|variable| {
+    for (name, (identity, members)) in variables {
+        let described = Variable::new(&identity, &files, &members).and_then(|variable| {
             let own = coordinates_of(&identity, &variable)?;
             if query.includes(&name) {
                 share(&mut shared, &name, &own)?;
@@ -89,7 +100,6 @@ pub(crate) async fn open(
         let dims = if query.includes(&name) { &needed_dims } else { &all_dims };
         let (shape, document) = variable_document(&identity, &variable, &own, dims);
         documents.push((format!("{name}/zarr.json"), document));
-        warnings.insert(name.clone(), variable.warnings);
         references.variables.insert(name, (shape, variable.cells));
     }
     for (name, coordinate) in shared.into_iter().filter_map(|(name, it)| Some((name, it.1?))) {
@@ -101,13 +111,13 @@ pub(crate) async fn open(
     let locations = (objects.address(""), &list.source.location);
     Ok(VirtualStore {
         left_out,
-        warnings,
+        order,
         ..VirtualStore::of_group(locations, "", documents, references)
     })
 }
 
 /// Fails unless both fields of each pair that `variable` repeats have the same values. Fields that
-/// differ are of two ensemble members or scenarios (journal 303).
+/// differ may be of two ensemble members or scenarios (journal 303 and 1143).
 async fn check_repeats(
     objects: &ObjectReader,
     keys: &[String],
@@ -134,15 +144,15 @@ async fn check_repeats(
         async move {
             let [ours, theirs] =
                 [&kept, &other].map(|cell| objects.address(&keys[cell.file as usize]));
+            let timing = variable.timing_of(&kept);
             let difference = if is_too_much {
-                "and too many to compare"
+                "and too many others to compare"
             } else if !are_same(&read(kept).await?, &read(other).await?) {
-                "with different values, as two ensemble members or scenarios do"
+                "with different values, as two ensemble members, scenarios or runs do"
             } else {
                 return Ok(());
             };
-            let problem =
-                format!("{ours} and {theirs} have the same fields of {name}, {difference}");
+            let problem = format!("{ours} and {theirs} both have {name} at {timing}, {difference}");
             Err(SourceError::file_set(&theirs, problem))
         }
     };

@@ -14,12 +14,12 @@ pub(super) struct Grid {
     pub shape: [u64; 2],
     /// The first and the last latitude.
     latitudes: [i64; 2],
+    /// The first and the last longitude, such that those between them do not jump.
     longitudes: [i64; 2],
     /// The distance between latitudes, if it is stated.
     latitude_step: Option<i64>,
     /// For a Gaussian grid, the number of parallels between a pole and the equator.
     gaussian: Option<u64>,
-    runs_west: bool,
 }
 
 impl Grid {
@@ -44,7 +44,6 @@ impl Grid {
             longitudes: [angle(14)?, angle(21)?],
             latitude_step: (has_step && !is_gaussian).then_some(last as i64 * 1000),
             gaussian: is_gaussian.then_some(last),
-            runs_west: false,
         };
         grid.checked(0xffff, section.byte(28)? & 0xe0)
     }
@@ -79,14 +78,15 @@ impl Grid {
             longitudes: [angle(51)?, angle(60)?],
             latitude_step: (has_step && !is_gaussian).then_some(last as i64 * millionths),
             gaussian: is_gaussian.then_some(last),
-            runs_west: false,
         };
         grid.checked(MISSING, section.byte(72)?)
     }
 
     /// Applies the `scanning` mode, and refuses what is not regular. A length may be `missing`.
     fn checked(mut self, missing: u64, scanning: u8) -> Result<Self, String> {
-        self.runs_west = scanning & 0x80 != 0;
+        if self.shape[1] > 1 {
+            self.longitudes = unwrapped(self.longitudes, scanning & 0x80 != 0);
+        }
         let ([first, last], runs_north) = (self.latitudes, scanning & 0x40 != 0);
         if self.shape.contains(&missing) {
             Err(unsupported(if self.gaussian.is_some() { "reduced_gg" } else { "reduced_ll" }))
@@ -129,23 +129,30 @@ impl Grid {
         Ok(found.ok_or("its latitudes are not those of a Gaussian grid")?.to_vec())
     }
 
-    /// The longitudes in degrees. They never jump, so a grid across the prime meridian begins below 0.
+    /// The longitudes in degrees.
     pub fn longitudes(&self) -> Vec<f64> {
-        let ([mut first, mut last], count) = (self.longitudes.map(degrees), self.shape[1] as usize);
+        let ([first, last], count) = (self.longitudes.map(degrees), self.shape[1] as usize);
         if count == 1 {
             return vec![first];
         }
-        let (west, east) = if self.runs_west { (last, first) } else { (first, last) };
-        let span = if east > west { east - west } else { east + 360.0 - west };
-        let step = span / (count - 1) as f64;
-        match (east > west, self.runs_west) {
-            (true, _) => {}
-            (false, true) => last -= 360.0,
-            (false, false) if first == 0.0 => last += 360.0,
-            (false, false) => first -= 360.0,
-        }
-        steps(first, if self.runs_west { -step } else { step }, last, count)
+        steps(first, (last - first) / (count - 1) as f64, last, count)
     }
+}
+
+/// The `first` and the `last` longitude of a row, with the eastern one the greater (journal 1140).
+///
+/// As in ecCodes, the western end keeps its stated value unless the row would then pass 360. So 160
+/// to -170 becomes 160 to 190, and 350 to 10 becomes -10 to 10.
+fn unwrapped([first, last]: [i64; 2], runs_west: bool) -> [i64; 2] {
+    const TURN: i64 = 360_000_000;
+    let [mut west, mut east] = if runs_west { [last, first] } else { [first, last] };
+    if east <= west {
+        east = west + TURN - (west - east) % TURN;
+        if west > 0 && east >= TURN {
+            [west, east] = [west - TURN, east - TURN];
+        }
+    }
+    if runs_west { [east, west] } else { [west, east] }
 }
 
 fn unsupported(name: &str) -> String {

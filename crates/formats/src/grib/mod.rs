@@ -15,7 +15,7 @@ mod grid;
 mod parameters;
 mod product;
 mod scan;
+mod series;
 mod variable;
-mod zeros;
 
 pub(crate) use self::dataset::open;

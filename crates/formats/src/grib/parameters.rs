@@ -17,6 +17,18 @@ pub(super) struct Parameter {
     pub standard_name: &'static str,
 }
 
+impl Parameter {
+    /// False if the parameter is known only by its numbers.
+    pub fn is_named(&self) -> bool {
+        !self.units.is_empty()
+    }
+}
+
+/// Whether levels of this type are pressures, model levels or isentropes.
+pub(super) fn is_aloft(level_type: &str) -> bool {
+    ["isobaricInhPa", "isobaricInPa", "hybrid", "theta"].contains(&level_type)
+}
+
 /// The parameters, by their keys.
 static KNOWN: LazyLock<BTreeMap<&str, Parameter>> = LazyLock::new(|| {
     let rows = include_str!("parameters.txt").lines().filter(|line| !line.starts_with('#'));
@@ -33,9 +45,7 @@ static KNOWN: LazyLock<BTreeMap<&str, Parameter>> = LazyLock::new(|| {
 
 /// The parameter that `product` holds.
 pub(super) fn of(Product { parameter, level_type, level, step_type, .. }: &Product) -> Parameter {
-    let is_aloft =
-        ["isobaricInhPa", "isobaricInPa", "hybrid", "theta"].contains(&level_type.as_str());
-    let levels = if is_aloft { "aloft" } else { level_type };
+    let levels = if is_aloft(level_type) { "aloft" } else { level_type };
     let keys = [
         format!("{parameter}/{levels}={level}/{step_type}"),
         format!("{parameter}/{levels}/{step_type}"),

@@ -1,6 +1,6 @@
 //! What a field says that it holds: its parameter, level, ensemble member and time.
 
-use chrono::NaiveDate;
+use chrono::{DateTime, NaiveDate};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Octets;
@@ -277,4 +277,9 @@ fn seconds_since_1970(year: i64, fields: &[u8]) -> Result<i64, &'static str> {
         NaiveDate::from_ymd_opt(year.try_into().ok()?, month, day)?.and_hms_opt(hour, minute, 0)
     };
     Ok(instant().ok_or("its date is not valid")?.and_utc().timestamp())
+}
+
+/// The time so many `seconds` after 1970, for a message.
+pub(super) fn date(seconds: i64) -> String {
+    DateTime::from_timestamp(seconds, 0).unwrap_or_default().naive_utc().to_string()
 }

@@ -9,7 +9,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{
     grid::Grid,
     product::{Outline, Product, Timing},
-    zeros::{self, ZeroRun},
 };
 use crate::{
     Error, Result, SourceError,
@@ -23,18 +22,24 @@ const BLOCK_BYTES: u64 = 4 << 10;
 const WIDE_BLOCK_BYTES: u64 = 1 << 20;
 /// A longer header section is taken for damage.
 const MAX_SECTION_BYTES: u64 = 1 << 20;
+/// The shortest message: a constant field of edition 1.
+const MIN_MESSAGE_BYTES: u64 = 84;
+/// ECMWF pads each message of edition 1 to a multiple of this length.
+const PADDED_TO_BYTES: u64 = 120;
 
 /// The fields of one file.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Contents {
     pub kinds: Vec<Kind>,
     pub fields: Vec<Field>,
-    pub zero_runs: Vec<ZeroRun>,
+    /// The first run of zeros that could have been a message.
+    pub extra_bytes: Option<Range<u64>>,
 }
 
 /// What many fields of a file have in common.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Kind {
+    pub edition: u8,
     pub product: Product,
     /// The fields' grid, or why they cannot be read.
     pub grid: Result<Grid, String>,
@@ -58,10 +63,13 @@ pub(super) struct Field {
 pub(super) struct GribIndexer;
 
 impl Indexer for GribIndexer {
-    const FORMAT: &str = "GRIB 3";
     type File = (Version, Contents);
 
-    async fn index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
+    fn format(&self) -> String {
+        "GRIB 4".into()
+    }
+
+    async fn index(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {
         with_retries(|| async {
             let (version, file_bytes) = stat(objects, key).await?;
             let (block, contents, kinds) = Default::default();
@@ -127,11 +135,14 @@ impl From<StorageError> for Fault {
 impl Scan<'_> {
     /// Only zeros may lie between messages. To search for the next one would hide a damaged one.
     async fn all_messages(&mut self) -> Result<()> {
-        let (mut at, mut messages) = (0, Vec::new());
+        let (mut at, mut previous) = (0, 0..0);
         while at < self.file_bytes || self.contents.fields.is_empty() {
             let next = match self.bytes(at, 1).await {
                 Ok([0]) => Ok(at + 1),
-                Ok(_) => self.message(at).await.inspect(|&end| messages.push(at..end)),
+                Ok(_) => {
+                    self.note_zeros(&previous, at);
+                    self.message(at).await.inspect(|&end| previous = at..end)
+                }
                 Err(fault) => Err(fault),
             };
             at = next.map_err(|fault| match fault {
@@ -142,8 +153,17 @@ impl Scan<'_> {
                 }
             })?;
         }
-        self.contents.zero_runs = zeros::long_runs(&messages, self.file_bytes);
+        self.note_zeros(&previous, self.file_bytes);
         Ok(())
+    }
+
+    /// Notes the zeros from the `previous` message to `end`, if they could have been a message and
+    /// are not its padding (journal 1141).
+    fn note_zeros(&mut self, previous: &Range<u64>, end: u64) {
+        let padded_bytes = (previous.end - previous.start).next_multiple_of(PADDED_TO_BYTES);
+        if end - previous.end >= MIN_MESSAGE_BYTES && end - previous.start != padded_bytes {
+            self.contents.extra_bytes.get_or_insert(previous.end..end);
+        }
     }
 
     /// Adds the fields of the message at `start`, and returns its end.
@@ -187,7 +207,7 @@ impl Scan<'_> {
         let described = Product::of_edition_1(product)
             .map_err(|problem| (problem, Outline::of_edition_1(product)));
         let described = (Product::parameter_of_edition_1(product)?, described);
-        self.add(described, grid, xxh3_64(product.0), start..start + length);
+        self.add(1, described, grid, xxh3_64(product.0), start..start + length);
         Ok(start + length)
     }
 
@@ -242,22 +262,23 @@ impl Scan<'_> {
             .map_err(|problem| (problem, Outline::of_edition_2(identification, product)));
         let hash = |seed, section: Octets| xxh3_64_with_seed(section.0, seed);
         let hash = [identification, local, product].into_iter().fold(0, hash);
-        self.add((parameter, described), grid, hash, bytes);
+        self.add(2, (parameter, described), grid, hash, bytes);
         Ok(())
     }
 
     fn add(
         &mut self,
+        edition: u8,
         (parameter, described): (String, Described),
         grid: Result<Grid, String>,
         header_hash: u64,
         bytes: Range<u64>,
     ) {
         let (kind, timing) = match described {
-            Ok((product, timing)) => (Kind { product, grid, outline: None }, timing),
+            Ok((product, timing)) => (Kind { edition, product, grid, outline: None }, timing),
             Err((problem, outline)) => {
                 let product = Product::unknown(parameter);
-                (Kind { product, grid: Err(problem), outline: Some(outline) }, (0, 0))
+                (Kind { edition, product, grid: Err(problem), outline: Some(outline) }, (0, 0))
             }
         };
         let Contents { kinds, fields, .. } = &mut self.contents;

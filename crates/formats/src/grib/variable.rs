@@ -5,15 +5,14 @@ use std::{
     ops::Range,
 };
 
-use gridshift_grid::index::{product, ravel};
+use gridshift_grid::index::{product, ravel, unravel};
 use gridshift_storage::Location;
 
 use super::{
     grid::Grid,
     parameters::{self, Parameter},
-    product::{Outline, Product},
+    product::{Outline, Product, date},
     scan::{Contents, Field, Kind},
-    zeros::Neighbour,
 };
 
 /// A variable whose axes have more combinations is refused. Its fields cannot belong together.
@@ -39,7 +38,6 @@ pub(super) struct Variable {
     pub cells: Vec<Cell>,
     /// The repeated fields whose bytes must be those of the field that is kept, each after that.
     pub repeats: Vec<[Cell; 2]>,
-    pub warnings: Vec<String>,
 }
 
 /// Where the field with one combination of labels lies.
@@ -52,7 +50,13 @@ pub(super) struct Cell {
 }
 
 /// The fields of a variable, each as the number of its file and its number there.
-type Members = Vec<(u32, u32)>;
+pub(super) type Members = Vec<(u32, u32)>;
+
+/// The field that is one of some [`Members`], and its kind.
+pub(super) fn field_of(files: &[File], (file, at): (u32, u32)) -> (&Kind, &Field) {
+    let Contents { kinds, fields, .. } = &files[file as usize].1;
+    (&kinds[fields[at as usize].kind as usize], &fields[at as usize])
+}
 
 /// The variables in `files`, by their names. Where cfgrib would need a filter to tell two apart,
 /// their names end in their types of level, and if need be of step.
@@ -91,24 +95,26 @@ pub(super) fn group(files: &[File]) -> BTreeMap<String, (Identity, Members)> {
 }
 
 impl Variable {
-    /// The variable `name`, whose `members` lie in `files`. The error says why it cannot be read.
-    pub fn new(
-        name: &str,
-        identity: &Identity,
-        files: &[File],
-        members: &Members,
-    ) -> Result<Self, String> {
-        let parts = |&(file, at): &(u32, u32)| {
-            let (address, Contents { kinds, fields, .. }) = &files[file as usize];
-            let field = &fields[at as usize];
-            (address, &kinds[field.kind as usize], field)
+    /// The variable whose `members` lie in `files`. The error says why it cannot be read.
+    pub fn new(identity: &Identity, files: &[File], members: &Members) -> Result<Self, String> {
+        let parts = |member: &(u32, u32)| {
+            let (kind, field) = field_of(files, *member);
+            (&files[member.0 as usize].0, kind, field)
         };
         let (first_file, first, _) = parts(&members[0]);
+        // ECMWF calls a lone analysis or forecast member 0 in edition 1, and no member in edition 2.
+        let kinds = || members.iter().map(|member| parts(member).1);
+        let is_lone = kinds().any(|kind| kind.product.number.is_none())
+            && kinds().all(|kind| kind.product.number.is_none_or(|n| (kind.edition, n) == (1, 0)));
+        let labels = |kind: &Kind, &Field { timing: (time, step), .. }: &Field| {
+            let number = kind.product.number.filter(|_| !is_lone).map(f64::from);
+            [number, Some(time as f64), Some(step as f64 / 3600.0), Some(kind.product.level + 0.0)]
+        };
         let mut sets = <[BTreeSet<Ordered>; 4]>::default();
         for (file, kind, field) in members.iter().map(parts) {
             kind.grid.as_ref().map_err(|problem| format!("in {file}, {problem}"))?;
             if kind.grid != first.grid
-                || kind.product.number.is_some() != first.product.number.is_some()
+                || !is_lone && kind.product.number.is_some() != first.product.number.is_some()
             {
                 let what = if kind.grid == first.grid { "ensembles" } else { "grids" };
                 return Err(format!("its {what} differ in {first_file} and {file}"));
@@ -122,7 +128,6 @@ impl Variable {
         if product(axes.iter().map(|axis| axis.len().max(1) as u64)) >= MAX_CELLS {
             return Err("its times, steps, levels and members have too many combinations".into());
         }
-        check_none_is_zeroed(&axes, files, members)?;
         let descends = identity.level_type.starts_with("isobaricIn");
         let number = |member: &(u32, u32)| {
             let (_, kind, field) = parts(member);
@@ -139,11 +144,19 @@ impl Variable {
         if descends {
             axes[3].reverse();
         }
-        let (cells, repeats, warnings) = Default::default();
-        let mut variable = Self { grid: first.grid.clone()?, axes, cells, repeats, warnings };
+        let (cells, repeats) = Default::default();
+        let mut variable = Self { grid: first.grid.clone()?, axes, cells, repeats };
         variable.check_none_is_unreadable(identity, &first.product, files)?;
-        variable.place(name, files, &numbered)?;
+        variable.place(files, &numbered)?;
         Ok(variable)
+    }
+
+    /// The time and the step of the field in `cell`, for a message.
+    pub fn timing_of(&self, cell: &Cell) -> String {
+        let index =
+            unravel(cell.number.into(), self.axes.iter().map(|axis| axis.len().max(1) as u64));
+        let [time, step] = [1, 2].map(|nth| self.axes[nth][index[nth] as usize]);
+        format!("{}, step {step} h", date(time as i64))
     }
 
     /// Fails if a field whose product cannot be read may be one of this variable's, as `own` is.
@@ -166,7 +179,7 @@ impl Variable {
                 && !other_kind_at.is_some_and(|time| is_own_time(time as f64))
         };
         for (file, Contents { kinds, .. }) in files {
-            for Kind { product, grid, outline } in kinds {
+            for Kind { product, grid, outline, .. } in kinds {
                 if product.parameter == own.parameter && outline.as_ref().is_some_and(may_be_own) {
                     grid.as_ref()
                         .map_err(|problem| format!("as to a field in {file}, {problem}"))?;
@@ -177,29 +190,13 @@ impl Variable {
     }
 
     /// Fills each cell with the first of its fields. `numbered` has the cell of each field, in order.
-    fn place(
-        &mut self,
-        name: &str,
-        files: &[File],
-        numbered: &[(u32, (u32, u32))],
-    ) -> Result<(), String> {
-        let field = |(file, at): (u32, u32)| &files[file as usize].1.fields[at as usize];
+    fn place(&mut self, files: &[File], numbered: &[(u32, (u32, u32))]) -> Result<(), String> {
+        let field = |member| field_of(files, member).1;
         let cell = |(number, member): (u32, (u32, u32))| Cell {
             number,
             file: member.0,
             bytes: field(member).bytes.clone(),
         };
-        // The first and the last time of each file.
-        let mut spans = BTreeMap::new();
-        for &(_, member) in numbered {
-            let time = field(member).timing.0;
-            let span = spans.entry(member.0).or_insert((time, time));
-            *span = (span.0.min(time), span.1.max(time));
-        }
-        let continues = |earlier: (i64, i64), later: (i64, i64)| {
-            earlier.0 < earlier.1 && earlier.1 == later.0 && later.0 < later.1
-        };
-        let mut repeated = BTreeSet::new();
         for same in numbered.chunk_by(|a, b| a.0 == b.0) {
             let kept = same[0].1;
             for &(number, other) in &same[1..] {
@@ -209,66 +206,12 @@ impl Variable {
                         "{file} and {other_file} have different products for one time, step and level"
                     ));
                 }
-                // A model that is restarted may write its last time again, with other values.
-                let (ours, theirs) = (spans[&kept.0], spans[&other.0]);
-                if !(continues(ours, theirs) || continues(theirs, ours)) {
-                    self.repeats.push([cell(same[0]), cell((number, other))]);
-                }
-                repeated.insert((other_file, file));
+                self.repeats.push([cell(same[0]), cell((number, other))]);
             }
             self.cells.push(cell(same[0]));
         }
-        let warning =
-            |(later, kept)| format!("{later} repeats fields of {name}; those of {kept} are kept");
-        self.warnings = repeated.into_iter().take(5).map(warning).collect();
         Ok(())
     }
-}
-
-/// Fails if zeros have taken the place of some of a variable's `members`, whose labels are `axes`.
-fn check_none_is_zeroed(
-    axes: &[Vec<f64>; 4],
-    files: &[File],
-    members: &Members,
-) -> Result<(), String> {
-    let field = |&(file, at): &(u32, u32)| {
-        let Contents { kinds, fields, .. } = &files[file as usize].1;
-        (&kinds[fields[at as usize].kind as usize], &fields[at as usize])
-    };
-    for (file, (address, Contents { kinds, zero_runs, .. })) in (0..).zip(files) {
-        // A file may have lost all its fields of the variable, which those like it then have.
-        let is_in_a_like_file = |member: &&(u32, u32)| {
-            let theirs = &files[member.0 as usize].1.kinds;
-            theirs.iter().any(|kind| kind.product.parameter == kinds[0].product.parameter)
-        };
-        for run in zero_runs {
-            let next = members.partition_point(|member| {
-                (member.0, field(member).1.bytes.start) < (file, run.start)
-            });
-            let beside = &members[next.saturating_sub(1)..members.len().min(next + 1)];
-            let neighbour = |member: &(u32, u32)| Neighbour {
-                labels: labels(field(member).0, field(member).1),
-                is_in_the_same_file: member.0 == file,
-                runs: &files[member.0 as usize].1.zero_runs,
-            };
-            let neighbours: Vec<_> =
-                beside.iter().filter(is_in_a_like_file).map(neighbour).collect();
-            if run.hides_fields(axes, &neighbours) {
-                return Err(format!(
-                    "{address} has zeros in place of a message at byte {}: restore the file, or \
-                     accept the gap by removing them with grib_copy",
-                    run.start
-                ));
-            }
-        }
-    }
-    Ok(())
-}
-
-/// A field's member, time in seconds, step in hours, and level.
-fn labels(kind: &Kind, &Field { timing: (time, step), .. }: &Field) -> [Option<f64>; 4] {
-    let number = kind.product.number.map(f64::from);
-    [number, Some(time as f64), Some(step as f64 / 3600.0), Some(kind.product.level + 0.0)]
 }
 
 /// A key that sorts as a float does, and the float's bits.

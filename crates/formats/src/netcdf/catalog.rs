@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use async_trait::async_trait;
 use gridshift_grid::Region;
 use gridshift_plan::ValidRange;
-use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
+use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use xxhash_rust::xxh3::xxh3_128;
 use zarrs::array::ArraySubset;
 
@@ -14,6 +14,7 @@ use super::{
     file::{FileCoordinate, FileVariable, NetCdfFile, Unreadable},
     index::NetCdfIndexer,
     join::{Joined, Part, conflict},
+    series,
 };
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Error, Result, SourceArray, SourceError, SourceSchema,
@@ -52,6 +53,9 @@ impl NetCdfCatalog {
         let objects = list.source.reader(stores)?;
         let mut files =
             index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0]), query).await?;
+        if !query.has_padding() {
+            files.iter().try_for_each(check_has_no_extra_bytes)?;
+        }
         let attributes = std::mem::take(&mut files[0].attributes);
         let mut schema = SourceSchema { attributes, ..SourceSchema::default() };
         schema.note_order(files.iter().flat_map(|file| &file.variable_order));
@@ -60,6 +64,9 @@ impl NetCdfCatalog {
         for file in &files {
             file.variables.keys().for_each(|name| holders.entry(name).or_default().push(file));
         }
+        let is_needed =
+            |name: &str| query.includes(name) && unsuitable(name, &holders[name], &files).is_none();
+        series::check_are_whole(&files, is_needed)?;
         for (name, holders) in &holders {
             let outcome = match unsuitable(name, holders, &files) {
                 Some(problem) if query.names(name) => Err(holders[0].unsupported(name, &problem)),
@@ -117,7 +124,7 @@ impl NetCdfCatalog {
             (joined.coordinates()?, joined.describe()?);
         array.resolve_valid_range(&mut variable.encoding, &mut attributes, way);
         if query.includes(name) {
-            with_retries(|| joined.check_repeats(objects)).await?;
+            joined.check_repeats(objects, query).await?;
         }
         let file = &joined.parts[0].file.address;
         for (coordinate, found) in coordinates.into_iter().filter(|_| query.includes(name)) {
@@ -158,6 +165,15 @@ impl NetCdfCatalog {
     }
 }
 
+fn check_has_no_extra_bytes(file: &NetCdfFile) -> Result<()> {
+    let Some(bytes) = file.extra_bytes else { return Ok(()) };
+    let problem = format!(
+        "it has {bytes} bytes past the records that its header counts, as a file that was never \
+         closed has"
+    );
+    Err(SourceError::ExtraBytes { file: file.address.clone(), problem }.into())
+}
+
 const NOT_NUMBERS: &str = "it does not hold numbers";
 
 /// Why a request for all variables does not mean `name`, which lies in these `holders`
@@ -167,14 +183,20 @@ fn unsuitable(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Opti
     if found.clone().all(|(_, found)| matches!(found, Err(Unreadable::NotNumbers))) {
         return Some(NOT_NUMBERS.into());
     }
+    if holders.len() > 1
+        && found
+            .clone()
+            .all(|(_, found)| found.as_ref().is_ok_and(|variable| variable.dims.is_empty()))
+    {
+        return Some("it is a scalar".into());
+    }
     let is_timeless = found.all(|(file, found)| {
         found
             .as_ref()
             .is_ok_and(|variable| Part { file, variable, skipped: 0 }.date_axes().is_empty())
     });
     if is_timeless {
-        let problem = "it lies in several files, and has no dimension of dates to join them along";
-        return (holders.len() > 1).then(|| problem.into());
+        return None;
     }
     let other = files.iter().find(|file| file.coordinates.contains_key(name))?;
     Some(format!("it is a coordinate in {}, whose time steps would be missing", other.address))
@@ -200,9 +222,8 @@ fn lost_in_group(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> O
 
 /// The first to the last date along each dimension of dates in `file`, in nanoseconds since 1970.
 fn periods(file: &NetCdfFile) -> impl Iterator<Item = RangeInclusive<i128>> {
-    file.coordinates.iter().filter_map(|(name, found)| {
-        let found = found.as_ref().ok().filter(|found| found.coordinate.dims == [name.as_str()])?;
-        let times = found.dates.as_ref()?.as_ref().ok()?;
+    file.coordinates.keys().filter_map(|name| {
+        let (_, times) = file.dates_along(name)?;
         let last = times.count().checked_sub(1)?;
         Some(times.nanos_since_1970(0)..=times.nanos_since_1970(last))
     })

@@ -92,7 +92,7 @@ impl ArrayDescriptor for NetCdfArray {
     async fn check_unchanged(&self, stores: &dyn StoreProvider) -> Result<()> {
         let objects = self.source.reader(stores)?;
         for Segment { key, digest, .. } in self.touched(&objects).await? {
-            let now = match NetCdfIndexer::index(&objects, key).await {
+            let now = match NetCdfIndexer::default().index(&objects, key).await {
                 Ok(index) => {
                     NetCdfIndexer::default().load(&objects, key, &index).and_then(|file| {
                         Some(file.digest(file.variables.get(&self.variable)?.as_ref().ok()?))

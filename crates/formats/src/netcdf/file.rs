@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
-use gridshift_grid::{Dtype, Encoding, Labels, Times, index::product};
+use gridshift_grid::{Dtype, Encoding, Labels, Region, Times, index::product};
 use gridshift_storage::{Location, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -34,6 +35,8 @@ pub(super) struct NetCdfFile {
     pub coordinates: BTreeMap<String, Result<Arc<FileCoordinate>, String>>,
     /// The name and the number of dimensions of each variable in other groups, which are not read.
     pub in_groups: BTreeSet<(String, usize)>,
+    /// How many bytes follow all that the header describes, if they could hold a record.
+    pub extra_bytes: Option<u64>,
 }
 
 /// Why a data variable cannot be read.
@@ -71,7 +74,28 @@ pub(super) enum Values {
     Strings(Vec<String>),
 }
 
+impl FileVariable {
+    /// The region that has these `steps` of `axis`, and all of the other axes.
+    pub fn steps(&self, axis: usize, steps: Range<u64>) -> Region {
+        let mut region = Region(self.stored.shape.iter().map(|&len| 0..len).collect());
+        region.0[axis] = steps;
+        region
+    }
+
+    /// The size of one step along `axis`. It is at least 1.
+    pub fn step_bytes(&self, axis: usize) -> u64 {
+        self.stored.bytes_of(self.steps(axis, 0..1).shape()).max(1)
+    }
+}
+
 impl NetCdfFile {
+    /// The coordinate of the dimension `dim` and its dates, if it has dates that can be decoded.
+    pub fn dates_along(&self, dim: &str) -> Option<(&FileCoordinate, &Times)> {
+        let found = self.coordinates.get(dim)?.as_deref().ok()?;
+        let times = found.dates.as_ref()?.as_ref().ok()?;
+        (found.coordinate.dims == [dim]).then_some((found, times))
+    }
+
     /// The error of a request that needs the array `name`, which has this `problem` here.
     pub fn unsupported(&self, name: &str, problem: &str) -> Error {
         SourceError::unsupported(self.address.clone(), format!("as to {name}, {problem}"))

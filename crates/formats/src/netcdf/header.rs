@@ -17,7 +17,7 @@ use netcdf_reader::{
     classic::{ClassicFile, data::compute_record_stride},
 };
 
-use super::{hdf5, uncounted::has_uncounted_records};
+use super::hdf5;
 use crate::{
     cf::decode::bits_of,
     references::{ChunkIndex, Filter, StoredArray},
@@ -28,6 +28,8 @@ const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 const UNDEFINED_ADDRESS: u64 = u64::MAX;
 /// A variable of strings with more elements is not read.
 const MAX_STRINGS: u64 = 1 << 20;
+/// The NetCDF library pads an HDF5 file that it makes in memory to a multiple of this length.
+const IN_MEMORY_BLOCK_BYTES: u64 = 64 << 10;
 
 /// The root group of a file.
 pub(super) struct Header {
@@ -36,6 +38,8 @@ pub(super) struct Header {
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
     /// The name and the number of dimensions of each variable in the groups below it.
     pub in_groups: BTreeSet<(String, usize)>,
+    /// How many bytes follow all that the header describes, if they could hold a record.
+    pub extra_bytes: Option<u64>,
 }
 
 /// The values of a variable, or where they lie.
@@ -48,13 +52,14 @@ pub(super) enum Contents {
 }
 
 /// Parses the header of a file of any NetCDF format.
+#[expect(clippy::needless_pass_by_value, reason = "it is passed to `blocks::parse`")]
 pub(super) fn parse(file: DynStorage) -> Result<Header, String> {
     let signature = file.read_range(0, file.len().min(8) as usize).map_err(damaged)?;
     match &*signature {
         [b'C', b'D', b'F', 1, ..] => classic(&file, NcFormat::Classic),
         [b'C', b'D', b'F', 2, ..] => classic(&file, NcFormat::Offset64),
         [b'C', b'D', b'F', 5, ..] => classic(&file, NcFormat::Cdf5),
-        HDF5_SIGNATURE => hdf5(file),
+        HDF5_SIGNATURE => hdf5(&file),
         [b'G', b'R', b'I', b'B', ..] => {
             Err("it is a GRIB file, among NetCDF files or named like one".into())
         }
@@ -126,11 +131,7 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     let group =
         ClassicFile::from_storage(file.clone(), format).map_err(damaged)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
-    if has_uncounted_records(&**file, &group.variables, record_bytes) == Some(true) {
-        return Err("it holds more records than its header counts: it was never closed (nccopy \
-                    keeps those that are counted)"
-            .into());
-    }
+    let extra_bytes = uncounted_bytes(&group.variables, record_bytes, file_bytes);
     let describe = |variable: NcVariable| {
         let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;
         let record_bytes = variable.is_record_var.then_some(record_bytes);
@@ -138,12 +139,38 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
         Ok((variable, Ok(Contents::Stored(stored))))
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
-    checked(Header { attributes: group.attributes, variables, in_groups: BTreeSet::new() })
+    checked(Header {
+        attributes: group.attributes,
+        variables,
+        in_groups: BTreeSet::new(),
+        extra_bytes,
+    })
 }
 
-fn hdf5(file: DynStorage) -> Result<Header, String> {
-    let file_bytes = file.len();
-    let file = Hdf5File::from_storage(file).map_err(damaged)?;
+/// The bytes past the records that a classic file counts, if they are enough for another. The library
+/// counts records only when a file is synced or closed, so a killed writer leaves some (journal 1141).
+fn uncounted_bytes(variables: &[NcVariable], record_bytes: u64, file_bytes: u64) -> Option<u64> {
+    let records = variables.iter().filter(|variable| variable.is_record_var);
+    let first = records.min_by_key(|variable| variable.data_offset)?;
+    let counted_bytes = first.shape().first()?.saturating_mul(record_bytes);
+    let extra_bytes = file_bytes.saturating_sub(first.data_offset).saturating_sub(counted_bytes);
+    (extra_bytes >= record_bytes.max(1)).then_some(extra_bytes)
+}
+
+/// The bytes past the `end` that an HDF5 file states, unless they are the library's padding. A killed
+/// writer leaves there what it has appended, and a compressed record can have any length.
+fn bytes_past_the_end(file: &DynStorage, end: u64) -> Option<u64> {
+    let extra_bytes = file.len().checked_sub(end).filter(|bytes| *bytes > 0)?;
+    let is_padding = extra_bytes <= IN_MEMORY_BLOCK_BYTES
+        && file.len().is_multiple_of(IN_MEMORY_BLOCK_BYTES)
+        && (file.read_range(end, extra_bytes as usize))
+            .is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0));
+    (!is_padding).then_some(extra_bytes)
+}
+
+fn hdf5(storage: &DynStorage) -> Result<Header, String> {
+    let file_bytes = storage.len();
+    let file = Hdf5File::from_storage(storage.clone()).map_err(damaged)?;
     let superblock = file.superblock();
     if superblock.eof_address > file_bytes {
         return Err(format!("it is truncated to {file_bytes} of {} bytes", superblock.eof_address));
@@ -153,6 +180,10 @@ fn hdf5(file: DynStorage) -> Result<Header, String> {
     }
     let (groups, datasets) = file.root_group().and_then(|root| root.members()).map_err(damaged)?;
     let group = hdf5::root_group(&file, &datasets)?;
+    let mut dims = group.variables.iter().flat_map(|variable| &variable.dimensions);
+    let has_records = dims.any(|dim| dim.is_unlimited);
+    let extra_bytes =
+        has_records.then(|| bytes_past_the_end(storage, superblock.eof_address)).flatten();
     let describe = |mut variable: NcVariable| {
         let dataset = datasets.iter().find(|dataset| dataset.address() == variable.data_offset);
         let dataset = dataset.ok_or_else(|| damaged("a variable has no dataset"))?;
@@ -172,7 +203,12 @@ fn hdf5(file: DynStorage) -> Result<Header, String> {
         Ok((variable, contents))
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
-    checked(Header { attributes: group.attributes, variables, in_groups: hdf5::names_in(groups) })
+    checked(Header {
+        attributes: group.attributes,
+        variables,
+        in_groups: hdf5::names_in(groups),
+        extra_bytes,
+    })
 }
 
 /// Fails if the file is truncated, and marks the variables whose layout makes no sense.

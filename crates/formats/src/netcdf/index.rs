@@ -29,8 +29,9 @@ use crate::{
 /// A coordinate is read whole, so a larger one is not read.
 const MAX_COORDINATE_ELEMENTS: u64 = 1 << 27;
 
-/// The [`Indexer`] of NetCDF files. An index has the global attributes, the names in other groups,
-/// and then two parts for each array: its name with its [`Member`], and its attributes.
+/// The [`Indexer`] of NetCDF files. An index has the global attributes, the names in other groups
+/// with the number of extra bytes, and then two parts for each array: its name with its
+/// [`Member`], and its attributes.
 #[derive(Clone, Default)]
 pub(super) struct NetCdfIndexer {
     /// As in xarray, the dataset has the attributes of its first file.
@@ -55,16 +56,20 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    const FORMAT: &str = "NetCDF 8";
     type File = NetCdfFile;
 
+    fn format(&self) -> String {
+        "NetCDF 9".into()
+    }
+
     /// Starts again if the file changes meanwhile.
-    async fn index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
+    async fn index(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {
         with_retries(|| read_index(objects, key)).await
     }
 
     fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<NetCdfFile> {
-        let ([attributes, in_groups], members) = index.parts.split_first_chunk()?;
+        let ([attributes, unread], members) = index.parts.split_first_chunk()?;
+        let (in_groups, extra_bytes) = unread.decode()?;
         let mut file = NetCdfFile {
             key: key.into(),
             address: objects.address(key),
@@ -77,7 +82,8 @@ impl Indexer for NetCdfIndexer {
             variables: BTreeMap::new(),
             variable_order: Vec::new(),
             coordinates: BTreeMap::new(),
-            in_groups: in_groups.decode()?,
+            in_groups,
+            extra_bytes,
         };
         for [member, attributes] in members.as_chunks().0 {
             let hashes = (member.hash, attributes.hash);
@@ -141,7 +147,8 @@ async fn read_index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
     let referenced: BTreeSet<String> =
         all.iter().chain([&global]).flat_map(decode::coordinate_names).map(String::from).collect();
     inherit_date_units(&header, &mut all);
-    let mut parts = vec![encode_attributes(&global), Part::of(&header.in_groups)];
+    let mut parts =
+        vec![encode_attributes(&global), Part::of(&(&header.in_groups, header.extra_bytes))];
     for ((variable, contents), mut attributes) in header.variables.into_iter().zip(all) {
         let name = &variable.name;
         let is_text_of_dimension = variable.dtype == NcType::Char

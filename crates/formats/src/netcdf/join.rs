@@ -13,8 +13,6 @@ use crate::{
     references::{ReferencedArray, Segment},
 };
 
-/// The most files that are each warned about.
-const MAX_REPEAT_WARNINGS: usize = 5;
 /// How a NetCDF result spells the units of a model's dates if one is missing (journal 669).
 const SINCE_WITH_GAPS: &str = " SINCE ";
 
@@ -34,9 +32,9 @@ pub(super) struct Joined<'a> {
     pub parts: Vec<Part<'a>>,
     /// The files that are left out because others have all their times. They must have the same grid.
     pub repeats: Vec<Part<'a>>,
-    /// The repeated time steps whose values must be those that are kept.
+    /// The repeated time steps, or copies, whose values must be those that are kept.
     pub overlaps: Vec<Overlap<'a>>,
-    /// The axis of time, if the variable has several files.
+    /// The axis of time, if the variable has dates and several files.
     pub time_axis: Option<usize>,
     pub warnings: Vec<String>,
 }
@@ -68,10 +66,20 @@ pub(super) fn conflict(
 
 impl<'a> Joined<'a> {
     /// Orders `parts`, of which there is at least one, and skips the time steps that they repeat.
+    /// A variable without dates is read from its first file.
     pub fn new(name: &'a str, parts: Vec<Part<'a>>) -> Result<Self> {
         let (repeats, overlaps, warnings) = Default::default();
         let mut joined = Self { name, parts, repeats, overlaps, time_axis: None, warnings };
         let [first, second, ..] = joined.parts[..] else { return Ok(joined) };
+        if joined.parts.iter().all(|part| part.date_axes().is_empty()) {
+            joined.repeats = joined.parts.split_off(1);
+            for &copy in &joined.repeats {
+                check_alike(name, None, first, copy)?;
+                let steps = first.variable.stored.shape[0];
+                joined.overlaps.push(Overlap { sides: [(first, 0), (copy, 0)], steps });
+            }
+            return Ok(joined);
+        }
         let [axis] = first.date_axes()[..] else {
             return Err(conflict(
                 name,
@@ -82,7 +90,7 @@ impl<'a> Joined<'a> {
         };
         let mut dated = Vec::new();
         for &part in &joined.parts {
-            check_alike(name, axis, first, part)?;
+            check_alike(name, Some(axis), first, part)?;
             let times = times_of(part, axis)?;
             if !times.has_calendar_of(times_of(first, axis)?) {
                 return Err(conflict(name, first.file, part.file, "their calendars differ"));
@@ -99,7 +107,7 @@ impl<'a> Joined<'a> {
 
     /// Keeps each time step of the `dated` files once, from the file that starts first.
     fn without_repeats(&mut self, dated: &[(Part<'a>, &Times)]) -> Result<Vec<Part<'a>>> {
-        let (mut kept, mut instants, mut repeating) = (Vec::<Part>::new(), Vec::new(), 0);
+        let (mut kept, mut instants) = (Vec::<Part>::new(), Vec::new());
         // Where each kept file's steps start among the instants.
         let mut starts = Vec::new();
         for &(part, times) in dated {
@@ -107,9 +115,6 @@ impl<'a> Joined<'a> {
             let skipped =
                 instants.last().map_or(0, |&last| bisect(&all, |index| instant(index) <= last));
             if let Some(earlier) = kept.last().filter(|_| skipped > 0) {
-                let earlier_steps = earlier.variable.stored.shape[self.time_axis.unwrap_or(0)];
-                // A model that is restarted may write its last step again, with other values.
-                let is_restart = skipped == 1 && all.end > 1 && earlier_steps > 1;
                 for index in 0..skipped {
                     let place = instants.binary_search(&instant(index)).map_err(|_| {
                         let time = times.label(index);
@@ -117,18 +122,9 @@ impl<'a> Joined<'a> {
                             format!("their times overlap, but only the second has {time}");
                         conflict(self.name, earlier.file, part.file, &difference)
                     })?;
-                    if !is_restart {
-                        let number = starts.partition_point(|&start| start <= place) - 1;
-                        let step = (place - starts[number]) as u64 + kept[number].skipped;
-                        self.add_overlap([(kept[number], step), (part, index)]);
-                    }
-                }
-                repeating += 1;
-                if repeating <= MAX_REPEAT_WARNINGS {
-                    self.warnings.push(format!(
-                        "{} repeats {skipped} of the time steps of {}, from {}; those of {} are kept",
-                        part.file.key, self.name, times.label(0), earlier.file.key
-                    ));
+                    let number = starts.partition_point(|&start| start <= place) - 1;
+                    let step = (place - starts[number]) as u64 + kept[number].skipped;
+                    self.add_overlap([(kept[number], step), (part, index)]);
                 }
             }
             if skipped < all.end {
@@ -138,10 +134,6 @@ impl<'a> Joined<'a> {
             } else {
                 self.repeats.push(part);
             }
-        }
-        if repeating > MAX_REPEAT_WARNINGS {
-            self.warnings
-                .push(format!("{repeating} files in all repeat time steps of {}", self.name));
         }
         Ok(kept)
     }
@@ -235,7 +227,7 @@ impl<'a> Joined<'a> {
 }
 
 /// Fails unless both parts have the same dimensions, units, and lengths apart from `time_axis`.
-fn check_alike(name: &str, time_axis: usize, first: Part, other: Part) -> Result<()> {
+fn check_alike(name: &str, time_axis: Option<usize>, first: Part, other: Part) -> Result<()> {
     let (ours, theirs) = (first.variable, other.variable);
     let differ = |difference: String| Err(conflict(name, first.file, other.file, &difference));
     if ours.dims != theirs.dims {
@@ -243,7 +235,7 @@ fn check_alike(name: &str, time_axis: usize, first: Part, other: Part) -> Result
     }
     let mut lengths = ours.stored.shape.iter().zip(&theirs.stored.shape).enumerate();
     if let Some((axis, (ours, theirs))) =
-        lengths.find(|(axis, (ours, theirs))| *axis != time_axis && ours != theirs)
+        lengths.find(|(axis, (ours, theirs))| Some(*axis) != time_axis && ours != theirs)
     {
         return differ(format!(
             "their grids differ, with {ours} and {theirs} of {}",

@@ -14,6 +14,7 @@ mod blocks;
 mod catalog;
 mod coordinates;
 mod descriptor;
+mod digests;
 mod file;
 mod hdf5;
 mod header;
@@ -21,7 +22,7 @@ mod index;
 mod join;
 mod meaning;
 mod repeats;
-mod uncounted;
+mod series;
 
 pub(crate) use self::catalog::NetCdfCatalog;
 pub use self::descriptor::NetCdfArray;

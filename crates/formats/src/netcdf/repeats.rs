@@ -1,22 +1,22 @@
-//! Time steps that lie in two files. One copy is left out, so both must have the same values: files
-//! that differ are of two ensemble members or scenarios (journal 303).
+//! Values that lie in two files: repeated time steps, and variables without dates. One copy is left
+//! out, so both must be the same (journal 303 and 1143).
 
-use gridshift_grid::{Dtype, Encoding, Region};
-use gridshift_storage::ObjectReader;
+use std::collections::BTreeSet;
+
+use gridshift_grid::{Dtype, Encoding, index::product};
+use gridshift_storage::{ObjectReader, with_retries};
 
 use super::{
+    digests::{Digests, SLAB_BYTES},
     file::FileVariable,
     join::{Joined, Part, conflict},
 };
 use crate::{
-    Attributes, Result, cf::decode::masked_value, files::MAX_REPEATED_BYTES,
+    Attributes, CatalogQuery, Error, Result, cf::decode::masked_value, files::MAX_REPEATED_BYTES,
     references::read_region,
 };
 
-/// Small time steps are compared in slabs of this size.
-const SLAB_BYTES: u64 = 4 << 20;
-
-/// Consecutive time steps that two files have.
+/// Consecutive time steps that two files have. Without dates, all of a variable's first axis.
 pub(super) struct Overlap<'a> {
     /// The file whose steps are kept and the other, each with the index of the first such step.
     pub sides: [(Part<'a>, u64); 2],
@@ -24,65 +24,113 @@ pub(super) struct Overlap<'a> {
 }
 
 impl Joined<'_> {
-    /// Fails unless all repeated time steps have the values of those that are kept.
-    pub(super) async fn check_repeats(&self, objects: &ObjectReader) -> Result<()> {
-        let (axis, mut compared_bytes) = (self.time_axis.unwrap_or(0), 0_u64);
-        for &Overlap { sides, steps } in &self.overlaps {
-            let [kept, other] = sides.map(|(part, _)| part);
-            let refuse = |difference: &str| conflict(self.name, kept.file, other.file, difference);
-            let [ours, theirs] = [kept, other].map(|part| &part.variable.stored);
-            let step_bytes = ours.bytes_of(ours.shape.iter().copied()) / ours.shape[axis];
-            let slab = (SLAB_BYTES / step_bytes.max(1))
-                .max(ours.chunk_shape[axis].min(theirs.chunk_shape[axis]));
-            for start in (0..steps).step_by(slab as usize) {
-                let len = slab.min(steps - start);
-                compared_bytes = compared_bytes.saturating_add(len * step_bytes);
-                if compared_bytes > MAX_REPEATED_BYTES {
-                    return Err(refuse("they have the same times, and too many to compare"));
-                }
-                let mut values = Vec::new();
-                for (Part { file, variable, .. }, first) in sides {
-                    let stored = &variable.stored;
-                    let mut region = Region(stored.shape.iter().map(|&len| 0..len).collect());
-                    region.0[axis] = first + start..first + start + len;
-                    let read = read_region(objects, &file.key, self.name, stored, &region);
-                    values.push((variable, read.await?.values));
-                }
-                if !are_same(&values[0], &values[1]) {
-                    return Err(refuse(
-                        "they have different values for the same times, as two ensemble members \
-                         or scenarios do",
-                    ));
-                }
+    /// Fails unless all repeated values are those that are kept.
+    pub(super) async fn check_repeats(
+        &self,
+        objects: &ObjectReader,
+        query: &CatalogQuery,
+    ) -> Result<()> {
+        if self.overlaps.is_empty() {
+            return Ok(());
+        }
+        let may_have_digest = |overlap: &&Overlap| self.time_axis.is_none() || overlap.steps == 1;
+        let sides = self.overlaps.iter().filter(may_have_digest).flat_map(|overlap| overlap.sides);
+        let keys: BTreeSet<_> = sides.map(|(part, _)| part.file.key.clone()).collect();
+        let (keys, variable) = (keys.into_iter().collect(), (self.name, self.time_axis));
+        let digests = Digests::read(objects, keys, variable, query).await?;
+        let (mut compared, mut compared_bytes) = (BTreeSet::new(), 0_u64);
+        for overlap in &self.overlaps {
+            if let [Some(ours), Some(theirs)] =
+                overlap.sides.map(|(part, step)| digests.get(part.file, step))
+                && may_have_digest(&overlap)
+                && (ours == theirs || !compared.insert([ours, theirs]))
+            {
+                continue;
+            }
+            let step_bytes = overlap.sides[0].0.variable.step_bytes(self.time_axis.unwrap_or(0));
+            compared_bytes =
+                compared_bytes.saturating_add(overlap.steps.saturating_mul(step_bytes));
+            with_retries(|| self.compare(objects, overlap, compared_bytes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads both sides of `overlap`, with which `compared_bytes` have been compared in all.
+    async fn compare(
+        &self,
+        objects: &ObjectReader,
+        overlap: &Overlap<'_>,
+        compared_bytes: u64,
+    ) -> Result<()> {
+        let (Overlap { sides, steps }, axis) = (overlap, self.time_axis.unwrap_or(0));
+        let [ours, theirs] = sides.map(|(part, _)| part.variable);
+        let step_bytes = ours.step_bytes(axis);
+        let slab = (SLAB_BYTES / step_bytes)
+            .max(ours.stored.chunk_shape[axis].min(theirs.stored.chunk_shape[axis]));
+        for start in (0..*steps).step_by(slab as usize) {
+            let len = slab.min(steps - start);
+            let later_bytes = (steps - start - len).saturating_mul(step_bytes);
+            if compared_bytes.saturating_sub(later_bytes) > MAX_REPEATED_BYTES {
+                let difference = "they repeat too many of the same steps to compare";
+                return Err(conflict(self.name, sides[0].0.file, sides[1].0.file, difference));
+            }
+            let mut values = Vec::new();
+            for (Part { file, variable, .. }, first) in sides {
+                let region = variable.steps(axis, first + start..first + start + len);
+                let read = read_region(objects, &file.key, self.name, &variable.stored, &region);
+                values.push((*variable, read.await?.values));
+            }
+            if let Some(element) = first_difference(&values[0], &values[1]) {
+                let inner = product(ours.stored.shape[axis + 1..].iter().copied());
+                return Err(self.disagreement(overlap, start + element as u64 / inner % len));
             }
         }
         Ok(())
     }
+
+    /// The refusal of two files that have other values at this `step` of their `overlap`.
+    fn disagreement(&self, overlap: &Overlap, step: u64) -> Error {
+        let [(kept, first), (other, _)] = overlap.sides;
+        let dates =
+            self.time_axis.and_then(|axis| kept.file.dates_along(&kept.variable.dims[axis]));
+        let difference = match dates {
+            Some((_, times)) => format!(
+                "they have different values for {}, as two ensemble members, scenarios or runs do. \
+                 If they belong together, remove the repeated steps from one, as with cdo or ncks",
+                times.label(first + step)
+            ),
+            None => "they have different values, and no dimension of dates to be joined along. To \
+                     leave it out, name the other variables"
+                .into(),
+        };
+        conflict(self.name, kept.file, other.file, &difference)
+    }
 }
 
-/// Whether two runs of stored elements stand for the same values. If they are stored in different
-/// ways, each may be off by its own rounding.
+/// The first place at which two runs of stored elements stand for different values. If they are stored
+/// in different ways, each may be off by its own rounding.
 #[expect(clippy::float_cmp, reason = "infinities are equal, but have no difference")]
-fn are_same(
+fn first_difference(
     (ours, our_bytes): &(&FileVariable, Vec<u8>),
     (theirs, their_bytes): &(&FileVariable, Vec<u8>),
-) -> bool {
+) -> Option<usize> {
     let [our_rounding, their_rounding] = Rounding::of_both([ours, theirs]);
     let (ours, theirs) = (&ours.encoding, &theirs.encoding);
     if ours == theirs && our_bytes == their_bytes {
-        return true;
+        return None;
     }
     let precision = |it: &Encoding| (it.dtype, it.decoded, it.scale, it.offset);
     let is_stored_alike = precision(ours) == precision(theirs) && our_rounding == their_rounding;
-    let pairs = (our_bytes.chunks_exact(ours.dtype.bytes()))
+    let mut pairs = (our_bytes.chunks_exact(ours.dtype.bytes()))
         .zip(their_bytes.chunks_exact(theirs.dtype.bytes()));
-    pairs.map(|(a, b)| (masked_value(ours, a), masked_value(theirs, b))).all(|(a, b)| {
+    let are_same = |a: f64, b: f64| {
         a == b
             || a.is_nan() && b.is_nan()
             || !is_stored_alike
                 && (a - b).is_finite()
                 && (a - b).abs() <= our_rounding.at(a) + their_rounding.at(b)
-    })
+    };
+    pairs.position(|(a, b)| !are_same(masked_value(ours, a), masked_value(theirs, b)))
 }
 
 /// The most that storing has changed the values of a variable.

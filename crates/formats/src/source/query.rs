@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_plan::{
     AbsentChunks, Literal, LogicalPlan,
-    operator::{CoordinateLabels, Operator, Scan},
+    operator::{CoordinateLabels, ExtraBytes, Operator, Scan},
 };
 use gridshift_storage::ReadAccess;
 
@@ -28,6 +28,8 @@ pub struct CatalogQuery {
     pub source: Option<String>,
     /// Whether the request reads absent chunks as the fill value.
     pub fills_absent_chunks: bool,
+    /// The sources whose extra bytes the request calls padding. `None` is the job's own.
+    pub padded_sources: BTreeSet<Option<String>>,
     /// The other sources that are needed, each with its variables.
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The qualified names of the variables that must have certain units, each with those.
@@ -75,6 +77,11 @@ impl CatalogQuery {
         })
     }
 
+    /// Whether bytes that the source's files do not account for are padding.
+    pub fn has_padding(&self) -> bool {
+        self.padded_sources.contains(&self.source)
+    }
+
     /// Whether it is an error if the labels of `dim` are dates that cannot be decoded.
     pub fn needs_dates(&self, dim: &str) -> bool {
         self.needs_all_dates || self.date_dims.contains(dim)
@@ -95,6 +102,12 @@ impl From<&LogicalPlan> for CatalogQuery {
             Operator::Labels(labels) => Some(labels.clone()),
             _ => None,
         });
+        let padded_sources = plan.operators().iter().filter_map(|operator| match operator {
+            Operator::Scan(scan) if scan.extra_bytes == ExtraBytes::Padding => {
+                Some(scan.source.clone())
+            }
+            _ => None,
+        });
         let fills = |operator: &Operator| matches!(operator, Operator::Scan(scan) if scan.absent_chunks == AbsentChunks::Fill);
         // Dates that cannot be decoded must not pass for no labels, which match those of any operand.
         let mut date_dims = plan.labelled_dims().filter(|_| plan.other_sources().is_empty());
@@ -109,6 +122,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             computed_scans: computed_scans(plan),
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
+            padded_sources: padded_sources.collect(),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
             required_units: plan.required_units(),

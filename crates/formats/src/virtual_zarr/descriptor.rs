@@ -28,7 +28,6 @@ pub struct VirtualArray {
     region: Region,
     /// The references of those elements' chunks. A plan that is only estimated has none.
     table: Option<Table>,
-    warnings: Vec<String>,
     #[serde(skip)]
     origin: Origin,
 }
@@ -62,7 +61,6 @@ impl VirtualArray {
             zarr: zarr.clone(),
             region: Region(shape.iter().map(|&len| 0..len).collect()),
             table: None,
-            warnings: targets.store.warnings.get(&zarr.folder).cloned().unwrap_or_default(),
             origin: Origin(Some(Arc::clone(targets))),
         }
     }
@@ -120,10 +118,6 @@ impl ArrayDescriptor for VirtualArray {
 
     fn restrict(&mut self, region: &Region) {
         self.region = region.clone();
-    }
-
-    fn warnings(&self) -> &[String] {
-        &self.warnings
     }
 
     /// The plan is a snapshot: it holds the metadata, and its table pins the version of every target.

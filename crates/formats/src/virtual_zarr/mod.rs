@@ -44,8 +44,6 @@ pub(crate) struct VirtualStore {
     pub left_out: BTreeMap<String, String>,
     /// The names of the variables, if the format keeps their order.
     pub order: Vec<String>,
-    /// What the user should be told of each variable.
-    pub warnings: BTreeMap<String, Vec<String>>,
 }
 
 /// A format's own index of chunks.
@@ -109,7 +107,6 @@ impl VirtualStore {
             references: Box::new(references),
             left_out: BTreeMap::new(),
             order: Vec::new(),
-            warnings: BTreeMap::new(),
         }
     }
 }

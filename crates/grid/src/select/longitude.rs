@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{LabelQuery, Sel, by_label};
+use super::{LabelQuery, LabelSearch, Sel};
 use crate::{Labels, index::length};
 
 const TURN: f64 = 360.0;
@@ -31,6 +31,34 @@ impl Longitudes {
     fn east(&self) -> f64 {
         self.0.iter().copied().fold(f64::NEG_INFINITY, f64::max)
     }
+
+    fn spans(&self, degrees: f64) -> bool {
+        (self.west()..=self.east()).contains(&degrees)
+    }
+
+    /// The labels in the box from `west` to `east` as a list of ranges, if some of them lie in it only
+    /// after a turn.
+    fn ranges_of_box(&self, west: f64, east: f64) -> Option<String> {
+        let (wanted, grid) = (west..=east, self.west()..=self.east());
+        // An end such as the 360 of 180..360 means the grid's edge, and not the meridian at its other.
+        let is_edge = |alias: f64| [west, east].contains(&alias) && alias % (TURN / 2.0) == 0.0;
+        let is_lost =
+            |alias: f64| wanted.contains(&alias) && !grid.contains(&alias) && !is_edge(alias);
+        let turns_into_box = |label: f64| {
+            let is_inside = wanted.contains(&label).then_some(0);
+            is_inside.or_else(|| TURNS.into_iter().find(|&turns| is_lost(turned(label, turns))))
+        };
+        let placed: Vec<_> = self.0.iter().map(|&label| (turns_into_box(label), label)).collect();
+        let runs = placed.chunk_by(|one, next| one.0 == next.0);
+        let mut runs: Vec<_> =
+            runs.filter_map(|run| Some((run[0].0?, run[0].1, run[run.len() - 1].1))).collect();
+        runs.iter().find(|(turns, ..)| *turns != 0)?;
+        let descends = self.0.first() > self.0.last();
+        runs.sort_by_key(|&(turns, ..)| if descends { -turns } else { turns });
+        let ranges: Vec<_> =
+            runs.iter().map(|(_, first, last)| format!("{first}..{last}")).collect();
+        Some(ranges.join(","))
+    }
 }
 
 /// A number that may be a longitude in some convention.
@@ -47,34 +75,50 @@ fn turned(degrees: f64, turns: i32) -> f64 {
 /// All the turns that can bring one of [`degrees`] to another.
 const TURNS: Range<i32> = -6..7;
 
-/// A warning if `sel` is a range of longitudes in another convention than the `labels`, such as
-/// -10..30 on a grid from 0 to 360. As in xarray, it selects only what lies within the labels.
+/// A warning if `sel` is an open range whose end follows another convention than the `labels`.
 pub fn longitude_warning(sel: &Sel, labels: &Labels) -> Option<String> {
-    let LabelQuery::Between(first, last) = &sel.wanted else { return None };
-    let grid = Longitudes::of(&sel.dim, labels, 0..labels.count())?;
-    let (west, east) = (grid.west(), grid.east());
-    let aliases = |of: f64| TURNS.map(move |turns| turned(of, turns));
-    let is_off_grid = |degrees: &f64| !(west..=east).contains(degrees);
-    let is_left_out = match [first, last].map(|end| end.as_deref().and_then(degrees)) {
-        [Some(first), Some(last)] => {
-            let wanted = first.min(last)..=first.max(last);
-            let others = grid.0.iter().filter(|label| !wanted.contains(label));
-            others
-                .flat_map(|label| aliases(*label))
-                .filter(is_off_grid)
-                .any(|at| wanted.contains(&at))
-        }
-        [Some(end), None] | [None, Some(end)] => {
-            is_off_grid(&end) && aliases(end).any(|alias| west < alias && alias < east)
-        }
-        [None, None] => false,
+    let (LabelQuery::Between(Some(end), None) | LabelQuery::Between(None, Some(end))) = &sel.wanted
+    else {
+        return None;
     };
-    is_left_out.then(|| {
-        format!(
-            "{sel} reaches beyond the longitudes of the grid, which run from {west} to {east}, so a \
-             part of that box is left out. {ACROSS_THE_SEAM}"
-        )
-    })
+    let grid = Longitudes::of(&sel.dim, labels, 0..labels.count())?;
+    let end = degrees(end).filter(|end| !grid.spans(*end))?;
+    let is_inside = |alias| grid.west() < alias && alias < grid.east();
+    (TURNS.map(|turns| turned(end, turns)).any(is_inside))
+        .then(|| format!("{sel} selects all the longitudes of the grid"))
+}
+
+/// Why `sel` is refused, and what to write, if it names longitudes in another convention than the
+/// `labels` at `indices`, and so would miss some of them (journal 1144).
+pub(super) fn other_convention(
+    sel: &Sel,
+    labels: &Labels,
+    indices: &Range<u64>,
+) -> Option<(String, String)> {
+    let grid = Longitudes::of(&sel.dim, labels, indices.clone())?;
+    let (lost, in_python, spelling) = match &sel.wanted {
+        LabelQuery::Between(Some(first), Some(last)) => {
+            let (first, last) = (degrees(first)?, degrees(last)?);
+            let ranges = grid.ranges_of_box(first.min(last), first.max(last))?;
+            ("a part of this box would be left out", "a list or a mask", ranges)
+        }
+        LabelQuery::Nearest(label) => {
+            let wanted = degrees(label).filter(|wanted| !grid.spans(*wanted))?;
+            let mut aliases = TURNS.map(|turns| turned(wanted, turns));
+            let alias = aliases.find(|alias| grid.spans(*alias))?;
+            // On a grid that has both 0 and 360, the label at the edge may be the nearest place.
+            let edge = wanted.clamp(grid.west(), grid.east());
+            let distance = |label: &f64| (label - alias).abs();
+            grid.0.iter().find(|label| distance(label) < (edge - wanted).abs())?;
+            ("the nearest label is not the nearest place", "that label", format!("nearest:{alias}"))
+        }
+        _ => return None,
+    };
+    let (west, east, dim) = (grid.west(), grid.east(), &sel.dim);
+    Some((
+        format!("the grid's longitudes run from {west} to {east}, so {lost}"),
+        format!("write {dim}={spelling}, or in Python give {in_python}"),
+    ))
 }
 
 /// The `pieces` of a list, with each box of longitudes in the convention of the `labels`.
@@ -89,7 +133,7 @@ pub fn on_the_grid(pieces: Vec<Sel>, labels: &Labels, indices: &Range<u64>) -> V
     // A grid that has both 0 and 360 must not give a box that meridian twice.
     let first_turn = grid.0.iter().copied().filter(|label| *label < turned(least, 1));
     let last_new = first_turn.fold(least, f64::max);
-    let selected = |sel: &Sel| by_label(sel, Some(labels), indices.clone()).ok();
+    let selected = |sel: &Sel| LabelSearch { sel, labels, indices: indices.clone() }.run().ok();
     let as_typed: Vec<_> = pieces.iter().filter_map(selected).collect();
     // In `330..360,0..30`, the first piece leaves the meridian on the seam to the second.
     let is_typed_too = |side: &Range<u64>| {

@@ -5,7 +5,7 @@ mod selector;
 
 use std::{cmp::Ordering, ops::Range};
 
-use self::longitude::{ACROSS_THE_SEAM, is_longitude};
+use self::longitude::{ACROSS_THE_SEAM, is_longitude, other_convention};
 pub use self::{
     longitude::{longitude_warning, on_the_grid},
     selector::{Isel, LabelQuery, Sel},
@@ -21,7 +21,8 @@ use crate::{
     time::CalendarNanos,
 };
 
-/// Those of `indices` whose `labels` are selected by `sel`. An empty selection is refused.
+/// Those of `indices` whose `labels` are selected by `sel`. An empty selection is refused, and so
+/// are longitudes that miss a part of the grid because they follow another convention.
 pub fn by_label(
     sel: &Sel,
     labels: Option<&Labels>,
@@ -35,6 +36,9 @@ pub fn by_label(
             message!["select by index with ", Flag::Isel],
         )
     })?;
+    if let Some((problem, advice)) = other_convention(sel, labels, &indices) {
+        return Err(InvalidRequest::option(Flag::Sel.with(sel), problem, advice));
+    }
     LabelSearch { sel, labels, indices }.run()
 }
 
