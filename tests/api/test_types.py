@@ -121,6 +121,15 @@ def test_a_computed_quantile_of_stored_values_keeps_all_its_bits(new_both, value
     both.assert_same(f"{values} >= computed(ds.x.quantile(0.25, 'time'))")
 
 
+def test_a_quantile_that_version_0_6_stored_is_still_known_by_its_cell_methods(rain, cluster):
+    quantile = rain.lazy["sums"].quantile(0.9, "time").compute(cluster=cluster.location)
+    earlier = quantile.cell_methods.replace("point (comment: quantile, ", "quantile (comment: ")
+    assert earlier.endswith("time: quantile (comment: linear method)")
+    rain.lazy["q"] = quantile.assign_attrs(cell_methods=earlier)
+    rain.eager["q"] = rain.eager["sums"].quantile(0.9, "time")
+    rain.assert_same("(sums >= q).sum('time')")
+
+
 @pytest.mark.parametrize("step", ["", ".where(ds.lat > 0)", ".assign_attrs(units='mm')"])
 def test_sums_that_are_equal_in_float32_tie_with_their_stored_quantile(
     rain, cluster, tmp_path, step

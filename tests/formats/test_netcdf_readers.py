@@ -56,7 +56,7 @@ def stored_series(draw) -> tuple[np.ndarray, dict, np.ndarray]:
         # A copy keeps the values outside the range, and no reader may mask them.
         least, greatest = 1 if key != "valid_max" else -np.inf, 7 if key != "valid_min" else np.inf
         attrs[key] = np.array([end for end in (least, greatest) if np.isfinite(end)], dtype)
-    if not (key and dtype.kind == "f") and draw(st.booleans()):
+    if draw(st.booleans()):
         number = draw(st.sampled_from([np.float32, np.float64]))
         attrs |= {"scale_factor": number(-0.5), "add_offset": number(256)}
         values = values * -0.5 + 256
