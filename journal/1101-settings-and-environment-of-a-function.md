@@ -20,6 +20,9 @@ The rule is now: a fresh process, in which `setup=` makes settings. The hard par
    fresh process, before and after the calls, and another here. That excludes counters, timestamps and tables that load on first use without looking at any name or bytecode.
    It is only ever a reason to refuse. A false alarm costs one line in `setup=`, whereas wrongly sent state could give a wrong number.
 
+Of the common packages only xclim and `scipy.constants` have their globals compared. All of SciPy was tried, and gave a false alarm at once: `scipy.sparse._data.name`
+is left by a loop over a set. A first version also read the real block in the source's own chunks, which wrote 17,544 files for 70 kB. It is now rechunked into one.
+
 Weighed and not built: nodes return sample blocks for the client to check before the commit. It would reach large jobs, but a detached job or a saved plan has no client.
 
 What remains cannot be decided from outside: state in a closure, a private container or compiled code that changes none of the compared blocks.

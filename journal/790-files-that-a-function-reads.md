@@ -4,7 +4,7 @@
 
 **Cause.** The fingerprint had the file's name, and not its contents.
 
-**Fix.** Each text or path that the function refers to is looked for as a data file, alone and in each folder that it refers to. Their contents join the fingerprint, but not the [method](../python/gridshift/udf/method.py), so each year may have its own file.
+**Fix.** Each text or path that the function refers to is looked for as a data file, alone and in each folder that it refers to. Their contents join the fingerprint, but not the method, so each year may have its own file.
 Only the usual suffixes of data count, since a function may name a lock or a log that it writes. Watching the trial's `open` calls would miss C libraries, and functions that have no trial.
 
 **What is left.** A name that the function computes. Results and large stores came with [793](793-files-as-they-are-at-submission.md). No walk of a function can tell all that it will read.

@@ -49,7 +49,7 @@ def make(offset):
         return shift(helpers.scaled(values.max(axis))) + total
     return peak
 
-t2m = gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"]
+t2m = gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"].fillna(0)
 peak = gridshift.function(functools.partial(make(1), extra=7), version="1")
 table = xr.DataArray([1.0, 2.0], {"q": ["low", "high"]})
 request = t2m.resample(time="YS").reduce(peak, names={"north", "south", "up"}, table=table)
@@ -102,7 +102,7 @@ def test_another_version_or_argument_is_another_request(change, done, cluster, t
 
 
 def synthetic():
-    return gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"]
+    return gridshift.source("synth://?years=2019..2020&grid=2x3")["t2m"].fillna(0)
 
 
 def times_mask(folder, **options):
@@ -138,7 +138,7 @@ def test_without_a_version_a_half_finished_result_is_not_resumed(way, cluster, t
         return values.max(axis) * 0 + number
 
     limited = gridshift.function(level, memory="100MiB", dtype="float32")
-    lazy = synthetic().fillna(0).resample(time="YS").reduce(limited)
+    lazy = synthetic().resample(time="YS").reduce(limited)
 
     def write():
         if way == "netcdf":
@@ -173,7 +173,7 @@ def test_a_running_job_is_joined_only_with_a_version(version, cluster, tmp_path)
         with pytest.raises(gridshift.DestinationInUse, match="version="):
             lazy.submit(dest, cluster=cluster.location)
     (tmp_path / "go").touch()
-    assert first.result().t2m.notnull().any()
+    assert first.result().t2m.notnull().all()
 
 
 @pytest.mark.parametrize("version", [None, "1"])
@@ -204,7 +204,7 @@ def test_a_job_without_a_version_outlives_its_coordinator(new_cluster, tmp_path)
     (tmp_path / "go").touch()
     cluster.add(1)
 
-    expected = synthetic().compute(cluster=cluster.location).reduce(np.max, "time")
+    expected = synthetic().max("time").compute(cluster=cluster.location)
     np.testing.assert_array_equal(job.result().t2m, expected)
 
 
@@ -245,4 +245,4 @@ def test_a_package_on_pythonpath_is_sent_only_if_it_was_edited(new_cluster, tmp_
     install(elsewhere, HELPERS)
     monkeypatch.setenv("PYTHONPATH", str(elsewhere))
     run(elsewhere, tmp_path / "edited", cluster, lambda text: text.replace("E = 2", "E = 3"))
-    assert (gridshift.open(tmp_path / "edited").t2m > gridshift.open(plain).t2m + 100).any()
+    assert (gridshift.open(tmp_path / "edited").t2m > gridshift.open(plain).t2m + 100).all()
