@@ -299,6 +299,14 @@ def f():
     assert project.run(f"import gridshift{script}", python=SCIENCE) == "280.0"
 
 
+def test_an_edited_constant_of_scipy_is_refused(project):
+    if not SCIENCE.exists():
+        pytest.skip("run `make .tools/science/.synced`")
+    script = "import scipy.constants\nscipy.constants.g = 3\ndef f(): return scipy.constants.g"
+
+    assert "There scipy.constants.g has" in project.run(script, python=SCIENCE)
+
+
 def test_a_setting_in_compiled_code_refuses_the_function(project):
     files = {"site-packages/model.py": COMPILED_MODEL}
     outside, inside = map(

@@ -34,30 +34,34 @@ _FORK_SPARE_S = 10
 """A fork gets this and five times a new process's time. It may wait for a thread that it lacks."""
 
 
-def differences(pickled: Pickled, sample: Sample, real: Block | None) -> list[int | str]:
-    """The blocks, and the packages' globals, that are always one way here and another on a node.
+def blocks(sample: Sample, real: Block | None) -> list[Block]:
+    """Random blocks, and the `real` input of the job, in parts and whole."""
+    random = [sample.random_block(*values) for values in _RANGES]
+    return [*random, *_parts(real, sample.extents), real] if real else random
 
-    The blocks are random ones, and the `real` input of the job, whole and in parts.
-    """
-    blocks = [sample.random_block(*values) for values in _RANGES]
-    blocks += [*_parts(real, sample.extents), real] if real else []
-    request, began = (pickled.text, blocks, pickled.unfamiliar_packages), time.monotonic()
-    try:
-        new = [trial.in_new_process("observe", (*request, 1), _TIMEOUT_S, INHERITED_VARIABLES)]
-    except (OSError, subprocess.SubprocessError):
-        return []
-    limit_s = _FORK_SPARE_S + 5 * (time.monotonic() - began)
-    with contextlib.suppress(OSError, EOFError, pickle.PickleError, subprocess.SubprocessError):
-        here = [_observe_in_fork((*request, 1), limit_s)]
-        # Random numbers, the time, and the number of threads each make one of the sides vary.
-        for has_threads in (True, False):
-            if not _disagreements(here, new):
-                return []
-            repeated = (*request, _REPEATS), _REPEATS * limit_s
-            here.append(_observe_in_fork(*repeated))
-            new.append(trial.in_new_process("observe", *repeated, INHERITED_VARIABLES, has_threads))
-        return _disagreements(here, new)
+
+def differences(pickled: Pickled, blocks: Sequence[Block]) -> list[int | str]:
+    """The blocks, and the packages' globals, that are always one way here and another on a node."""
+    # If the function crashes or hangs, the globals can still be compared.
+    for called_on in (blocks, []) if blocks else ([],):
+        with contextlib.suppress(OSError, EOFError, pickle.PickleError, subprocess.SubprocessError):
+            return _compare((pickled.text, called_on, pickled.compared_packages))
     return []
+
+
+def _compare(request: Sequence[Any]) -> list[int | str]:
+    began = time.monotonic()
+    new = [trial.in_new_process("observe", (*request, 1), _TIMEOUT_S, INHERITED_VARIABLES)]
+    limit_s = _FORK_SPARE_S + 5 * (time.monotonic() - began)
+    here = [_observe_in_fork((*request, 1), limit_s)]
+    # Random numbers, the time, and the number of threads each make one of the sides vary.
+    for has_threads in (True, False):
+        if not _disagreements(here, new):
+            return []
+        repeated = (*request, _REPEATS), _REPEATS * limit_s
+        here.append(_observe_in_fork(*repeated))
+        new.append(trial.in_new_process("observe", *repeated, INHERITED_VARIABLES, has_threads))
+    return _disagreements(here, new)
 
 
 def _parts(block: Block, extents: Mapping[str, int]) -> Iterator[Block]:

@@ -88,8 +88,9 @@ class Function:
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
         pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
-        if pickled.unfamiliar_packages:
-            self._check_behaves_alike(pickled, sample, read_input())
+        if pickled.compared_packages:
+            blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
+            self._check_behaves_alike(pickled, blocks)
         given = adapter, self.setup, self.environment
         return {
             "name": self.name,
@@ -105,10 +106,8 @@ class Function:
     def _pickled(self, adapter: Any) -> pickling.Pickled:
         return pickling.dumps(adapter, self.name, self.setup, self.environment)
 
-    def _check_behaves_alike(
-        self, pickled: pickling.Pickled, sample: trial.Sample, real: trial.Block | None
-    ) -> None:
-        if not (differences := comparison.differences(pickled, sample, real)):
+    def _check_behaves_alike(self, pickled: pickling.Pickled, blocks: list[trial.Block]) -> None:
+        if not (differences := comparison.differences(pickled, blocks)):
             return
         names = [key for key in differences if isinstance(key, str)]
         gives = "may give" if names == differences else "gives"

@@ -23,6 +23,8 @@ _COMMON_PACKAGES = (
     "pandas pytest scipy sklearn xarray xclim zarr"
 )
 """Their options are sent by `preparation`, or say only where and how this process runs."""
+WITH_CONSTANTS = ("scipy.constants", "xclim")
+"""The parts of common packages in whose globals users also edit constants and tables."""
 
 
 def places(name: str) -> list[Path]:

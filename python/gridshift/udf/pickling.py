@@ -47,6 +47,8 @@ class Pickled(NamedTuple):
     text: str
     unfamiliar_packages: list[str]
     """Those that the nodes import afresh, and whose settings are not sent."""
+    compared_packages: list[str]
+    """Those and the others whose globals must be the same on the nodes."""
 
 
 def dumps(
@@ -93,7 +95,9 @@ def _dumps(
     pickler = _Pickler(inner := io.BytesIO(), loads_arrays)
     pickler.dump_by_value(_Call(operator.getitem, steps, -1))
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
-    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar)
+    loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
+    compared = [*unfamiliar, *(name for name in loaded if name.partition(".")[0] in imported)]
+    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar, compared)
 
 
 def fingerprint(value: Any) -> str:

@@ -65,8 +65,12 @@ def _set_options(module: str, values: Mapping[str, Any]) -> None:
         return
     options = getattr(found, holder)
     for key, value in values.items():
-        if isinstance(options.get(key), ContextVar):
-            options[key].set(value)
+        held = options.get(key)
+        current = held.get() if isinstance(held, ContextVar) else held
+        if isinstance(current, dict) and isinstance(value, dict):  # Another global may be the same.
+            current.update(value)
+        elif isinstance(held, ContextVar):
+            held.set(value)
         else:
             options[key] = value
 

@@ -181,7 +181,8 @@ def _globals_of(packages: Collection[str]) -> dict[str, str]:
 
     Of private ones only numbers and strings count: the others are mostly caches and flags.
     """
-    modules = [item for item in list(sys.modules.items()) if item[0].split(".")[0] in packages]
+    prefixes = tuple(f"{package}." for package in packages)
+    modules = [item for item in list(sys.modules.items()) if f"{item[0]}.".startswith(prefixes)]
     return {
         f"{module_name}.{name}": text
         for module_name, module in modules
@@ -216,6 +217,8 @@ def _text(value: Any, package: str, depth: int) -> str:
         return ""
     if not depth or len(items) > _MAX_STATE_ITEMS:
         return ""
+    # A container of objects is a registry, which grows with each that is made.
+    package = "" if issubclass(kind, dict | list | tuple | set | frozenset) else package
     texts = [[_text(part, package, depth - 1) for part in item] for item in items]
     return ascii(sorted(filter(all, texts)))
 
