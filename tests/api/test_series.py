@@ -1,5 +1,6 @@
 """Functions of whole series, against xarray, or pandas where xarray needs an optional library."""
 
+import json
 import math
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from support import gridshift as command
 from support.data.oracle import filled
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -147,6 +149,61 @@ def test_rolling_windows_are_xarrays(reduction, archive, cluster, tmp_path):
 )
 def test_rolling_windows_in_chains(build, archive, cluster, tmp_path):
     xr.testing.assert_equal(*both(build, archive, cluster, tmp_path / "out"))
+
+
+@pytest.mark.parametrize("tile", [None, 7, 300])
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda x: x.rolling(time=6, center=True, min_periods=2).sum(),
+        lambda x: (x.rolling(time=9).max() - x.rolling(time=4, center=True).min()) * 2,
+        lambda x: x.rolling(time=5).sum().resample(time="MS").max(),
+        lambda x: x.rolling(time=5, center=True).max().resample(time="7D", closed="right").min(),
+        lambda x: x.rolling(time=30, min_periods=1).sum() - x.cumsum("time"),
+        lambda x: x - x.rolling(time=3, center=True).max(),
+    ],
+)
+def test_windows_reach_into_other_tiles_and_sub_shuffles(build, tile, cluster, tmp_path):
+    times = pd.date_range("2019-01-01 06:00", periods=4000, freq="6h")
+    times = times[(times < "2019-05-03") | (times > "2019-09-20")]
+    values = np.random.default_rng(8).integers(0, 99, (len(times), 3)).astype("f4")
+    source = xr.Dataset({"x": (("time", "lon"), np.where(values < 9, np.nan, values))})
+    source.assign_coords(time=times).to_zarr(tmp_path / "in", encoding={"x": {"chunks": (5, 2)}})
+    x = gridshift.source(tmp_path / "in").x
+    lazy = build(x if tile is None else x.chunk(time=tile))
+    result = lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
+    xr.testing.assert_equal(result.x, build(xr.open_zarr(tmp_path / "in", chunks=None).x))
+
+
+def test_a_series_is_written_beside_its_periods(cluster, tmp_path):
+    times = pd.date_range("2019-01-01", periods=3000, freq="D")
+    values = np.random.default_rng(9).integers(0, 99, (len(times), 3)).astype("f4")
+    source = xr.Dataset({"x": (("time", "lon"), values)}, {"time": times})
+    source.to_zarr(tmp_path / "in", encoding={"x": {"chunks": (5, 2)}})
+    rolled = {"op": "series", "input": 0, "dim": "time"}
+    window = {"reduction": "sum", "window": 5, "center": True, "min_periods": 5}
+    maxima = {"op": "aggregate", "inputs": [1], "functions": [{"name": "max"}]}
+    outputs = [{"input": at + 1, "group": name} for at, name in enumerate(["days", "MS", "YS"])]
+    operators = [
+        {"op": "scan", "variables": ["x"]},
+        rolled | {"function": {"rolling": window}},
+        maxima | {"grouping": {"period": "month"}},
+        maxima | {"grouping": {"period": "year"}},
+        {"op": "write", "outputs": outputs},
+    ]
+    (tmp_path / "plan").write_text(json.dumps({"version": 2, "operators": operators}))
+    where = [tmp_path / "in", tmp_path / "out", "--cluster", cluster.location]
+    command("run", *where, "--plan", tmp_path / "plan")
+    days = source.x.rolling(time=5, center=True).sum()
+    xr.testing.assert_equal(xr.open_zarr(tmp_path / "out", group="days").x, days)
+    for period in ("MS", "YS"):
+        found = xr.open_zarr(tmp_path / "out", group=period).x
+        xr.testing.assert_equal(found, days.resample(time=period).max())
+
+
+def test_a_rolling_mean_of_decades_of_hours_fits_a_small_node():
+    t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
+    assert t2m.rolling(time=24).mean().plan().least_memory_bytes < 256 << 20
 
 
 def test_the_wettest_five_days_of_each_year_of_hours(cluster, tmp_path):

@@ -96,4 +96,6 @@ def test_long_series_have_few_tiles():
     t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
     assert t2m.isel(lat=5, lon=5).plan().result_files < 10
     five_days = t2m.resample(time="D").sum().rolling(time=5).sum()
-    assert five_days.resample(time="YS").max().plan().tiles == five_days.plan().tiles
+    periods, days = five_days.resample(time="YS").max().plan(), five_days.plan()
+    assert len(periods.stages) == len(days.stages)
+    assert periods.stages[-1]["shuffle"]["tile"] >= days.stages[-1]["shuffle"]["tile"]

@@ -33,6 +33,8 @@ enum Draw {
     Climatologies,
     /// Requests that select with gaps.
     Gaps,
+    /// Requests with rolling windows, whose tiles overlap.
+    Windows,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
     /// One fault that never ends, of a node or a store.
@@ -60,6 +62,7 @@ fn main() -> ExitCode {
         Some(Draw::LastingFault) => Scenario::draw_with_lasting_fault,
         Some(Draw::ManyFaults) => Scenario::draw_with_many_faults,
         Some(Draw::Gaps) => Scenario::draw_with_gaps,
+        Some(Draw::Windows) => Scenario::draw_with_windows,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {

@@ -120,6 +120,8 @@ def along_a_series(r, v, _):
     window = r.choice([1, 2, 3, 3, 4, 5, 12])
     least = r.choice([None, 1, r.randint(1, window)])
     rolling = f"rolling({dim}={window}, center={r.random() < 0.5}, min_periods={least})"
+    # Short tiles make windows reach into their neighbours.
+    tiled = r.choice([f"{v}", f"chunk({v}, { {dim: max(2, v.x.sizes[dim] // r.randint(2, 6))} })"])
     call, kind = r.choice(
         [
             (f"{rolling}.{r.choice(['min', 'max'])}()", KEEPS),
@@ -130,7 +132,7 @@ def along_a_series(r, v, _):
             (f"diff({dim!r}, {r.choice([1, 1, 2])}, label={r.choice(['upper', 'lower'])!r})", ADDS),
         ]
     )
-    return f"{v}.{call}", kind
+    return f"{tiled}.{call}", kind
 
 
 @step(2)

@@ -3,7 +3,7 @@
 mod axis_chunks;
 mod index_map;
 
-use std::{ops::Range, sync::Arc};
+use std::{mem, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +55,12 @@ pub struct Input {
 }
 
 /// The part of the source that makes one Zarr chunk of each result array.
+///
+/// A tile receives each element of its *footprint* exactly once. Footprints overlap if a cell needs its
+/// neighbours, as in a rolling mean: the footprint is then the tile's *core* and a *halo* around that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tile {
-    /// The selected source elements that go into the tile.
+    /// The footprint: the selected source elements that go into the tile.
     pub region: Region,
     /// For each axis, `None` if the result keeps it. For a reduced axis, the lengths of the
     /// consecutive groups that become one element each. They sum to the region's length, and some
@@ -71,6 +74,8 @@ pub struct Tile {
     /// grouping is the part of its input that it reduces: source elements, or the cells of an
     /// earlier grouping.
     pub further: Vec<Tile>,
+    /// The tile without its halo, if it has one. Results have the shape of this.
+    pub core: Option<Box<Tile>>,
 }
 
 /// The groups along one axis of a tile, where a group is a set of elements, such as all Januaries.
@@ -86,12 +91,24 @@ pub struct GroupKeys {
 impl Tile {
     /// A tile that has one grouping.
     pub fn new(region: Region, groups: Vec<Option<Vec<u64>>>, chunk_shape: Vec<u64>) -> Self {
-        Self { region, groups, keys: None, chunk_shape, further: Vec::new() }
+        Self { region, groups, keys: None, chunk_shape, further: Vec::new(), core: None }
     }
 
-    /// The grouping with this `number`. Number 0 is the tile itself.
+    /// The tile that has this one as its core, and gathers all of `footprint`.
+    #[must_use]
+    pub fn with_footprint(mut self, footprint: Region) -> Self {
+        if footprint == self.region {
+            return self;
+        }
+        let (further, shape) = (mem::take(&mut self.further), footprint.shape());
+        let gathered = Self::new(footprint, vec![None; shape.len()], shape);
+        Self { further, core: Some(Box::new(self)), ..gathered }
+    }
+
+    /// The grouping with this `number`. Number 0 is the tile itself, without any halo.
     pub fn grouping(&self, number: usize) -> &Self {
-        number.checked_sub(1).map_or(self, |further| &self.further[further])
+        let first = self.core.as_deref().unwrap_or(self);
+        number.checked_sub(1).map_or(first, |further| &self.further[further])
     }
 }
 

@@ -20,19 +20,16 @@ use std::{
 };
 
 use gridshift_grid::{Encoding, InvalidRequest};
-use gridshift_reduce::{Expr, Program};
+use gridshift_reduce::{Expr, Program, TileOp, Window};
 
 use self::placement::{Placements, Shuffle};
 pub(crate) use self::{
     placement::mean_seconds,
     program::{Grouping, Target},
 };
-use crate::{
-    bound::{
-        graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
-        write::Written,
-    },
-    options::ChunkSize,
+use crate::bound::{
+    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
+    write::Written,
 };
 
 /// A stage, before it is cut into tiles.
@@ -45,6 +42,8 @@ pub(crate) struct LoweredStage {
     pub roles: Vec<Role>,
     /// The slowest axis in the numbering of sub-shuffles: the one with keys or periods, or else time.
     pub outer: Option<usize>,
+    /// The axis of the stage's functions of series, if it has any, and the neighbours that they need.
+    pub series: Option<(usize, Window)>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
@@ -101,6 +100,7 @@ impl LoweredStage {
             axes: node.axes.clone(),
             roles: vec![Role::Kept; node.axes.len()],
             outer: graph.time_axis(&node.axes, &chunks, &[]),
+            series: None,
             inputs: vec![LoweredInput {
                 operand,
                 stored: target.node,
@@ -135,7 +135,7 @@ impl Lowering<'_> {
     /// Adds `target` to the stage that computes it, and adds what that stage reads to earlier ones.
     fn add(&mut self, target: Target, chunks: &Rc<TileLengths>) {
         let (graph, next) = (self.graph, self.drafts.len());
-        // Tiles of series are whole in time, so other chunks of their periods take a further stage.
+        // The tiles of a series follow its halo, so other chunks of its periods take a further stage.
         let has_chunks = |shuffle: &&Shuffle| {
             let dim = shuffle.series_axis.map(|at| &graph.nodes[shuffle.reader].axes[at].dim);
             target.written.is_none()
@@ -178,6 +178,19 @@ fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<L
     vec![only]
 }
 
+/// The neighbours that the functions of series in `program` need, on an axis of `len`.
+fn reach(program: &Program, len: u64) -> Window {
+    let whole = Window { before: len, after: len };
+    let each = program.tile_ops.iter().filter_map(|op| match op {
+        TileOp::Series { function, .. } => Some(function.reach().unwrap_or(whole)),
+        _ => None,
+    });
+    each.fold(Window::default(), |widest, reach| Window {
+        before: widest.before.max(reach.before).min(len),
+        after: widest.after.max(reach.after).min(len),
+    })
+}
+
 impl Draft {
     fn finish(
         self,
@@ -186,9 +199,6 @@ impl Draft {
     ) -> Result<LoweredStage, InvalidRequest> {
         let Self { shuffle, mut chunks, mut targets } = self;
         let reader = &graph.nodes[shuffle.reader];
-        if let Some(Axis { dim, labels, .. }) = shuffle.series_axis.map(|axis| &reader.axes[axis]) {
-            Rc::make_mut(&mut chunks).insert(dim.clone(), (ChunkSize::All, labels.clone()));
-        }
         if let Some(call) = &shuffle.function {
             Rc::make_mut(&mut chunks).extend(call.chunks.clone());
         }
@@ -198,6 +208,7 @@ impl Draft {
             inputs: inputs_of(graph, placements, &shuffle),
             roles: shuffle.roles,
             outer: shuffle.outer,
+            series: shuffle.series_axis.map(|at| (at, reach(&program, reader.axes[at].len()))),
             map: if let NodeKind::Map { exprs, .. } = &reader.kind {
                 Some(exprs.clone())
             } else {

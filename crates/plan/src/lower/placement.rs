@@ -21,7 +21,7 @@ pub(super) struct Shuffle {
     pub roles: Vec<Role>,
     /// The slowest axis in the numbering of sub-shuffles: the one with keys or periods, or else time.
     pub outer: Option<usize>,
-    /// The axis along which the shuffle gathers whole series, if it reduces nothing.
+    /// The axis along which functions of series take the gathered elements, if any do.
     pub series_axis: Option<usize>,
     /// The user's function that takes the gathered elements, if one does.
     pub function: Option<Rc<FunctionNode>>,
@@ -192,7 +192,7 @@ impl<'a> Placements<'a> {
     }
 
     /// An aggregate is a tile operation if it only joins periods of its input into longer ones, or
-    /// makes periods of whole series. To
+    /// makes periods of a series. To
     /// reduce any other axis there, a tile would have to be whole along that too, and a few owners
     /// would get all the input. So every other aggregate is a branch of a shuffle of its own.
     fn place_aggregate(&self, aggregate: &AggregateNode, chunks: &TileLengths) -> OnTile {
@@ -215,9 +215,9 @@ impl<'a> Placements<'a> {
                 && periods.is_some()
                 && !reduction.spec().is_order_statistic()
             {
-                // A tile of whole series has all their periods. Its first grouping keeps time. A
+                // A tile of a series is cut between periods. Its first grouping keeps time. A
                 // quantile would need one more copy of the tile, and so a larger node (journal 161).
-                return OnTile { shuffle: shuffle.clone(), groupings: vec![None, periods] };
+                return self.on_tile(shuffle.clone(), vec![None, periods]);
             }
         }
         self.on_tile(Shuffle { extreme_type: *extreme_type, ..own }, vec![periods])

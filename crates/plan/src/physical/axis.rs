@@ -6,10 +6,11 @@ use gridshift_grid::{
     AxisChunks,
     index::{length, total},
 };
+use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
 use super::tiling::Tiling;
-use crate::sub_shuffle::{AxisGroups, AxisSlice, TimeGrouping};
+use crate::sub_shuffle::{AxisGroups, AxisSlice, TimeGrouping, received};
 
 /// The selection, input chunks, tiles and slices of one axis of a stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub(super) struct AxisPlan {
     /// The input chunks, counted from the start of the array.
     pub inputs: AxisChunks,
     pub tiling: Tiling,
+    /// The neighbours of its core that each tile receives too.
+    pub halo: Window,
     /// The first tile of each slice, and last the number of tiles.
     bounds: Vec<u64>,
     pub tiles_per_shard: u64,
@@ -28,15 +31,16 @@ pub(super) struct AxisPlan {
 impl AxisPlan {
     /// Starts a new slice at each tile boundary that is also a boundary between input chunks.
     ///
-    /// It may also cut through an input chunk, which the slices on both sides then read. It does so
-    /// if that chunk is no longer than `max_reread_share` of the slice that it ends. Otherwise
-    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002).
+    /// It may also cut through an input chunk or a halo. The slices on both sides then read some of
+    /// the same chunks. It does so if those are no longer than `max_reread_share` of the slice that it
+    /// ends. Otherwise chunks of 31 hours would join all years into one sub-shuffle (journal 002).
     ///
     /// It passes over boundaries so as to make at most `max_slices`, unless each tile is a Zarr group.
     pub fn cut(
         selection: Range<u64>,
         inputs: AxisChunks,
         tiling: Tiling,
+        halo: Window,
         max_reread_share: f64,
         max_slices: u64,
     ) -> Self {
@@ -47,19 +51,23 @@ impl AxisPlan {
             // An empty tile stays with the one before it, so that every slice has something to
             // read.
             let indices = tiling.tiles.range(tile);
+            if indices.is_empty() {
+                continue;
+            }
             let boundary = selection.start + indices.start;
-            let input = inputs.range(inputs.chunk_at(boundary));
-            let is_cheap =
-                length(&input) as f64 <= max_reread_share * (boundary - slice_start) as f64;
-            let pays =
-                (input.start == boundary || is_cheap) && boundary - slice_start >= min_length;
-            if !indices.is_empty() && (pays || tiling.has_group_per_tile) {
+            let earlier = halo.widen(&(slice_start..boundary), &selection);
+            let later = halo.widen(&(boundary..selection.end), &selection);
+            let shared = inputs.chunks_in(later).start..inputs.chunks_in(earlier).end;
+            let is_cheap = shared.is_empty()
+                || length(&inputs.stored_range(&shared)) as f64
+                    <= max_reread_share * (boundary - slice_start) as f64;
+            if is_cheap && boundary - slice_start >= min_length || tiling.has_group_per_tile {
                 bounds.push(tile);
                 slice_start = boundary;
             }
         }
         bounds.push(tiling.tiles.count());
-        Self { selection, inputs, tiling, bounds, tiles_per_shard: 1, groupings: Vec::new() }
+        Self { selection, inputs, tiling, halo, bounds, tiles_per_shard: 1, groupings: Vec::new() }
     }
 
     /// Merges each run of `tiles` tiles into one. That number must divide each of the
@@ -74,7 +82,8 @@ impl AxisPlan {
     /// What the resume hash covers of this axis: everything except input chunks outside the
     /// selection, so that appending to the source does not change it.
     pub fn geometry(&self) -> impl Serialize {
-        let Self { selection, inputs, tiling, bounds, tiles_per_shard, groupings } = self;
+        // The halo follows from the pipeline.
+        let Self { selection, inputs, tiling, halo: _, bounds, tiles_per_shard, groupings } = self;
         let read = inputs.chunks_in(selection.clone());
         let inputs = (read.start, inputs.range(read.start).start, inputs.window(&read));
         (selection, inputs, tiling, bounds, tiles_per_shard, groupings)
@@ -118,6 +127,8 @@ impl AxisPlan {
             self.tiling.sections.iter().take(tiles.end as usize).skip(tiles.start as usize);
         AxisSlice {
             indices: self.indices_of(slice),
+            halo: self.halo,
+            footprint: self.footprint_of(slice),
             inputs: self.inputs.window(&inputs),
             input_origin: self.inputs.range(inputs.start).start,
             first_input: inputs.start,
@@ -138,6 +149,16 @@ impl AxisPlan {
         let (Range { start, end }, stored) =
             (&self.selection, self.tiling.tiles.stored_range(&self.tiles_of(slice)));
         start + stored.start..(start + stored.end).min(*end)
+    }
+
+    /// The indices that the tiles of `slice` receive.
+    pub fn footprint_of(&self, slice: u64) -> Range<u64> {
+        self.halo.widen(&self.indices_of(slice), &self.selection)
+    }
+
+    /// The length of all tiles' footprints together.
+    pub fn received(&self) -> u64 {
+        received(&self.tiling.tiles, &self.selection, self.halo, &self.selection)
     }
 
     pub fn max_tiles(&self) -> u64 {
@@ -177,6 +198,6 @@ impl AxisPlan {
     }
 
     fn inputs_of(&self, slice: u64) -> Range<u64> {
-        self.inputs.chunks_in(self.indices_of(slice))
+        self.inputs.chunks_in(self.footprint_of(slice))
     }
 }

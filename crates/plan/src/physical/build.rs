@@ -41,7 +41,7 @@ const MIN_LINKED_BYTES: u64 = 1 << 30;
 /// A function's tiles are this many times smaller than others, since each child holds one whole.
 const FUNCTION_TILE_DIVISOR: u64 = 4;
 
-/// What an owner holds for each element of a tile of whole series: the element as it came, as gathered,
+/// What an owner holds for each element of a tile of series: the element as it came, as gathered,
 /// as decoded, and as a result before and after its compression, with some to spare.
 const SERIES_ELEMENT_BYTES: u64 = 64;
 
@@ -233,6 +233,7 @@ impl<'a> StageBuilder<'a> {
                 None if lowered.roles[at].is_kept() => AxisRole::Kept,
                 None => AxisRole::Collapsed,
             };
+            let halo = lowered.series.filter(|(along, _)| *along == at).map(|(_, halo)| halo);
             let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
@@ -247,7 +248,7 @@ impl<'a> StageBuilder<'a> {
                     groups_per_tile = is_by.then_some(*len);
                 }
                 Some((asked, _)) => size = Some(*asked),
-                None if !has_periods => {}
+                None if !has_periods || halo.is_some() => {}
                 // An earlier stage wrote whole series, and a tile for each period of each would be
                 // tiny (journal 167).
                 None if pipeline.is_dependent() && read.count() == 1 => size = Some(ChunkSize::All),
@@ -270,6 +271,7 @@ impl<'a> StageBuilder<'a> {
                 groups,
                 size,
                 groups_per_tile,
+                halo,
                 times: self.graph.times(axis).filter(|_| is_time),
                 has_dates: self.graph.times(axis).is_some(),
                 stored_length: match &pipeline.reader {
@@ -301,10 +303,9 @@ impl<'a> StageBuilder<'a> {
             let folded = pipeline.fold().map(|_| tiling.tiles.longest());
             let own = tiling.groups.as_ref().map(|groups| groups.per_tile).or(folded);
             let own = keyed.or(own.filter(|_| is_intermediate));
-            let keeps_time = tiling.groups.is_none();
             groupings(tiling)
                 .iter()
-                .skip(keeps_time.into())
+                .skip(lowered.series.is_some().into())
                 .map(|grouping| grouping.in_tiles.longest())
                 .max()
                 .or(own)
@@ -371,6 +372,7 @@ impl<'a> StageBuilder<'a> {
                 requests[at].selection.clone(),
                 grid[at].clone(),
                 tilings[at].clone(),
+                requests[at].halo.unwrap_or_default(),
                 amplification_left - 1.0,
                 if may_cut { slices_left.max(1) } else { 1 },
             );

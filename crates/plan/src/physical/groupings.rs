@@ -13,14 +13,15 @@ pub(super) struct Groupings<'a> {
     graph: &'a Graph<'a>,
     stage: &'a LoweredStage,
     /// The longest periods, then those whose cells they reduce, and so on to those of the elements.
-    /// It is empty unless all groupings have periods.
+    /// It is empty unless all groupings that reduce the outer axis have periods.
     chain: Vec<&'a Axis>,
 }
 
 impl<'a> Groupings<'a> {
     pub fn new(graph: &'a Graph, stage: &'a LoweredStage) -> Self {
-        let longest =
-            stage.groupings.iter().max_by_key(|own| mean_seconds(graph, own.periods.as_ref()));
+        // The first grouping of a series keeps its axis.
+        let reducing = stage.groupings.iter().skip(stage.series.is_some().into());
+        let longest = reducing.max_by_key(|own| mean_seconds(graph, own.periods.as_ref()));
         let reduced_by = |outer: &&Grouping| {
             let cells = outer.of_cells.as_ref()?;
             stage.groupings.iter().find(|inner| inner.periods.as_ref() == Some(cells))
@@ -78,14 +79,19 @@ impl<'a> Groupings<'a> {
         };
         let on_tiles = |grouping: &Grouping| {
             let reduced = &grouping.of_cells.as_ref().unwrap_or(&self.stage.axes[time]).range;
-            let (extents, in_tiles) = if let Some(axis) = &grouping.periods {
-                (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
-            } else {
-                let cells = if self.stage.roles[time].is_kept() { length(reduced) } else { 1 };
-                (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(cells, cells))
+            let keeps_axis = grouping.periods.is_none() && self.stage.roles[time].is_kept();
+            let (extents, in_tiles) = match &grouping.periods {
+                Some(axis) => {
+                    (self.periods(axis).extents.window(&axis.range), self.in_tiles(axis, tiling))
+                }
+                None if keeps_axis => (
+                    AxisChunks::regular(length(reduced), 1),
+                    regular_if_possible(tiling.tiles.clone()),
+                ),
+                None => (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(1, 1)),
             };
             let reduces_cells = grouping.of_cells.is_some();
-            TimeGrouping { reduces_cells, first: reduced.start, extents, in_tiles }
+            TimeGrouping { keeps_axis, reduces_cells, first: reduced.start, extents, in_tiles }
         };
         all.iter().map(on_tiles).collect()
     }

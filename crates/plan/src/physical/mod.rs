@@ -20,6 +20,7 @@ mod stage;
 mod tiling;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
@@ -263,14 +264,15 @@ impl PhysicalPlan {
     pub fn periods(&self, sub_shuffle: &SubShuffle) -> Vec<(String, u64)> {
         let stage = self.stage_of(sub_shuffle);
         let time = &sub_shuffle.slices[stage.outer_axis()];
-        let cells = sub_shuffle.elements() / length(&time.indices);
-        let period = |times: Range<u64>| {
+        let cells = sub_shuffle.elements() / time.received();
+        let period = |times: Range<u64>, received: u64| {
             let dates = (!times.is_empty()).then(|| stage.dates(times.start, times.end - 1));
-            (dates.flatten().unwrap_or_default(), cells * length(&times))
+            (dates.flatten().unwrap_or_default(), cells * received)
         };
+        let of_tile = |tile| period(time.tile(tile), length(&time.footprint_of(tile)));
         match sub_shuffle.period_axis {
-            Some(_) => (0..time.tiles.count()).map(|tile| period(time.tile(tile))).collect(),
-            None => vec![period(time.indices.clone())],
+            Some(_) => (0..time.tiles.count()).map(of_tile).collect(),
+            None => vec![period(time.indices.clone(), time.received())],
         }
     }
 
@@ -290,9 +292,9 @@ impl PhysicalPlan {
         self.bytes_read
     }
 
-    /// The number of selected elements.
+    /// The number of elements that tiles receive: those selected, and again those in halos.
     pub fn elements(&self) -> u64 {
-        self.sum(|stage| stage.selection.elements())
+        self.sum(Stage::elements)
     }
 
     /// The size of all outputs, before padding and compression.
@@ -306,16 +308,18 @@ impl PhysicalPlan {
     }
 
     /// The sub-shuffles that need the largest budgets. For each stage, they are those with the most
-    /// elements, the largest tile, the largest input chunk and the largest group of keys.
+    /// elements, the largest tile, the largest and the smallest input chunks, and the largest group of keys.
     pub fn largest(&self) -> Vec<SubShuffle> {
         let measures: [fn(&AxisSlice) -> u64; 3] = [
-            |slice| length(&slice.indices),
-            |slice| length(&slice.tile(slice.longest_tile())),
+            AxisSlice::received,
+            |slice| slice.longest_footprint(length(&slice.tile(slice.longest_tile()))),
             |slice| slice.inputs.longest(),
         ];
         let mut indices = BTreeSet::new();
         for (stage, first) in self.stages.iter().zip(&self.firsts) {
             indices.extend(measures.map(|measure| first + stage.argmax(measure)));
+            // A batch has the more input chunks the smaller they are, and each takes a request.
+            indices.insert(first + stage.argmax(|slice| Reverse(slice.inputs.longest())));
             // An owner holds all the windows of one group beside its tile (journal 981).
             let group_then_tile = |slice: &AxisSlice| {
                 let lengths = slice.keys.iter().flat_map(|keys| &keys.lengths);

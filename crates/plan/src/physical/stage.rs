@@ -163,6 +163,11 @@ impl Stage {
         Some((self.outer_axis(), self.times.as_ref()?, lengths))
     }
 
+    /// The number of elements that its tiles receive. One counts once for each footprint that it is in.
+    pub(super) fn elements(&self) -> u64 {
+        self.volume(AxisPlan::received)
+    }
+
     pub(super) fn sub_shuffles(&self) -> u64 {
         self.volume(AxisPlan::slices)
     }
@@ -184,7 +189,7 @@ impl Stage {
             let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));
             let read: Vec<_> = match (&self.pipeline.reader, fold) {
                 (Reader::Joined { .. }, _) => {
-                    (0..axis.slices()).map(|slice| axis.indices_of(slice)).collect()
+                    (0..axis.slices()).map(|slice| axis.footprint_of(slice)).collect()
                 }
                 (_, Some(fold)) => {
                     axis.inputs_by_slice().flat_map(|periods| fold.steps_of(&periods)).collect()

@@ -10,6 +10,7 @@ use gridshift_grid::{
     AxisChunks, Frequency, InvalidRequest, Period, Resampling, Times,
     index::{length, product},
 };
+use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,6 +36,12 @@ const MAX_LATER_SERIES_TILES: u64 = 64;
 /// Tiles of anomalies grow to this many cells, 1 MiB of `float64`. The stage has few sub-shuffles, so
 /// each would otherwise commit a great many small files (journal 131).
 const MIN_MAPPED_TILE_CELLS: u64 = 1 << 17;
+
+/// Along a series, a tile whose length the planner chooses is this many times as long as its halo, so
+/// that halos add 3% to what is sent (journal 1061).
+const HALOS_PER_TILE: u64 = 32;
+/// The least length of such a tile. Shorter ones would make many small files.
+const MIN_SERIES_TILE_LENGTH: u64 = 1024;
 
 /// The most cells in a tile's grouping whose chunks the plan does not ask for, such as the daily
 /// maxima on the way to a yearly quantile. Each takes an accumulator at the tile's owner.
@@ -87,6 +94,8 @@ pub(super) struct AxisRequest<'a> {
     pub has_dates: bool,
     /// The length of the longest input chunk, which tiles keep unless `size` says otherwise.
     pub stored_length: u64,
+    /// The neighbours that a function of series needs, if the stage has one along this axis.
+    pub halo: Option<Window>,
 }
 
 /// The tiles of one axis, counted from the start of its selection.
@@ -142,8 +151,8 @@ fn function_cells(requests: &[AxisRequest], rules: &TileRules) -> u64 {
     const MIN_TILES: u64 = 64;
     const MIN_CELLS: u64 = 256;
 
-    let is_free = |request: &&AxisRequest| request.role == AxisRole::Kept && request.size.is_none();
-    let cells = product(requests.iter().filter(is_free).map(|request| length(&request.selection)));
+    let free = requests.iter().filter(|request| request.is_free());
+    let cells = product(free.map(|request| length(&request.selection)));
     if rules.calls_function_on_series { (cells / MIN_TILES).max(MIN_CELLS) } else { u64::MAX }
 }
 
@@ -173,9 +182,16 @@ fn shrink_for_reduction(
     cell_limit: u64,
 ) {
     let volume = |axes: &[usize]| product(axes.iter().map(|axis| tilings[*axis].tiles.longest()));
-    let (free, fixed): (Vec<_>, Vec<_>) = (0..requests.len())
-        .partition(|axis| requests[*axis].role == AxisRole::Kept && requests[*axis].size.is_none());
-    let max_cells = (MAX_AUTO_TILE_BYTES / rules.element_bytes / volume(&fixed)).min(cell_limit);
+    let (free, fixed): (Vec<_>, Vec<_>) =
+        (0..requests.len()).partition(|axis| requests[*axis].is_free());
+    let footprint = |&axis: &usize| {
+        let AxisRequest { selection, halo, .. } = &requests[axis];
+        let (core, halo) = (tilings[axis].tiles.longest(), halo.unwrap_or_default());
+        length(selection).min(core + halo.before + halo.after)
+    };
+    let max_cells =
+        (MAX_AUTO_TILE_BYTES / rules.element_bytes / product(fixed.iter().map(footprint)))
+            .min(cell_limit);
     if volume(&free) <= max_cells {
         return;
     }
@@ -209,8 +225,7 @@ fn lengthen_series(
     let has_time = requests.iter().any(|request| request.times.is_some());
     let is_free = |axis_request: &AxisRequest| {
         (axis_request.times.is_some() || axis_request.has_dates && !has_time)
-            && axis_request.role == AxisRole::Kept
-            && axis_request.size.is_none()
+            && axis_request.is_free()
     };
     let Some(time) = requests.iter().position(is_free) else { return };
     let elements = product(tilings.iter().map(|tiling| tiling.tiles.longest()));
@@ -229,7 +244,41 @@ impl AxisRequest<'_> {
         self.size.is_none() && length(&self.selection) < self.stored_length
     }
 
+    /// Whether the planner may choose the length of the tiles.
+    fn is_free(&self) -> bool {
+        self.role == AxisRole::Kept && self.size.is_none() && self.halo.is_none()
+    }
+
+    /// Tiles along a series. None is shorter than its `halo`, so a function that needs all of the series
+    /// gets one tile.
+    fn along_series(&self, halo: Window) -> Tiling {
+        let (len, halo) = (length(&self.selection), halo.before + halo.after);
+        let step = match self.size {
+            Some(ChunkSize::All) => len,
+            Some(ChunkSize::Length(asked)) => asked.max(halo),
+            Some(ChunkSize::Period(_)) | None => (halo * HALOS_PER_TILE)
+                .max(MIN_SERIES_TILE_LENGTH)
+                .next_multiple_of(self.stored_length),
+        };
+        let step = step.min(len);
+        let Some(Groups::Periods(by, extents)) = &self.groups else {
+            return Tiling::kept(AxisChunks::regular(len, step));
+        };
+        let mut per_tile = extents.count().div_ceil(len / step);
+        loop {
+            let tiling = Tiling::reduced(AxisGroups { extents: extents.clone(), per_tile });
+            // The series itself has no chunk in a tile whose periods hold no times.
+            if tiling.tiles.shortest() > 0 {
+                return Tiling { period: by.period(), ..tiling };
+            }
+            per_tile = extents.count().min(2 * per_tile);
+        }
+    }
+
     fn tile(&self, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
+        if let Some(halo) = self.halo {
+            return Ok(self.along_series(halo));
+        }
         let len = length(&self.selection);
         match (self.role, &self.groups, self.size) {
             (_, Some(Groups::Periods(by, extents)), _) => self.grouped(by, extents.clone()),

@@ -2,7 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{AxisChunks, GroupKeys, index::length};
+use gridshift_grid::{
+    AxisChunks, GroupKeys,
+    index::{length, total},
+};
+use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
 use super::time_grouping::TimeGrouping;
@@ -11,8 +15,12 @@ use super::time_grouping::TimeGrouping;
 /// from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AxisSlice {
-    /// The slice's source indices. Never empty.
+    /// The source indices of the tiles' cores. Never empty.
     pub indices: Range<u64>,
+    /// The neighbours of its core that each tile receives too.
+    pub halo: Window,
+    /// `indices` with that halo, as far as it lies in the stage's selection.
+    pub footprint: Range<u64>,
     /// The input chunks, with indices counted from `input_origin`.
     pub inputs: AxisChunks,
     /// The source index at which the first input chunk starts. It may lie before the slice.
@@ -56,6 +64,8 @@ impl AxisSlice {
         // No `..` here. The inputs are in `SubShuffle::input_grid`, and the shard names only the files.
         let Self {
             indices,
+            halo,
+            footprint,
             inputs: _,
             input_origin: _,
             first_input: _,
@@ -68,6 +78,9 @@ impl AxisSlice {
         } = self;
         add(&[indices.start, tiles.count(), *tiles_per_shard]);
         add(&[groups.is_some().into(), keys.len() as u64, groupings.len() as u64]);
+        if *halo != Window::default() {
+            add(&[halo.before, halo.after, footprint.start, footprint.end]);
+        }
         for tile in 0..tiles.count() {
             add(&[self.tile(tile).end, self.chunk_length(tile)]);
             add(&self.group_lengths(tile).unwrap_or_default());
@@ -77,10 +90,10 @@ impl AxisSlice {
             add(&[groups.len()]);
             groups.runs_in(0..groups.len()).for_each(|run| add(&[run.first, run.step, run.len]));
         }
-        for TimeGrouping { reduces_cells, first, extents, in_tiles } in groupings {
+        for TimeGrouping { keeps_axis, reduces_cells, first, extents, in_tiles } in groupings {
             // Cells are counted from the start of the request, and elements from that of the source.
             add(if *reduces_cells { &[] } else { std::slice::from_ref(first) });
-            add(&extents.lengths().collect::<Vec<_>>());
+            add(&if *keeps_axis { Vec::new() } else { extents.lengths().collect() });
             add(&in_tiles.lengths().collect::<Vec<_>>());
         }
     }
@@ -91,10 +104,25 @@ impl AxisSlice {
         self.input_origin + stored.start..self.input_origin + stored.end
     }
 
-    /// The source indices that go into `tile`.
+    /// The source indices of the core of `tile`.
     pub fn tile(&self, tile: u64) -> Range<u64> {
         let (Range { start, end }, stored) = (&self.indices, self.tiles.range(tile));
         start + stored.start..(start + stored.end).min(*end)
+    }
+
+    /// The source indices that `tile` receives.
+    pub fn footprint_of(&self, tile: u64) -> Range<u64> {
+        self.halo.widen(&self.tile(tile), &self.footprint)
+    }
+
+    /// The length of all footprints together.
+    pub fn received(&self) -> u64 {
+        received(&self.tiles, &self.indices, self.halo, &self.footprint)
+    }
+
+    /// A bound on the footprint of any tile whose core is no longer than `core`.
+    pub fn longest_footprint(&self, core: u64) -> u64 {
+        core.max(length(&self.footprint).min(core + self.halo.before + self.halo.after))
     }
 
     /// The length of each group in `tile`. `None` if the axis is kept.
@@ -124,7 +152,7 @@ impl AxisSlice {
     /// The length of the longest overlap of an input chunk with a tile.
     pub fn longest_piece(&self) -> u64 {
         let pieces = (0..self.tiles.count()).flat_map(|tile| {
-            let wanted = self.tile(tile);
+            let wanted = self.footprint_of(tile);
             self.inputs_of(tile).map(move |input| {
                 let stored = self.input(input);
                 stored.end.min(wanted.end) - stored.start.max(wanted.start)
@@ -133,16 +161,17 @@ impl AxisSlice {
         pieces.max().unwrap_or(0)
     }
 
-    /// The input chunks that `tile` overlaps.
+    /// The input chunks that the footprint of `tile` overlaps.
     pub fn inputs_of(&self, tile: u64) -> Range<u64> {
-        let wanted = self.tile(tile);
+        let wanted = self.footprint_of(tile);
         self.inputs.chunks_in(wanted.start - self.input_origin..wanted.end - self.input_origin)
     }
 
     /// From the first tile that `input` overlaps to the last. Those between may be empty.
     pub fn tiles_of(&self, input: u64) -> Range<u64> {
-        let (Range { start, end }, stored) = (&self.indices, self.input(input));
-        self.tiles.chunks_in(stored.start.saturating_sub(*start)..stored.end.min(*end) - start)
+        let mirrored = Window { before: self.halo.after, after: self.halo.before };
+        let cores = mirrored.widen(&self.input(input), &self.indices);
+        self.tiles.chunks_in(cores.start - self.indices.start..cores.end - self.indices.start)
     }
 
     pub fn shards(&self) -> u64 {
@@ -152,4 +181,21 @@ impl AxisSlice {
     pub fn tiles_in(&self, shard: u64) -> Range<u64> {
         shard * self.tiles_per_shard..((shard + 1) * self.tiles_per_shard).min(self.tiles.count())
     }
+}
+
+/// The length of the footprints of all `tiles`, which cut `indices`, and have this `halo` within `bounds`.
+pub(crate) fn received(
+    tiles: &AxisChunks,
+    indices: &Range<u64>,
+    halo: Window,
+    bounds: &Range<u64>,
+) -> u64 {
+    if halo == Window::default() {
+        return length(indices);
+    }
+    let footprint = |tile| {
+        let Range { start, end } = tiles.range(tile);
+        halo.widen(&(indices.start + start..indices.end.min(indices.start + end)), bounds)
+    };
+    total((0..tiles.count()).map(|tile| length(&footprint(tile))))
 }

@@ -127,7 +127,7 @@ pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<
             let Some(own) = input.axes.iter().find(is_along).or_else(shortest) else {
                 return vec![1];
             };
-            let wanted = own.shifted(&slice.indices);
+            let wanted = own.shifted(&slice.footprint);
             let clipped = |chunk| {
                 let stored = own.stored(&(chunk..chunk + 1));
                 stored.end.min(wanted.end) - stored.start.max(wanted.start)
@@ -149,7 +149,12 @@ pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<
             room /= together;
             let inputs =
                 AxisChunks::from_lengths(lengths.chunks(together).map(|some| some.iter().sum()));
-            AxisSlice { inputs, input_origin: slice.indices.start, first_input: 0, ..slice.clone() }
+            AxisSlice {
+                inputs,
+                input_origin: slice.footprint.start,
+                first_input: 0,
+                ..slice.clone()
+            }
         };
         slices.iter().zip(grid).map(along).collect()
     };

@@ -16,7 +16,7 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    axis_slice::{AxisGroups, AxisSlice},
+    axis_slice::{AxisGroups, AxisSlice, received},
     boxes::joined,
     time_grouping::TimeGrouping,
 };
@@ -55,14 +55,14 @@ impl SubShuffle {
         self.period_axis.map_or(0, |axis| self.tile_point(tile)[axis] as usize)
     }
 
-    /// The source elements of all its tiles.
+    /// The source elements in the footprints of all its tiles.
     pub fn region(&self) -> Region {
-        Region(self.slices.iter().map(|slice| slice.indices.clone()).collect())
+        Region(self.slices.iter().map(|slice| slice.footprint.clone()).collect())
     }
 
-    /// The number of elements in its region.
+    /// The number of elements that its tiles receive. One counts once for each footprint that it is in.
     pub fn elements(&self) -> u64 {
-        self.volume(|slice| length(&slice.indices))
+        self.volume(AxisSlice::received)
     }
 
     /// The SHA-256 of its tiles and groups, for the result cache. It leaves out their position in the
@@ -141,6 +141,7 @@ impl SubShuffle {
             );
         }
         self.with_groupings(tile, |grouping, tile, axis| grouping.apply(tile, axis, point[axis]))
+            .with_footprint(Region(self.along(&point, AxisSlice::footprint_of).collect()))
     }
 
     /// The axis that is grouped by keys, if there is one. Its groups are no ranges of the source.
@@ -173,9 +174,7 @@ impl SubShuffle {
         let mut groupings =
             self.slices[axis].groupings.iter().map(|grouping| apply(grouping, &tile, axis));
         let first = groupings.next().expect("the axis has groupings");
-        let further = groupings.collect();
-        // In tiles of whole series, the first grouping keeps time.
-        Tile { further, ..if self.slices[axis].groups.is_some() { first } else { tile } }
+        Tile { further: groupings.collect(), ..first }
     }
 
     /// The number of shards.
@@ -283,7 +282,13 @@ impl SubShuffle {
                 Arc::new(GroupKeys { groups: IndexMap::default(), lengths }),
             );
         }
-        self.with_groupings(tile, TimeGrouping::apply_to_largest)
+        let tile = self.with_groupings(tile, TimeGrouping::apply_to_largest);
+        let footprint =
+            self.slices.iter().zip(&tile.region.0).map(|(slice, core)| {
+                core.start..core.start + slice.longest_footprint(length(core))
+            });
+        let footprint = Region(footprint.collect());
+        tile.with_footprint(footprint)
     }
 
     fn volume(&self, measure: impl Fn(&AxisSlice) -> u64) -> u64 {

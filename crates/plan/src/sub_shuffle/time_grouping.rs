@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// One way to group the time axis of some consecutive tiles, such as by month in tiles of a year.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TimeGrouping {
+    /// Whether the grouping keeps the axis, as a function of series does. Each group is then one element.
+    pub keeps_axis: bool,
     /// Whether the grouping groups the cells of another grouping, and not the shuffled elements.
     pub reduces_cells: bool,
     /// The index of the first element or cell that it groups.
@@ -28,6 +30,7 @@ impl TimeGrouping {
     pub fn window(&self, tiles: &Range<u64>) -> Self {
         let groups = self.groups_of(tiles);
         Self {
+            keeps_axis: self.keeps_axis,
             reduces_cells: self.reduces_cells,
             first: self.first + self.extents.range(groups.start).start,
             extents: self.extents.window(&groups),
@@ -72,7 +75,8 @@ impl TimeGrouping {
             }
         }
         tile.region.0[axis] = start..start + lengths.iter().sum::<u64>();
-        (tile.groups[axis], tile.chunk_shape[axis]) = (Some(lengths), chunk_length);
+        (tile.groups[axis], tile.chunk_shape[axis]) =
+            ((!self.keeps_axis).then_some(lengths), chunk_length);
         tile
     }
 }

@@ -81,7 +81,8 @@ impl AxisSlice {
             return Self { tiles: extents.clone(), groups: Some(groups), ..unsharded };
         }
         let end = self.input(self.inputs.count() - 1).end.min(len);
-        Self { indices: self.input_origin..end, ..unsharded }
+        let indices = self.input_origin..end;
+        Self { footprint: indices.clone(), indices, ..unsharded }
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod calendars;
 mod explain;
+mod footprints;
 mod logical;
 mod properties;
 mod refusals;

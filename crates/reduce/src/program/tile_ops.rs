@@ -33,7 +33,11 @@ impl WithTileOps {
     }
 
     fn chunk_bytes(&self, tile: &Tile) -> impl Iterator<Item = u64> {
-        self.arrays.iter().map(|(array, grouping)| array.chunk_bytes(tile.grouping(*grouping)))
+        self.arrays.iter().enumerate().map(move |(number, (array, grouping))| {
+            // Only the gathered elements, which are the first array, include a halo.
+            let has_halo = number == 0 && tile.core.is_some();
+            array.chunk_bytes(if has_halo { tile } else { tile.grouping(*grouping) })
+        })
     }
 }
 

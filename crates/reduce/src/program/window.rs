@@ -49,7 +49,16 @@ impl Window {
 
     /// The window around the element `at`, on an axis of `len`.
     pub fn around(self, at: u64, len: u64) -> Range<u64> {
-        at.saturating_sub(self.before)..len.min(at + self.after + 1)
+        self.widen(&(at..at + 1), &(0..len))
+    }
+
+    /// The windows around all of `indices`, as far as they lie within `bounds`. No indices have none.
+    pub fn widen(self, indices: &Range<u64>, bounds: &Range<u64>) -> Range<u64> {
+        if indices.is_empty() {
+            return indices.clone();
+        }
+        let start = indices.start.saturating_sub(self.before).max(bounds.start);
+        start..indices.end.saturating_add(self.after).min(bounds.end)
     }
 }
 

@@ -11,8 +11,9 @@ use rand::{Rng, RngExt};
 use serde_json::{Value, json};
 
 use crate::scenario::{
-    precision::{self, NumpyType},
+    precision::{self, NumpyType, reduce},
     random::pick,
+    windows::Rolling,
 };
 
 /// A computation on the hours of one variable, from the start of 2019.
@@ -31,6 +32,8 @@ pub enum Formula {
     Taken(Vec<usize>, Box<Self>),
     /// `ffill` along time.
     Filled(Box<Self>),
+    /// A reduction of the window around each time step of the operand.
+    Rolled(Rolling, Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
     /// A climatology of the operand. It has a row for each group.
@@ -103,6 +106,7 @@ impl Formula {
             | Self::OverSpace(_, operand)
             | Self::Taken(_, operand)
             | Self::Filled(operand)
+            | Self::Rolled(_, operand)
             | Self::Grouped(_, operand)
             | Self::Anomaly(_, operand) => operand.operands(),
         }
@@ -167,6 +171,20 @@ impl Formula {
         match pick(rng, [None, Some("sum"), Some("median"), Some("quantile")]) {
             Some(name) => Self::OverTime(name, None, taken.into()),
             None => taken,
+        }
+    }
+
+    /// Rolling windows of hours or of days, reduced by periods or as they are.
+    pub fn draw_with_windows(rng: &mut impl Rng, hours: u64) -> Self {
+        let steps = pick(rng, [Steps::Hourly, Steps::Hourly, Steps::By(Period::Day)]);
+        let depth = pick(rng, [1, 1, 2]);
+        let operand = Self::with_steps(rng, hours, steps, depth);
+        let rolled = Self::Rolled(Rolling::draw(rng), operand.into());
+        match pick(rng, [None, Some("max"), Some("sum"), Some("median")]) {
+            Some(name) => {
+                Self::OverTime(name, Some(pick(rng, [Period::Day, Period::Month])), rolled.into())
+            }
+            None => rolled,
         }
     }
 
@@ -265,6 +283,10 @@ impl Formula {
             Self::Filled(operand) => {
                 json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
             }
+            Self::Rolled(rolling, operand) => {
+                let input = add(operand);
+                rolling.operator(operators, input)
+            }
             Self::Binary(name, first, second) => {
                 let expr = json!([{"input": 0}, {"input": 1}, {"call": [name, [0, 1]]}]);
                 json!({"op": "map", "inputs": [add(first), add(second)], "expr": expr})
@@ -280,6 +302,7 @@ impl Formula {
             Self::Steps(_, operand) | Self::Taken(_, operand) => operand.numpy_type(),
             Self::OverTime(name, _, operand)
             | Self::OverSpace(name, operand)
+            | Self::Rolled(Rolling { name, .. }, operand)
             | Self::Grouped(Climatology { name, .. }, operand) => {
                 operand.numpy_type().reduced(name)
             }
@@ -363,6 +386,10 @@ impl Formula {
                 }
                 Values { hours, rows }
             }
+            Self::Rolled(rolling, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values { hours, rows: rolling.evaluate(&rows) }
+            }
             Self::Binary(name, first, second) => {
                 let types = [first.numpy_type(), second.numpy_type()];
                 let (Values { hours, mut rows }, second) =
@@ -386,20 +413,4 @@ fn period_start(by: Option<Period>, hour: u64) -> u64 {
         Some(Period::Month) => months[months.partition_point(|start| *start <= hour) - 1],
         _ => 0,
     }
-}
-
-fn reduce(name: &str, values: impl Iterator<Item = f64>) -> f64 {
-    let mut values: Vec<_> = values.filter(|value| !value.is_nan()).collect();
-    let level = match name {
-        "sum" => return values.iter().sum(),
-        _ if values.is_empty() => return f64::NAN,
-        "min" => 0.0,
-        "median" => 0.5,
-        "quantile" => 0.75,
-        _ => 1.0,
-    };
-    let place = (values.len() - 1) as f64 * level;
-    let [low, high] = [place.floor(), place.ceil()]
-        .map(|rank| *values.select_nth_unstable_by(rank as usize, f64::total_cmp).1);
-    low + (high - low) * place.fract()
 }

@@ -8,6 +8,7 @@ mod precision;
 pub(crate) mod random;
 mod shared_archive;
 mod tuning;
+mod windows;
 pub(crate) mod workload;
 
 use std::time::Duration;
@@ -269,6 +270,14 @@ impl Scenario {
         Self::draw_with_requests(seed, |workload, rng| {
             workload.draw_formulas(rng);
             workload.formulas = vec![formula::Formula::draw_with_gaps(rng, workload.hours)];
+        })
+    }
+
+    /// Like [`Self::draw_with_formulas`], but in each request a cell is made of its neighbours.
+    pub fn draw_with_windows(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            workload.formulas = vec![formula::Formula::draw_with_windows(rng, workload.hours)];
         })
     }
 

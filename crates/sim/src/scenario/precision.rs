@@ -1,4 +1,4 @@
-//! The precision in which the steps of a [`Formula`](super::formula::Formula) are computed.
+//! The arithmetic of the steps of a [`Formula`](super::formula::Formula), and its precision.
 
 /// NumPy's type of a value. Two values meet in the greater of their types.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,4 +37,21 @@ pub(super) fn apply(name: &str, [a, b]: [f64; 2], types: [NumpyType; 2]) -> f64 
         _ => f64::from(a > b),
     };
     if is_single { single(result) } else { result }
+}
+
+/// The reduction `name` of the `values` that are not NaN. A quantile is the upper quartile.
+pub(super) fn reduce(name: &str, values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.filter(|value| !value.is_nan()).collect();
+    let level = match name {
+        "sum" => return values.iter().sum(),
+        _ if values.is_empty() => return f64::NAN,
+        "min" => 0.0,
+        "median" => 0.5,
+        "quantile" => 0.75,
+        _ => 1.0,
+    };
+    let place = (values.len() - 1) as f64 * level;
+    let [low, high] = [place.floor(), place.ceil()]
+        .map(|rank| *values.select_nth_unstable_by(rank as usize, f64::total_cmp).1);
+    low + (high - low) * place.fract()
 }

@@ -55,6 +55,17 @@ fn random_selections_with_gaps_keep_every_promise() {
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
 
+#[test]
+fn random_windows_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
+        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
+    ];
+    let sweep = sweep(0..120, Scenario::draw_with_windows, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
 /// The oracle knows the result of the input before the change and after it, and of no mixture.
 #[test]
 fn a_chunk_that_changes_between_two_stages_fails_the_job() {
@@ -97,6 +108,8 @@ fn an_intermediate_output_never_mixes_two_versions_of_a_chunk() {
 
 #[test]
 fn seeds_that_once_broke_a_promise_keep_it() {
+    // The last sub-shuffle read the shortest files, and needed more memory than the estimate said.
+    assert_eq!(run(&Scenario::draw_with_windows(257)).violation, None);
     for seed in [1_600_649, 1_600_668, 1_600_672] {
         assert_eq!(run(&Scenario::draw_with_formulas(seed)).violation, None, "seed {seed}");
     }
@@ -120,10 +133,12 @@ fn plans_with_different_answers_never_share_a_hash() {
     };
 
     let mut by_hash = BTreeMap::<_, Vec<_>>::new();
-    let drawn = (1..=3).cycle().take(3000).chain([0; 500]).map(|depth| match depth {
-        0 => Formula::draw_grouped(rng, HOURS),
-        _ => Formula::draw(rng, HOURS, depth),
-    });
+    let drawn =
+        (1..=3).cycle().take(3000).chain([0; 500]).chain([4; 300]).map(|depth| match depth {
+            4 => Formula::draw_with_windows(rng, HOURS),
+            0 => Formula::draw_grouped(rng, HOURS),
+            _ => Formula::draw(rng, HOURS, depth),
+        });
     // Each of these selections has several spellings, and neighbours that differ by one step.
     let sliced =
         (0..4).flat_map(|first| (0..4).map(move |second| (first, second))).map(|(a, b)| {

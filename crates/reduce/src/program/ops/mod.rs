@@ -38,7 +38,7 @@ pub enum TileOp {
     Series {
         /// One array of gathered elements.
         inputs: Vec<usize>,
-        /// The axis, along which the tile is whole.
+        /// The axis, along which the tile has the function's [reach](SeriesFunction::reach) as its halo.
         axis: usize,
         /// What to compute.
         function: SeriesFunction,
@@ -74,6 +74,7 @@ impl TileOp {
 ///
 /// - An array's chunk has its layers one after the other. Each is in C order, in the `chunk_shape`
 ///   of the array's grouping. The tile's cells lie at its origin, and the rest is padding.
+/// - Only the gathered elements include the tile's halo. They have the tile's own `chunk_shape`.
 /// - Write every byte of `out`, and the array's fill value in the padding.
 /// - The result must be a function of the inputs alone, to the bit. Write NaN as the fill value.
 pub(super) trait Operation: Debug + Send + Sync + RefUnwindSafe {

@@ -7,7 +7,7 @@ use std::{cmp::Ordering, collections::VecDeque, fmt};
 use gridshift_grid::keyword_enum;
 use serde::{Deserialize, Serialize};
 
-use crate::{aggregate::Superaccumulators, values::decode::ValueRange};
+use crate::{Window, aggregate::Superaccumulators, values::decode::ValueRange};
 
 keyword_enum! {
     /// What is computed from the valid values in a window.
@@ -36,6 +36,13 @@ pub struct Rolling {
 }
 
 impl Rolling {
+    /// The neighbours in an element's window.
+    pub(super) fn reach(self) -> Window {
+        let others = self.window.saturating_sub(1);
+        let after = if self.center { others / 2 } else { 0 };
+        Window { before: others - after, after }
+    }
+
     /// The most that [`apply`](Self::apply) allocates for a series of `len` values: a copy of it,
     /// and either the candidates for an extreme or one exact sum.
     pub(super) fn work_bytes(self, len: u64) -> u64 {
@@ -59,12 +66,11 @@ impl Rolling {
 
     fn slide(self, series: &mut [f64], mut state: impl WindowState) {
         let values = series.to_vec();
-        let after = if self.center { self.window.saturating_sub(1) / 2 } else { 0 };
+        let (reach, len) = (self.reach(), values.len() as u64);
         let (mut held, mut valid) = (0..0, 0);
         for (index, result) in (0_u64..).zip(series) {
-            let uncut_end = index + 1 + after;
-            let start = uncut_end.saturating_sub(self.window) as usize;
-            let end = uncut_end.min(values.len() as u64) as usize;
+            let around = reach.around(index, len);
+            let (start, end) = (around.start as usize, around.end as usize);
             let is_valid = |value: &&f64| !value.is_nan();
             for &value in values[held.start..start.min(held.end)].iter().filter(is_valid) {
                 state.leave(value);

@@ -1,4 +1,4 @@
-//! Functions of a whole series: all the values of one cell along one axis, in order.
+//! Functions of a series: the values of one cell along one axis, in order.
 //!
 //! To add one, give [`SeriesFunction`] a variant. `docs/extending.md` lists the other steps.
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Operation, TileArray, bootstrap::Bootstrap, rolling::Rolling};
 use crate::{
-    Cancellation, Error, OutputArray,
+    Cancellation, Error, OutputArray, Window,
     output::fill,
     values::decode::{ValueDecoder, ValueRange},
 };
@@ -61,6 +61,14 @@ impl SeriesFunction {
                     .into(),
             )),
             _ => Ok(()),
+        }
+    }
+
+    /// The neighbours that the result at an element depends on. `None` if it needs the whole series.
+    pub fn reach(self) -> Option<Window> {
+        match self {
+            Self::Ffill | Self::Bfill | Self::Cumsum | Self::Bootstrap(_) => None,
+            Self::Rolling(rolling) => Some(rolling.reach()),
         }
     }
 
@@ -131,7 +139,7 @@ fn check_exact(integers: &[f64]) -> Result<(), Error> {
     if may_be_rounded { Err(Error::IntegerRange) } else { Ok(()) }
 }
 
-/// A [`SeriesFunction`] of each series in a tile, which is whole along their axis.
+/// A [`SeriesFunction`] of each series in a tile's footprint. The results in its halo are dropped.
 #[derive(Debug)]
 pub(super) struct Series {
     function: SeriesFunction,
@@ -146,13 +154,16 @@ impl Series {
         Self { function, axis, input, encoding: earlier[input].0.encoding() }
     }
 
-    /// Where each series of `tile` starts in its chunk. None lies in the padding.
-    fn starts(&self, tile: &Tile) -> impl Iterator<Item = usize> {
-        let mut lengths: Vec<_> = tile.region.0.iter().map(length).collect();
+    /// Where each series of `tile` starts among its gathered elements, and in its result chunk. None
+    /// lies in the padding.
+    fn starts(&self, tile: &Tile) -> impl Iterator<Item = [usize; 2]> {
+        let mut lengths = tile.region.shape();
         lengths[self.axis] = 1;
         (0..lengths.iter().product()).map(move |number| {
             let position = unravel(number, lengths.iter().copied());
-            ravel(position.into_iter().zip(tile.chunk_shape.iter().copied())) as usize
+            [tile, tile.grouping(0)].map(|Tile { chunk_shape, .. }| {
+                ravel(position.iter().copied().zip(chunk_shape.iter().copied())) as usize
+            })
         })
     }
 }
@@ -180,11 +191,15 @@ impl Operation for Series {
             (ValueDecoder::new(&self.encoding, false), self.function.output(&self.encoding));
         let mut values = vec![0.0; tile.chunk_shape.iter().product::<u64>() as usize];
         decoder.values(earlier[self.input], &mut values);
-        let step = tile.chunk_shape[self.axis + 1..].iter().product::<u64>() as usize;
-        let mut series = vec![0.0; length(&tile.region.0[self.axis]) as usize];
+        let [step, result_step] = [tile, tile.grouping(0)].map(|Tile { chunk_shape, .. }| {
+            chunk_shape[self.axis + 1..].iter().product::<u64>() as usize
+        });
+        let (footprint, core) = (&tile.region.0[self.axis], &tile.grouping(0).region.0[self.axis]);
+        let core = (core.start - footprint.start) as usize..(core.end - footprint.start) as usize;
+        let mut series = vec![0.0; length(footprint) as usize];
         fill(out[0], result.dtype.bytes(), result.fill);
         let elements: &mut [[u8; 8]] = out[0].as_chunks_mut().0;
-        for start in self.starts(tile) {
+        for [start, result_start] in self.starts(tile) {
             for (value, decoded) in series.iter_mut().zip(values[start..].iter().step_by(step)) {
                 *value = *decoded;
             }
@@ -196,7 +211,8 @@ impl Operation for Series {
             if !result.dtype.is_float() {
                 check_exact(&series)?;
             }
-            for (element, &value) in elements[start..].iter_mut().step_by(step).zip(&series) {
+            let results = elements[result_start..].iter_mut().step_by(result_step);
+            for (element, &value) in results.zip(&series[core.clone()]) {
                 *element = match result.dtype {
                     _ if value.is_nan() => result.fill.to_ne_bytes(),
                     Dtype::F64 => value.to_ne_bytes(),
