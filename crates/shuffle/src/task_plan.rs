@@ -74,7 +74,10 @@ impl TaskPlan {
         let source = self.arrays[0][0].as_ref().expect("the first stage reads only the source");
         let (dest, claim) = claimed.unzip();
         let dest = dest.unwrap_or(source.location());
-        let array = IntermediateArray::new(&self.physical, (stage, output), writers, dest, claim);
+        let pipeline = &self.physical.stage_of(sub_shuffle).pipeline;
+        let read = input.stored_region(&pipeline.source_region(&sub_shuffle.input_region()));
+        let array =
+            IntermediateArray::new(&self.physical, (stage, output), (&read, writers), dest, claim);
         SourceArray::Intermediate(Box::new(array))
     }
 }

@@ -61,28 +61,31 @@ struct StoredAxis {
     /// The cells of each tile.
     tiles: AxisChunks,
     tiles_per_file: u64,
+    /// The length of the longest tile in the files that may be read.
+    longest_read: u64,
 }
 
 impl IntermediateArray {
     /// The `output` of the plan's `stage`, as far as `writers` commit it to `dest` under `claim`.
+    /// Only the files that hold any of the cells in `read` may be read.
     pub fn new(
         plan: &PhysicalPlan,
         (stage, output): (usize, usize),
-        writers: Range<u64>,
+        (read, writers): (&Region, Range<u64>),
         dest: &Location,
         claim: Option<Claim>,
     ) -> Self {
         let written = &plan.stages()[stage];
         let (stored, (array, _)) = (&written.outputs[output], written.pipeline.outputs()[output]);
-        let axis = |(at, tiles_per_file): (usize, u64)| StoredAxis {
-            place: stored
-                .axes
-                .iter()
-                .position(|axis| *axis == at)
-                .map(|place| place + stored.layer_axes.len()),
-            origin: stored.origin[at],
-            tiles: stored.tiles[at].clone(),
-            tiles_per_file,
+        let axis = |(at, tiles_per_file): (usize, u64)| {
+            let place = stored.axes.iter().position(|axis| *axis == at);
+            let place = place.map(|place| place + stored.layer_axes.len());
+            let (origin, tiles) = (stored.origin[at], stored.tiles[at].clone());
+            let cells = place.map_or(0..1, |place| read.0[place].clone());
+            // The tiles of one file have chunks of one shape.
+            let tiles_read = tiles.chunks_in(cells.start - origin..cells.end - origin);
+            let longest_read = tiles.window(&tiles_read).longest();
+            StoredAxis { place, origin, tiles, tiles_per_file, longest_read }
         };
         Self {
             dest: dest.clone(),
@@ -113,10 +116,7 @@ impl IntermediateArray {
 
     fn max_chunk_bytes(&self) -> u64 {
         product(
-            self.axes
-                .iter()
-                .map(|axis| axis.tiles.longest())
-                .chain([self.layers, self.element_bytes]),
+            self.axes.iter().map(|axis| axis.longest_read).chain([self.layers, self.element_bytes]),
         )
     }
 
