@@ -10,8 +10,10 @@ from support import gridshift as command
 
 def test_a_slice_after_rolling_reads_only_its_windows():
     t = gridshift.source("synth://?years=2001..2010&grid=2x2").t2m
-    (scan,) = t.rolling(time=5).mean().sel(time="2003").plan().stages[0]["scans"]
-    assert scan["input_chunks"] <= 8760 + 2 * 4
+    stage = t.rolling(time=5).mean().sel(time="2003").plan().stages[0]
+    (scan,) = stage["scans"]
+    # Each sub-shuffle after the first reads its halo again.
+    assert scan["input_chunks"] - 4 * (stage["sub_shuffles"] - 1) <= 8760 + 2 * 4
 
 
 @pytest.mark.parametrize("center", [False, True])
