@@ -12,6 +12,10 @@ from xclim.indicators.atmos import growing_degree_days
 import gridshift
 
 
+def versioned(func, module):
+    return func if module is xr else gridshift.function(func, version="1")
+
+
 def extreme_values(ds, module):
     def fit(maxima):
         return np.array(stats.genextreme.fit(maxima.astype("f8")))
@@ -42,13 +46,20 @@ def running_peak(series, out):
 
 def jit(ds, module):
     return module.apply_ufunc(
-        longest_spell, ds.tas, 285.0, input_core_dims=[["time"], []], vectorize=True
+        versioned(longest_spell, module),
+        ds.tas,
+        285.0,
+        input_core_dims=[["time"], []],
+        vectorize=True,
     )
 
 
 def gufunc(ds, module):
     return module.apply_ufunc(
-        running_peak, ds.tas, input_core_dims=[["time"]], output_core_dims=[["time"]]
+        versioned(running_peak, module),
+        ds.tas,
+        input_core_dims=[["time"]],
+        output_core_dims=[["time"]],
     )
 
 
@@ -60,7 +71,7 @@ def indices(ds, module):
     if module is xr:
         return compute(ds.tas)
     template = compute(xr.open_zarr(sys.argv[2], chunks=None).tas * 0 + 280)
-    return ds.tas.chunk(lat=3, lon=4).map_blocks(compute, template=template)
+    return ds.tas.chunk(lat=3, lon=4).map_blocks(versioned(compute, module), template=template)
 
 
 case, source, dest, cluster = sys.argv[1:]
