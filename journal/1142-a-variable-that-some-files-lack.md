@@ -11,11 +11,11 @@ on either side, where xarray has NaN. In GRIB the same happened when the edition
 
 A variable is refused, when a request needs it, if another variable has a step that it lacks, and either
 
-1. that step's file lacks it, and some file has both variables; or
-2. the step lies in a gap of this variable, and elsewhere the two have the same frequency. This covers a lost file among files of one variable each, and a lost message.
+1. that step's file lacks it, and some file has both variables, or that file has dates and no variable along them; or
+2. the step lies in a gap of this variable, at least its shortest interval from both ends. This covers a lost or renamed file among files of one variable each, and a lost message.
 
 Both formats use `files/missing_steps.rs`. In GRIB it is applied to times and members. To forecast steps only rule 2 is, since a forecast's first file has no accumulations.
-Rule 2 first took any skipped step for a gap. That would refuse 6-hourly extremes beside steps that are 3-hourly at first and 6-hourly later, so a gap must be longer than a shared step.
+Rule 2 first asked that both variables have the same frequency elsewhere. That passed a year in which the only variable had another name.
 References needed nothing: there the lost year is an absent chunk.
 
 **Editions.** ECMWF's local numbers in edition 2 for `tp` and ten other parameters are now in the table, and member 0 of edition 1 joins no member in edition 2.

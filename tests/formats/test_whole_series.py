@@ -74,6 +74,22 @@ def test_variables_may_have_files_of_their_own(tmp_path, cluster, suffix, files)
         assert variable.compute(cluster=cluster.location).sizes["time"] == 6
 
 
+@pytest.mark.parametrize("suffix", ["nc", "grib"])
+def test_a_period_that_has_another_variable_in_its_place_is_refused(tmp_path, cluster, suffix):
+    write_months(tmp_path / "in", suffix, [("t", 1), ("u", 2), ("t", 3)])
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--var=t", status=2)["error"]
+    assert "t is missing at 2020-02-01" in error
+
+
+@pytest.mark.parametrize("lacking", [2000, 2001, 2002])
+def test_a_file_that_has_only_the_dates_is_refused(tmp_path, cluster, lacking):
+    for year in (2000, 2001, 2002):
+        data = weather(4, start=f"{year}-01-01")
+        write_file(data.drop_vars(["t2m"] * (year == lacking)), tmp_path / f"in/{year}.nc")
+    error = cluster.run(tmp_path / "in", tmp_path / "out", status=2)["error"]
+    assert all(words in error for words in (f"t2m is missing at {lacking}-01-01", f"{lacking}.nc"))
+
+
 def test_variables_in_files_of_their_own_may_have_other_frequencies(tmp_path, cluster):
     daily = weather(70)
     for name, data in {"daily": daily, "monthly": daily.resample(time="MS").mean()}.items():

@@ -34,34 +34,34 @@ impl Steps {
         self.steps.len()
     }
 
-    /// A step of `other` that this variable lacks, by either of the two rules below.
+    /// A step of `other` that this variable should have too: one in a file without this variable, if
+    /// some file has both, or one in a gap.
     pub fn missing(&self, other: &Self) -> Option<Step> {
-        self.missing_from_a_file(other).or_else(|| self.missing_in_a_gap(other))
-    }
-
-    /// A step in a file that has only `other`, if some file has both variables.
-    fn missing_from_a_file(&self, other: &Self) -> Option<Step> {
-        if self.files.is_disjoint(&other.files) {
+        if self.steps == other.steps {
             return None;
         }
-        let mut elsewhere = other.steps.iter().filter(|step| !self.files.contains(&step.file));
-        elsewhere.find(|step| self.position(step).is_none()).copied()
+        let share_a_file = !self.files.is_disjoint(&other.files);
+        let in_other_file = share_a_file.then(|| self.missing_in_other_files(other)).flatten();
+        in_other_file.or_else(|| self.missing_in_a_gap(other))
     }
 
-    /// A step of `other` in a gap of this variable, if the two have the same frequency elsewhere.
+    /// A step of `other` that this variable lacks, in a file without this variable.
+    pub fn missing_in_other_files(&self, other: &Self) -> Option<Step> {
+        let is_absent = |step: &&Step| {
+            !self.files.contains(&step.file)
+                && self.steps.binary_search_by_key(&step.label, |own| own.label).is_err()
+        };
+        other.steps.iter().find(is_absent).copied()
+    }
+
+    /// A step of `other` in a gap of this variable: between two of its steps, and at least its
+    /// shortest interval from both.
     pub fn missing_in_a_gap(&self, other: &Self) -> Option<Step> {
-        // For each two successive steps that `other` has too: their distance, and its steps between.
-        let intervals = self.steps.windows(2).filter_map(|pair| {
-            let (first, last) = (other.position(&pair[0])?, other.position(&pair[1])?);
-            Some((pair[1].label - pair[0].label, &other.steps[first + 1..last]))
-        });
-        let shared = intervals.clone().filter(|(_, between)| between.is_empty());
-        let shortest = shared.map(|(distance, _)| distance).min()?;
-        let mut longer = intervals.filter(|(distance, _)| *distance > shortest);
-        longer.find_map(|(_, between)| between.first().copied())
-    }
-
-    fn position(&self, step: &Step) -> Option<usize> {
-        self.steps.binary_search_by_key(&step.label, |own| own.label).ok()
+        let intervals = self.steps.windows(2).map(|pair| (pair[0].label, pair[1].label));
+        let shortest = intervals.clone().map(|(start, end)| end - start).min()?;
+        intervals.filter(|(start, end)| end - start >= 2 * shortest).find_map(|(start, end)| {
+            let first = other.steps.partition_point(|step| step.label < start + shortest);
+            other.steps.get(first).filter(|step| step.label <= end - shortest).copied()
+        })
     }
 }

@@ -64,8 +64,12 @@ impl NetCdfCatalog {
         for file in &files {
             file.variables.keys().for_each(|name| holders.entry(name).or_default().push(file));
         }
-        let is_needed =
-            |name: &str| query.includes(name) && unsuitable(name, &holders[name], &files).is_none();
+        // The loop below has more exact words for a variable that is left out, or lies in a group.
+        let is_needed = |name: &str| {
+            query.includes(name)
+                && unsuitable(name, &holders[name], &files).is_none()
+                && lost_in_group(name, &holders[name], &files).is_none()
+        };
         series::check_are_whole(&files, is_needed)?;
         for (name, holders) in &holders {
             let outcome = match unsuitable(name, holders, &files) {

@@ -1,10 +1,13 @@
 //! Refusing a variable that some of the files lack (journal 1142).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use gridshift_grid::Times;
 
-use super::file::NetCdfFile;
+use super::file::{FileCoordinate, NetCdfFile, Unreadable};
 use crate::{
     Result, SourceError,
     files::{Step, Steps},
@@ -19,7 +22,12 @@ struct Series<'a> {
     digests: BTreeSet<u128>,
 }
 
-impl Series<'_> {
+impl<'a> Series<'a> {
+    fn add(&mut self, file: usize, (coordinate, times): (&FileCoordinate, &'a Times)) {
+        self.dates.push((file, times));
+        self.digests.insert(coordinate.digest);
+    }
+
     fn steps(&self) -> Steps {
         let steps = self.dates.iter().flat_map(|&(file, times)| {
             (0..times.count()).map(move |index| Step { label: times.nanos_since_1970(index), file })
@@ -33,32 +41,42 @@ pub(super) fn check_are_whole(
     files: &[NetCdfFile],
     is_needed: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    let mut all = BTreeMap::<(&str, &str), Series>::new();
+    // By dimension and variable. `None` stands for the dates that no variable of their file has.
+    let mut all = BTreeMap::<(&str, Option<&str>), Series>::new();
     for (number, file) in files.iter().enumerate() {
-        for (name, variable) in &file.variables {
-            for dim in variable.iter().flat_map(|variable| &variable.dims) {
-                if let Some((coordinate, times)) = file.dates_along(dim) {
-                    let series = all.entry((dim, name)).or_default();
-                    series.dates.push((number, times));
-                    series.digests.insert(coordinate.digest);
+        let is_unread = |variable| matches!(variable, &Err(Unreadable::Unsupported(_)));
+        for dim in file.coordinates.keys() {
+            let Some(dates) = file.dates_along(dim) else { continue };
+            let mut is_unused = !file.variables.values().any(is_unread);
+            for (name, variable) in &file.variables {
+                if variable.as_ref().is_ok_and(|variable| variable.dims.contains(dim)) {
+                    all.entry((dim, Some(name))).or_default().add(number, dates);
+                    is_unused = false;
                 }
+            }
+            if is_unused {
+                all.entry((dim, None)).or_default().add(number, dates);
             }
         }
     }
-    for (&(dim, name), own) in all.iter().filter(|((_, name), _)| is_needed(name)) {
-        let own_steps = std::cell::LazyCell::new(|| own.steps());
+    for (&(dim, name), own) in &all {
+        let Some(name) = name.filter(|name| is_needed(name)) else { continue };
+        let own_steps = LazyCell::new(|| own.steps());
         for (&(other_dim, other_name), other) in &all {
-            if other_dim == dim
-                && !other.digests.is_subset(&own.digests)
-                && let Some(Step { label, file }) = own_steps.missing(&other.steps())
-            {
-                let (_, times) = files[file].dates_along(dim).expect("the step is of this file");
-                let index = (0..times.count()).find(|&at| times.nanos_since_1970(at) == label);
-                let (date, address) = (times.label(index.unwrap_or(0)), &files[file].address);
-                let problem =
-                    format!("{name} is missing at {date}, where {address} has {other_name}");
-                return Err(SourceError::file_set(address, problem));
+            if other_dim != dim || other.digests.is_subset(&own.digests) {
+                continue;
             }
+            let missing = match other_name {
+                Some(_) => own_steps.missing(&other.steps()),
+                None => own_steps.missing_in_other_files(&other.steps()),
+            };
+            let Some(Step { label, file }) = missing else { continue };
+            let (_, times) = files[file].dates_along(dim).expect("the step is of this file");
+            let index = (0..times.count()).find(|&at| times.nanos_since_1970(at) == label);
+            let (date, address) = (times.label(index.unwrap_or(0)), &files[file].address);
+            let held = other_name.unwrap_or("only the date");
+            let problem = format!("{name} is missing at {date}, where {address} has {held}");
+            return Err(SourceError::file_set(address, problem));
         }
     }
     Ok(())
