@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import time
@@ -38,6 +39,25 @@ def archive(tmp_path_factory) -> Path:
 def network():
     with Network() as network:
         yield network
+
+
+def test_the_reads_of_an_attempt_still_count_after_all_its_nodes_are_lost(
+    archive, new_cluster, tmp_path
+):
+    cluster = new_cluster(2, *SMALL)
+    with Held(chunk_path(archive, 8700)) as held:
+        job = cluster.submit(archive, tmp_path / "out", *JOBS["rechunk"], "--sel=time=2019")
+        held.wait_for_reader()
+        record = cluster.location / "jobs" / job
+
+        def saved_reads() -> int:
+            return sum(map(int, re.findall(r'"input_chunks":(\d+)', record.read_text())))
+
+        wait_until(lambda: saved_reads() > 4000, "half a year's reads to be saved")
+        cluster.kill()
+        saved = saved_reads()
+    cluster.add(2, *SMALL)
+    assert cluster.wait(job)["input_chunks"] == 8760 + saved
 
 
 class Trial:

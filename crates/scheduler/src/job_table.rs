@@ -108,7 +108,7 @@ impl JobTable {
         job.end(reason);
         let mut to_stop = Vec::new();
         for running in attempts.of_job(id) {
-            job.requeue(running.index(), running.progress.costs);
+            job.requeue(running.index());
             // Other jobs may be waiting for its statistics, and it no longer touches DEST.
             let goes_on = running.is_precomputing() && running.progress.done > 0.0;
             to_stop.extend((!goes_on).then_some(running.attempt.id));

@@ -60,6 +60,7 @@ pub use job::{
     plan::{JobPlan, PLAN_FORMAT, StoredPlan},
     record::JobRecord,
     retry_budget::{COORDINATORS_LOST, RetryBudget},
+    spending::Spending,
     subscribers::Subscribers,
 };
 pub use job_table::JobTable;

@@ -14,7 +14,7 @@ use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind, message};
 use gridshift_runtime::AttemptId;
 use gridshift_shuffle::Task;
-use gridshift_storage::{CacheKey, Costs};
+use gridshift_storage::CacheKey;
 use tokio::time::Instant;
 
 use crate::{
@@ -118,13 +118,12 @@ pub(crate) fn fail_fill_if_hopeless(state: &mut ClusterState, id: JobId, index: 
     state.jobs.end(id, reason, &mut state.attempts);
 }
 
-/// Requeues the sub-shuffle of the attempt `id`, which has spent `costs` on statistics that take
+/// Requeues the sub-shuffle of the attempt `id`, whose statistics take
 /// `kept_bytes` in the cache.
 pub(crate) fn finish(
     state: &mut ClusterState,
     now: Instant,
     id: AttemptId,
-    costs: Costs,
     kept_bytes: Option<u64>,
 ) {
     let ClusterState { attempts, jobs, cache, .. } = state;
@@ -140,7 +139,7 @@ pub(crate) fn finish(
         cache.on_write_failed(now, key);
     }
     let Some(job) = jobs.active_mut(running.job()) else { return };
-    job.requeue(running.index(), Costs { bytes_written: 0, ..costs });
+    job.requeue(running.index());
     match kept_bytes {
         Some(_) => job.on_precomputed(running.index(), key.declaration().is_some()),
         None => job.stop_precomputing(&Failure::new(FailureKind::StoreFailed, UNWRITABLE)),

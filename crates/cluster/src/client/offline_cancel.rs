@@ -76,7 +76,7 @@ async fn cancel(
     let status = match stored.ok().and_then(|stored| restore(stored, host.stores())) {
         Some(mut job) => {
             let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
-            job.add_manifests(&fence.manifests, |manifest| manifest.costs);
+            job.add_manifests(&fence.manifests);
             job.final_status(Instant::now(), &reason, false)
         }
         None => fence.status_without_plan(reason, blank),

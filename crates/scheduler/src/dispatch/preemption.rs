@@ -265,7 +265,7 @@ impl Preemption {
             let (victim, sub_shuffle) = (job.id(), running.index());
             Event::AttemptPreempted { job: victim.to_string(), sub_shuffle, by: id.to_string() }
                 .emit();
-            job.requeue(sub_shuffle, running.progress.costs);
+            job.requeue(sub_shuffle);
             let space_use = self.jobs.entry(victim).or_default();
             let held = std::mem::take(&mut space_use.held_lately);
             let Some(avoided_wait) = victims.avoided_wait else {

@@ -13,6 +13,7 @@ pub(crate) mod record;
 mod report;
 pub(crate) mod retry_budget;
 pub(crate) mod silence;
+pub(crate) mod spending;
 pub(crate) mod subscribers;
 mod tally;
 
@@ -45,6 +46,12 @@ pub use self::{
 };
 use crate::{Declarations, JobId, JobPlan, JobRecord, Place, RetryBudget, Subscribers};
 
+/// A job's record is saved when the job has read this share of its input again, so a crash of the
+/// coordinator leaves at most that much out of `bytes_read`.
+const UNSAVED_READ_SHARE: f64 = 0.02;
+/// Reads alone cause at most one save in this time, which is as often as GCS lets an object change.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Why a job's next sub-shuffle cannot start, like the reason of a pending job in Slurm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PendingReason {
@@ -68,6 +75,8 @@ pub struct Job {
     /// Set if the job fitted no other node, until one turns up.
     may_use_coordinator: bool,
     save_lock: Arc<tokio::sync::Mutex<()>>,
+    /// When the job's reads last caused a save, and the bytes that it has read since.
+    unsaved_reads: (Instant, u64),
     plan: Arc<JobPlan>,
     estimate: JobEstimate,
     /// How many sub-shuffles the job's own gangs have computed under this coordinator.
@@ -109,6 +118,7 @@ impl Job {
             isolated_from: None,
             may_use_coordinator: false,
             save_lock: Arc::default(),
+            unsaved_reads: (now, 0),
             record,
             estimate: JobEstimate::of(&plan),
             computed: 0,
@@ -258,10 +268,26 @@ impl Job {
         self.backlog.retain_awaited(is_computed);
     }
 
-    /// An attempt at sub-shuffle `index` has ended without a manifest, after spending `costs`.
-    pub(crate) fn requeue(&mut self, index: u64, costs: Costs) {
+    /// An attempt at sub-shuffle `index` has ended without a manifest.
+    pub(crate) fn requeue(&mut self, index: u64) {
         self.backlog.requeue(index);
-        self.record.other_costs += costs;
+        self.record.spending.on_attempt_ended(index);
+    }
+
+    /// Takes in what the `members` of an attempt at sub-shuffle `index` have spent so far. Returns
+    /// whether the record should be saved for that.
+    pub(crate) fn on_member_costs(
+        &mut self,
+        now: Instant,
+        index: u64,
+        members: impl Iterator<Item = (u64, Costs)>,
+    ) -> bool {
+        let (saved_at, bytes) = self.unsaved_reads;
+        let bytes = bytes.saturating_add(self.record.spending.on_report(index, members));
+        let is_due = now >= saved_at + MIN_SAVE_INTERVAL
+            && bytes as f64 > UNSAVED_READ_SHARE * self.plan.physical.bytes_read() as f64;
+        self.unsaved_reads = if is_due { (now, 0) } else { (saved_at, bytes) };
+        is_due
     }
 
     /// Sub-shuffle `index` has a manifest. It cost this job `costs`, or `None` if it was reused.
@@ -272,7 +298,9 @@ impl Job {
         valid: &[u64],
         costs: Option<Costs>,
     ) {
-        Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
+        let tally = Arc::make_mut(&mut self.tally);
+        let is_new = tally.add(&self.plan.physical, index, counts, valid, costs);
+        self.record.spending.on_commit(index, costs.filter(|_| is_new).unwrap_or_default());
         self.leader_failures.remove(&index);
         self.backlog.on_committed(index);
         self.precomputing.on_committed(index);
@@ -426,16 +454,12 @@ impl Job {
         manifests.iter().all(|manifest| self.tally.contains(manifest.sub_shuffle))
     }
 
-    /// Counts all `manifests` of DEST as committed, and no others that were only listed. `costs`
-    /// gives what is added for one that this job wrote. Each new one takes a look into the plan.
-    pub fn add_manifests(
-        &mut self,
-        manifests: &[ManifestSummary],
-        costs: impl Fn(&ManifestSummary) -> Costs,
-    ) {
+    /// Counts all `manifests` of DEST as committed, and no others that were only listed. Each new
+    /// one takes a look into the plan.
+    pub fn add_manifests(&mut self, manifests: &[ManifestSummary]) {
         self.backlog.set_listed(BTreeSet::new());
         for manifest in manifests {
-            let costs = (manifest.job == self.id().0).then(|| costs(manifest));
+            let costs = (manifest.job == self.id().0).then_some(manifest.costs);
             self.commit(manifest.sub_shuffle, manifest.counts, &manifest.valid_by_period, costs);
         }
     }

@@ -1,9 +1,9 @@
 //! What is recorded of an open job, so that a new coordinator can carry on with it.
 
-use gridshift_storage::{Claim, Costs, Location};
+use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
-use super::{retry_budget::RetryBudget, subscribers::Subscribers};
+use super::{retry_budget::RetryBudget, spending::Spending, subscribers::Subscribers};
 use crate::{JobId, JobStatus, Place, Submission};
 
 /// A job that was acknowledged, and has not ended.
@@ -38,9 +38,9 @@ pub struct JobRecord {
     /// for. `None` if it has only waited since the last failover, or is isolated from that coordinator.
     #[serde(default)]
     pub running_in_term: Option<u64>,
-    /// The work that no manifest records: precomputing, and attempts that were lost.
+    /// The work that no manifest records.
     #[serde(default)]
-    pub other_costs: Costs,
+    pub spending: Spending,
 }
 
 impl JobRecord {

@@ -60,10 +60,7 @@ impl Job {
     pub fn status(&self, now: Instant, running: &BTreeMap<u64, Progress>) -> JobStatus {
         let (plan, listed) = (&self.plan.physical, self.backlog.listed());
         let (mut costs, counts) = (self.tally.costs(), self.tally.counts());
-        costs += self.record.other_costs;
-        for progress in running.values() {
-            costs += progress.costs;
-        }
+        costs += self.record.spending.total();
         let committed = self.tally.len() + listed.len() as u64;
         let under_way = running.iter().filter(|(index, _)| !listed.contains(index));
         let done = committed as f64 + under_way.map(|(_, progress)| progress.done).sum::<f64>();

@@ -44,7 +44,8 @@ impl CommitTally {
         self.costs
     }
 
-    /// Adds sub-shuffle `index`, unless it is known. It has no `costs` if it was reused.
+    /// Adds sub-shuffle `index`, unless it is known, and returns whether it was added. It has no `costs`
+    /// if it was reused.
     pub fn add(
         &mut self,
         plan: &PhysicalPlan,
@@ -52,10 +53,10 @@ impl CommitTally {
         counts: Counts,
         valid_by_period: &[u64],
         costs: Option<Costs>,
-    ) {
+    ) -> bool {
         // Whoever owns DEST can put a manifest there for a sub-shuffle that does not exist.
         if index >= plan.sub_shuffles() || !self.committed.insert(index) {
-            return;
+            return false;
         }
         let sub_shuffle = plan.sub_shuffle(index);
         let periods = plan.periods(&sub_shuffle).into_iter().zip(valid_by_period);
@@ -66,6 +67,7 @@ impl CommitTally {
         self.counts += counts;
         self.costs += costs.unwrap_or_default();
         self.reused += u64::from(costs.is_none());
+        true
     }
 
     /// Warns of the periods in which far fewer values are valid than in the others.

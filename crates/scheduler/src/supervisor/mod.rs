@@ -7,6 +7,7 @@ use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
+use gridshift_storage::Costs;
 use tokio::time::Instant;
 
 use crate::{
@@ -40,6 +41,14 @@ impl<'a> Supervisor<'a> {
         if let Some(job) = jobs.get_mut(running.job()) {
             job.add_cache_hits(before.cache_hits, after.cache_hits);
             job.clock_mut().update(&before.core_s, &after.core_s);
+            // Precomputed statistics go to the cache, and are no part of what the job writes.
+            let members = report.member_costs.iter().map(|&(member, costs)| {
+                let bytes_written = if running.is_precomputing() { 0 } else { costs.bytes_written };
+                (member, Costs { bytes_written, ..costs })
+            });
+            if job.on_member_costs(self.now, running.index(), members) {
+                jobs.save(running.job());
+            }
         }
         // A gang with a low priority still reads whenever those ahead of it have nothing to read.
         if !running.is_copy() && before.done > 0.0 && after.done > before.done {
@@ -164,8 +173,8 @@ impl<'a> Supervisor<'a> {
                     jobs.on_served(job_id);
                 }
             }
-            Outcome::Precomputed { costs, kept_bytes } => {
-                precompute::finish(self.state, self.now, id, costs, kept_bytes);
+            Outcome::Precomputed { kept_bytes } => {
+                precompute::finish(self.state, self.now, id, kept_bytes);
             }
             Outcome::CacheMiss => {
                 reuse.cached_sources().iter().for_each(|&key| cache.invalidate(self.now, key));
@@ -251,7 +260,7 @@ impl<'a> Supervisor<'a> {
         if let Some(running) = self.state.attempts.remove(id)
             && let Some(job) = self.state.jobs.get_mut(running.job())
         {
-            job.requeue(running.index(), running.progress.costs);
+            job.requeue(running.index());
         }
     }
 

@@ -136,7 +136,12 @@ impl TestCluster {
                 silence: None,
                 fatal_error: None,
                 attempt,
-                leading: Some(LeaderStatus { epoch: 0, progress, outcome: Some(outcome) }),
+                leading: Some(LeaderStatus {
+                    epoch: 0,
+                    progress,
+                    outcome: Some(outcome),
+                    ..LeaderStatus::default()
+                }),
             }],
         );
     }
@@ -241,7 +246,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         subscribers: Subscribers::default(),
         retries: RetryBudget::default(),
         running_in_term: None,
-        other_costs: Costs::default(),
+        spending: crate::Spending::default(),
     };
     Job::new(Instant::now(), Duration::ZERO, record, Arc::new(plan))
 }
@@ -436,7 +441,7 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
         let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
         let (progress, outcome) =
             (Progress::default(), Some(Outcome::Resigned(Failure::new(FailureKind::Other, ""))));
-        let leading = Some(LeaderStatus { epoch, progress, outcome });
+        let leading = Some(LeaderStatus { epoch, progress, outcome, ..LeaderStatus::default() });
         cluster.heartbeat(
             leader,
             vec![AttemptStatus { silence: None, attempt, leading, fatal_error: None }],
@@ -458,7 +463,7 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
     let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
     let (progress, outcome) =
         (Progress::default(), Some(Outcome::Resigned(Failure::new(FailureKind::Other, ""))));
-    let leading = Some(LeaderStatus { epoch, progress, outcome });
+    let leading = Some(LeaderStatus { epoch, progress, outcome, ..LeaderStatus::default() });
     cluster.heartbeat(
         leader,
         vec![AttemptStatus { silence: None, attempt, leading, fatal_error: None }],

@@ -24,8 +24,12 @@ impl TestCluster {
     /// Has the first attempt's leader report that it has begun.
     pub(super) async fn hear_from_leader(&mut self) {
         let running = self.first().unwrap();
-        let status =
-            LeaderStatus { epoch: running.epoch, progress: running.progress, outcome: None };
+        let status = LeaderStatus {
+            epoch: running.epoch,
+            progress: running.progress,
+            outcome: None,
+            ..LeaderStatus::default()
+        };
         let (attempt, leading) = (running.attempt.id, Some(status));
         let report = AttemptStatus { silence: None, fatal_error: None, attempt, leading };
         self.heartbeat(running.leader.id, vec![report]);
@@ -165,7 +169,12 @@ async fn spent_on_an_inherited_resignation(returning: usize) -> u32 {
     }
     after.pass(2).await;
     let outcome = Some(Outcome::Resigned(Failure::new(FailureKind::NodesLost, "")));
-    let leading = Some(LeaderStatus { epoch: 0, progress: Progress::default(), outcome });
+    let leading = Some(LeaderStatus {
+        epoch: 0,
+        progress: Progress::default(),
+        outcome,
+        ..LeaderStatus::default()
+    });
     let report = AttemptStatus { silence: None, fatal_error: None, attempt: attempt.id, leading };
     after.heartbeat(leader, vec![report]);
     assert_eq!(after.job(1).leader_failures(0, leader), 1);

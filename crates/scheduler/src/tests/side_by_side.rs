@@ -48,7 +48,8 @@ async fn a_year_that_waits_for_space_starts_while_the_one_before_commits() {
     let running = cluster.first().unwrap();
     let (attempt, leader) = (running.attempt.id, running.leader.id);
     let progress = Progress { done: 1.0, is_committing: true, ..Progress::default() };
-    let leading = Some(LeaderStatus { epoch: 0, progress, outcome: None });
+    let leading =
+        Some(LeaderStatus { epoch: 0, progress, outcome: None, ..LeaderStatus::default() });
     cluster.heartbeat(
         leader,
         vec![AttemptStatus { silence: None, fatal_error: None, attempt, leading }],

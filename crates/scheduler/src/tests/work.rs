@@ -11,7 +11,8 @@ impl TestCluster {
         for (attempt, leader) in
             running.map(|running| (running.attempt.id, running.leader.id)).collect::<Vec<_>>()
         {
-            let leading = Some(LeaderStatus { epoch: 0, progress, outcome: None });
+            let leading =
+                Some(LeaderStatus { epoch: 0, progress, outcome: None, ..LeaderStatus::default() });
             self.heartbeat(
                 leader,
                 vec![AttemptStatus { silence: None, attempt, leading, fatal_error: None }],

@@ -118,8 +118,10 @@ impl LeaderDriver {
     }
 
     pub fn leadership(&self) -> LeaderStatus {
-        let progress = self.progress();
-        LeaderStatus { epoch: self.epoch, progress, outcome: self.outcome.lock().clone() }
+        // The outcome is read first, so that the figures that go with it are final.
+        let outcome = self.outcome.lock().clone();
+        let member_costs = self.decide(|leader, _| leader.member_costs()).unwrap_or_default();
+        LeaderStatus { epoch: self.epoch, progress: self.progress(), member_costs, outcome }
     }
 
     /// Handles a member's report. `None` if the sender is not in the gang, or the term has ended.
@@ -235,10 +237,9 @@ impl LeaderDriver {
         }
         let (manifest, versions) = self.compute(inputs, actions).await?;
         Ok(match self.attempt.reuse {
-            Reuse::Precompute(_) => Outcome::Precomputed {
-                costs: manifest.costs,
-                kept_bytes: self.keep(&manifest, &versions).await,
-            },
+            Reuse::Precompute(_) => {
+                Outcome::Precomputed { kept_bytes: self.keep(&manifest, &versions).await }
+            }
             _ => Outcome::of(&manifest, None),
         })
     }

@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use crate::{CacheHits, Wait};
 
 /// The state of an attempt's leader.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeaderStatus {
     /// How many leaders the attempt had before this one.
     pub epoch: u32,
     /// How far the attempt has come.
     pub progress: Progress,
+    /// What each member has spent, by its number. Only the coordinator still knows the figures of
+    /// members that were lost under an earlier leader.
+    pub member_costs: Vec<(u64, Costs)>,
     /// How the leader's term ended, if it has.
     pub outcome: Option<Outcome>,
 }
@@ -72,8 +75,6 @@ pub enum Outcome {
     Failed(Failure),
     /// Statistics have been computed for the cache, and nothing was committed.
     Precomputed {
-        /// What computing the statistics cost.
-        costs: Costs,
         /// What the statistics take in the cache. `None` if they could not be written.
         kept_bytes: Option<u64>,
     },

@@ -14,8 +14,8 @@ use std::{
 use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{Job, JobPlan, JobRecord, RetryBudget, Subscribers};
-use gridshift_storage::{Claim, Costs, Destination, Location, ReadAccess, ResultMetadata, panics};
+use gridshift_scheduler::{Job, JobPlan, JobRecord, RetryBudget, Spending, Subscribers};
+use gridshift_storage::{Claim, Destination, Location, ReadAccess, ResultMetadata, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -364,7 +364,7 @@ impl SubmissionPipeline {
             subscribers: Subscribers::default(),
             retries: RetryBudget::default(),
             running_in_term: self.would_start_at_once().then_some(term),
-            other_costs: Costs::default(),
+            spending: Spending::default(),
         };
         Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
     }

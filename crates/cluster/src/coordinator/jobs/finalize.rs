@@ -13,7 +13,7 @@ use std::{
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
-use gridshift_storage::{Claim, Costs, Destination, Location, RecordBudget, panics};
+use gridshift_storage::{Claim, Destination, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -171,9 +171,7 @@ impl Finalizer {
     async fn add_manifests(&self, mut job: Job, fence: FenceResult) -> Job {
         let is_quick = job.knows_all(&fence.manifests);
         let add = move || {
-            // What the job spent on these sub-shuffles is counted already, from its leaders'
-            // progress.
-            job.add_manifests(&fence.manifests, |_| Costs::default());
+            job.add_manifests(&fence.manifests);
             job
         };
         if is_quick { add() } else { self.context.scope.blocking(add).await }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{EndReason, JobPlan, JobRecord, RetryBudget, Subscribers};
-use gridshift_storage::{Claim, Costs, Location, StoreProvider, panics};
+use gridshift_scheduler::{EndReason, JobPlan, JobRecord, RetryBudget, Spending, Subscribers};
+use gridshift_storage::{Claim, Location, StoreProvider, panics};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -119,7 +119,7 @@ impl StableFields {
                 subscribers: self.subscribers.clone(),
                 retries: RetryBudget::default(),
                 running_in_term: None,
-                other_costs: Costs::default(),
+                spending: Spending::default(),
             }
         })
     }

@@ -318,6 +318,10 @@ impl Leader {
         }
     }
 
+    pub fn member_costs(&self) -> Vec<(u64, Costs)> {
+        self.costs.iter().map(|(&member, &costs)| (member, costs)).collect()
+    }
+
     pub fn progress(&self) -> Progress {
         let reports = || self.members.active().filter_map(|member| member.report.as_ref());
         let held: u64 = reports().map(|report| report.held_elements).sum();
@@ -325,15 +329,13 @@ impl Leader {
         let lacks_space =
             matches!(self.phase, LeaderPhase::Reading { .. }) && self.ownerships.is_empty();
         let waits = reports().filter_map(|report| report.waiting_for);
-        let mut costs = Costs::default();
-        self.costs.values().for_each(|&member| costs += member);
         let mut cache_hits = CacheHits::default();
         self.cache_hits.values().for_each(|&member| cache_hits += member);
         Progress {
             done: ((self.elements(self.receipts.keys()) + held) as f64 / all.max(1) as f64)
                 .min(1.0),
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
-            costs,
+            costs: self.costs.values().copied().sum(),
             cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_store_bound: self.members.majority(|report| Some(report.store_use.is_store_bound))

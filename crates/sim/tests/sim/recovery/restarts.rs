@@ -167,3 +167,25 @@ fn crashes_that_fall_into_one_long_batch_blame_no_input() {
             && never_fails(report)
     });
 }
+
+/// A killed reader cannot report the batches that it still has, so those must be a small part here.
+#[test]
+fn a_job_reports_the_reads_of_the_nodes_that_it_has_lost() {
+    for target in [FaultTarget::Leader, FaultTarget::Coordinator, FaultTarget::All] {
+        let kill = fault(target, FaultKind::Kill, (FaultPhase::Reading, 90), 5);
+        let lost = scenario(Workload { hours: 8000, ..rechunk() }, &[kill]);
+        // A repair reads only some rows of a chunk that is not compressed.
+        check(
+            &Scenario { work_ms: 300, input_store: InputStore::CompressedObjects, ..lost },
+            |report| {
+                let reported = report.events.iter().find_map(|(_, event)| match event {
+                    Engine(JobEnded { bytes_read, .. }) => Some(*bytes_read),
+                    _ => None,
+                });
+                let (rows, columns) = rechunk().grid;
+                let reported = reported.unwrap_or_default() / (4 * rows * columns);
+                reported <= report.reads && 100 * reported >= 85 * report.reads
+            },
+        );
+    }
+}

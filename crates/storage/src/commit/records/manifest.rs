@@ -1,6 +1,6 @@
 //! The manifest: what one sub-shuffle read, counted and wrote.
 
-use std::ops::AddAssign;
+use std::{iter::Sum, ops::AddAssign};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -134,15 +134,35 @@ pub struct Costs {
     pub bytes_written: u64,
 }
 
+impl Costs {
+    /// By how much each figure exceeds that of `other`, or zero.
+    #[must_use]
+    pub fn beyond(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+        Self {
+            input_chunks: operation(self.input_chunks, other.input_chunks),
+            bytes_read: operation(self.bytes_read, other.bytes_read),
+            bytes_sent: operation(self.bytes_sent, other.bytes_sent),
+            feedback_bytes: operation(self.feedback_bytes, other.feedback_bytes),
+            bytes_spilled: operation(self.bytes_spilled, other.bytes_spilled),
+            bytes_written: operation(self.bytes_written, other.bytes_written),
+        }
+    }
+}
+
 /// Saturates, since a forged manifest can hold any number.
 impl AddAssign for Costs {
     fn add_assign(&mut self, other: Self) {
-        self.input_chunks = self.input_chunks.saturating_add(other.input_chunks);
-        self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
-        self.bytes_sent = self.bytes_sent.saturating_add(other.bytes_sent);
-        self.feedback_bytes = self.feedback_bytes.saturating_add(other.feedback_bytes);
-        self.bytes_spilled = self.bytes_spilled.saturating_add(other.bytes_spilled);
-        self.bytes_written = self.bytes_written.saturating_add(other.bytes_written);
+        *self = self.combine(other, u64::saturating_add);
+    }
+}
+
+impl Sum for Costs {
+    fn sum<I: Iterator<Item = Self>>(costs: I) -> Self {
+        costs.fold(Self::default(), |total, next| total.combine(next, u64::saturating_add))
     }
 }
 
