@@ -1,4 +1,6 @@
-"""No cluster works on NFS that could hide a fence. Only the table of mounts is NFS here."""
+"""NFS must hide neither a fence nor a changed source. Only the table of mounts is NFS here."""
+
+import shutil
 
 import pytest
 
@@ -56,3 +58,16 @@ def test_the_private_node_of_a_single_run_needs_no_option(new_cluster, share):
     cluster = new_cluster(0, location=share / "cluster")
     cluster.add(1, "--private", wrapper=mounted(share))
     cluster.run(SOURCE, share / "out", *MEAN)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="run `make strace` as root")
+def test_a_rerun_takes_no_version_of_an_input_from_the_cache_of_attributes(new_cluster, tmp_path):
+    source, calls = write(weather(4), tmp_path / "in", {"time": 1}), tmp_path / "calls"
+    new_cluster(1).run(source, tmp_path / "out", *MEAN)
+
+    strace = ("strace", "-f", "-s999", f"-o{calls}", "--trace=statx")
+    rerun = gridshift("run", source, tmp_path / "out", *MEAN, wrapper=strace)
+
+    assert rerun["input_chunks"] == 0
+    for step in range(4):
+        assert f'"{chunk_path(source, step)}", AT_STATX_FORCE_SYNC' in calls.read_text()

@@ -22,6 +22,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path as Key};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use self::{
     bulk_stat::bulk_stat,
@@ -74,8 +75,17 @@ impl FileReader {
         }
     }
 
+    /// The attributes that a file has now. A network file system answers a plain `stat` from a cache,
+    /// NFS for up to a minute, and asks its server only at `open` or when told to (journal 1162).
     fn metadata(&self, key: &str) -> io::Result<Metadata> {
-        if self.confined { self.open(key)?.metadata() } else { self.root.join(key).metadata() }
+        let path = self.root.join(key);
+        let refresh = || statx(CWD, &path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+        // Opening gives the error of a file that is absent, and serves where there is no `statx`.
+        if self.confined || refresh().is_err() {
+            self.open(key)?.metadata()
+        } else {
+            path.metadata()
+        }
     }
 
     /// A file's version, without its contents. The device number is left out, because a shared file
