@@ -89,16 +89,7 @@ def test_the_local_cache_serves_no_chunk_that_its_bucket_now_denies(
     assert failed["failure"]["kind"] == "access_denied"
 
 
-class DeniedDataServedError(Exception):
-    pass
-
-
-ONE_CHUNK = pytest.mark.xfail(reason="a copy asks about two chunks", raises=DeniedDataServedError)
-
-
-@pytest.mark.parametrize(
-    "chunks", [b"/in/t2m/c/", pytest.param(b"/in/t2m/c/57/", marks=ONE_CHUNK)], ids=["all", "one"]
-)
+@pytest.mark.parametrize("chunks", [b"/in/t2m/c/", b"/in/t2m/c/57/"], ids=["all", "one"])
 @pytest.mark.parametrize("is_declared", [False, True], ids=["a result", "statistics"])
 def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
     new_cluster, s3, tmp_path, is_declared, chunks
@@ -119,9 +110,7 @@ def test_no_cached_result_is_served_whose_chunks_its_bucket_now_denies(
 
         wait_until(is_served, "the cache to fill")
         denied.append(chunks)
-        outcome = run(status=None)
-    if outcome["state"] == "committed":
-        raise DeniedDataServedError
+        outcome = run(status=1)
     assert outcome["failure"]["kind"] == "access_denied"
 
 

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, channel::oneshot, stream};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{Result, Source};
+use gridshift_grid::Input;
 use gridshift_plan::{AbsentChunks, Origin};
 use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
 use gridshift_storage::{ManifestSummary, RecentSince, StoreWatch, Version, VersionDigest};
@@ -33,6 +34,8 @@ const MAX_HASHING_THREADS: usize = 8;
 const INPUTS_PER_PERMIT: usize = 16;
 /// How many inputs are opened at once, to see whether they are there.
 const CONCURRENT_PROBES: usize = 8;
+/// How many groups of inputs are checked for read access at once. Each has several requests in flight.
+const CONCURRENT_ACCESS_CHECKS: usize = 4;
 /// How often the inputs' versions are looked up while a long read lasts (journal 386).
 const RECHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// The pause after such a lookup is at least this many times as long as the lookup took.
@@ -143,14 +146,12 @@ impl<'a> Inputs<'a> {
 
     /// The current version of each input, as a listing shows it. Reads no data.
     pub(super) async fn listed(&self) -> Result<Vec<Version>> {
-        let (count, mut versions) = (self.task.sub_shuffle.inputs(), Vec::new());
+        let mut versions = Vec::new();
         let reservation = self.reserve_for_listing();
         let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
         let at_once = reserved as usize + UNRESERVED_VERSION_LOOKUPS as usize;
-        for first in (0..count).step_by(at_once) {
-            let some = (first..count).take(at_once);
-            let some: Vec<_> = some.map(|input| self.task.sub_shuffle.input(input)).collect();
-            versions.extend(self.source.versions(&some).await?);
+        for inputs in self.in_groups(at_once) {
+            versions.extend(self.source.versions(&inputs).await?);
         }
         Ok(versions)
     }
@@ -228,12 +229,18 @@ impl<'a> Inputs<'a> {
         checks.buffered(CONCURRENT_PROBES).try_collect().await
     }
 
-    /// Fails if the store denies reading the first or the last input, which a listing does not show.
-    /// Asking about all of them would take as many requests as a cold run (journal 962).
+    /// Fails if the store denies reading any input, which a listing does not show (journal 1163).
     pub(super) async fn check_readable(&self) -> Result<()> {
-        let sub_shuffle = &self.task.sub_shuffle;
-        let Some(last) = sub_shuffle.inputs().checked_sub(1) else { return Ok(()) };
-        self.source.check_readable(&[0, last].map(|input| sub_shuffle.input(input))).await
+        let check = |inputs: Vec<Input>| async move { self.source.check_readable(&inputs).await };
+        let groups = self.in_groups(UNRESERVED_VERSION_LOOKUPS as usize / CONCURRENT_ACCESS_CHECKS);
+        stream::iter(groups).map(Ok).try_for_each_concurrent(CONCURRENT_ACCESS_CHECKS, check).await
+    }
+
+    /// All inputs in order, `len` at a time.
+    fn in_groups(&self, len: usize) -> impl Iterator<Item = Vec<Input>> + Send {
+        let (sub_shuffle, count) = (&self.task.sub_shuffle, self.task.sub_shuffle.inputs());
+        let group = move |first| (first..count).take(len).map(|input| sub_shuffle.input(input));
+        (0..count).step_by(len).map(move |first| group(first).collect())
     }
 
     /// Fails if the source's metadata or labels no longer match the plan.
@@ -285,11 +292,8 @@ impl<'a> Inputs<'a> {
 
     /// Fails if a listing shows that an input is missing.
     async fn check_listed(&self) -> Result<()> {
-        let (sub_shuffle, at_once) = (&self.task.sub_shuffle, UNRESERVED_VERSION_LOOKUPS as usize);
-        for first in (0..sub_shuffle.inputs()).step_by(at_once) {
-            let some = (first..sub_shuffle.inputs()).take(at_once);
-            let some: Vec<_> = some.map(|input| sub_shuffle.input(input)).collect();
-            self.source.check_listed(&some).await?;
+        for inputs in self.in_groups(UNRESERVED_VERSION_LOOKUPS as usize) {
+            self.source.check_listed(&inputs).await?;
         }
         Ok(())
     }
