@@ -23,6 +23,7 @@ from gridshift.result.store import opened_for
 _HIDDEN = "(private)"
 """What the cluster shows as the source and the result of another user's job."""
 _MAX_JOBS_SHOWN = 20
+_PAGE_HINT = "see .dashboard_link"
 
 
 class Client(NamedCluster):
@@ -63,7 +64,10 @@ class Client(NamedCluster):
 
     @property
     def dashboard_link(self) -> str | None:
-        """The address of the status page. Whoever has it can see your jobs, but change nothing."""
+        """The address of the status page. Whoever has it can see your jobs, but change nothing.
+
+        So the client's own display leaves it out, since notebooks are shared with their output.
+        """
         link: str | None = self._status()["page"]
         return link
 
@@ -85,7 +89,7 @@ class Client(NamedCluster):
         except GridshiftError as error:
             return f"<gridshift.Client {escape(self.folder)}>\n{error}"
         lines = [f"<gridshift.Client {self.folder}: {_capacity(status)}>"]
-        lines += [f"status page: {status['page']}"] if status["page"] else []
+        lines += [f"status page: {_PAGE_HINT}"] if status["page"] else []
         for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]:
             lines.append(f"{job.id}  {job.user}  {_result_name(job.dest)}  {caption(job)}")
         return escape("\n".join(lines))
@@ -102,7 +106,7 @@ class Client(NamedCluster):
             for job in _jobs(status, everyone=False)[:_MAX_JOBS_SHOWN]
         ]
         table = f"<table>{_row('th', 'job', 'user', 'result', 'progress')}{''.join(rows)}</table>"
-        link = f' · <a href="{_text(status["page"] or "")}" target="_blank">status page</a>'
+        link = f" · status page: {_PAGE_HINT}"
         return (
             f"<p><b>gridshift.Client</b> {_text(self.folder)}<br>{_capacity(status)}"
             f"{link if status['page'] else ''}</p>{table if rows else '<p>You have no jobs.</p>'}"

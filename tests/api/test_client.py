@@ -39,7 +39,8 @@ def test_a_user_sees_their_own_jobs_and_computes_on_their_cluster(
     assert client.job(earlier).result().t2m.sizes["time"] == 3
     assert ask(client.dashboard_link, "/status")["viewer"] == "ada"
     for shown in (repr(client), client._repr_html_()):
-        assert client.dashboard_link in shown
+        assert client.dashboard_link.partition("#")[2] not in shown
+        assert "dashboard_link" in shown
         assert earlier in shown
         assert "secret-plan" not in shown
     assert "&lt;b&gt;.zarr" in client._repr_html_()

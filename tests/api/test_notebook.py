@@ -76,11 +76,10 @@ def test_arrays_a_plot_and_a_client_show_in_a_browser(notebook, cluster):
         tab = running.new_page()
         tab.set_content("".join(output["data"].get("text/html", "") for output in outputs))
         shown = tab.inner_text("body")
-        link = tab.get_by_role("link", name="status page").get_attribute("href")
     wanted = ["gridshift.Dataset (14.2 MB)", "gridshift.DataArray (14.0 MB)", "17544", "2019-01-01"]
     wanted += ["not computed", "2 metre temperature", "/max.nc"]
     assert [text for text in wanted if text not in shown] == []
-    assert link == cluster.status()["page"]
+    assert cluster.status()["page"].partition("#")[2] not in str(outputs)
     assert base64.b64decode(picture).startswith(b"\x89PNG")
 
 

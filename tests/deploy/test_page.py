@@ -6,6 +6,7 @@ With SCREENSHOTS=FOLDER, what the browser saw is kept there.
 import json
 import os
 import random
+import shlex
 import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -202,17 +203,22 @@ def test_a_period_that_is_not_committed_has_no_map(new_cluster, tmp_path):
 
 
 def test_up_run_and_status_print_the_pages_address(tmp_path):
-    def says(*command) -> str:
-        done = subprocess.run([BINARY, *command], capture_output=True, text=True, check=True)
+    def says(*command, is_terminal=True) -> str:
+        command = [str(word) for word in (BINARY, *command)]
+        if is_terminal:
+            command = ["script", "--quiet", "--return", "-c", shlex.join(command), os.devnull]
+        done = subprocess.run(command, input="", capture_output=True, text=True, check=True)
         return done.stdout + done.stderr
 
     cluster, small = tmp_path / "cluster", ("--memory=256MiB", f"--scratch={tmp_path}")
-    up = says("up", cluster, "--nodes=1", *small)
+    up = says("up", cluster, "--nodes=1", *small, is_terminal=False)
     try:
         page = gridshift("status", cluster)["page"]
         assert page in up
         assert page in says("status", cluster)
         assert page in says("run", SMALL, tmp_path / "a", "--cluster", cluster, *MAIN_JOB)
+        logged = ("run", SMALL, tmp_path / "c", "--cluster", cluster, *MAIN_JOB)
+        assert page.partition("#")[2] not in says(*logged, is_terminal=False)
     finally:
         gridshift("down", cluster)
     assert "status page: http://" in says("run", SMALL, tmp_path / "b", *MAIN_JOB, *small)

@@ -320,7 +320,11 @@ impl Runner {
     }
 }
 
+/// Names the job. The status page's link holds a key, so it goes only to a terminal and into no log.
 async fn announce(client: &Client, job: JobId, output: Output) {
+    if !std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+        return output.note(format_args!("job {job}"));
+    }
     let status = tokio::time::timeout(PAGE_LOOKUP_TIMEOUT, client.status()).await;
     if let Some(page) = status.ok().and_then(|status| status.ok()?.page) {
         output.note(format_args!("job {job}; status page: {page}"));
