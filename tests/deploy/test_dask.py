@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -16,6 +17,7 @@ from distributed import Client, LocalCluster
 import gridshift as gs
 from gridshift.dask import down, folder_for
 from support import BINARY, gridshift, wait_until
+from support.faults import pause
 from support.hosted import Years, gone, node_pids
 
 MEMORY_LIMIT = 2**30
@@ -195,6 +197,20 @@ def test_no_node_outlives_the_dask_cluster(client, tmp_path):
     nodes = node_pids(up(client, tmp_path / "cluster"))
     client.cluster.close()
     assert gone(nodes)
+
+
+def test_a_node_that_is_slow_to_leave_is_not_killed(client, tmp_path):
+    nodes = [psutil.Process(pid) for pid in node_pids(up(client, tmp_path / "cluster"))]
+    for node in nodes:
+        pause(node.pid)
+    with ThreadPoolExecutor() as pool:
+        stopped = pool.submit(client.unregister_worker_plugin, "gridshift")
+        killed, _ = psutil.wait_procs(nodes, timeout=15)
+        for node in set(nodes).difference(killed):
+            node.resume()
+        stopped.result()
+    assert not killed
+    assert gone(node.pid for node in nodes)
 
 
 def test_nodes_stay_down_until_the_next_up(client, tmp_path):

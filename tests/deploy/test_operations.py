@@ -10,7 +10,7 @@ import pytest
 from support import gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
-from support.faults import Held
+from support.faults import Held, pause
 from support.multi_user import MEAN
 from support.servers.clouds import WebServer
 
@@ -148,3 +148,11 @@ def test_down_says_that_the_folder_was_removed(new_cluster):
     nodes = new_cluster(1)
     (nodes.location / "identity.pem").unlink()
     assert "End their processes" in gridshift("down", nodes.location, status=1)["error"]
+
+
+def test_a_repeated_sigterm_does_not_cut_a_nodes_leaving_short(new_cluster):
+    cluster = new_cluster(1)
+    coordinator, node = cluster.nodes[0], *cluster.add(1)
+    pause(coordinator.pid)
+    wait_until(lambda: node.terminate() or node.poll() is not None, "the node to leave")
+    assert node.returncode == 0 or "left without telling the cluster" in cluster.logs()

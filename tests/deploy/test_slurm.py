@@ -66,6 +66,18 @@ def test_up_run_down(slurm, folder, years, tmp_path):
     assert not list(local_disk.iterdir())
 
 
+def test_nodes_leave_by_themselves_before_the_time_limit(slurm, folder):
+    status = up(folder, "--nodes=2", "--time=1")
+    (job,) = slurm.jobs()
+
+    wait_until(lambda: not slurm.jobs(), "the job to end", timeout_s=200)
+
+    assert gone(node_pids(status))
+    assert (
+        slurm.ask("squeue", "--noheader", "--states=all", "--format=%T", "-j", job) == "COMPLETED"
+    )
+
+
 def test_a_cluster_on_s3(slurm, years, tmp_path, monkeypatch):
     with S3Server(tmp_path) as s3:  # A server of its own, on Slurm's network.
         for name, value in (s3.env | {"XDG_STATE_HOME": str(tmp_path / "state")}).items():

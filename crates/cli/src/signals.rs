@@ -8,17 +8,17 @@ use tokio_util::sync::CancellationToken;
 use crate::output::ExitState;
 
 /// A token that is cancelled by Ctrl-C, by SIGTERM, and, if `with_stdin`, when stdin closes. The
-/// kernel closes that pipe however the parent ends. A second signal exits at once.
+/// kernel closes that pipe however the parent ends. A further Ctrl-C exits at once. A further
+/// SIGTERM does not, since Slurm sends two at a job's end.
 pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
     let stop = CancellationToken::new();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let on_signal = stop.clone();
     tokio::spawn(async move {
-        for _ in 0..2 {
-            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-            on_signal.cancel();
-        }
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        on_signal.cancel();
+        interrupt.recv().await;
         std::process::exit(ExitState::Failed as i32);
     });
     if with_stdin {

@@ -8,7 +8,9 @@ from typing import Any
 
 from distributed import SchedulerPlugin
 
-_STOP_TIMEOUT_S = 10
+from gridshift.dask.plugin import SHUTDOWN_TIMEOUT_S
+
+_STOP_TIMEOUT_S = SHUTDOWN_TIMEOUT_S + 5
 
 
 def cleanup_plugin(folder: str, node_plugin: str) -> SchedulerPlugin:

@@ -26,7 +26,8 @@ NAME = "gridshift"
 # The rest of a worker's memory limit is left to the worker itself, and to an idle node.
 _MEMORY_SHARE = 0.7
 _MAX_BACKOFF_S = 30
-_SHUTDOWN_TIMEOUT_S = 5
+SHUTDOWN_TIMEOUT_S = 25
+"""A node that is told to leave ends by itself within this time, unless it is paused."""
 _MAX_LOG_LINE_BYTES = 2**24
 _ERROR_PREFIX = "error: "
 
@@ -146,7 +147,7 @@ async def _stop(node: asyncio.subprocess.Process) -> None:
     assert node.stdin is not None
     node.stdin.close()
     try:
-        await asyncio.wait_for(node.wait(), _SHUTDOWN_TIMEOUT_S)
+        await asyncio.wait_for(node.communicate(), SHUTDOWN_TIMEOUT_S)
     except TimeoutError:
         with contextlib.suppress(ProcessLookupError):
             node.kill()

@@ -24,8 +24,9 @@ use crate::{options::NodeArgs, output::UsageError};
 
 /// How long local nodes have to join their cluster.
 const LOCAL_START_TIMEOUT: Duration = Duration::from_mins(2);
-/// How long the private nodes of a `run` have to exit before they are killed.
-const LOCAL_STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the private nodes of a `run` have to exit before they are killed. A node that is
+/// told to leave ends by itself within this time, unless it is paused.
+const LOCAL_STOP_TIMEOUT: Duration = Duration::from_secs(25);
 /// How often a `run` checks whether all its private nodes have exited.
 const LOCAL_EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a starting local node is checked for having exited.

@@ -10,6 +10,10 @@ use crate::{launch::Launch, options::NodeArgs};
 /// The memory that is requested beyond a node's budget, which does not count an idle node's memory.
 const HEADROOM_MIB: u64 = 256;
 
+/// How long before the time limit Slurm tells the nodes to leave. At the limit itself it also signals
+/// `srun`, which then kills them at once.
+const LEAVE_BEFORE_LIMIT_S: u32 = 30;
+
 #[derive(Args, Default, PartialEq)]
 #[command(next_help_heading = "On Slurm")]
 pub struct SlurmArgs {
@@ -51,6 +55,7 @@ impl SlurmTasks<'_> {
     pub fn as_job(&self, log: &Path) -> Result<Vec<String>> {
         let script = [words("exec srun"), self.step_options(), self.command.clone()].concat();
         let own = vec![
+            format!("--signal=TERM@{LEAVE_BEFORE_LIMIT_S}"),
             format!("--output={}", log.display().to_string().replace('%', "%%")),
             format!("--wrap={}", shlex::try_join(script.iter().map(String::as_str))?),
         ];
