@@ -12,7 +12,7 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of a version that is not read is planned again, if it can be.
-pub(crate) const JOB_FORMAT: u32 = 9;
+pub(crate) const JOB_FORMAT: u32 = 10;
 
 /// Covers `lease/TERM`. Older formats are still read, so a new field needs a default.
 pub(crate) const LEASE_FORMAT: u32 = 5;
