@@ -1,7 +1,8 @@
 """The last bytes of a NetCDF result, which tell what made the file, and that it is unchanged.
 
 HDF5 records where its own data ends, and readers ignore what follows. Unlike an attribute, the
-trailer is not copied into a file that is derived from the result (journal 147).
+trailer is not copied into a file that is derived from the result (journal 147). The engine knows
+its magic and its length too, in `formats/src/netcdf/header.rs`.
 """
 
 from __future__ import annotations

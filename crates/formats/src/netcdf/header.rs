@@ -30,6 +30,9 @@ const UNDEFINED_ADDRESS: u64 = u64::MAX;
 const MAX_STRINGS: u64 = 1 << 20;
 /// The NetCDF library pads an HDF5 file that it makes in memory to a multiple of this length.
 const IN_MEMORY_BLOCK_BYTES: u64 = 64 << 10;
+/// What the last [`RESULT_TRAILER_BYTES`] of a result begin with (`python/gridshift/netcdf/trailer.py`).
+const RESULT_MAGIC: &[u8] = b"gridshift result";
+const RESULT_TRAILER_BYTES: u64 = 52;
 
 /// The root group of a file.
 pub(super) struct Header {
@@ -157,15 +160,19 @@ fn uncounted_bytes(variables: &[NcVariable], record_bytes: u64, file_bytes: u64)
     (extra_bytes >= record_bytes.max(1)).then_some(extra_bytes)
 }
 
-/// The bytes past the `end` that an HDF5 file states, unless they are the library's padding. A killed
-/// writer leaves there what it has appended, and a compressed record can have any length.
+/// The bytes past the `end` that an HDF5 file states, unless they are the library's padding or the
+/// trailer of a result. A killed writer leaves there what it has appended, and a compressed record can
+/// have any length.
 fn bytes_past_the_end(file: &DynStorage, end: u64) -> Option<u64> {
     let extra_bytes = file.len().checked_sub(end).filter(|bytes| *bytes > 0)?;
     let is_padding = extra_bytes <= IN_MEMORY_BLOCK_BYTES
         && file.len().is_multiple_of(IN_MEMORY_BLOCK_BYTES)
         && (file.read_range(end, extra_bytes as usize))
             .is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0));
-    (!is_padding).then_some(extra_bytes)
+    let is_trailer = extra_bytes >= RESULT_TRAILER_BYTES
+        && (file.read_range(file.len() - RESULT_TRAILER_BYTES, RESULT_MAGIC.len()))
+            .is_ok_and(|bytes| bytes.starts_with(RESULT_MAGIC));
+    (!is_padding && !is_trailer).then_some(extra_bytes)
 }
 
 fn hdf5(storage: &DynStorage) -> Result<Header, String> {
