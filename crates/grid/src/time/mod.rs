@@ -6,6 +6,7 @@ mod calendar;
 mod component;
 mod epoch;
 mod frequency;
+mod gaps;
 mod parse;
 mod period;
 mod resample;

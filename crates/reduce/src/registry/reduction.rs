@@ -1,6 +1,6 @@
 //! A call of a registered reduction, and its form as text.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc};
 
 use gridshift_failure::Flag;
 use gridshift_grid::{InvalidRequest, NumericLabels, Region};
@@ -40,6 +40,8 @@ pub struct Reduction {
     labels: Option<(usize, NumericLabels)>,
     /// The most elements in a group, once the planner has bound a reduction that measures runs.
     longest_group: u64,
+    /// For such a reduction, the positions before which time steps are missing, ascending.
+    gaps: Arc<[u64]>,
 }
 
 impl Reduction {
@@ -91,6 +93,7 @@ impl Reduction {
             values: values.collect::<Result<_, _>>()?,
             labels: None,
             longest_group: 0,
+            gaps: Arc::default(),
         })
     }
 
@@ -213,6 +216,17 @@ impl Reduction {
         Reduction { longest_group: len, ..self }
     }
 
+    /// Binds a reduction that measures runs to the ascending positions at which they start anew.
+    #[must_use]
+    pub fn with_gaps(self, gaps: Vec<u64>) -> Self {
+        Reduction { gaps: gaps.into(), ..self }
+    }
+
+    /// The positions that it was [bound to](Self::with_gaps).
+    pub fn gaps(&self) -> &Arc<[u64]> {
+        &self.gaps
+    }
+
     pub(crate) fn longest_group(&self) -> u64 {
         self.longest_group
     }
@@ -234,7 +248,7 @@ impl Reduction {
 impl PartialEq for Reduction {
     fn eq(&self, other: &Self) -> bool {
         (self.name(), &self.values, &self.labels) == (other.name(), &other.values, &other.labels)
-            && self.longest_group == other.longest_group
+            && (self.longest_group, &self.gaps) == (other.longest_group, &other.gaps)
     }
 }
 
@@ -280,19 +294,24 @@ impl FromStr for Reduction {
     }
 }
 
-/// It is stored as its text, with `@` before any longest group, and its labels, so a new reduction changes no message's shape.
+/// It is stored as its text and its labels, so a new reduction changes no message's shape. Any longest
+/// group, and then each gap, follow the text after an `@`.
 impl Serialize for Reduction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let bound = Some(self.longest_group).filter(|len| *len > 0).map(|len| format!("@{len}"));
-        (self.to_string() + &bound.unwrap_or_default(), &self.labels).serialize(serializer)
+        let bound = [&self.longest_group].into_iter().filter(|len| **len > 0).chain(&*self.gaps);
+        let parts: Vec<_> =
+            [self.to_string()].into_iter().chain(bound.map(u64::to_string)).collect();
+        (parts.join("@"), &self.labels).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Reduction {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
-        let (text, longest_group) = text.split_once('@').unwrap_or((&text, "0"));
-        let longest_group = longest_group.parse().map_err(D::Error::custom)?;
+        let (text, bound) = text.split_once('@').unwrap_or((&text, "0"));
+        let mut numbers = bound.split('@').map(|number| number.parse().map_err(D::Error::custom));
+        let longest_group = numbers.next().unwrap_or(Ok(0))?;
+        let gaps = numbers.collect::<Result<_, _>>()?;
         let parsed = match text.split_once(':') {
             Some((name, level)) if name == NEIGHBOURS.name => {
                 Self::of_spec(&NEIGHBOURS, [("q", level)])
@@ -302,6 +321,7 @@ impl<'de> Deserialize<'de> for Reduction {
         Ok(Reduction {
             labels,
             longest_group,
+            gaps,
             ..parsed.map_err(InvalidRequest::without_flag).map_err(D::Error::custom)?
         })
     }
@@ -319,8 +339,12 @@ mod tests {
                 Reduction::new(reduction.name(), reduction.parameters()),
                 Ok(reduction.clone())
             );
-            let bytes = postcard::to_stdvec(&reduction).unwrap();
-            assert_eq!(postcard::from_bytes(&bytes), Ok(reduction));
+            for reduction in
+                [reduction.clone().with_longest_group(9).with_gaps(vec![2, 5]), reduction]
+            {
+                let bytes = postcard::to_stdvec(&reduction).unwrap();
+                assert_eq!(postcard::from_bytes(&bytes), Ok(reduction));
+            }
         }
     }
 

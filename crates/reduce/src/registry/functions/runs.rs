@@ -2,9 +2,10 @@
 //!
 //! Values arrive in any order, so each cell keeps a bitmap of the positions that are true. A position
 //! has the bit at its remainder in a ring that is longer than any group. So the cell need not know
-//! where its group starts, and a false bit always parts the group's end from its start.
+//! where its group starts, and a false bit always parts the group's end from its start. Each gap in
+//! time takes a false bit too (journal 1180).
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use crate::{
     Error,
@@ -14,7 +15,7 @@ use crate::{
 
 pub(crate) static LONGEST_RUN: ReductionSpec = ReductionSpec {
     name: "longest_run",
-    help: "The length of the longest run of true values. A 0 or a missing value ends a run.",
+    help: "The length of the longest run of true values. A 0, a missing value or a gap in time ends a run.",
     parameters: &[],
     inputs: 1,
     uses_position: true,
@@ -55,6 +56,8 @@ struct Runs {
     words: usize,
     /// The ring of each cell, one after the other.
     bits: Vec<u64>,
+    /// The positions before which time steps are missing.
+    gaps: Arc<[u64]>,
     min_length: u64,
     /// Takes the length of one more run into the result.
     add_run: fn(u64, u64) -> u64,
@@ -62,8 +65,9 @@ struct Runs {
 
 impl Runs {
     fn new(args: &AccumulatorArgs, min_length: u64, add_run: fn(u64, u64) -> u64) -> Self {
-        let words = args.reduction.longest_group() as usize / 64 + 1;
-        Runs { words, bits: vec![0; args.cells * words], min_length: min_length.max(1), add_run }
+        let (longest, gaps) = (args.reduction.longest_group() as usize, args.reduction.gaps());
+        let words = (longest + gaps.len().min(longest)) / 64 + 1;
+        Runs { words, gaps: Arc::clone(gaps), bits: vec![0; args.cells * words], min_length: min_length.max(1), add_run }
     }
 }
 
@@ -75,6 +79,7 @@ impl Accumulator for Runs {
     fn update(&mut self, inputs: &[Values]) {
         let ring = 64 * self.words as u64;
         for ((cell, value), position) in inputs[0].each().zip(inputs[0].positions()) {
+            let position = position + self.gaps.partition_point(|&gap| gap <= position) as u64;
             let word = cell * self.words + (position % ring / 64) as usize;
             self.bits[word] |= u64::from(value.abs() > 0.0) << (position % 64);
         }
