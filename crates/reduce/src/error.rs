@@ -57,6 +57,9 @@ pub enum Error {
          division by zero. Convert the operands to floats first"
     )]
     IntegerRange,
+    /// A check in an expression refused a value. No other node would do better.
+    #[error("{0}")]
+    Refused(crate::expr::Check),
     /// A date in a result of floats is one that only cftime can decode (journal 071).
     #[error(
         "a {op} is a date that NumPy's nanoseconds cannot hold, such as one after 2261, and beside \
@@ -72,6 +75,19 @@ pub enum Error {
     CannotCompact,
 }
 
+impl Error {
+    /// Whether the input's values cause it, so that it would happen again on any node.
+    pub fn is_caused_by_values(&self) -> bool {
+        matches!(
+            self,
+            Self::Inexact { .. }
+                | Self::IntegerRange
+                | Self::Refused(_)
+                | Self::DateOutOfRange { .. }
+        )
+    }
+}
+
 impl From<&Error> for Failure {
     fn from(error: &Error) -> Self {
         match error {
@@ -83,7 +99,7 @@ impl From<&Error> for Failure {
                 );
                 Self::new(FailureKind::Unrepresentable, message![text, Flag::MinCount])
             }
-            Error::IntegerRange | Error::DateOutOfRange { .. } => {
+            _ if error.is_caused_by_values() => {
                 Self::new(FailureKind::Unrepresentable, error.to_string())
             }
             _ => Self::new(FailureKind::Internal, error.to_string()),

@@ -54,7 +54,7 @@ pub use exchange::{
     Exchange, ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, MAX_BLOCKS_PER_BATCH,
     PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
 };
-pub use expr::{Evaluator, Expr, Registers, Store};
+pub use expr::{Check, Evaluator, Expr, Registers, Store};
 pub use layout::{
     inputs::Chunk,
     strided::{Stride, copy_strided},

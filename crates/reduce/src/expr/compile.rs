@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use gridshift_grid::{Dtype, Encoding, InvalidRequest};
 
 use super::{
-    Expr, Node,
+    Check, Expr, Node,
     functions::{Function, Kernel, ROUND_LIKE, ROUND_TO_F16, ROUND_TO_F32, Rule},
     missing_input,
     types::Type,
@@ -27,6 +27,8 @@ pub(super) enum Instruction {
         range: RangeInclusive<f64>,
         allows_nan: bool,
     },
+    /// A check of these registers. It fills none.
+    Check(Check, [usize; 2]),
 }
 
 /// The register that holds a node's values.
@@ -93,6 +95,10 @@ impl<'a> Compiler<'a> {
     ) -> Result<Value, InvalidRequest> {
         let values = arguments.iter().map(|&argument| self.node(argument));
         let mut values = values.collect::<Result<Vec<_>, _>>()?;
+        if let Rule::Checked(check) = function.rule {
+            self.check(check, values[0], values[values.len() - 1]);
+            return Ok(values[0]);
+        }
         let last = values[values.len() - 1].register;
         let operands = match function.rule {
             Rule::Choice => &mut values[1..],
@@ -119,6 +125,19 @@ impl<'a> Compiler<'a> {
         let value = self.push(Instruction::Apply(kernel, registers), result, is_rounded);
         let value = self.check_integers(value, !is_cast && function.rule != Rule::Quotient);
         Ok(if function.is_exact { value } else { self.round(value, result) })
+    }
+
+    /// Has the arguments `first` and `last` checked, if their types can fail the `check`.
+    fn check(&mut self, check: Check, first: Value, last: Value) {
+        let can_fail = |[sum, limit]: &[Value; 2]| {
+            check != Check::UndecidedTie
+                || (sum.numpy_type, sum.is_rounded, limit.numpy_type)
+                    == (Type::Number(Dtype::F32), false, Type::Number(Dtype::F64))
+        };
+        if let Some(arguments) = [[first, last], [last, first]].into_iter().find(can_fail) {
+            self.instructions
+                .push(Instruction::Check(check, arguments.map(|value| value.register)));
+        }
     }
 
     /// Converts the `operands` of `function` to the type `common`, in which NumPy applies it.

@@ -107,6 +107,12 @@ impl Evaluator {
                     Instruction::Apply(kernel, arguments) => {
                         kernel(self.isa, arguments.map(|register| &earlier[register].0[..]), out);
                     }
+                    Instruction::Check(check, arguments) => {
+                        let [first, second] = arguments.map(|at| &earlier[at].0[..len]);
+                        if check.fails(self.isa, first, second) {
+                            return Err(Error::Refused(*check));
+                        }
+                    }
                     Instruction::CheckIntegers { register, range, allows_nan } => {
                         let (least, greatest, allows_nan) =
                             (*range.start(), *range.end(), *allows_nan);

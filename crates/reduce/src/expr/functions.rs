@@ -10,7 +10,7 @@ use std::f64::consts::PI;
 
 use gridshift_grid::{Dtype, InvalidRequest};
 
-use super::types::Type;
+use super::{Check, types::Type};
 use crate::simd::{InstructionSet, vectorised};
 
 /// Computes a strip of results from a strip of each argument. Unused arguments are ignored.
@@ -50,6 +50,8 @@ pub(super) enum Rule {
     Mask,
     /// This type.
     Cast(Type),
+    /// The first argument itself, once the arguments have passed this check.
+    Checked(Check),
 }
 
 /// A [`Kernel`] from a function of single values, compiled for each instruction set.
@@ -162,8 +164,8 @@ static FUNCTIONS: &[Function] = functions! {
         "where": Choice, |condition, a, b| if condition == 0.0 { b } else { a };
         "mask": Mask, |a, condition| if condition == 0.0 { f64::NAN } else { a };
         "float64": Cast(Type::Number(Dtype::F64)), |a| a;
-        // Only plans that 0.5.0 saved have this one.
-        "numpy_precision": Common, |a| a;
+        "checked_weight": Checked(Check::MissingWeight), |a| a;
+        "checked_tie": Checked(Check::UndecidedTie), |a, _other| a;
     }
 };
 

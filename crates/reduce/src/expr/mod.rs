@@ -8,6 +8,7 @@
 //! operands and its result are rounded to the type in which NumPy would compute it. So a value is the
 //! same whether it is compared, reduced or stored, and `x > 273.15` has xarray's answer (journal 262).
 
+mod checks;
 mod compile;
 mod constants;
 mod evaluate;
@@ -21,7 +22,10 @@ use std::fmt;
 use gridshift_grid::{Encoding, InvalidRequest};
 use serde::{Deserialize, Serialize};
 
-pub use self::evaluate::{Evaluator, Registers, Store};
+pub use self::{
+    checks::Check,
+    evaluate::{Evaluator, Registers, Store},
+};
 use self::{functions::Function, types::Type};
 
 /// The most nodes in one expression. It bounds the evaluator's memory, and the size of a task.

@@ -66,6 +66,18 @@ fn integers_that_would_wrap_or_be_rounded_are_errors() {
 }
 
 #[test]
+fn a_weight_is_passed_on_unless_it_is_missing() {
+    let checked = call("checked_weight", &[&Expr::input(0)]);
+    for isa in InstructionSet::available() {
+        let mut weights = vec![0.5_f32; 700];
+        let run = |weights: &[f32]| evaluate(&checked, isa, Dtype::F32, &[weights]);
+        assert_eq!(run(&weights).unwrap(), bytemuck::cast_slice::<_, u8>(&weights));
+        weights[699] = f32::NAN;
+        assert_eq!(run(&weights), Err(Error::Refused(super::Check::MissingWeight)));
+    }
+}
+
+#[test]
 fn the_common_type_does_not_depend_on_the_order_of_the_operands() {
     let numbers = [Dtype::U8, Dtype::I16, Dtype::I64, Dtype::F16, Dtype::F32, Dtype::F64];
     let others = [Type::Bool, Type::WeakInteger, Type::WeakFloat];

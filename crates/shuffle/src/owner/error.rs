@@ -26,14 +26,13 @@ impl From<gridshift_storage::Error> for ShardError {
 impl ShardError {
     /// The kind of this error, as the log names it.
     pub fn cause(&self) -> ShardLossCause {
-        use gridshift_reduce::Error::{DateOutOfRange, FeedbackFailed, Inexact, IntegerRange};
+        use gridshift_reduce::Error::FeedbackFailed;
         match self {
             Self::Spill(SpillError::Damaged) => ShardLossCause::SpillCorrupt,
             Self::Spill(_) => ShardLossCause::SpillFailed,
             Self::Exchange(FeedbackFailed) => ShardLossCause::FeedbackFailed,
-            Self::Exchange(Inexact { .. } | IntegerRange | DateOutOfRange { .. })
-            | Self::Function(_)
-            | Self::Store(_) => ShardLossCause::ResultFailed,
+            Self::Exchange(error) if error.is_caused_by_values() => ShardLossCause::ResultFailed,
+            Self::Function(_) | Self::Store(_) => ShardLossCause::ResultFailed,
             Self::Exchange(_) => ShardLossCause::InvalidBlocks,
         }
     }

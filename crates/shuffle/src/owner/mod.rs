@@ -292,11 +292,7 @@ impl Owner {
             ShardError::Exchange(gridshift_reduce::Error::FeedbackFailed) => {
                 context.report_state.pending().feedback_failed.push(held.index);
             }
-            ShardError::Exchange(
-                error @ (gridshift_reduce::Error::Inexact { .. }
-                | gridshift_reduce::Error::IntegerRange
-                | gridshift_reduce::Error::DateOutOfRange { .. }),
-            ) => {
+            ShardError::Exchange(error) if error.is_caused_by_values() => {
                 context.report_state.fail(MemberError { failure: (&error).into(), local: false });
             }
             ShardError::Exchange(error) => {
