@@ -17,7 +17,10 @@ CONTENTS = {
         *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),
         *("docs/coming-from-dask", "docs/limits"),
     ],
-    "Reference": ["docs/api", "docs/reference", "docs/guarantees", "docs/wrong-answers"],
+    "Reference": [
+        *("docs/api", "docs/reference", "docs/guarantees"),
+        *("docs/known-issues", "docs/wrong-answers"),
+    ],
     "Running a cluster": ["docs/deployment", "docs/operating", "docs/finding-the-limit"],
     "Measurements": ["docs/speed", "docs/scale"],
     "Inside": ["docs/architecture", "docs/glossary", "docs/extending", "docs/tuning"],
@@ -83,6 +86,8 @@ def api_reference() -> str:
 def complete_page(_app, page: str, source: list[str]):
     if page == root_doc:
         source[0] += table_of_contents()
+    elif page == "CHANGELOG":
+        source[0] += "\n```{toctree}\n:hidden:\n:glob:\n:reversed:\n\ndocs/releases/*\n```\n"
     elif page == "docs/api":
         source[0] += api_reference()
     elif page.startswith("journal/"):

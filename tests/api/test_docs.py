@@ -48,7 +48,7 @@ def broken_links(page) -> list[str]:
 
 
 def test_every_link_leads_to_what_it_names():
-    pages = [*ROOT.glob("*.md"), *(ROOT / "docs").glob("*.md")]
+    pages = [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]
 
     assert [link for page in pages for link in broken_links(page)] == []
 

@@ -47,7 +47,7 @@ assert round(float(heat_index(xr.DataArray(308.7), 301.05))) == 121
 
 
 def test_the_readme(tmp_path):
-    example, try_it = BLOCK.findall((ROOT / "README.md").read_text())
+    try_it, example = BLOCK.findall((ROOT / "README.md").read_text())
     follow([try_it, example], tmp_path)
 
     assert "chunk" not in example[1] + try_it[1]

@@ -35,7 +35,7 @@ def test_the_site_has_every_page_a_search_and_the_whole_api(tmp_path):
         tab.goto((tmp_path / "index.html").as_uri())
         sidebar = tab.locator(".sidebar-tree a").evaluate_all("all => all.map(link => link.href)")
         listed = {Path(link).stem for link in sidebar}
-        assert {page.stem for page in ROOT.glob("docs/*.md")} <= listed
+        assert {page.stem for page in ROOT.glob("docs/**/*.md")} <= listed
         assert tab.evaluate("[...document.images].every(image => image.naturalWidth > 0)")
         tab.fill("input.sidebar-search", "heat index")
         tab.press("input.sidebar-search", "Enter")
