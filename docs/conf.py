@@ -90,7 +90,7 @@ def complete_page(_app, page: str, source: list[str]):
         source[0] += "\n```{toctree}\n:hidden:\n:glob:\n:reversed:\n\ndocs/releases/*\n```\n"
     elif page == "docs/api":
         source[0] += api_reference()
-    elif page.startswith("journal/"):
+    elif page.startswith("journal/") and page != "journal/README":
         source[0] = f"---\nno-search: true\n---\n{source[0]}"
 
 

@@ -1,549 +1,786 @@
 # Journal
 
-One entry for each design decision: the problem, what was tried, the numbers, and the choice.
-An entry tells of its own day. [The architecture](../docs/architecture.md) tells how things are now.
+Each entry records a design decision, a measurement or a bug: the problem, what was tried, the numbers, and the choice.
+An entry describes the project when it was written, so a bug that it calls open may have been fixed since.
+[The architecture](../docs/architecture.md) and the [known issues](../docs/known-issues.md) describe the present.
 
 Entries up to 051 use words that have since been replaced: see the
 [table of old words and new](060-typed-events-and-standard-names.md#old-words-and-new).
 
-- [001](001-prior-art.md) What existing rechunkers and tree reductions taught us
-- [002](002-planner.md) The planner
-- [003](003-exact-partials.md) Exact partials
-- [004](004-selection-kernels.md) Selection kernels and cut-offs
-- [005](005-sources.md) Sources
-- [006](006-commit.md) Committing with nothing but put-if-absent
-- [007](007-result-layout.md) What a result looks like
-- [008](008-python-client.md) The Python client
-- [009](009-transport.md) One port, under TLS
-- [010](010-access.md) Who may do what
-- [011](011-hosting.md) Who starts the nodes
-- [012](012-simulation.md) A simulation of whole clusters
-- [013](013-reuse.md) Computing a sub-shuffle once
-- [014](014-fair-shares.md) Whose turn it is
-- [015](015-status-page.md) The status page
-- [016](016-promise-check.md) Checking the promises from outside
-- [017](017-recovery.md) Recovery without reading the year again
-- [018](018-baseline.md) The baseline
-- [019](019-one-machine.md) One machine, and the cost of a byte
-- [020](020-a-thousand-nodes.md) A thousand nodes
-- [021](021-one-loop.md) One loop for reading, passes and every repair
-- [022](022-many-machines.md) Faster than the wire
-- [023](023-scale.md) What terabytes showed
-- [024](024-tight-budgets.md) Budgets that were refused without need
-- [025](025-coordinator-memory.md) The coordinator's memory
-- [026](026-takeovers.md) What a takeover costs, and how jobs end
-- [028](028-squeezed-parcels.md) Squeezed parcels
-- [029](029-odd-shapes.md) Odd shapes and other people's archives
-- [030](030-wide-gangs.md) A hundred machines, and a gang as wide as all of them
-- [031](031-stale-plans.md) A plan that is older than its source
-- [032](032-child-processes.md) Child processes within the budget
-- [033](033-slow-owners.md) Slow, or only slower
-- [034](034-deadly-inputs.md) Finding an input that kills its readers
-- [035](035-the-slowest-twentieth.md) How short the slowest twentieth can be
-- [036](036-what-tls-costs.md) What TLS costs, again
-- [037](037-cycles.md) Where the cycles went
-- [038](038-fewer-bytes.md) Fewer bytes, in fewer frames
-- [039](039-samples-first.md) The owner that never got its cut-offs made
-- [040](040-second-reads.md) Bytes served twice, and what a lost node costs
-- [041](041-exact-labels.md) Exact labels
-- [042](042-codecs-masks-and-wide-integers.md) Codecs, masks, and integers that float64 cannot hold
-- [043](043-what-passes-for-a-result.md) What passes for a result
-- [044](044-manifests-and-appends.md) Manifests that users can forge, and sources that grow
-- [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes
-- [046](046-versions.md) Versions for the protocol and the stored formats
-- [047](047-damaged-and-full.md) A CLUSTER that is damaged, full, or without nodes
-- [048](048-panics-and-fuzzing.md) A panic fails one job, and users' bytes are fuzzed
-- [049](049-preemption.md) Long jobs yield
-- [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
-- [051](051-where-the-time-went.md) Where a job's time went
-- [052](052-decoding.md) Decoding at the libraries' speed
-- [053](053-fetching-ahead.md) Fetching ahead of decoding
-- [054](054-a-fast-mean.md) A mean that is faster than a percentile
-- [055](055-rechunk-speed.md) A rechunk's time and memory
-- [056](056-streamed-tiles.md) Rechunk tiles that are larger than memory
-- [057](057-logical-plan.md) A request is a logical plan
-- [058](058-tuning.md) Tuning constants that a benchmark can override
-- [059](059-the-runtime-apart.md) The runtime apart from the shuffle, and what could not be removed
-- [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names
+To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, and mark the entries that it supersedes.
+
+## Subsystems
+
+- [Plans and the planner](#plans-and-the-planner)
+- [Selections, labels and coordinates](#selections-labels-and-coordinates)
+- [Reductions, expressions and climate indices](#reductions-expressions-and-climate-indices)
+- [The Python client and the command line](#the-python-client-and-the-command-line)
+- [Users' functions](#users-functions)
+- [Zarr, codecs and CF conventions](#zarr-codecs-and-cf-conventions)
+- [NetCDF, GRIB, Kerchunk and Icechunk sources](#netcdf-grib-kerchunk-and-icechunk-sources)
+- [xarray objects as sources](#xarray-objects-as-sources)
+- [The shuffle, and its speed](#the-shuffle-and-its-speed)
+- [Memory and disk budgets](#memory-and-disk-budgets)
+- [Scheduling and sharing a cluster](#scheduling-and-sharing-a-cluster)
+- [Caches and reuse](#caches-and-reuse)
+- [Sources that change, resuming and upgrades](#sources-that-change-resuming-and-upgrades)
+- [Committing and verifying Zarr results](#committing-and-verifying-zarr-results)
+- [Deleting and overwriting](#deleting-and-overwriting)
+- [NetCDF results](#netcdf-results)
+- [Lost nodes, stragglers and coordinators](#lost-nodes-stragglers-and-coordinators)
+- [Slow, silent and unreachable stores](#slow-silent-and-unreachable-stores)
+- [Security, permissions and credentials](#security-permissions-and-credentials)
+- [Running and watching a cluster](#running-and-watching-a-cluster)
+- [Code structure, packaging and documents](#code-structure-packaging-and-documents)
+- [Tests, simulation and outside checks](#tests-simulation-and-outside-checks)
+
+## Plans and the planner
+
+**Decisions**
+
+- [001](001-prior-art.md) Prior art: Dask's P2P rechunk, other rechunkers and tree reductions
+- [002](002-planner.md) Splitting a job into independent sub-shuffles, axis by axis
+- [031](031-stale-plans.md) Noticing that a source's metadata changed after its job was planned
+- [057](057-logical-plan.md) A request is a graph of operators, not a list of options (**partly superseded by [092](092-a-plan-that-runs.md)**)
+- [092](092-a-plan-that-runs.md) Schemas of operators, stages, and the hash by which a job resumes
+- [093](093-dependent-stages.md) Jobs of several stages, and where their intermediate results are stored
+- [097](097-programs.md) Several groupings and tile operations in one exchange
+- [098](098-several-inputs.md) Formulas of several variables that are chunked differently
+- [130](130-groups-by-keys.md) Climatologies, `groupby`, rolling windows of groups, and any frequency
+- [131](131-anomalies.md) Anomalies: readers keep the climatology in memory
+- [135](135-selections-with-gaps.md) Selections with gaps: lists, masks and points
+- [136](136-operands.md) Operands from xarray objects and from other sources
+- [165](165-what-positions-meant.md) A plan that selects by position also pins the labels
+- [700](700-parts-of-a-result.md) Pushing selections down, so that only the wanted part of a result is computed
+
+**Notes on bugs**
+
+- [268](268-results-that-cannot-be-opened.md) Results in chunks of a year had groups that xarray could not open
+- [276](276-units-in-a-saved-plan.md) A saved plan of a weighted mean kept the units of another archive
+- [279](279-a-slice-after-rolling.md) A slice after `rolling` read the whole archive (**superseded by [700](700-parts-of-a-result.md)**)
+- [419](419-files-of-a-box.md) A formula of NetCDF and Zarr sources failed if their chunks differed
+- [754](754-a-climatology-read-for-each-step.md) An anomaly fetches its climatology again for each time step
+- [774](774-units-of-a-plan-in-another-spelling.md) A saved plan was refused for another spelling of its units
+- [972](972-units-of-yesterday.md) A lazy array kept the units and type of a source that was rewritten
+- [983](983-units-of-a-saved-plan.md) A saved plan of an index ran on an archive with other units (**partly superseded by [774](774-units-of-a-plan-in-another-spelling.md)**)
+
+## Selections, labels and coordinates
+
+**Decisions**
+
+- [041](041-exact-labels.md) Exact labels: time units, integers above 2^53, and calendars
+- [1144](1144-longitudes-of-another-convention-are-refused.md) A box of longitudes in another convention is refused
+
+**Notes on bugs**
+
+- [263](263-one-label-or-a-span.md) `sel` by one date or a slice: later selections of time were ignored
+- [264](264-units-of-a-label.md) `idxmax` of selected periods gave a date in the wrong year
+- [265](265-points-along-a-dropped-dimension.md) Selecting points along a dimension that an operand had dropped
+- [273](273-a-list-of-one-quantile.md) `quantile([0.9])` lacked its dimension
+- [277](277-float32-keys.md) `groupby` of float32 labels gave float64 labels
+- [480](480-boxes-of-longitudes.md) Boxes of longitudes in another convention selected the wrong cells (**partly superseded by [1144](1144-longitudes-of-another-convention-are-refused.md)**)
+- [481](481-dates-that-were-misread.md) Dates in `--sel` were misread
+- [485](485-other-spellings-of-time-units.md) Time units such as `Days Since` were taken for plain numbers
+- [486](486-chunks-chose-the-dimension.md) `--chunks` changed which dimension was reduced
+- [563](563-lists-of-longitudes-as-typed.md) Sound lists of longitudes were refused or gained labels (**partly superseded by [1144](1144-longitudes-of-another-convention-are-refused.md)**)
+- [564](564-labels-and-options.md) float32 labels from `idxmax`, an indexer's labels, and options that were not checked
+- [668](668-labels-that-operands-agree-on.md) Scalar labels on which operands agree were lost (**partly superseded by [672](672-an-agreed-label-is-not-stored.md)**)
+- [672](672-an-agreed-label-is-not-stored.md) A scalar label that was stored as a dimension clashed with other variables
+- [675](675-coordinates-that-xarray-drops.md) Results kept auxiliary coordinates that xarray drops
+- [702](702-operands-at-two-levels.md) Arithmetic on two pressure levels was labelled with one of them
+- [703](703-labels-of-points.md) Selected points lacked their labels
+- [704](704-the-order-of-dimensions.md) Dimensions came in another order than xarray's
+- [823](823-a-meridian-twice.md) A box of longitudes took both 0 and 360
+- [941](941-coordinates-in-conflict.md) A coordinate on which operands disagree was kept
+- [980](980-a-dimension-that-only-the-engine-has.md) A dimension that `sel` had dropped was still reduced or passed to a function
+- [984](984-labels-and-names-of-everyday-code.md) Wrong scalar labels and names after `quantile`, `corr` and arithmetic
+- [986](986-the-first-year-of-two-periods.md) Subtracting the first periods of two selections was refused
+- [988](988-a-scalar-beside-another-sources-dimension.md) A scalar coordinate clashed with a dimension of another source
+- [989](989-periods-of-pandas.md) `sel` by a pandas `Period` took the wrong span (**partly superseded by [993](993-a-period-of-six-hours.md)**)
+- [993](993-a-period-of-six-hours.md) `sel` by a `Period` of six hours or three months was refused
+
+## Reductions, expressions and climate indices
+
+**Decisions**
+
+- [003](003-exact-partials.md) Exact sums and variances, whatever the order of merging
+- [004](004-selection-kernels.md) Exact quantiles: selection kernels, and bounds that filter values at the readers
 - [061](061-the-reduction-registry.md) One registry of reductions
-- [062](062-exchange.md) An interface between the shuffle and what it computes
-- [063](063-data-path-removals.md) Five mechanisms on the data path, measured again
-- [064](064-branches.md) One scan, several branches
-- [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
-- [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation
-- [067](067-contained-requests.md) A result serves every request that it contains
-- [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
-- [069](069-the-local-cache.md) Input chunks on the nodes' disks
-- [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
-- [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
-- [072](072-libraries-or-our-own.md) Libraries or our own code: what went, and why the Blosc parser and the schema tracer stay
-- [073](073-unknown-codecs.md) Unknown codecs: how far zarrs can be trusted inside a node
-- [074](074-racily-clean-files.md) Files whose bytes change under one timestamp
-- [075](075-blame-and-patience.md) Trial reads for poison inputs, and a slow cache that is not a damaged one
-- [076](076-typed-failures.md) An error is a typed value from the node to Python
-- [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks
-- [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
-- [080](080-one-straggler-rule.md) One rule for stragglers, in place of six
-- [185](185-whose-link-is-slow.md) A slow frame counts for one end of its link
-- [081](081-planted-bugs-and-a-deadlock.md) Planted bugs, and a deadlock that no test held
-- [082](082-tests-under-load.md) Tests on a busy machine
-- [083](083-sharing-the-store.md) The first job gets the store: spreading its gangs, or holding the others
-- [084](084-what-a-job-costs.md) What a job costs: its output, what it has used, and the places that it takes
-- [085](085-what-priority-needs.md) Each older mechanism off, and a request window that stuck
-- [088](088-shared-scans-go.md) Shared scans are deleted: what they gained, and what is lost
-- [089](089-precomputed-statistics.md) Precomputed statistics
-- [090](090-reuse-apart.md) Answering from the cache leaves the shuffle
-- [092](092-a-plan-that-runs.md) A plan that runs: schemas, stages, and a hash of the pipeline
-- [093](093-dependent-stages.md) Stages that read other stages
-- [096](096-expressions.md) Expressions in float64, and comparisons in NumPy's precision
-- [097](097-programs.md) Branches and tile operations are one exchange
-- [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join
-- [100](100-few-settings.md) A few settings, passed in
-- [101](101-two-days-on-one-archive.md) Two days on one archive, and three faults that they found
-- [180](180-the-slowest-waits-again.md) The slowest waits again
-- [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
-- [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
-- [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
-- [105](105-joining-files.md) Joining files that differ in packing, chunks and times
-- [120](120-tables-of-references.md) A table of references for each job, in CLUSTER
-- [121](121-icechunk-and-parquet.md) Reading Icechunk and Parquet with their format crates alone
-- [122](122-grib.md) GRIB: our own unpacking, and where cfgrib is not followed
-- [123](123-the-index-cache.md) Caching the index of a file set
-- [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
-- [130](130-groups-by-keys.md) Groups by keys: sections, windows at the owner, and any frequency
-- [131](131-anomalies.md) Anomalies: readers hold the climatology
-- [132](132-climatology-speed.md) The first times of climatologies: windows are slow, and Dask needs large tasks
-- [133](133-windows-by-insertion.md) Short windows are selected by insertion, and where the time of anomalies goes
-- [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
-- [106](106-shared-reads.md) Waiting jobs share a read, by the means of precomputing
-- [107](107-test-time.md) The time of the whole test suite
-- [110](110-one-node-in-two-gangs.md) Wide gangs, and the node that was in two of them
-- [111](111-spreading-lost-shards.md) A lost owner's shards all went to one node
-- [112](112-eight-cores.md) Why machines of eight cores idled
-- [113](113-new-seeds.md) A deadlock, and a time limit that is too short, from 21,000 new seeds
-- [115](115-coding-the-bitmaps.md) Coding the bitmaps, and where the bytes really were
-- [116](116-pruning.md) The start: owners prune what they hold
-- [117](117-bytes-under-load.md) Bytes that depended on the machine's load
-- [109](109-the-table-again.md) The table again, with Dask's fastest sort
-- [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
-- [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
-- [146](146-overwriting.md) Overwriting by an exchange of folders
-- [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
-- [148](148-documentation-site.md) The documentation site, and examples that are tests
-- [135](135-selections-with-gaps.md) Selections with gaps are dense views below the reader
-- [136](136-operands.md) Operands from xarray and from other sources
-- [137](137-weights-and-runs.md) Weighted means in one read, and run lengths as bitmaps
-- [138](138-the-bootstrap.md) The bootstrap of TX90p as a function of a series
-- [165](165-what-positions-meant.md) A plan says what its positions meant, and longer requests with a token
-- [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
-- [167](167-everyday-use.md) Everyday use: what did not work as typed
-- [140](140-functions-in-the-plan.md) A user's function ends a stage
-- [141](141-python-children.md) Python children, their memory and their end
-- [142](142-the-same-function.md) Telling whether a function is the same
-- [143](143-speed-of-functions.md) A user's function beside Dask
-- [144](144-wheels.md) Wheels for old glibc and for ARM
-- [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster
-- [151](151-threads-that-take-turns.md) Idle cores beside waiting threads
-- [152](152-a-year-among-narrow-gangs.md) A year split among narrow gangs is slower than one wide gang, even without the merge
-- [155](155-missed-bounds.md) When bounds miss
-- [156](156-smaller-feedback.md) Smaller feedback
-- [157](157-cycles-again.md) Where the cycles went, again
-- [160](160-idle-cores-in-climatologies.md) Idle cores in climatologies and chains
-- [161](161-a-bootstrap-that-stores-no-days.md) A bootstrap that stores no days
-- [162](162-maps-in-slices.md) Maps in slices, and fewer copies for anomalies
-- [170](170-own-results.md) Users' own results: who may read them, and deleting
-- [171](171-overwriting-in-buckets.md) Overwriting in buckets, and lost intermediate files
-- [175](175-an-hour-for-each-parser.md) An hour of fuzzing for each parser
-- [176](176-a-sweep-that-can-be-trusted.md) A sweep that can be trusted
-- [177](177-planted-bugs-in-every-run.md) Planted bugs in every run of the tests
-- [178](178-two-hundred-thousand-seeds.md) 200,000 new seeds
-- [179](179-the-promises-on-sixteen-machines.md) The promises, checked from outside on sixteen machines
-- [200](200-late-deletes.md) Late deletes
-- [201](201-late-publishing.md) Late publishing
-- [202](202-two-overwrites.md) Two overwrites in a bucket
-- [203](203-late-removal-of-intermediate-files.md) A late removal of intermediate files
-- [204](204-an-old-result-that-stays.md) An old result that cannot be removed
-- [205](205-unsynced-parents.md) Folders above a result were not synced
-- [206](206-deleting-on-a-full-volume.md) Deleting on a full volume
-- [207](207-a-failure-hid-an-open-dest.md) A failure hid that DEST was not fenced
-- [208](208-fencing-after-an-outage.md) Fencing after an outage
-- [209](209-a-manifest-of-unseen-files.md) A manifest of files that nobody sees
-- [210](210-a-damaged-record-and-leftovers.md) A damaged record, and temporary files
-- [211](211-nfs-options.md) The NFS options that the fence needs
-- [230](230-what-a-job-really-reads.md) What a job really reads
-- [231](231-links-in-dest.md) Clean-up followed a link in DEST
-- [232](232-a-store-of-links.md) A store of links was taken for empty
-- [233](233-a-users-files-in-cluster.md) A cluster removed files that its folder held
-- [234](234-up-from-a-link-in-python.md) Python went up from a link, and not from its target
-- [235](235-the-type-of-a-vectorized-block.md) A vectorized block took the type of its first cell
-- [236](236-a-caught-memory-error.md) A function that catches everything hid its lack of memory
+- [062](062-exchange.md) The interface between the shuffle and a reduction
+- [064](064-branches.md) A mean and several quantiles share one scan
+- [096](096-expressions.md) Expressions in float64, and comparisons in NumPy's precision (**superseded by [262](262-one-precision-for-each-value.md)**)
+- [133](133-windows-by-insertion.md) Day-of-year percentiles: short windows are selected by insertion
+- [137](137-weights-and-runs.md) Weighted means in one read, and lengths of spells
+- [138](138-the-bootstrap.md) The bootstrap of TX90p
+- [161](161-a-bootstrap-that-stores-no-days.md) A faster bootstrap of TX90p that stores no daily values
+- [262](262-one-precision-for-each-value.md) Expressions of float32 are computed in float32, as in NumPy
+- [940](940-no-rule-for-a-computed-quantile.md) Why a stored quantile of float32 sums cannot always compare as in xarray
+- [1123](1123-units-metadata-and-cell-methods.md) `units_metadata`, and the cell method of a quantile
+
+**Notes on bugs**
+
+- [260](260-integer-beside-a-boolean.md) An integer times a boolean gave a boolean
+- [261](261-constants-in-a-formula.md) Arithmetic on the constants of `--expr` had the wrong type
+- [267](267-missing-durations.md) Missing integers with units of hours or days were not masked
+- [271](271-missing-booleans.md) The maximum of booleans in an empty period read as True
+- [272](272-weighted-rows.md) Infinities and missing weights in weighted statistics
+- [275](275-options-that-are-false.md) `skipna=0` skipped missing values
+- [278](278-inverting-unsigned-integers.md) `~` on unsigned integers failed
+- [280](280-smaller-differences-from-xarray.md) Small differences from xarray, and the random programs that found them
+- [482](482-a-method-beside-a-median.md) `--method` was ignored for a median
+- [483](483-rows-for-cdo-and-xclim.md) The documented equivalents of CDO and xclim differed where values are missing
+- [484](484-arccosh-below-one.md) `arccosh` below 1 was not NaN
+- [487](487-base-periods.md) Climate indices accepted base periods that were too short or had gaps
+- [488](488-the-middle-of-a-growing-season.md) `gsl` compared `mid_date` as text
+- [489](489-numpy-thresholds.md) A NumPy number as a threshold changed the precision of a comparison
+- [490](490-tx90p-beside-xclim.md) `tx90p` differed from xclim's: missing percentiles and leap years
+- [562](562-sums-beside-their-quantile.md) Equal float32 sums did not tie with their quantile (**partly superseded by [701](701-a-quantile-that-was-computed-first.md)**)
+- [666](666-an-infinite-weight.md) An infinite weight was skipped
+- [667](667-booleans-with-an-empty-period.md) Booleans with an empty period were added as booleans
+- [670](670-monthly-sums-above-their-quantile.md) How often counts of monthly sums above their quantile differ from xarray's
+- [671](671-nan-among-objects.md) Differences from xarray that come from NaN in object arrays
+- [673](673-a-slope-beside-an-infinity.md) `differentiate` beside an infinity gave NaN
+- [701](701-a-quantile-that-was-computed-first.md) Comparing float32 sums with their quantile that was computed first (**partly superseded by [840](840-whose-quantile-is-rounded.md)**)
+- [840](840-whose-quantile-is-rounded.md) A computed quantile was rounded to float32 where no sum was involved
+- [982](982-days-that-equal-their-percentile.md) Days that equal their percentile: `tx90p` beside xclim
+- [985](985-the-days-of-an-index.md) A saved plan of an index counted hours or partial years (**partly superseded by [992](992-an-index-on-other-whole-years.md)**)
+- [987](987-a-missing-date-in-a-second-job.md) A second job counted missing cftime dates
+- [990](990-the-method-of-a-weighted-spread.md) A weighted standard deviation had the `cell_methods` of a mean
+- [992](992-an-index-on-other-whole-years.md) A saved plan of an index was refused on other whole years
+
+## The Python client and the command line
+
+**Decisions**
+
+- [008](008-python-client.md) Python runs the engine as a subprocess, not as an extension module
+- [076](076-typed-failures.md) Errors are typed values from the node to Python
+- [145](145-lazy-schema.md) `shape`, `coords` and `attrs` of a lazy array, and `compute`
+- [167](167-everyday-use.md) Everyday xarray methods that were missing: `shift`, `roll`, `isin`, `dot` and others
+
+**Notes on bugs**
+
+- [249](249-an-answer-that-was-lost.md) A failed write to stdout gave exit status 0
+- [266](266-a-variable-without-its-time.md) A static variable from `isel(time=0)` was resampled with its Dataset
+- [269](269-joining-a-dataset.md) Operations on a Dataset whose variables have different labels
+- [270](270-arithmetic-in-place.md) `-=` on a variable did not change its Dataset (**partly superseded by [560](560-what-arithmetic-in-place-reaches.md)**)
+- [385](385-a-paused-client.md) A client that was paused gave up when it woke
+- [412](412-forks.md) After a fork, cancelling hung and jobs outlived Python
+- [413](413-temporary-stores.md) Temporary stores were removed too early, or never
+- [491](491-showing-a-variable-of-dates.md) `repr` of a Dataset with a variable of dates failed
+- [544](544-a-forks-job.md) A job that a fork had submitted lost its temporary source
+- [560](560-what-arithmetic-in-place-reaches.md) Arithmetic in place changed other objects than in xarray
+- [561](561-joining-years.md) Joining `groupby` results with different years failed
+- [684](684-temporary-stores-in-a-bucket.md) A killed Python left temporary stores in a bucket
+- [766](766-an-overwrite-found-by-its-id.md) `Client.job(id).result()` failed for an overwrite
+- [779](779-a-netcdf-job-by-its-id.md) `Client.job(id).result()` gave a wrong error for a NetCDF result
+- [841](841-text-beside-numbers.md) Text and numbers as labels of one dimension gave a traceback
+- [893](893-a-selected-step-beside-a-scalar.md) `isel(time=0)` kept its dimension beside a static variable
+- [945](945-an-interrupt-in-a-wait.md) Ctrl-C in a wait could deadlock Python
+- [970](970-a-later-jobs-result.md) `job.result()` returned a later job's result
+- [971](971-opened-after-its-check.md) `gridshift.open` read a result that had just been deleted or replaced
+
+## Users' functions
+
+**Decisions**
+
+- [140](140-functions-in-the-plan.md) Where a user's function runs in the plan
+- [141](141-python-children.md) Python child processes: memory limits, and ending with the node
+- [142](142-the-same-function.md) A fingerprint tells whether a function is the same (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [721](721-settings-of-installed-packages.md) Sending the settings of installed packages to the nodes (**superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
+- [1100](1100-a-functions-version-is-declared.md) A function's earlier result is current only under the same `version=`
+- [1101](1101-settings-and-environment-of-a-function.md) A function's settings and environment variables: a fresh process, `setup=`, and refusals
+- [1102](1102-apply-ufunc-gets-whole-arrays.md) `apply_ufunc` gets whole arrays unless the user allows cutting
+
+**Measurements and checks**
+
+- [143](143-speed-of-functions.md) The speed of a user's function beside Dask
+
+**Notes on bugs**
+
+- [235](235-the-type-of-a-vectorized-block.md) With `vectorize`, a block took the type of its first cell (**partly superseded by [525](525-a-buffer-in-every-cell.md)**)
+- [236](236-a-caught-memory-error.md) A function that catches every exception hid a `MemoryError`
 - [237](237-arguments-changed-in-place.md) An argument that was changed in place reached later blocks
 - [238](238-the-chunks-of-an-xarray-source.md) `map_blocks` ignored the chunks of an xarray source
 - [239](239-coordinates-that-a-function-changes.md) A coordinate that a function changed kept its old value
-- [240](240-the-order-of-a-regions-cells.md) A function got a region's cells in the order of the chunks
-- [241](241-a-forked-process-answered.md) A forked process answered the node
-- [242](242-a-trial-that-waited.md) The trial waited for a function's workers
-- [243](243-programs-of-a-function.md) A function's programs outlived the node
-- [244](244-other-periods-of-a-netcdf-result.md) A NetCDF overwrite left the old result's other years
-- [245](245-checksums-on-a-resume.md) A rerun said `committed` over a damaged chunk
-- [246](246-valid-ranges-in-verify.md) `verify` ignored a valid range
-- [247](247-a-failed-submission-that-ran.md) A submission that had failed ran later
-- [248](248-what-a-failure-says-is-committed.md) "Nothing is committed", with two years committed
-- [249](249-an-answer-that-was-lost.md) An answer that could not be printed gave status 0
-- [260](260-integer-beside-a-boolean.md) An integer to the left of a boolean
-- [261](261-constants-in-a-formula.md) Constants in a formula
-- [262](262-one-precision-for-each-value.md) One precision for each value
-- [263](263-one-label-or-a-span.md) One label, or a span of time
-- [264](264-units-of-a-label.md) The units of the label that `idxmax` gives
-- [265](265-points-along-a-dropped-dimension.md) Points along a dimension that an operand has dropped
-- [266](266-a-variable-without-its-time.md) A variable from which one time was selected
-- [267](267-missing-durations.md) Missing integers with the units of a duration
-- [268](268-results-that-cannot-be-opened.md) Results that could not be opened
-- [269](269-joining-a-dataset.md) Steps on a Dataset whose variables have different labels
-- [270](270-arithmetic-in-place.md) Arithmetic in place
-- [271](271-missing-booleans.md) Missing extremes of stored booleans
-- [272](272-weighted-rows.md) Infinities and missing weights in weighted statistics
-- [273](273-a-list-of-one-quantile.md) A list of one quantile
-- [275](275-options-that-are-false.md) Options that are false
-- [276](276-units-in-a-saved-plan.md) Units in a saved plan
-- [277](277-float32-keys.md) Keys of float32
-- [278](278-inverting-unsigned-integers.md) Inverting unsigned integers
-- [279](279-a-slice-after-rolling.md) A slice after `rolling`
-- [280](280-smaller-differences-from-xarray.md) Smaller differences from xarray, and the fuzzers that found them
-- [300](300-one-mask-in-netcdf.md) One mask in a NetCDF result
-- [301](301-times-in-netcdf.md) Times reach a NetCDF file as they are stored
-- [302](302-attribute-names-in-netcdf.md) Attributes whose names NetCDF forbids
-- [303](303-repeated-steps-are-compared.md) Repeated time steps are compared
-- [304](304-what-joined-coordinates-mean.md) What the coordinates of joined files mean
-- [305](305-what-the-hdf5-parser-misreads.md) What the HDF5 parser reads otherwise than NetCDF
-- [306](306-lost-chunks-of-coordinates.md) A lost chunk of a coordinate
-- [307](307-grib-label-of-another-variable.md) A GRIB variable with the label of another
-- [308](308-unreadable-grib-fields.md) A GRIB field that cannot be read fails its variable
-- [309](309-an-object-and-its-files.md) When an xarray object is not what its files hold
-- [310](310-inlined-dask-graphs.md) An inlined Dask graph is not run
-- [311](311-grib-octets-that-were-ignored.md) Two fields of GRIB 2 that were ignored
-- [312](312-shared-grib-bitmaps.md) GRIB fields that share a bitmap
-- [313](313-packed-netcdf-coordinates.md) A coordinate that is packed in single precision
-- [314](314-globs-in-folders-with-brackets.md) A relative glob in a folder with brackets
-- [315](315-zarr-durations.md) Zarr's own durations
-- [316](316-coordinates-and-the-planners-memory.md) A long coordinate and the planner's memory
-- [317](317-default-fill-value-in-integers.md) NetCDF's default fill value in integers
-- [340](340-keys-of-boxes.md) The local cache gave a box the hours of other days
-- [341](341-sha-256-in-keys-and-versions.md) Keys and versions could be forged
-- [342](342-joining-an-old-snapshot.md) A request joined a job on an older snapshot
-- [343](343-the-final-check.md) A change after a commit went unnoticed
-- [344](344-one-source-under-two-names.md) Two stages read one source under two names
-- [345](345-options-belong-to-a-source.md) Two sources shared one set of options
-- [346](346-filled-results.md) A filled result satisfied a strict run
-- [347](347-what-a-fingerprint-missed.md) A changed function counted as the same
-- [348](348-modules-on-the-nodes.md) The nodes' copy of a module differed from the user's
-- [349](349-packages-on-the-nodes.md) The nodes ran other versions than were hashed
-- [350](350-the-same-function-did-not-resume.md) The same function did not resume
-- [351](351-files-that-never-settle.md) Files on tmpfs and overlayfs never settle
-- [352](352-objects-without-etags.md) An object without an ETag changed within its second
-- [353](353-stale-file-indexes.md) The index of a NetCDF file was cached too soon
+- [240](240-the-order-of-a-regions-cells.md) A function got a region's cells in chunk order, not row by row
+- [241](241-a-forked-process-answered.md) A process that a function had forked returned results to the node
+- [242](242-a-trial-that-waited.md) The trial run hung on a function's pool of workers
+- [243](243-programs-of-a-function.md) Programs that a function had started outlived the node
+- [347](347-what-a-fingerprint-missed.md) The fingerprint missed changes to a function (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [348](348-modules-on-the-nodes.md) A module's globals differed on the nodes
+- [349](349-packages-on-the-nodes.md) The nodes ran other versions of a function's packages
+- [350](350-the-same-function-did-not-resume.md) An unchanged function did not resume (**partly superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [524](524-other-ways-to-load-code.md) The fingerprint missed modules loaded by `import_module` (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [525](525-a-buffer-in-every-cell.md) With `vectorize`, every cell got the last cell's value
+- [621](621-state-between-calls.md) Globals and random generators between the calls of a function
+- [722](722-dropped-coordinates-and-scalars.md) `map_blocks` kept dropped coordinates, and `source(ds)` lost scalar variables (**partly superseded by [935](935-dropped-coordinates-in-a-store.md)**)
+- [790](790-files-that-a-function-reads.md) The fingerprint missed the files that a function reads (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [793](793-files-as-they-are-at-submission.md) A function's files were hashed too early (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [822](822-code-loaded-by-eval.md) The fingerprint missed code loaded by `eval` (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
+- [892](892-settings-missed-and-mistaken.md) Packages' settings were missed, and other state was taken for a setting (**superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
+- [911](911-slots-and-removed-items.md) Settings in `__slots__` and removed items did not reach the nodes (**superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
+- [932](932-settings-found-by-behaviour.md) Settings in closures or compiled code are found by comparing results (**partly superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
+- [935](935-dropped-coordinates-in-a-store.md) A Zarr result kept a coordinate that its function had dropped
+- [943](943-parts-of-a-functions-result.md) A selection from a function's result read the whole archive
+- [966](966-bloscs-lock-is-no-setting.md) Blosc's lock was taken for a setting (**superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
+- [995](995-a-folder-twice-on-the-path.md) A folder that is twice on `sys.path` failed a function
+
+## Zarr, codecs and CF conventions
+
+**Decisions**
+
+- [005](005-sources.md) Reading Zarr chunks within a memory budget
+- [042](042-codecs-masks-and-wide-integers.md) Delta and Fletcher-32 codecs, masks, and integers above 2^53 (**partly superseded by [071](071-conventions-before-peers.md)**)
+- [066](066-storage-and-formats.md) Separating storage from file formats
+- [071](071-conventions-before-peers.md) Masks follow the CF conventions where xarray does not (**partly superseded by [1120](1120-valid-range-masks-good-data.md)**)
+- [072](072-libraries-or-our-own.md) Which libraries we use for LZ4, hashes and Blosc, and what we write ourselves
+- [073](073-unknown-codecs.md) Which codecs are left to zarrs
+- [1120](1120-valid-range-masks-good-data.md) `valid_range`: values outside it fail a job unless the user chooses
+- [1122](1122-lost-zarr-label-reads-as-zero.md) When an absent chunk of Zarr labels may be read as 0
+
+**Notes on bugs**
+
+- [306](306-lost-chunks-of-coordinates.md) A lost chunk of a coordinate read as the fill value (**partly superseded by [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+- [315](315-zarr-durations.md) Zarr's `timedelta64` was refused
+- [316](316-coordinates-and-the-planners-memory.md) A long coordinate was called corrupt when the planner lacked memory
+- [725](725-what-a-lost-chunk-looks-like.md) Sound labels, repeated steps and units that were refused (**partly superseded by [890](890-what-was-given-back-too-freely.md), [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+- [805](805-labels-that-cannot-be-zero.md) A lost label read as a level of 0 hPa or as month 0 (**partly superseded by [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+- [806](806-a-lost-folder-of-labels.md) A coordinate whose folder was lost went unnoticed
+- [810](810-a-way-through-for-labels-in-doubt.md) `--absent-chunks fill` for a dimension's labels (**superseded by [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+- [813](813-labels-on-a-server-without-ranges.md) Labels could not be read from a web server without range requests
+- [890](890-what-was-given-back-too-freely.md) Lost labels, unwritten steps and other units were accepted again (**partly superseded by [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+
+## NetCDF, GRIB, Kerchunk and Icechunk sources
+
+**Decisions**
+
+- [104](104-chunk-references.md) Reading NetCDF chunks as byte ranges of the files (**partly superseded by [120](120-tables-of-references.md), [123](123-the-index-cache.md)**)
+- [105](105-joining-files.md) Joining NetCDF files that differ in packing, chunks and times (**partly superseded by [303](303-repeated-steps-are-compared.md), [317](317-default-fill-value-in-integers.md), [1142](1142-a-variable-that-some-files-lack.md)**)
+- [120](120-tables-of-references.md) The table of references for Kerchunk, Icechunk and GRIB
+- [121](121-icechunk-and-parquet.md) Reading Icechunk and Parquet without their full libraries
+- [122](122-grib.md) GRIB: our own unpacking, and where cfgrib is not followed
+- [123](123-the-index-cache.md) Caching the headers of a set of files
+- [1141](1141-extra-bytes-are-refused.md) Bytes that could hold a lost GRIB message or NetCDF record are refused
+- [1142](1142-a-variable-that-some-files-lack.md) A variable that some files lack, or that changes its edition of GRIB
+- [1143](1143-static-variables-and-shared-steps.md) Static variables of several files are kept, and a shared step must agree
+
+**Notes on bugs**
+
+- [303](303-repeated-steps-are-compared.md) Files with the same times and other values: only the first was read (**partly superseded by [1143](1143-static-variables-and-shared-steps.md)**)
+- [304](304-what-joined-coordinates-mean.md) Files with other units, levels or projections were joined
+- [305](305-what-the-hdf5-parser-misreads.md) HDF5: Latin-1 attributes, renamed dimensions and 12-bit integers
+- [307](307-grib-label-of-another-variable.md) A GRIB variable was labelled with another variable's level
+- [308](308-unreadable-grib-fields.md) An unreadable GRIB field was left out
+- [311](311-grib-octets-that-were-ignored.md) GRIB 2's type of time increment and subdivisions of angles were ignored
+- [312](312-shared-grib-bitmaps.md) GRIB fields that share a bitmap were misread
+- [313](313-packed-netcdf-coordinates.md) A coordinate that is packed in float32 lost a row in a selection
+- [314](314-globs-in-folders-with-brackets.md) A relative glob in a folder whose name has brackets read another folder
+- [317](317-default-fill-value-in-integers.md) NetCDF's default fill value, -32767, was averaged as data
+- [353](353-stale-file-indexes.md) A cached NetCDF header missed an edit
+- [521](521-a-longer-settle-time.md) The cache of headers ignored `--settle-time`
+- [582](582-a-file-of-one-step.md) Another member's file of one step was joined
+- [583](583-sound-files-that-were-refused.md) Sound files were refused: spellings of units, named HDF5 types, counts from 0 (**partly superseded by [1122](1122-lost-zarr-label-reads-as-zero.md)**)
+- [723](723-kerchunk-and-grib-1.md) Kerchunk's references to GRIB 1 failed as truncated
+- [724](724-indexing-files-that-never-settle.md) Indexing many files on tmpfs ran out of CPU time
+- [768](768-references-without-paths.md) Parquet references without a `path` column read as absent chunks
+- [769](769-padding-and-two-waits.md) Zeroed GRIB messages, uncounted NetCDF records, and two long waits (**partly superseded by [1141](1141-extra-bytes-are-refused.md)**)
+- [770](770-zeros-in-place-of-a-message.md) A GRIB message that was overwritten by zeros passed for padding (**superseded by [1141](1141-extra-bytes-are-refused.md)**)
+- [771](771-records-told-from-padding.md) Telling uncounted NetCDF records from padding by their values (**superseded by [1141](1141-extra-bytes-are-refused.md)**)
+- [772](772-broken-links-that-lose-nothing.md) A glob failed beside a harmless broken link (**partly superseded by [776](776-a-link-that-is-named-as-a-year.md)**)
+- [773](773-groups-and-columns-read-again.md) A variable in a NetCDF group, and Parquet files without columns, were passed over
+- [776](776-a-link-that-is-named-as-a-year.md) A glob passed over a broken link to a year's folder
+- [777](777-uncounted-records-of-packed-values.md) Uncounted NetCDF records of packed values were left out (**superseded by [1141](1141-extra-bytes-are-refused.md)**)
+- [778](778-references-without-their-rows.md) Parquet references that had lost rows put chunks in the wrong places
+- [791](791-a-lone-step-and-booleans-in-a-join.md) A file of one step replaced a day, and floats were joined as booleans
+- [792](792-a-folder-named-in-latin-1.md) A glob left out a folder whose name is not UTF-8 (**partly superseded by [794](794-latin-1-names-for-token-holders.md)**)
+- [794](794-latin-1-names-for-token-holders.md) A token holder's glob left out names that are not UTF-8
+- [807](807-what-a-killed-netcdf-writer-leaves.md) A NetCDF file that was never closed passed for an empty one
+- [808](808-more-sound-input-that-was-refused.md) Sound input was refused: `reset_coords`, grid mappings, partly written coordinates
+- [811](811-records-that-were-never-counted.md) NetCDF records that a killed writer never counted were left out (**superseded by [1141](1141-extra-bytes-are-refused.md)**)
+- [812](812-years-that-a-glob-passed-over.md) A glob left out a year behind a broken link or in a group (**partly superseded by [772](772-broken-links-that-lose-nothing.md), [773](773-groups-and-columns-read-again.md)**)
+- [891](891-two-members-within-a-tolerance.md) Two ensemble members passed for one within the tolerance of packing
+- [994](994-yearly-files-of-dates.md) Yearly files of dates could not be joined if one had a missing date
+- [1140](1140-grib-longitudes-across-the-date-line.md) GRIB longitudes across the date line were shifted by 360 degrees
+
+## xarray objects as sources
+
+**Decisions**
+
+- [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
+- [1121](1121-xarray-object-pins-its-labels.md) An xarray object is a snapshot: its labels are pinned in the plan
+
+**Notes on bugs**
+
+- [309](309-an-object-and-its-files.md) `source(ds)` read files or attributes that had changed since `ds` was opened
+- [310](310-inlined-dask-graphs.md) `source(ds)` loaded the whole archive with `inline_array=True`
+- [581](581-a-replaced-file-that-another-holds.md) `source(ds)` read a replaced file that another library held open
+- [789](789-what-xarray-had-selected.md) xarray's selection moved when its store was rewritten
+- [796](796-a-selection-that-kept-everything.md) A selection that kept every date took in appended dates (**superseded by [1121](1121-xarray-object-pins-its-labels.md)**)
+- [809](809-corrected-units-of-a-coordinate.md) `source(ds)` lost the corrected units of a coordinate
+- [814](814-what-an-xarray-object-lost-or-regained.md) The copy of an xarray object lost variables, or was decoded twice
+
+## The shuffle, and its speed
+
+**Decisions**
+
+- [021](021-one-loop.md) One loop for reading, several passes and every repair
+- [028](028-squeezed-parcels.md) Bit-packing the blocks that are sent
+- [038](038-fewer-bytes.md) Fewer bytes and fewer frames on 128 machines
+- [039](039-samples-first.md) Owners that were too busy to compute their quantile bounds
+- [052](052-decoding.md) Faster decoding of Blosc and zstd, by reusing buffers
+- [053](053-fetching-ahead.md) Prefetching chunks, with a congestion window for each bucket
+- [054](054-a-fast-mean.md) Making a mean faster than a percentile
+- [055](055-rechunk-speed.md) A rechunk's time and memory
+- [056](056-streamed-tiles.md) Streaming rechunk tiles that are larger than memory
+- [115](115-coding-the-bitmaps.md) Compressing a quantile's bitmaps, and what else it sends
+- [116](116-pruning.md) Owners drop the values that new quantile bounds exclude
+- [117](117-bytes-under-load.md) Late quantile bounds made a busy machine send more bytes
+- [151](151-threads-that-take-turns.md) The thread pool left cores idle
+- [155](155-missed-bounds.md) How often quantile bounds miss, and noticing it early
+- [156](156-smaller-feedback.md) Sending quantile bounds back to readers in fewer bytes
+- [160](160-idle-cores-in-climatologies.md) Idle cores in climatologies and in jobs of several stages
+- [162](162-maps-in-slices.md) Evaluating expressions in slices, and fewer copies for anomalies
+- [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
+
+**Measurements and checks**
+
+- [018](018-baseline.md) The baseline version, 8029ac9, and its times
+- [019](019-one-machine.md) The main job on one machine, and its profile
+- [020](020-a-thousand-nodes.md) What it costs to run 1,000 nodes
+- [022](022-many-machines.md) The main job on 64 machines, beside the network's limit
+- [023](023-scale.md) What runs of terabytes showed: false stragglers and slow takeovers (**partly superseded by [080](080-one-straggler-rule.md)**)
+- [029](029-odd-shapes.md) Unusual chunk shapes, and archives that xarray wrote
+- [030](030-wide-gangs.md) Runs on 100 machines, and gangs as wide as the cluster
+- [036](036-what-tls-costs.md) What TLS costs
+- [037](037-cycles.md) A CPU profile of the quantile kernels
+- [040](040-second-reads.md) Why the store served extra bytes, and what a lost node costs
+- [063](063-data-path-removals.md) Five optimisations of the data path, each switched off
+- [109](109-the-table-again.md) The comparison with Dask, repeated with its fastest sort
+- [110](110-one-node-in-two-gangs.md) Wide gangs on 254 machines, slowed by a node that was in two of them
+- [112](112-eight-cores.md) Why machines of eight cores idled
+- [132](132-climatology-speed.md) The first timings of climatologies, beside Dask and CDO
+- [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster
+- [152](152-a-year-among-narrow-gangs.md) Splitting a year among narrow gangs is slower than one wide gang
+- [157](157-cycles-again.md) A second CPU profile, after a slowdown of 3 to 10%
+- [939](939-what-the-fixes-cost.md) What the checks of 0.6.0 cost the main job
+
+## Memory and disk budgets
+
+**Decisions**
+
+- [024](024-tight-budgets.md) Lowering the least memory that a job needs
+- [025](025-coordinator-memory.md) Bounding the coordinator's memory: jobs are planned in a subprocess
+- [032](032-child-processes.md) Counting subprocesses in a node's memory budget (**partly superseded by [763](763-a-planner-on-a-small-node.md)**)
+- [077](077-one-account-for-each-volume.md) Caches, spill and records share one account of each volume's space
+
+**Notes on bugs**
+
+- [383](383-memory-of-hung-threads.md) Memory that hung reads held was promised to other jobs
+- [410](410-large-tasks.md) Tasks that were larger than a message hung the cluster
+- [414](414-least-memory.md) The advised `--memory` was too small for mixed files or a local cache
+- [415](415-boxes-on-demand.md) A formula over 45 hourly years passed a small memory budget
+- [416](416-cancelling-a-tile.md) A cancel did not stop the work on a long rolling window
+- [418](418-a-full-bucket.md) The result cache filled CLUSTER's bucket, so no lease could be written
+- [751](751-two-wrong-refusals.md) Jobs were wrongly refused as too large after a pause or a failed disk
+- [761](761-planners-take-turns.md) Planners that waited for a silent store held all memory for planning
+- [762](762-a-small-successor.md) A small new coordinator loaded every plan and passed its budget (**partly superseded by [954](954-a-plan-too-large-to-read.md)**)
+- [763](763-a-planner-on-a-small-node.md) A planning subprocess passed a small node's budget
+- [781](781-clients-in-the-budget.md) Waiting clients passed the memory budget
+- [784](784-metadata-in-commands.md) A source with huge metadata crashed `describe` and `plan`
+- [825](825-pages-of-the-program.md) The program's mapped pages counted against a leader's check, and failed a job
+- [860](860-a-leader-that-waits-for-itself.md) A leader on a full node had no memory to check an append
+- [861](861-withdrawing-from-an-unloaded-job.md) Withdrawing from a job loaded its plan beyond the quota
+- [954](954-a-plan-too-large-to-read.md) A plan too large for a small coordinator to read
+- [956](956-planning-on-a-full-small-node.md) Planning a large request on a small node that is full
+- [981](981-the-longest-group-of-windows.md) A climatology of windows was accepted, and then lacked memory
+
+## Scheduling and sharing a cluster
+
+**Decisions**
+
+- [014](014-fair-shares.md) Fair shares: the order of the queue
+- [049](049-preemption.md) Preemption: long jobs give way to short ones
+- [050](050-shared-limits.md) Limits that users share, and two equal requests for one DEST
+- [083](083-sharing-the-store.md) Giving the first job the store's bandwidth
+- [084](084-what-a-job-costs.md) Estimating a job's cost for the queue
+- [760](760-space-held-for-a-slow-store.md) Preempting a job that holds memory while it waits for a slow store
+
+**Measurements and checks**
+
+- [035](035-the-slowest-twentieth.md) The least possible 95th percentile of waiting time
+- [070](070-one-archive.md) The benchmark of forty users on one archive (**partly superseded by [101](101-two-days-on-one-archive.md)**)
+- [085](085-what-priority-needs.md) Each priority mechanism switched off, and a request window that stuck
+- [101](101-two-days-on-one-archive.md) The benchmark of two days on one archive, and three bugs that it found
+- [180](180-the-slowest-waits-again.md) Forty users measured again: the discount for cached input counted twice
+
+**Notes on bugs**
+
+- [387](387-planning-beside-a-silent-store.md) Planning waited behind requests on a silent store
+- [750](750-jobs-beside-an-unread-plan.md) One job with an unreadable plan kept all new jobs out
+- [764](764-the-store-on-small-nodes.md) On small nodes, a short job did not get the store before a long one
+- [832](832-a-place-in-the-queue.md) A job lost its place in the queue when the coordinator changed
+- [862](862-space-held-for-a-silent-dest.md) A job with a silent DEST held memory that others waited for
+
+## Caches and reuse
+
+**Decisions**
+
+- [013](013-reuse.md) The result cache
+- [067](067-contained-requests.md) Serving a request from a cached result that contains it
+- [068](068-shared-scans.md) Shared scans: several jobs on one read of the input (**superseded by [088](088-shared-scans-go.md)**)
+- [069](069-the-local-cache.md) The local cache of input chunks
+- [088](088-shared-scans-go.md) Why shared scans were deleted
+- [089](089-precomputed-statistics.md) Precomputed statistics of declared archives
+- [090](090-reuse-apart.md) Moving cache hits out of the shuffle crate
+- [106](106-shared-reads.md) Waiting jobs share one read, through precomputed statistics
+- [1163](1163-every-chunk-is-checked-before-a-copy.md) A copy from the cache checks that every input chunk may be read
+
+**Notes on bugs**
+
+- [340](340-keys-of-boxes.md) The local cache served daily maxima with another `offset`
+- [341](341-sha-256-in-keys-and-versions.md) Cache keys and input versions could be forged: SHA-256 replaces XXH3
+- [580](580-filled-runs-and-strict-ones.md) A run with `--absent-chunks fill` served a strict run from the cache
+- [782](782-a-hit-that-is-denied.md) The local cache served a chunk that its bucket denied
+- [901](901-results-of-a-denied-source.md) Cached results were served although their source is now denied (**superseded by [962](962-copies-from-a-denied-array.md), [1163](1163-every-chunk-is-checked-before-a-copy.md)**)
+- [962](962-copies-from-a-denied-array.md) A cache hit checks that its first and last input may be read (**superseded by [1163](1163-every-chunk-is-checked-before-a-copy.md)**)
+
+## Sources that change, resuming and upgrades
+
+**Decisions**
+
+- [044](044-manifests-and-appends.md) Limits on forged manifests, and resuming after a source has grown
+- [046](046-versions.md) Versions for the protocol and the stored formats
+- [074](074-racily-clean-files.md) Files whose bytes change under one timestamp, and `--settle-time`
+- [492](492-what-an-upgrade-keeps.md) Which results and caches of 0.5.0 an upgrade keeps
+- [720](720-appends-to-a-partly-filled-chunk.md) Surviving an append that rewrites a partly filled chunk (**partly superseded by [933](933-an-append-needs-no-restart.md)**)
+- [1162](1162-nfs-caches-attributes.md) NFS caches `stat`, so a corrected source could look unchanged
+
+**Measurements and checks**
+
+- [960](960-the-upgrade-tried.md) The upgrade from 0.5.0, tried with its binary
+
+**Notes on bugs**
+
+- [245](245-checksums-on-a-resume.md) A rerun reported `committed` over a damaged chunk
+- [342](342-joining-an-old-snapshot.md) A request joined a job on an older Icechunk snapshot
+- [343](343-the-final-check.md) An input that changed after its year had committed went unnoticed
+- [344](344-one-source-under-two-names.md) A change between two stages went unnoticed if the source had two names
+- [346](346-filled-results.md) A result made with `--absent-chunks fill` satisfied a strict run
+- [351](351-files-that-never-settle.md) Edits through a memory map on tmpfs and overlayfs went unnoticed
+- [352](352-objects-without-etags.md) An object without an ETag changed within its `Last-Modified` second (**partly superseded by [788](788-etags-that-are-made-of-the-time.md)**)
+- [386](386-changes-during-a-long-read.md) A missing or replaced chunk was noticed only after hours of reading
+- [520](520-old-manifests.md) What 0.5.0 had committed could not be compared with its source
+- [523](523-variants-of-a-url.md) Two queries of one URL shared cached data
+- [526](526-an-append-and-the-final-check.md) An append failed a job at its final check (**superseded by [720](720-appends-to-a-partly-filled-chunk.md)**)
+- [726](726-old-jobs-of-several-stages.md) Why an open job of 0.4.0 with several stages fails after an upgrade
+- [767](767-a-coordinate-that-is-no-longer-written.md) A misleading refusal when a resume no longer writes a coordinator
+- [788](788-etags-that-are-made-of-the-time.md) nginx's ETags hid a change within one second
+- [795](795-old-results-from-a-server-with-hashes.md) A result of 0.5.0 from a web server did not resume
+- [933](933-an-append-needs-no-restart.md) Repeated appends to a source failed a running job
+- [934](934-an-append-after-a-derived-part.md) An append failed a job that had taken a part from the cache
+- [936](936-read-again-after-the-last-look.md) A correction that came with an append was missed
+- [963](963-old-results-of-unreliable-times.md) A result of 0.5.0 was kept although timestamps could hide a change
+- [975](975-a-source-that-is-rolled-back.md) A source that was swapped and swapped back gave a mixed result
+
+## Committing and verifying Zarr results
+
+**Decisions**
+
+- [006](006-commit.md) The commit protocol, on put-if-absent alone
+- [007](007-result-layout.md) The layout of a Zarr result, and its fill values
+- [660](660-absent-chunks-that-read-as-data.md) Withholding metadata, so that an absent chunk of integers never reads as data (**partly superseded by [942](942-floats-beside-a-withheld-array.md)**)
+- [920](920-copies-under-a-record.md) Pending records stop a late copy from reaching the next result
+
+**Notes on bugs**
+
+- [043](043-what-passes-for-a-result.md) `committed` and `verify` passed for something that was no result
+- [201](201-late-publishing.md) A replaced job's chunks were published into the new result
+- [205](205-unsynced-parents.md) Folders above a result were not synced
+- [207](207-a-failure-hid-an-open-dest.md) A job's failure did not say that DEST could not be fenced
+- [208](208-fencing-after-an-outage.md) A failed job was not fenced or cleaned up after an outage of DEST
+- [209](209-a-manifest-of-unseen-files.md) A job committed files that were staged on another mount
+- [210](210-a-damaged-record-and-leftovers.md) Fencing a job whose record is damaged, and leftover temporary files
+- [211](211-nfs-options.md) The NFS mount options that fencing needs (**partly superseded by [664](664-nodes-check-nfs.md)**)
+- [246](246-valid-ranges-in-verify.md) `verify` did not notice a changed `valid_range`
+- [248](248-what-a-failure-says-is-committed.md) An error said that nothing was committed when two years were
+- [601](601-a-cancel-closed-dest.md) A cancel during publishing closed DEST on Azure
+- [664](664-nodes-check-nfs.md) Nodes check NFS for `lookupcache=positive`
+- [665](665-a-write-after-the-end.md) A write that arrives after its job's end leaves a file in `__gridshift`
+- [682](682-stopping-a-publisher.md) SIGTERM during publishing closed DEST on Azure
+- [686](686-a-gateways-error.md) A gateway's 500 or 503 was taken for the store's own answer
+- [687](687-the-length-of-the-contents.md) Lost metadata went unnoticed in a user's result of over 10,000 files
+- [691](691-files-that-come-while-a-job-runs.md) A job replaces files that another program writes into its DEST
+- [748](748-a-record-in-a-removed-dest.md) A DEST that was removed by hand became closed
+- [870](870-an-empty-group-in-a-documents-place.md) The empty group that `zarr.open` creates replaced a result's metadata (**partly superseded by [924](924-a-changed-group-in-a-documents-place.md)**)
+- [882](882-a-copy-that-ends-late.md) A copy that S3 finished late replaced a chunk of the next result (**superseded by [920](920-copies-under-a-record.md)**)
+- [924](924-a-changed-group-in-a-documents-place.md) A group that a user had changed passed for a result's metadata
+- [925](925-an-answered-error.md) An error from the store itself closed DEST (**partly superseded by [686](686-a-gateways-error.md)**)
+- [926](926-a-stopped-coordinators-copies.md) A coordinator that was stopped while publishing closed DEST
+- [938](938-a-late-intent.md) A paused leader left an intent file in a bucket
+- [942](942-floats-beside-a-withheld-array.md) Committed floats could not be read beside an unfinished array of integers
+- [976](976-labels-lost-while-a-job-ran.md) A job did not notice that its result's coordinates were removed (**partly superseded by [687](687-the-length-of-the-contents.md)**)
+- [996](996-the-mark-of-a-missing-date-in-verify.md) `verify` did not notice a changed `cftime_fill_value`
+
+## Deleting and overwriting
+
+**Decisions**
+
+- [146](146-overwriting.md) `--overwrite` on a file system, by exchanging folders (**partly superseded by [171](171-overwriting-in-buckets.md)**)
+- [171](171-overwriting-in-buckets.md) `--overwrite` in buckets, and recomputing lost intermediate files
+- [200](200-late-deletes.md) Stopping a late delete from removing the next result
+- [230](230-what-a-job-really-reads.md) Refusing to replace or delete what a job reads through links or references
+- [681](681-deletes-that-expire.md) Reopening DEST once a delete's signature has expired (**superseded by [880](880-no-delete-rests-on-time.md)**)
+- [880](880-no-delete-rests-on-time.md) No delete relies on a timeout: conditional deletes, and a closed DEST
+- [922](922-deletes-by-etag-on-s3.md) Conditional deletes by ETag on S3
+
+**Measurements and checks**
+
+- [689](689-held-at-every-request.md) A delete and an overwrite, paused at each of their requests
+
+**Notes on bugs**
+
+- [202](202-two-overwrites.md) One of two overwrites in a bucket published the other's unfinished result
+- [203](203-late-removal-of-intermediate-files.md) A late clean-up removed the next job's intermediate files
+- [204](204-an-old-result-that-stays.md) An old result that could not be removed blocked later overwrites
+- [206](206-deleting-on-a-full-volume.md) `delete` failed on a full volume
+- [231](231-links-in-dest.md) Clean-up followed a link in DEST, and emptied another result
+- [232](232-a-store-of-links.md) A DEST that held only links was taken for empty
+- [234](234-up-from-a-link-in-python.md) Python resolved `link/..` wrongly, and deleted another result
+- [501](501-a-repeated-delete.md) A repeated `delete --cluster` removed the next result
+- [502](502-a-deposed-deleter.md) A coordinator that was replaced while deleting left DEST closed
+- [600](600-a-closed-hidden-folder.md) A closed hidden folder blocked every overwrite
+- [602](602-an-open-file.md) `to_netcdf` replaced an input that xarray had been given as an open file
+- [620](620-more-ways-to-ones-own-input.md) An overwrite destroyed its input through coordinates, the web or xarray (**partly superseded by [680](680-inputs-on-the-web.md), [685](685-a-link-deep-in-an-array.md)**)
+- [640](640-bulk-deletes.md) Large bulk deletes were taken for uploads, and failed
+- [680](680-inputs-on-the-web.md) An overwrite destroyed an input that a web server showed under another name (**partly superseded by [881](881-dates-on-the-web.md)**)
+- [685](685-a-link-deep-in-an-array.md) `delete` removed a result to which a chunk of an open job's source was linked
+- [688](688-other-data-in-the-old-results-place.md) An overwrite in a bucket replaced data that had taken the old result's place
+- [690](690-a-delete-that-has-begun.md) A `delete` that had begun exited as if it had written nothing
+- [692](692-an-overwrite-killed-among-its-records.md) An overwrite that was killed while copying its records could not be repeated
+- [693](693-what-the-loser-is-told.md) The loser of two overwrites got untrue errors
+- [694](694-a-late-upload-during-an-overwrite.md) A late upload on Azure fails an overwrite
+- [696](696-an-error-for-one-key.md) `NoSuchKey` in a bulk delete left DEST closed
+- [824](824-a-delete-during-recovery.md) `delete` missed a reading job that was still being recovered
+- [881](881-dates-on-the-web.md) An overwrite destroyed its input behind a proxy that changes `Last-Modified` (**partly superseded by [921](921-every-chunk-on-the-web.md)**)
+- [900](900-folders-of-intermediate-files.md) Empty folders of intermediate files made `delete --cluster` fail
+- [915](915-a-deleter-that-wakes-without-a-claim.md) A paused `delete` removed a store that a user had written since (**partly superseded by [922](922-deletes-by-etag-on-s3.md)**)
+- [916](916-a-page-taken-for-a-claim.md) A web server's error page was taken for a result's claim
+- [921](921-every-chunk-on-the-web.md) An overwrite compares every chunk of a web source with DEST
+- [927](927-the-web-in-rounds.md) Comparing a large web source with DEST timed out
+- [928](928-a-hidden-folder-that-closes.md) An overwrite was refused because its hidden folder had closed
+- [974](974-links-that-were-harmed.md) Links that a request read were replaced, and a `cp -al` backup was marked deleted
+
+## NetCDF results
+
+**Decisions**
+
+- [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
+- [1080](1080-recipe-of-a-netcdf-series.md) The planner's recipe, or `series=`, decides which NetCDF files form a series
+- [1081](1081-replacing-a-netcdf-file-loses-no-step.md) Replacing a NetCDF file loses no step, unless the user asked for that file
+- [1082](1082-valid-range-in-a-netcdf-result.md) A valid range erases no value of a NetCDF result
+
+**Notes on bugs**
+
+- [244](244-other-periods-of-a-netcdf-result.md) An overwrite of `NAME_{year}.nc` left the old result's other years (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [300](300-one-mask-in-netcdf.md) Fill values and masks that CDO and xarray read differently (**partly superseded by [1082](1082-valid-range-in-a-netcdf-result.md)**)
+- [301](301-times-in-netcdf.md) Times were decoded and encoded again, wrongly
+- [302](302-attribute-names-in-netcdf.md) Attribute names that NetCDF forbids crashed the writer
+- [455](455-netcdf-permissions.md) A NetCDF result lost its permissions
+- [622](622-reruns-that-were-refused.md) Reruns that 0.5.0 allowed were refused: fewer years, and `valid_range` (**partly superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [661](661-two-requests-under-one-pattern.md) Two different requests wrote years of one `NAME_{year}.nc` (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [669](669-a-missing-date-in-netcdf.md) A missing cftime date read as the epoch
+- [775](775-two-refusals-that-stay.md) Two refusals of sound input: a CO2 value for each year, and the labels 0, 2, 3, 4 (**partly superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [871](871-which-periods-fit.md) Loops with a baseline for each year were refused, and two lambdas were joined (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [912](912-an-edited-function-under-a-decorator.md) An edited function under a decorator added years to a series (**superseded by [930](930-what-a-function-is-given.md), [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [930](930-what-a-function-is-given.md) A function with other arguments added years to a series (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [931](931-two-models-under-one-pattern.md) Two models wrote years of one series (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [937](937-a-value-for-each-year.md) A function that is given a value for each year was refused (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [964](964-a-fixed-base-in-a-growing-source.md) A fixed base period in a growing source could not add a year (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [965](965-a-block-for-each-thread.md) The copy to NetCDF passed its memory budget, through glibc's arenas
+- [973](973-a-source-that-loses-a-year.md) A series kept a year with the baseline of a longer source (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+- [997](997-a-baseline-that-grows.md) Years with different baselines were added as the source grew (**superseded by [1080](1080-recipe-of-a-netcdf-series.md)**)
+
+## Lost nodes, stragglers and coordinators
+
+**Decisions**
+
+- [017](017-recovery.md) Four designs for recovering a lost node's data (**partly superseded by [102](102-replaying-sent-blocks.md)**)
+- [026](026-takeovers.md) What a change of coordinator costs, and how jobs end
+- [033](033-slow-owners.md) Healthy owners were taken for stragglers (**superseded by [080](080-one-straggler-rule.md)**)
+- [034](034-deadly-inputs.md) Finding an input chunk that crashes its readers (**partly superseded by [075](075-blame-and-patience.md)**)
+- [045](045-retry-budget.md) One retry budget, clean exits, and nodes of unequal size
+- [047](047-damaged-and-full.md) A CLUSTER folder that is damaged, full, or without nodes (**partly superseded by [077](077-one-account-for-each-volume.md)**)
+- [075](075-blame-and-patience.md) Trial reads before a chunk is blamed for crashes, and waiting for a slow cache
+- [080](080-one-straggler-rule.md) One rule for stragglers, in place of six (**partly superseded by [185](185-whose-link-is-slow.md)**)
+- [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
+- [103](103-inherited-bounds.md) Proving a quantile from blocks that a lost owner's bounds had filtered
+- [185](185-whose-link-is-slow.md) Stragglers: telling which end of a link is slow
+- [1161](1161-bytes-read-counts-lost-attempts.md) `bytes_read` counts what lost attempts and lost members read
+
+**Notes on bugs**
+
+- [111](111-spreading-lost-shards.md) A lost owner's shards all went to one node
+- [247](247-a-failed-submission-that-ran.md) A submission that had failed ran after a restart (**partly superseded by [662](662-a-late-taking-back.md)**)
+- [545](545-pages-beside-heartbeats.md) A large task never reached a node over a slow link
+- [623](623-a-submission-that-may-run.md) A failed submission did not say that its job may still run
+- [662](662-a-late-taking-back.md) Undoing a failed submission removed the record of its repeat
+- [695](695-a-file-as-dest-beside-an-unread-job.md) A DEST that is a file fails, and is not refused, beside an unloaded job
+- [727](727-a-poison-chunk-named-late.md) A job fails minutes after the last crash on a poison chunk
+- [740](740-killed-coordinators.md) Killed coordinators failed a healthy job
+- [746](746-relays.md) Other nodes relay the calls of a client that cannot reach the coordinator
+- [747](747-corrupt-chunks.md) Why a corrupt chunk is found only when it is read
+- [749](749-a-gang-that-leaves-between-coordinators.md) A rolling restart was charged to a job's retries
+- [752](752-a-poison-chunk-late-in-a-slow-read.md) The simulation's time limit was too short for a poison chunk in a slow read
+- [753](753-crashes-that-are-not-counted.md) A poison chunk can crash eight nodes, not six
+- [756](756-a-retry-among-many-coordinators.md) Coordinators that stop in quick succession cost a job a retry
+- [757](757-no-node-fits-after-many-restarts.md) "No node has the memory" after many restarts of the only node
+- [802](802-an-outage-spent-the-crashes.md) An outage of DEST used up a job's allowance of crashes
+- [820](820-reads-lost-with-a-coordinator.md) A new coordinator forgot the reads for precomputed statistics (**superseded by [1161](1161-bytes-read-counts-lost-attempts.md)**)
+- [821](821-a-taken-back-job-acknowledged.md) A submission that had been undone was acknowledged
+- [834](834-an-overtaken-submission.md) A repeated submission fails if an equal request overtook it
+- [872](872-a-late-closing.md) Undoing a failed submission late closed the claim of its repeat (**superseded by [923](923-a-repeat-or-a-taking-back.md)**)
+- [923](923-a-repeat-or-a-taking-back.md) A submission is either repeated or undone, never both
+- [958](958-a-failed-fence-without-a-plan.md) A job without a plan failed without saying that DEST was not fenced
+- [1164](1164-a-nodes-time-to-leave.md) Slurm, Dask and local runs killed a node before it had left
+
+## Slow, silent and unreachable stores
+
+**Decisions**
+
 - [380](380-one-deadline-for-silence.md) One deadline for stores that do not answer
-- [381](381-queued-jobs-in-an-outage.md) Queued jobs in an outage
-- [382](382-sick-nodes.md) One sick node beside healthy ones
-- [383](383-memory-of-hung-threads.md) The memory of hung threads
-- [384](384-a-window-for-uploads.md) A window for uploads
-- [385](385-a-paused-client.md) A paused client
-- [386](386-changes-during-a-long-read.md) Changes during a long read
-- [387](387-planning-beside-a-silent-store.md) Planning beside a silent store
-- [410](410-large-tasks.md) Tasks that are larger than a message
-- [411](411-handing-over.md) A coordinator that cannot use a store hands over
-- [412](412-forks.md) Cancelling after a fork
-- [413](413-temporary-stores.md) Who removes a temporary store
-- [414](414-least-memory.md) The least memory, with unlike files or a local cache
-- [415](415-boxes-on-demand.md) Boxes are not listed
-- [416](416-cancelling-a-tile.md) Stopping the work on a tile
-- [417](417-precomputing-references.md) Precomputing references that users may read
-- [418](418-a-full-bucket.md) A full bucket
-- [419](419-files-of-a-box.md) A box that reaches into other files
-- [440](440-a-files-time.md) A file's time ended every node
-- [441](441-folders-above-dest.md) The folders above DEST were opened without limit or confinement
-- [442](442-parsing-a-location.md) Parsing a location read the file system
-- [443](443-a-sparse-chunk.md) A sparse chunk was hashed for days
-- [444](444-redirects-by-entry.md) One entry's redirects held for a whole server
-- [445](445-a-bucket-named-dot.md) A bucket named `.` passed for another
-- [446](446-keys-under-a-url.md) An array's name led out of an allowed URL
-- [447](447-a-strangers-folder.md) A private result went into a stranger's folder
+- [411](411-handing-over.md) A coordinator that cannot use a store hands over to another node (**partly superseded by [542](542-more-handovers.md)**)
+- [741](741-which-nodes-a-store-answers.md) Probing which nodes can reach a store (**partly superseded by [952](952-time-lost-on-sick-nodes.md)**)
+
+**Notes on bugs**
+
+- [381](381-queued-jobs-in-an-outage.md) In an outage, queued jobs failed one after another
+- [382](382-sick-nodes.md) One node with a silent store or a hung disk held up a job
+- [384](384-a-window-for-uploads.md) Uploads timed out on a slow link
+- [542](542-more-handovers.md) No handover if only the coordinator could not write a folder or delete
+- [641](641-slow-files.md) A slow mount was taken for a silent one
+- [642](642-short-outages.md) Short outages failed the final check and waiting submissions
+- [742](742-silent-chunks.md) Queued jobs on a store that answers for metadata but not for chunks (**partly superseded by [850](850-slow-chunks-in-an-outage.md)**)
+- [743](743-paced-handovers.md) A user's third handover of the coordinator in ten minutes failed
+- [744](744-slow-copies.md) A slow copy inside a bucket timed out
+- [745](745-trickles.md) A server that sends a few bytes a second was waited for without end
+- [755](755-silent-nodes-found-by-each-job.md) Each job waits a minute to find the same nodes cut off from its source
+- [835](835-a-stalled-answer-from-dest.md) A read of DEST that stalls halfway is not repeated
+- [850](850-slow-chunks-in-an-outage.md) The check for an outage took slow chunks for silent ones
+- [950](950-a-planner-that-times-out.md) Planning timed out on a coordinator that alone could not read the source
+- [951](951-a-coordinator-that-cannot-read-dest.md) A finished job failed because only the coordinator could not read DEST
+- [952](952-time-lost-on-sick-nodes.md) A job failed when five nodes in turn lost its store
+- [953](953-slow-metadata-in-an-outage.md) Slow metadata failed queued jobs in an outage
+- [955](955-a-silent-node-brought-back.md) A node that could not read the source was put back into a gang
+- [957](957-handing-over-for-ever.md) Two coordinators handed over to each other for ever
+- [959](959-silence-that-counted-twice.md) A silent store was charged to both the retries and the deadline
+
+## Security, permissions and credentials
+
+**Decisions**
+
+- [009](009-transport.md) The transport: one port, under TLS
+- [010](010-access.md) Tokens, the access policy, and confining users' paths (**partly superseded by [025](025-coordinator-memory.md), [450](450-edits-of-the-policy.md)**)
+- [048](048-panics-and-fuzzing.md) A panic fails one job, and parsers of users' bytes are fuzzed
+- [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
+- [170](170-own-results.md) Private results: who may read, share and delete them
+- [786](786-a-crash-in-a-c-decoder.md) Why a crash in a C decoder still ends a node
+
+**Notes on bugs**
+
+- [345](345-options-belong-to-a-source.md) Two sources shared one set of storage options
+- [417](417-precomputing-references.md) `precompute --fill` panicked on Kerchunk and Icechunk archives
+- [440](440-a-files-time.md) A file's time in the far future crashed every coordinator
+- [441](441-folders-above-dest.md) Named pipes, deep paths and strangers' claims above DEST blocked the coordinator
+- [442](442-parsing-a-location.md) Parsing a path with `..` stalled a node, and revealed other users' paths
+- [443](443-a-sparse-chunk.md) A huge sparse chunk was hashed for days
+- [444](444-redirects-by-entry.md) Redirects that were allowed for one URL held for its whole server
+- [445](445-a-bucket-named-dot.md) A bucket named `.` passed another bucket's grant
+- [446](446-keys-under-a-url.md) An array's name with `..` led out of an allowed URL
+- [447](447-a-strangers-folder.md) A private result was written into another account's folder
 - [448](448-secrets-in-errors.md) An error quoted part of a password
-- [449](449-dask-and-the-current-folder.md) `up --on dask` ran files from the current folder
-- [450](450-edits-of-the-policy.md) Two edits of the policy undid a withdrawal
-- [451](451-late-submissions.md) A submission outlived its token and its grant
-- [452](452-requests-in-the-quota.md) A request was not counted against the quota
+- [449](449-dask-and-the-current-folder.md) `up --on dask` imported files from the current folder
+- [450](450-edits-of-the-policy.md) Two simultaneous `allow` commands lost a withdrawal
+- [451](451-late-submissions.md) A submission was accepted after its token was revoked
+- [452](452-requests-in-the-quota.md) A request's memory was not counted against its user's quota
 - [453](453-strangers-connections.md) Connections without a token passed the memory budget
 - [454](454-whose-map.md) The status page showed another user's map
-- [455](455-netcdf-permissions.md) A NetCDF result lost its permissions
-- [456](456-results-that-were-not-private.md) A user's own folder, and results without an owner
-- [457](457-statistics-through-redirects.md) Statistics from behind a redirect served users
-- [480](480-boxes-of-longitudes.md) Boxes of longitudes in another convention
-- [481](481-dates-that-were-misread.md) Dates that were misread
-- [482](482-a-method-beside-a-median.md) A method beside a median
-- [483](483-rows-for-cdo-and-xclim.md) Rows for CDO and xclim that differed where values are missing
-- [484](484-arccosh-below-one.md) `arccosh` below 1
-- [485](485-other-spellings-of-time-units.md) Other spellings of time units
-- [486](486-chunks-chose-the-dimension.md) `--chunks` chose the dimension that was reduced
-- [487](487-base-periods.md) Base periods that were none
-- [488](488-the-middle-of-a-growing-season.md) The middle of a growing season
-- [489](489-numpy-thresholds.md) Thresholds that are NumPy's numbers
-- [490](490-tx90p-beside-xclim.md) `tx90p` beside xclim
-- [491](491-showing-a-variable-of-dates.md) Showing a variable of dates
-- [492](492-what-an-upgrade-keeps.md) What an upgrade from 0.5.0 keeps
-- [493](493-two-tests-that-passed-by-luck.md) Two tests that passed by luck
-- [500](500-the-promises-checked-again.md) The promises, checked again
-- [501](501-a-repeated-delete.md) A repeated delete
-- [502](502-a-deposed-deleter.md) A deposed deleter
-- [520](520-old-manifests.md) What 0.5.0 had committed could not be checked
-- [521](521-a-longer-settle-time.md) The index cache ignored a raised `--settle-time`
-- [522](522-what-is-a-signature.md) A parameter that selects data passed for a signature
-- [523](523-variants-of-a-url.md) Two queries of one URL shared their versions
-- [524](524-other-ways-to-load-code.md) A function loaded code under another name
-- [525](525-a-buffer-in-every-cell.md) Every cell of a vectorized block had the last one's value
-- [526](526-an-append-and-the-final-check.md) An append can fail a job at its end
-- [540](540-a-strangers-parent.md) A stranger's folder above DEST shared a result
-- [541](541-pipes-in-the-operators-jobs.md) The operator's job waited for a pipe
-- [542](542-more-handovers.md) Handing over for a folder, and for a deletion
-- [543](543-a-panic-in-reading-a-record.md) A panic in reading a record ended the coordinator
-- [544](544-a-forks-job.md) The job of a fork lost its source
-- [545](545-pages-beside-heartbeats.md) A large task never crossed a slow link
-- [560](560-what-arithmetic-in-place-reaches.md) What arithmetic in place reaches
-- [561](561-joining-years.md) Joining different years
-- [562](562-sums-beside-their-quantile.md) Sums beside their quantile
-- [563](563-lists-of-longitudes-as-typed.md) Lists of longitudes that were right as typed
-- [564](564-labels-and-options.md) Labels of float32, an indexer's labels, and senseless options
-- [580](580-filled-runs-and-strict-ones.md) A run that fills served one that does not
-- [581](581-a-replaced-file-that-another-holds.md) A replaced file that something else holds open
-- [582](582-a-file-of-one-step.md) A file of one step is no boundary
-- [583](583-sound-files-that-were-refused.md) Sound files that the new checks refused
-- [600](600-a-closed-hidden-folder.md) A closed hidden folder blocked every overwrite
-- [601](601-a-cancel-closed-dest.md) A cancel closed DEST on Azure
-- [602](602-an-open-file.md) An xarray object from an open file
-- [620](620-more-ways-to-ones-own-input.md) More ways to one's own input
-- [621](621-state-between-calls.md) State between the calls of a function
-- [622](622-reruns-that-were-refused.md) Reruns that 0.5.0 allowed
-- [623](623-a-submission-that-may-run.md) A failed submission that may still run
-- [640](640-bulk-deletes.md) Bulk deletes were taken for uploads
-- [641](641-slow-files.md) A slow file was taken for a silent one
-- [642](642-short-outages.md) Short outages, and a job's other sources
-- [660](660-absent-chunks-that-read-as-data.md) An absent chunk read as data
-- [661](661-two-requests-under-one-pattern.md) Two requests under one pattern
-- [662](662-a-late-taking-back.md) A late taking back removed the repeated submission's record
-- [663](663-a-file-named-like-a-job.md) A user's file that was named like a job
-- [664](664-nodes-check-nfs.md) Nodes check the options of NFS
-- [665](665-a-write-after-the-end.md) A write that arrives after its job's end
-- [666](666-an-infinite-weight.md) An infinite weight
-- [667](667-booleans-with-an-empty-period.md) Booleans with an empty period
-- [668](668-labels-that-operands-agree-on.md) Labels on which operands agree
-- [669](669-a-missing-date-in-netcdf.md) A missing date in a NetCDF result
-- [670](670-monthly-sums-above-their-quantile.md) Monthly sums above their quantile
-- [671](671-nan-among-objects.md) NaN among Python's objects
-- [672](672-an-agreed-label-is-not-stored.md) An agreed label is not stored
-- [673](673-a-slope-beside-an-infinity.md) A slope beside an infinity
-- [674](674-ten-thousand-more-programs.md) Ten thousand more programs
-- [675](675-coordinates-that-xarray-drops.md) Coordinates that xarray drops
-- [680](680-inputs-on-the-web.md) Inputs that the web shows under another name
-- [681](681-deletes-that-expire.md) Deletes that expire
-- [682](682-stopping-a-publisher.md) Stopping a node that publishes
-- [683](683-a-slow-share.md) A slow share, and a swapped DEST
-- [684](684-temporary-stores-in-a-bucket.md) Temporary stores in a bucket
-- [685](685-a-link-deep-in-an-array.md) A link that moved deep in an array
-- [686](686-a-gateways-error.md) A gateway's 500 or 503 is no answer
-- [687](687-the-length-of-the-contents.md) The claim knows how long the record of contents is
-- [688](688-other-data-in-the-old-results-place.md) Other data in the place of the result that is overwritten
-- [689](689-held-at-every-request.md) A delete and an overwrite, held at each request
-- [690](690-a-delete-that-has-begun.md) A delete that has begun is no refusal
-- [691](691-files-that-come-while-a-job-runs.md) Files that another program writes into a job's DEST
-- [692](692-an-overwrite-killed-among-its-records.md) An overwrite that was killed among its records
-- [693](693-what-the-loser-is-told.md) What the loser of two overwrites is told
-- [694](694-a-late-upload-during-an-overwrite.md) A late upload during an overwrite
-- [695](695-a-file-as-dest-beside-an-unread-job.md) A file as DEST beside an unread job
-- [696](696-an-error-for-one-key.md) An error for one key of a bulk delete
-- [700](700-parts-of-a-result.md) Parts of a result
-- [701](701-a-quantile-that-was-computed-first.md) A quantile that was computed first
-- [702](702-operands-at-two-levels.md) Operands at two levels
-- [703](703-labels-of-points.md) Labels of points
-- [704](704-the-order-of-dimensions.md) The order of dimensions
-- [720](720-appends-to-a-partly-filled-chunk.md) An append to a partly filled chunk
-- [721](721-settings-of-installed-packages.md) Settings of installed packages did not reach the nodes
-- [722](722-dropped-coordinates-and-scalars.md) Dropped coordinates, and variables without dimensions
-- [723](723-kerchunk-and-grib-1.md) Kerchunk's references to GRIB 1
-- [724](724-indexing-files-that-never-settle.md) Planning many files that never settle
-- [725](725-what-a-lost-chunk-looks-like.md) What can be told from a lost chunk, and what cannot
-- [726](726-old-jobs-of-several-stages.md) Why an old job of several stages still fails
-- [727](727-a-poison-chunk-named-late.md) A poison chunk that is named late
-- [740](740-killed-coordinators.md) Killed coordinators failed a healthy job
-- [741](741-which-nodes-a-store-answers.md) Which nodes a store answers
-- [742](742-silent-chunks.md) Queued jobs on a store that is silent only for chunks
-- [743](743-paced-handovers.md) A third change of bucket
-- [744](744-slow-copies.md) A slow copy was taken for a silent bucket
-- [745](745-trickles.md) A server that sends a few bytes a second
-- [746](746-relays.md) A client that cannot reach the coordinator
-- [747](747-corrupt-chunks.md) A corrupt chunk is found only when it is read
-- [748](748-a-record-in-a-removed-dest.md) A pending record in a DEST that was removed
-- [749](749-a-gang-that-leaves-between-coordinators.md) A gang that leaves between coordinators
-- [750](750-jobs-beside-an-unread-plan.md) Jobs beside a plan that is not read
-- [751](751-two-wrong-refusals.md) Two wrong refusals for size
-- [752](752-a-poison-chunk-late-in-a-slow-read.md) A poison chunk late in a slow read
-- [753](753-crashes-that-are-not-counted.md) Crashes that are not counted
-- [754](754-a-climatology-read-for-each-step.md) A climatology that is read for each step
-- [755](755-silent-nodes-found-by-each-job.md) Silent nodes that each job finds for itself
-- [756](756-a-retry-among-many-coordinators.md) A retry that is charged among many coordinators
-- [757](757-no-node-fits-after-many-restarts.md) No node fits after many restarts
-- [760](760-space-held-for-a-slow-store.md) Space that is held for a slow store
-- [761](761-planners-take-turns.md) Planners take turns
-- [762](762-a-small-successor.md) A small successor
-- [763](763-a-planner-on-a-small-node.md) A planner on a small node
-- [764](764-the-store-on-small-nodes.md) The store on small nodes
-- [766](766-an-overwrite-found-by-its-id.md) An overwrite found by its job's id
-- [767](767-a-coordinate-that-is-no-longer-written.md) A coordinate that is no longer written
-- [768](768-references-without-paths.md) References without their paths
-- [769](769-padding-and-two-waits.md) What passes for padding, and two long waits
-- [770](770-zeros-in-place-of-a-message.md) Zeros in place of a GRIB message
-- [771](771-records-told-from-padding.md) Records told from padding by their values
-- [772](772-broken-links-that-lose-nothing.md) Broken links that lose nothing
-- [773](773-groups-and-columns-read-again.md) Groups and columns, read again
-- [774](774-units-of-a-plan-in-another-spelling.md) The units of a plan in another spelling
-- [775](775-two-refusals-that-stay.md) Two refusals that stay
-- [776](776-a-link-that-is-named-as-a-year.md) A link that is named as a year
-- [777](777-uncounted-records-of-packed-values.md) Uncounted records of packed values
-- [778](778-references-without-their-rows.md) References without their rows
-- [779](779-a-netcdf-job-by-its-id.md) A NetCDF job by its id
+- [456](456-results-that-were-not-private.md) A DEST that its user had made stayed open, and ownerless results could be deleted (**partly superseded by [780](780-an-open-folder-as-dest.md)**)
+- [457](457-statistics-through-redirects.md) Precomputed statistics exposed data behind a redirect
+- [522](522-what-is-a-signature.md) A URL parameter that selects data was taken for a signature
+- [540](540-a-strangers-parent.md) Another account's folder above DEST shared a private result
+- [541](541-pipes-in-the-operators-jobs.md) A named pipe hung the operator's job
+- [543](543-a-panic-in-reading-a-record.md) A panic in reading a claim ended the coordinator
+- [683](683-a-slow-share.md) A paused `share` opened the next result in its DEST
 - [780](780-an-open-folder-as-dest.md) A result was not private in a folder that nodes could not replace
-- [781](781-clients-in-the-budget.md) Waiting clients passed the memory budget
-- [782](782-a-hit-that-is-denied.md) The local cache served a chunk that its bucket denied
-- [783](783-litter-in-the-bookkeeping.md) Nodes listed all that a user had put in the bookkeeping
-- [784](784-metadata-in-commands.md) A hostile source crashed `describe` and `plan`
-- [785](785-a-flood-from-a-nodes-address.md) A flood from a node's own address evicted its handshake
-- [786](786-a-crash-in-a-c-decoder.md) A crash in a C decoder still ends a node
-- [787](787-three-missing-tests.md) Three fixes had no test
-- [788](788-etags-that-are-made-of-the-time.md) ETags that are made of the time
-- [789](789-what-xarray-had-selected.md) What xarray had selected
-- [790](790-files-that-a-function-reads.md) Files that a function reads
-- [791](791-a-lone-step-and-booleans-in-a-join.md) A lone step and booleans in a join
-- [792](792-a-folder-named-in-latin-1.md) A folder that is named in Latin-1
-- [793](793-files-as-they-are-at-submission.md) A function's files, as they are when its job is submitted
-- [794](794-latin-1-names-for-token-holders.md) Latin-1 names in a token holder's glob
-- [795](795-old-results-from-a-server-with-hashes.md) An old result from a web server whose ETags are hashes
-- [796](796-a-selection-that-kept-everything.md) A selection that kept everything
-- [800](800-narrower-excuses.md) Narrower excuses
-- [801](801-a-limit-on-time-without-progress.md) A limit on time without progress
-- [802](802-an-outage-spent-the-crashes.md) An outage spent a job's crashes
-- [803](803-tests-that-were-loosened.md) Tests that were loosened
-- [804](804-the-eighteen-narrowed-promises.md) The eighteen narrowed promises
-- [805](805-labels-that-cannot-be-zero.md) Lost labels that cannot have been 0
-- [806](806-a-lost-folder-of-labels.md) A coordinate that had lost its whole folder
-- [807](807-what-a-killed-netcdf-writer-leaves.md) What a killed writer leaves in a NetCDF file
-- [808](808-more-sound-input-that-was-refused.md) More sound input that the new checks refused
-- [809](809-corrected-units-of-a-coordinate.md) Corrected units of a coordinate
-- [810](810-a-way-through-for-labels-in-doubt.md) A way through for labels in doubt
-- [811](811-records-that-were-never-counted.md) Records that were never counted
-- [812](812-years-that-a-glob-passed-over.md) Years that a glob passed over
-- [813](813-labels-on-a-server-without-ranges.md) Labels on a server without ranges
-- [814](814-what-an-xarray-object-lost-or-regained.md) What an xarray object lost or regained
-- [820](820-reads-lost-with-a-coordinator.md) A job that had read its input said that it had read nothing
-- [821](821-a-taken-back-job-acknowledged.md) A job that had been taken back was acknowledged
-- [822](822-code-loaded-by-eval.md) Code that is loaded by `eval`
-- [823](823-a-meridian-twice.md) A box took a meridian twice
-- [824](824-a-delete-during-recovery.md) A delete missed a job that was still being recovered
-- [825](825-pages-of-the-program.md) Pages of the program failed a job
-- [830](830-the-promises-checked-a-third-time.md) The promises, checked a third time
-- [831](831-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
-- [832](832-a-place-in-the-queue.md) A place in the queue is lost with its coordinator
-- [833](833-the-promises-checked-a-fifth-time.md) The promises, checked a fifth time
-- [834](834-an-overtaken-submission.md) A submission that an equal one overtook
-- [835](835-a-stalled-answer-from-dest.md) A stalled answer from DEST is not asked for again
-- [840](840-whose-quantile-is-rounded.md) Whose quantile is rounded
-- [841](841-text-beside-numbers.md) Labels of text beside numbers
-- [850](850-slow-chunks-in-an-outage.md) The check for an outage took slow chunks for silent ones
-- [860](860-a-leader-that-waits-for-itself.md) A leader that waits for its own memory
-- [861](861-withdrawing-from-an-unloaded-job.md) Withdrawing from a job that is not loaded
-- [862](862-space-held-for-a-silent-dest.md) Space that is held for a silent DEST
-- [870](870-an-empty-group-in-a-documents-place.md) An empty group in a withheld document's place
-- [871](871-which-periods-fit.md) Which periods fit a pattern
-- [872](872-a-late-closing.md) A late taking back closes the repeated submission's claim
-- [880](880-no-delete-rests-on-time.md) No delete rests on time
-- [881](881-dates-on-the-web.md) A web server that invents dates
-- [882](882-a-copy-that-ends-late.md) A copy that the store finishes late
-- [890](890-what-was-given-back-too-freely.md) What was given back too freely
-- [891](891-two-members-within-a-tolerance.md) Two members within a tolerance
-- [892](892-settings-missed-and-mistaken.md) Settings that were missed, and state that was taken for one
-- [893](893-a-selected-step-beside-a-scalar.md) A selected step beside a variable without time
-- [900](900-folders-of-intermediate-files.md) A job's own folders counted as litter
-- [901](901-results-of-a-denied-source.md) Cached results of a source that is now denied
-- [902](902-the-checkers-read-again.md) The checkers, read again
-- [910](910-an-expected-failure-that-could-pass.md) An expected failure that could pass
-- [911](911-slots-and-removed-items.md) Settings in slots, and removed items
-- [912](912-an-edited-function-under-a-decorator.md) An edited function under a decorator
-- [915](915-a-deleter-that-wakes-without-a-claim.md) A deleter that wakes and finds no claim
-- [916](916-a-page-taken-for-a-claim.md) A server's own page was taken for a claim
-- [920](920-copies-under-a-record.md) Copies under a pending record
-- [921](921-every-chunk-on-the-web.md) Every chunk on the web is compared
-- [922](922-deletes-by-etag-on-s3.md) Deletes by ETag on S3
-- [923](923-a-repeat-or-a-taking-back.md) A repeat or a taking back, and never both
-- [924](924-a-changed-group-in-a-documents-place.md) A changed group in a withheld document's place
-- [925](925-an-answered-error.md) A store's own error ends its request
-- [926](926-a-stopped-coordinators-copies.md) A stopped coordinator's copies
-- [927](927-the-web-in-rounds.md) The web is compared in rounds
-- [928](928-a-hidden-folder-that-closes.md) A hidden folder that closes as it is deleted
-- [930](930-what-a-function-is-given.md) Other arguments under one pattern, and baselines within the year
-- [931](931-two-models-under-one-pattern.md) Two models under one pattern
-- [932](932-settings-found-by-behaviour.md) Settings that only a call shows
-- [933](933-an-append-needs-no-restart.md) Four appends failed a job
-- [934](934-an-append-after-a-derived-part.md) An append after a part was derived from the cache
-- [935](935-dropped-coordinates-in-a-store.md) A store held a coordinate that its function had dropped
-- [936](936-read-again-after-the-last-look.md) A correction that came with an append, after the last look
-- [937](937-a-value-for-each-year.md) A value for each year
-- [938](938-a-late-intent.md) A late intent stayed in a bucket
-- [939](939-what-the-fixes-cost.md) What the fixes cost the main job
-- [940](940-no-rule-for-a-computed-quantile.md) No rule for a computed quantile
-- [941](941-coordinates-in-conflict.md) Coordinates about which operands disagree
-- [942](942-floats-beside-a-withheld-array.md) Floats beside a withheld array
-- [943](943-parts-of-a-functions-result.md) Parts of a function's result
-- [944](944-what-the-random-programs-avoided.md) What the random programs avoided
-- [945](945-an-interrupt-in-a-wait.md) An interrupt in a wait
-- [946](946-the-changed-tests-read-again.md) The changed tests, read again
-- [947](947-the-last-attacks.md) The last attacks before 0.6.0
-- [950](950-a-planner-that-times-out.md) A planner that times out
-- [951](951-a-coordinator-that-cannot-read-dest.md) A coordinator that cannot read DEST
-- [952](952-time-lost-on-sick-nodes.md) Time lost on sick nodes
-- [953](953-slow-metadata-in-an-outage.md) Slow metadata in an outage
-- [954](954-a-plan-too-large-to-read.md) A plan that is too large to read
-- [955](955-a-silent-node-brought-back.md) A silent node that was brought back
-- [956](956-planning-on-a-full-small-node.md) Planning on a full small node
-- [957](957-handing-over-for-ever.md) Two nodes that handed over for ever
-- [958](958-a-failed-fence-without-a-plan.md) A failed fence that was not mentioned
-- [959](959-silence-that-counted-twice.md) Silence that counted twice
-- [960](960-the-upgrade-tried.md) The upgrade from 0.5.0, tried
-- [961](961-a-swapped-dest.md) A job staged its files in a stranger's folder
-- [962](962-copies-from-a-denied-array.md) A copy asks whether its source may still be read
-- [963](963-old-results-of-unreliable-times.md) An old result of a source whose times hide changes
-- [964](964-a-fixed-base-in-a-growing-source.md) A fixed base in a source that grows
-- [965](965-a-block-for-each-thread.md) A freed block for each of zarr's threads
-- [966](966-bloscs-lock-is-no-setting.md) Blosc's lock is no setting
-- [970](970-a-later-jobs-result.md) A job gave a later job's result
-- [971](971-opened-after-its-check.md) A result that went between its check and its opening
-- [972](972-units-of-yesterday.md) A lazy array kept the units that its source once had
-- [973](973-a-source-that-loses-a-year.md) A source that loses a year
-- [974](974-links-that-were-harmed.md) Two kinds of link that were harmed
-- [975](975-a-source-that-is-rolled-back.md) A source that is exchanged, and rolled back
-- [976](976-labels-lost-while-a-job-ran.md) A result that lost its labels while its job ran
-- [980](980-a-dimension-that-only-the-engine-has.md) A dimension that only the engine has
-- [981](981-the-longest-group-of-windows.md) The longest group of windows
-- [982](982-days-that-equal-their-percentile.md) Days that equal their percentile
-- [983](983-units-of-a-saved-plan.md) The units of a saved plan
-- [984](984-labels-and-names-of-everyday-code.md) Labels and names of everyday code
-- [985](985-the-days-of-an-index.md) The days of an index
-- [986](986-the-first-year-of-two-periods.md) The first year of two periods
-- [987](987-a-missing-date-in-a-second-job.md) A missing date in a second job
-- [988](988-a-scalar-beside-another-sources-dimension.md) A scalar beside another source's dimension
-- [989](989-periods-of-pandas.md) Periods of pandas
-- [990](990-the-method-of-a-weighted-spread.md) The method of a weighted spread
-- [991](991-whole-analyses-beside-xarray.md) Whole analyses beside xarray
-- [992](992-an-index-on-other-whole-years.md) An index on other whole years
-- [993](993-a-period-of-six-hours.md) A Period of six hours
-- [994](994-yearly-files-of-dates.md) Yearly files of dates
-- [995](995-a-folder-twice-on-the-path.md) A folder twice on the path
-- [996](996-the-mark-of-a-missing-date-in-verify.md) The mark of a missing date in `verify`
-- [997](997-a-baseline-that-grows.md) A baseline that grows
+- [783](783-litter-in-the-bookkeeping.md) Users' files in `__gridshift` made nodes list without limit
+- [785](785-a-flood-from-a-nodes-address.md) A flood of connections from a node's address evicted its handshake
+- [961](961-a-swapped-dest.md) A job staged its files in a folder that another account had swapped for DEST
+
+## Running and watching a cluster
+
+**Decisions**
+
+- [011](011-hosting.md) Starting and stopping nodes under Dask and Slurm
+- [015](015-status-page.md) The status page, and what protects it
+- [051](051-where-the-time-went.md) Reporting where a job's time went
+- [058](058-tuning.md) Every tuning constant as a setting (**superseded by [100](100-few-settings.md)**)
+- [100](100-few-settings.md) Only a few settings, passed as arguments
+
+**Notes on bugs**
+
+- [233](233-a-users-files-in-cluster.md) `up` removed a user's files from the folder that became CLUSTER
+- [663](663-a-file-named-like-a-job.md) A user's file in CLUSTER was taken for a damaged job record
+
+## Code structure, packaging and documents
+
+**Decisions**
+
+- [059](059-the-runtime-apart.md) Separating the runtime crate from the shuffle (**partly superseded by [763](763-a-planner-on-a-small-node.md)**)
+- [060](060-typed-events-and-standard-names.md) Typed events in place of log text, and the table of renamed terms
+- [065](065-the-coordinator-in-parts.md) Splitting the coordinator into parts, and a simpler queue
+- [078](078-readers-and-owners-apart.md) Separate contexts for readers and owners, to end import cycles
+- [144](144-wheels.md) Wheels for old glibc and for ARM
+- [148](148-documentation-site.md) The documentation site, and examples that are tests
+
+**Measurements and checks**
+
+- [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`, to test the design and the guide
+
+## Tests, simulation and outside checks
+
+**Decisions**
+
+- [012](012-simulation.md) Deterministic simulation of whole clusters
+- [016](016-promise-check.md) Checking the promises from outside, from a record of what clients saw
+- [081](081-planted-bugs-and-a-deadlock.md) Mutation tests of the simulation, and a deadlock that no test caught (**partly superseded by [177](177-planted-bugs-in-every-run.md)**)
+- [082](082-tests-under-load.md) Tests that depend on the machine's load (**partly superseded by [117](117-bytes-under-load.md)**)
+- [107](107-test-time.md) Shortening the test suite
+- [176](176-a-sweep-that-can-be-trusted.md) The simulation's time limit, and two races (**partly superseded by [801](801-a-limit-on-time-without-progress.md)**)
+- [177](177-planted-bugs-in-every-run.md) Running the mutation tests in every `make test`
+- [800](800-narrower-excuses.md) The checkers excuse a failure only by a fault that struck that job
+- [801](801-a-limit-on-time-without-progress.md) The simulation limits the time without progress
+
+**Measurements and checks**
+
+- [113](113-new-seeds.md) 21,000 new seeds: a deadlock, and a time limit that was too short
+- [175](175-an-hour-for-each-parser.md) An hour of fuzzing for each parser
+- [178](178-two-hundred-thousand-seeds.md) 200,000 new seeds, and their fifteen failures
+- [179](179-the-promises-on-sixteen-machines.md) The promises, checked from outside on sixteen machines
+- [500](500-the-promises-checked-again.md) The second check of the promises
+- [674](674-ten-thousand-more-programs.md) 10,000 random programs beside xarray
+- [803](803-tests-that-were-loosened.md) Tests that had been loosened, and how each was restored
+- [804](804-the-eighteen-narrowed-promises.md) Eighteen promises that had been narrowed, and what remained of each
+- [830](830-the-promises-checked-a-third-time.md) The third check of the promises
+- [831](831-the-promises-checked-a-fourth-time.md) The fourth check of the promises
+- [833](833-the-promises-checked-a-fifth-time.md) The fifth check of the promises
+- [902](902-the-checkers-read-again.md) A review of the checkers: a livelock that escaped the time limit
+- [944](944-what-the-random-programs-avoided.md) Cases that the random programs had avoided, and the bugs in them
+- [946](946-the-changed-tests-read-again.md) A review of every test that changed between 0.5.0 and 0.6.0
+- [947](947-the-last-attacks.md) The last searches for wrong answers and lost data before 0.6.0
+- [991](991-whole-analyses-beside-xarray.md) Whole analyses compared with xarray
+
+**Notes on bugs**
+
+- [493](493-two-tests-that-passed-by-luck.md) Two tests that passed by luck
+- [787](787-three-missing-tests.md) Tests for three fixes that had none
+- [910](910-an-expected-failure-that-could-pass.md) An expected failure that passed on a busy machine
