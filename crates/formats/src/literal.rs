@@ -18,7 +18,7 @@ use zarrs::array::{ArraySubset, Element, data_type};
 use crate::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, ReadBuffers,
     ReadMemory, Result, Source, SourceArray, SourceError, SourceSchema,
-    cf::{decode, labels},
+    cf::{attributes::add_coordinates, decode, labels},
 };
 
 /// The most elements in a literal: those of a box, so that a map can read it whole.
@@ -111,6 +111,7 @@ pub(crate) fn of_labels(dim: &str, dataset: &Dataset) -> Result<Literal, Invalid
         shape: vec![numbers.len() as u64],
         values: LiteralValues::Numbers { dtype, data, attributes: Attributes::new() },
         coordinates: BTreeMap::new(),
+        coordinate_dims: BTreeMap::new(),
     })
 }
 
@@ -137,18 +138,40 @@ impl LiteralCatalog {
         let chunks = shape.iter().map(|&len| AxisChunks::regular(len, len)).collect();
         let variable = Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding };
         catalog.schema.add_variable(Literal::VARIABLE, variable, attributes);
-        for (dim, values) in &literal.coordinates {
-            let axis = dims.iter().position(|own| own == dim && !dim.contains('/'));
-            let axis = axis.ok_or_else(|| invalid(format!("has no dimension `{dim}` to label")))?;
-            catalog.add_coordinate(dim, shape[axis], values)?;
+        for (name, values) in &literal.coordinates {
+            let along =
+                literal.coordinate_dims.get(name).cloned().unwrap_or_else(|| vec![name.clone()]);
+            let len_of = |dim| Some(shape[dims.iter().position(|known| known == dim)?]);
+            let lengths: Option<Vec<_>> = along.iter().map(len_of).collect();
+            let lengths = lengths.filter(|all| product(all.iter().copied()) <= count);
+            let Some(shape) = lengths.filter(|_| !name.contains('/')) else {
+                return Err(
+                    invalid(format!("cannot have a coordinate `{name}` along {along:?}")).into()
+                );
+            };
+            let attributes = Attributes::new();
+            catalog.add_coordinate(
+                name,
+                Coordinate { dims: along, shape, attributes, encoding: None },
+                values,
+            )?;
         }
+        let auxiliary = literal.coordinate_dims.keys().map(String::as_str);
+        add_coordinates(&mut catalog.schema.attributes, auxiliary);
         Ok(catalog)
     }
 
-    fn add_coordinate(&mut self, dim: &str, len: u64, given: &LiteralValues) -> Result<()> {
-        let (dims, shape, attributes) = (vec![dim.into()], vec![len], Attributes::new());
-        let mut coordinate = Coordinate { dims, shape, attributes, encoding: None };
+    fn add_coordinate(
+        &mut self,
+        name: &str,
+        mut coordinate: Coordinate,
+        given: &LiteralValues,
+    ) -> Result<()> {
+        let len = product(coordinate.shape.iter().copied());
         let values = if let LiteralValues::Text(texts) = given {
+            if texts.len() as u64 != len {
+                return Err(invalid(format!("does not have {len} labels of `{name}`")).into());
+            }
             let data_type = data_type::string();
             let bytes = String::into_array_bytes(&data_type, texts.clone()).map_err(invalid)?;
             CoordinateValues { data_type, fill_value: "".into(), bytes }
@@ -160,10 +183,12 @@ impl LiteralCatalog {
         };
         // Labels that cannot be decoded must not pass for none, which match any others.
         let query = CatalogQuery { needs_all_dates: true, ..CatalogQuery::default() };
-        let labels = labels::decode(&coordinate, values.clone(), &self.array.location, &query)?;
-        self.schema.dataset.labels.extend(labels.map(|labels| (dim.into(), labels)));
-        self.coordinates.insert(dim.into(), values);
-        self.schema.add_coordinate(dim, coordinate, &query)
+        if coordinate.dims == [name] {
+            let labels = labels::decode(&coordinate, values.clone(), &self.array.location, &query)?;
+            self.schema.dataset.labels.extend(labels.map(|labels| (name.into(), labels)));
+        }
+        self.coordinates.insert(name.into(), values);
+        self.schema.add_coordinate(name, coordinate, &query)
     }
 }
 

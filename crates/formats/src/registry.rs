@@ -44,13 +44,6 @@ pub async fn open_catalog(
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
     let own = Box::pin(open_one(stores, location, query)).await?;
-    if query.other_sources.is_empty()
-        && query.literals.is_empty()
-        && query.label_operands.is_empty()
-    {
-        own.schema().check_units(query)?;
-        return Ok(own);
-    }
     let mut joined = JoinedCatalog::new(own);
     for (source, variables) in &query.other_sources {
         let other: Location = source.parse()?;

@@ -24,7 +24,10 @@ mod time;
 
 pub use error::{InvalidRequest, list};
 pub use geometry::{AxisChunks, GroupKeys, IndexMap, IndexRun, Input, Region, Shard, Tile};
-pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule, Variable};
+pub use schema::{
+    Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule, SourceCoordinate,
+    Variable,
+};
 pub use select::{Isel, LabelQuery, Sel};
 pub use shared::Shared;
 pub use time::{

@@ -68,7 +68,7 @@ impl RequestFlags {
         let mut inputs = self.add_arrays(&mut operators)?;
         for input in &mut inputs {
             for (dim, by) in self.selectors() {
-                operators.push(Operator::Select(Select { input: *input, dim: dim.clone(), by }));
+                operators.push(Operator::Select(Select::new(*input, dim, by)));
                 *input = operators.len() - 1;
             }
             if !self.chunks.is_empty() {
@@ -90,6 +90,7 @@ impl RequestFlags {
             };
             operators.push(Operator::Aggregate(Aggregate {
                 quantile_dim: false,
+                like: None,
                 inputs,
                 grouping: self.by.clone(),
                 over: Some(self.over.clone()).filter(|over| !over.is_empty()),
@@ -103,6 +104,7 @@ impl RequestFlags {
             layout: self.layout,
             codec: self.codec,
             compact: self.compact,
+            attributes: None,
             history_note: is_method_unused.then(|| format!("--method {}", self.method)),
         }));
         LogicalPlan::new(operators)

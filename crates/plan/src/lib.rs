@@ -39,18 +39,11 @@ mod lower;
 mod options;
 mod physical;
 mod pipeline;
+mod schema;
 mod sub_shuffle;
 mod view;
 
-pub use bound::{
-    derivation::{Derivation, LabelOrigin},
-    digest::label_digests,
-    graph::GivenLabels,
-    graph::{AxisRole, QUANTILE},
-    recipe::recipes,
-    result_view::{DimView, GroupView},
-    write::{GroupLabels, ResultArray, ResultLabels},
-};
+pub use bound::{digest::label_digests, graph::AxisRole, recipe::recipes, write::ResultArray};
 pub use flags::RequestFlags;
 pub use fold::Fold;
 pub use formula::Formula;
@@ -65,5 +58,11 @@ pub use options::{
 };
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
+pub use schema::{
+    Schema,
+    attributes::{Derivation, LabelOrigin},
+    coordinate::Coordinate,
+    view::{CoordinateOrigin, CoordinateView, OriginAxis},
+};
 pub use sub_shuffle::{Boxes, CommonCells, SubShuffle};
 pub use view::{View, ViewedAxis};

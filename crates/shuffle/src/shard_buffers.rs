@@ -104,7 +104,7 @@ impl ShardBuffers {
     /// Ends each file with its index.
     pub fn into_files(self, encoder: &ResultEncoder, shard: &Shard) -> Vec<ResultFile> {
         let files = self.files.into_iter().enumerate().map(|(field, mut file)| {
-            let (end, index) = (file.end(), encoder.shard_index(shard, &file.lengths));
+            let (end, index) = (file.end(), encoder.shard_index(field, shard, &file.lengths));
             file.buffer[end..][..index.len()].copy_from_slice(&index);
             let bytes = Bytes::from_owner(file.buffer).slice(..end + index.len());
             ResultFile::new(encoder.key(field, shard), bytes)

@@ -2,7 +2,7 @@
 //! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
 use gridshift_grid::{Dtype, InvalidRequest};
-use gridshift_plan::{QUANTILE, ResultArray, Stage};
+use gridshift_plan::{ResultArray, Stage};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
 
@@ -35,7 +35,7 @@ pub const OWN_LABEL: &str = "label_of_";
 const UNITS_METADATA: &str = "units_metadata";
 
 /// Attributes that name other arrays.
-const REFERENCES: [&str; 5] =
+pub(super) const REFERENCES: [&str; 5] =
     ["ancillary_variables", "bounds", "climatology", "coordinates", "grid_mapping"];
 
 /// The attributes of a group. The history names no time, place or version, on which a result's
@@ -94,9 +94,10 @@ pub(crate) fn of_reduction(
     if ["std", "var", "cov", "slope"].contains(&reduction.name()) {
         describe_difference(&mut attributes);
     }
-    if written.is_some_and(|(result, _)| result.has_scalar_quantile) {
-        add_coordinates(&mut attributes, [QUANTILE]);
-    }
+    add_coordinates(
+        &mut attributes,
+        written.into_iter().flat_map(|(result, _)| result.auxiliary()),
+    );
     let words: Vec<_> =
         dims.iter().map(|dim| format!("{dim}:")).chain([reduction.cell_method()]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
@@ -214,10 +215,37 @@ pub(crate) fn derived(source: &Attributes) -> Attributes {
     attributes
 }
 
+/// The attributes `source` with those that are `added`, which are a JSON object, or else without any. Those
+/// that decoding needs stay as they are.
+pub(crate) fn edited(source: &Attributes, added: Option<&str>) -> Attributes {
+    let is_for_decoding = |key: &str| {
+        ABOUT_STORED_VALUES.contains(&key) && key != "actual_range"
+            || key == CFTIME_FILL
+            || holds_times(source) && ["units", "calendar"].contains(&key)
+    };
+    let mut attributes = source.clone();
+    match added {
+        Some(added) => {
+            let added: Attributes = serde_json::from_str(added).unwrap_or_default();
+            attributes.extend(added.into_iter().filter(|(key, _)| !is_for_decoding(key)));
+        }
+        None => attributes.retain(|key, _| is_for_decoding(key)),
+    }
+    attributes
+}
+
 /// The arrays that these attributes name.
 pub(crate) fn references(attributes: &Attributes) -> impl Iterator<Item = &str> {
-    let lists = REFERENCES.iter().filter_map(|key| attributes.get(*key)?.as_str());
-    lists.flat_map(str::split_whitespace).map(|name| name.trim_end_matches(':'))
+    REFERENCES.iter().flat_map(|key| named_by(attributes, key))
+}
+
+/// The arrays that the attribute `key` names.
+pub(super) fn named_by<'a>(
+    attributes: &'a Attributes,
+    key: &str,
+) -> impl Iterator<Item = &'a str> + use<'a> {
+    let names = attributes.get(key).and_then(Value::as_str).unwrap_or_default();
+    names.split_whitespace().map(|name| name.trim_end_matches(':'))
 }
 
 /// The auxiliary coordinates that these attributes name.
@@ -237,16 +265,16 @@ pub(crate) fn add_coordinates<'a>(
     }
 }
 
-/// `attributes` without the coordinates whose names now stand for data. xarray takes every array
-/// that is listed for a coordinate.
+/// `attributes` without the names in `coordinates` for which `goes` holds. xarray takes every array
+/// that is listed there for a coordinate.
 pub(crate) fn without_coordinates(
     attributes: &Attributes,
-    is_data: impl Fn(&str) -> bool,
+    goes: impl Fn(&str) -> bool,
 ) -> Attributes {
     let mut others = attributes.clone();
-    if coordinates(attributes).any(&is_data) {
+    if coordinates(attributes).any(&goes) {
         others.remove("coordinates");
-        add_coordinates(&mut others, coordinates(attributes).filter(|name| !is_data(name)));
+        add_coordinates(&mut others, coordinates(attributes).filter(|name| !goes(name)));
     }
     others
 }

@@ -19,13 +19,8 @@ pub(crate) struct DerivedAttributes<'a> {
 }
 
 impl<'a> DerivedAttributes<'a> {
-    /// `of_variable` gives the attributes of a variable of the source. Refuses to compute with
-    /// dates and durations where the result would be plain numbers.
-    pub fn new(
-        catalog: &'a dyn Catalog,
-        plan: &'a PhysicalPlan,
-        of_variable: impl Fn(&str) -> Attributes,
-    ) -> Result<Self, InvalidRequest> {
+    /// Refuses to compute with dates and durations where the result would be plain numbers.
+    pub fn new(catalog: &'a dyn Catalog, plan: &'a PhysicalPlan) -> Result<Self, InvalidRequest> {
         let mut all = Self {
             catalog,
             derivations: plan.derivations(),
@@ -37,8 +32,8 @@ impl<'a> DerivedAttributes<'a> {
                 Derivation::Variable(name) => {
                     let variable = catalog.dataset().variables.get(name);
                     (
-                        of_variable(name),
-                        variable.is_some_and(|it| it.encoding.has_masked_integers()),
+                        catalog.variable_attributes(name).clone(),
+                        variable.is_some_and(|stored| stored.encoding.has_masked_integers()),
                     )
                 }
                 Derivation::Map { operands, attributes, quantity_of } => {
@@ -59,13 +54,16 @@ impl<'a> DerivedAttributes<'a> {
                     let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
                     (attributes::of_function(&sources, attributes.as_deref())?, false)
                 }
+                Derivation::Edited { input, added } => {
+                    let (source, has_empty_cells) = &all.derived[*input];
+                    (attributes::edited(source, added.as_deref()), *has_empty_cells)
+                }
                 Derivation::Series(input) => {
                     let (source, has_empty_cells) = &all.derived[*input];
                     (attributes::derived(source), *has_empty_cells)
                 }
                 Derivation::Reduce { input, name, reduction, may_leave_cells_empty, .. } => {
-                    let is_computed = !matches!(all.derivations[*input], Derivation::Variable(_));
-                    if is_computed && attributes::holds_dates(&all.derived[*input].0) {
+                    if all.is_computed(*input) && attributes::holds_dates(&all.derived[*input].0) {
                         let advice = "write it, and reduce it in xarray";
                         return Err(InvalidRequest::variable(name, "holds computed dates", advice));
                     }
@@ -80,6 +78,7 @@ impl<'a> DerivedAttributes<'a> {
                 Derivation::Reduce { reduction, reduces_booleans, .. } => {
                     reduction.picks_a_value() && *reduces_booleans && derived.1
                 }
+                Derivation::Edited { input, .. } => all.may_lack_booleans[*input],
                 _ => false,
             });
             all.derived.push(derived);
@@ -89,31 +88,43 @@ impl<'a> DerivedAttributes<'a> {
 
     /// The attributes of `result`, whose elements are those of `output`.
     pub fn of_result(&self, result: &ResultArray, output: OutputArray) -> Attributes {
-        let (derived, may_have_empty_cells) = &self.derived[result.derivation];
-        let (mut attributes, has_no_other_mask) = match &self.derivations[result.derivation] {
+        self.of_written(result.derivation, result, output)
+    }
+
+    fn is_computed(&self, index: usize) -> bool {
+        let unedited = Derivation::unedited(self.derivations, index);
+        !matches!(self.derivations[unedited], Derivation::Variable(_))
+    }
+
+    /// The attributes that `result` has at its derivation `index`.
+    fn of_written(&self, index: usize, result: &ResultArray, output: OutputArray) -> Attributes {
+        let (derived, may_have_empty_cells) = &self.derived[index];
+        let (mut attributes, has_no_other_mask) = match &self.derivations[index] {
             Derivation::Variable(_) => return derived.clone(),
+            Derivation::Edited { input, added } => {
+                return attributes::edited(
+                    &self.of_written(*input, result, output),
+                    added.as_deref(),
+                );
+            }
             Derivation::Map { .. } | Derivation::Series(_) | Derivation::Function { .. } => {
                 (derived.clone(), output.numpy_type.is_some())
             }
             Derivation::Reduce { input, reduction, .. } => (
-                self.of_reduction(result.derivation, Some((result, output))),
+                self.of_reduction(index, Some((result, output))),
                 match reduction.spec().result {
                     ResultType::Integer | ResultType::Float => true,
                     // Times have `NaT`, and the extremes of a stored variable are floats if they need NaN.
                     ResultType::InputValue => {
-                        !matches!(self.derivations[*input], Derivation::Variable(_))
-                            && !attributes::holds_times(derived)
+                        self.is_computed(*input) && !attributes::holds_times(derived)
                     }
                     _ => false,
                 },
             ),
         };
-        if result.has_scalar_quantile {
-            attributes::add_coordinates(&mut attributes, [gridshift_plan::QUANTILE]);
-        }
         // xarray would read a missing boolean as True, so those that may be missing stay numbers.
         let is_boolean = output.numpy_type.is_none() && output.dtype.bytes() == 1;
-        if is_boolean && self.may_lack_booleans[result.derivation] {
+        if is_boolean && self.may_lack_booleans[index] {
             attributes.insert("_FillValue".into(), (-1).into());
         } else if is_boolean {
             attributes.insert("dtype".into(), "bool".into());
@@ -140,21 +151,26 @@ impl<'a> DerivedAttributes<'a> {
         else {
             unreachable!("the derivation is a reduction")
         };
-        let of_source = || Some(self.catalog.coordinates().get(&dims[0])?.attributes.clone());
-        let coordinate = match labels {
-            LabelOrigin::Source => of_source(),
-            LabelOrigin::Periods(units) => of_source().map(|mut coordinate| {
-                coordinate.insert("units".into(), units.as_str().into());
-                coordinate
-            }),
-            LabelOrigin::Given(attributes) => serde_json::from_str(attributes).ok(),
-        };
+        let coordinate = of_labels(self.catalog, labels);
         let reduced = ReducedArray {
             name,
             attributes: &self.derived[*input].0,
             dims,
-            coordinate: coordinate.as_ref(),
+            coordinate: Some(&coordinate),
         };
         attributes::of_reduction(&reduced, reduction, written)
+    }
+}
+
+/// The attributes of labels that have this `origin`.
+pub(crate) fn of_labels(catalog: &dyn Catalog, origin: &LabelOrigin) -> Attributes {
+    match origin {
+        LabelOrigin::Source(name) => catalog.coordinates()[name].attributes.clone(),
+        LabelOrigin::Periods { grouped, units } => {
+            let mut attributes = of_labels(catalog, grouped);
+            attributes.insert("units".into(), units.as_str().into());
+            attributes
+        }
+        LabelOrigin::Given(attributes) => serde_json::from_str(attributes).unwrap_or_default(),
     }
 }

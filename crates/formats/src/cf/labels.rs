@@ -6,7 +6,7 @@ use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes
 use gridshift_storage::Location;
 use serde_json::Value;
 use zarrs::{
-    array::{ArrayBytes, ElementOwned},
+    array::{ArrayBytes, ElementError, ElementOwned},
     plugin::ExtensionName,
 };
 
@@ -15,7 +15,7 @@ use super::{
     scalar::StoredNumber,
 };
 use crate::{
-    CatalogQuery, Coordinate, CoordinateValues, Result, SourceError,
+    Attributes, CatalogQuery, Coordinate, CoordinateValues, Result, SourceError,
     zarr::data_type::byte_string_len,
 };
 
@@ -27,17 +27,37 @@ pub(crate) fn decode(
     address: &Location,
     query: &CatalogQuery,
 ) -> Result<Option<Labels>> {
+    match of_values(values, coordinate.encoding.as_ref(), &coordinate.attributes) {
+        Ok(labels) => Ok(labels),
+        Err(Undecodable::Text(error)) => Err(SourceError::corrupt(address, error)),
+        Err(Undecodable::Dates(invalid)) if query.needs_dates(&coordinate.dims[0]) => {
+            Err(invalid.into())
+        }
+        Err(Undecodable::Dates(_)) => Ok(None),
+    }
+}
+
+/// Why the values of a coordinate stand for no labels.
+pub(crate) enum Undecodable {
+    Text(ElementError),
+    Dates(InvalidRequest),
+}
+
+/// What the `values` of any coordinate stand for, in C order. `None` if their type has no labels.
+pub(crate) fn of_values(
+    values: CoordinateValues,
+    encoding: Option<&Encoding>,
+    attributes: &Attributes,
+) -> Result<Option<Labels>, Undecodable> {
     let CoordinateValues { data_type, bytes, .. } = values;
     if data_type.name_v3().as_deref() == Some("string") {
-        let texts = String::from_array_bytes(&data_type, bytes);
-        return Ok(Some(Labels::Text(
-            texts.map_err(|error| SourceError::corrupt(address, error))?,
-        )));
+        let texts = String::from_array_bytes(&data_type, bytes).map_err(Undecodable::Text)?;
+        return Ok(Some(Labels::Text(texts)));
     }
     let ArrayBytes::Fixed(bytes) = bytes else { return Ok(None) };
     let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };
     let elements = bytes.chunks_exact(width);
-    let Some(encoding) = &coordinate.encoding else {
+    let Some(encoding) = encoding else {
         let text = match data_type.name_v3().unwrap_or_default().as_ref() {
             "fixed_length_utf32" => utf32,
             name if byte_string_len(name).is_some() => byte_string,
@@ -46,18 +66,15 @@ pub(crate) fn decode(
         return Ok(Some(Labels::Text(elements.map(text).collect())));
     };
     let numbers = elements.map(|element| decode_value(encoding, bits_of(element)));
-    match numeric(coordinate, encoding, &numbers) {
-        Err(invalid) if query.needs_dates(&coordinate.dims[0]) => Err(invalid.into()),
-        labels => Ok(labels.ok()),
-    }
+    numeric(attributes, encoding, &numbers).map(Some).map_err(Undecodable::Dates)
 }
 
 fn numeric(
-    coordinate: &Coordinate,
+    attributes: &Attributes,
     encoding: &Encoding,
     numbers: &(impl ExactSizeIterator<Item = StoredNumber> + Clone),
 ) -> Result<Labels, InvalidRequest> {
-    let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
+    let text = |key| attributes.get(key).and_then(Value::as_str);
     let floats = || numbers.clone().map(StoredNumber::float).collect();
     let Some(units) = text("units").filter(|units| count_from_a_date(units)) else {
         let signed = integers(numbers).map(Integers::Signed);
@@ -74,7 +91,7 @@ fn numeric(
             return Err(InvalidRequest::Times { units: units.into(), problem });
         }
     };
-    if coordinate.attributes.contains_key("month_lengths") {
+    if attributes.contains_key("month_lengths") {
         let problem = "`month_lengths` defines a calendar of their own".into();
         return Err(InvalidRequest::Times { units: units.into(), problem });
     }

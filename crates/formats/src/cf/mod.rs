@@ -1,6 +1,7 @@
 //! The CF conventions: <https://cfconventions.org/cf-conventions/cf-conventions.html>.
 
 pub(crate) mod attributes;
+pub(crate) mod coordinates;
 pub(crate) mod decode;
 pub(crate) mod derivation;
 pub(crate) mod labels;

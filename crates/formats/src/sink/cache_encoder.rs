@@ -72,8 +72,8 @@ impl TileEncoder for CacheEncoder {
         chunk_bytes + self.0.decoding_bytes(chunk_bytes)
     }
 
-    fn shard_index(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
-        self.0.shard_index(shard, lengths)
+    fn shard_index(&self, field: usize, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
+        self.0.shard_index(field, shard, lengths)
     }
 
     fn index_bytes(&self) -> u64 {

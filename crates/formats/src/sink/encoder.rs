@@ -117,8 +117,8 @@ pub trait TileEncoder: Send + Sync {
         0
     }
 
-    /// The index that ends `shard`'s file, given the `lengths` of its tiles' encoded chunks.
-    fn shard_index(&self, _shard: &Shard, _lengths: &[u64]) -> Vec<u8> {
+    /// The index that ends the file of `field` for `shard`, given the `lengths` of its tiles' encoded chunks.
+    fn shard_index(&self, _field: usize, _shard: &Shard, _lengths: &[u64]) -> Vec<u8> {
         Vec::new()
     }
 

@@ -7,9 +7,13 @@ use gridshift_grid::Region;
 use gridshift_plan::qualified_name;
 use gridshift_storage::Location;
 
-use crate::{Catalog, CoordinateValues, Result, SourceArray, SourceSchema};
+use crate::{
+    Catalog, CoordinateValues, Result, SourceArray, SourceSchema,
+    cf::coordinates::coordinates_by_variable,
+};
 
 /// The job's own source, and others whose variables, labels and coordinates have a [`qualified_name`].
+/// It also tells the planner which coordinates each variable has.
 pub(crate) struct JoinedCatalog {
     own: Box<dyn Catalog>,
     others: BTreeMap<String, Box<dyn Catalog>>,
@@ -18,7 +22,9 @@ pub(crate) struct JoinedCatalog {
 
 impl JoinedCatalog {
     pub fn new(own: Box<dyn Catalog>) -> Self {
-        Self { schema: own.schema().clone(), own, others: BTreeMap::new() }
+        let mut schema = own.schema().clone();
+        schema.dataset.coordinates = coordinates_by_variable(&schema);
+        Self { schema, own, others: BTreeMap::new() }
     }
 
     pub fn add(&mut self, source: &str, catalog: Box<dyn Catalog>) {
@@ -33,6 +39,7 @@ impl JoinedCatalog {
         }
         let (all, own) = (&mut self.schema, catalog.schema());
         extend(&mut all.dataset.variables, source, &own.dataset.variables);
+        extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(own));
         extend(&mut all.dataset.labels, source, &own.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &own.dataset.duration_units);
         extend(&mut all.variable_attributes, source, &own.variable_attributes);

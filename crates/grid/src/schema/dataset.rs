@@ -9,6 +9,8 @@ use crate::{AxisChunks, Encoding, Integers, Times, index::length};
 pub struct Dataset {
     /// The data variables, by name.
     pub variables: BTreeMap<String, Variable>,
+    /// The coordinates of each variable that has any.
+    pub coordinates: BTreeMap<String, Vec<SourceCoordinate>>,
     /// The labels of each dimension that has a coordinate.
     pub labels: BTreeMap<String, Labels>,
     /// The units of each coordinate that holds durations. Its labels are the stored numbers.
@@ -47,6 +49,26 @@ pub struct Variable {
     pub chunks: Vec<AxisChunks>,
     /// How the stored bits become values.
     pub encoding: Encoding,
+}
+
+/// One coordinate of a variable, without its values.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SourceCoordinate {
+    /// The coordinate's name in its source.
+    pub name: String,
+    /// The name of each axis.
+    pub dims: Vec<String>,
+    /// The length of each axis.
+    pub shape: Vec<u64>,
+    /// The arrays that the coordinate's attributes name.
+    pub bounds: Vec<SourceCoordinate>,
+    /// Whether xarray shows it among the variable's coordinates.
+    pub is_attached: bool,
+    /// Whether the variable's attributes name it otherwise, as they do a grid mapping.
+    pub is_referenced: bool,
+    /// The one label that the variable has in place of the dimension `name`, such as the level of a GRIB
+    /// variable beside others with several levels. No array of the source holds it.
+    pub own_label: Option<f64>,
 }
 
 /// The values of a dimension's coordinate.

@@ -7,7 +7,7 @@ mod numeric_labels;
 
 pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
-    dataset::{Dataset, Labels, Variable},
+    dataset::{Dataset, Labels, SourceCoordinate, Variable},
     encoding::{Dtype, Encoding, RangeRule},
     integers::Integers,
     numeric_labels::NumericLabels,

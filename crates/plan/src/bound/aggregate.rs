@@ -1,6 +1,6 @@
 //! Binding an `Aggregate`: the role of each axis, the periods, and the type of each function's result.
 
-use std::{ops::Range, rc::Rc, slice};
+use std::{ops::Range, rc::Rc};
 
 use gridshift_failure::{Flag, Message, message};
 use gridshift_grid::{
@@ -9,16 +9,20 @@ use gridshift_grid::{
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
 use super::{
-    derivation::{Derivation, LabelOrigin},
+    array::{Array, check_dim},
     graph::{
-        AggregateNode, Array, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
-        Periods, QUANTILE, Role, TileLengths, repeated,
+        AggregateNode, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
+        Periods, Role, TileLengths, repeated,
     },
     keys, map,
+    reduced::{Reducing, label_origin},
 };
-use crate::logical::{
-    invalid_operator,
-    operator::{Aggregate, FunctionCall, OperatorId},
+use crate::{
+    logical::{
+        invalid_operator,
+        operator::{Aggregate, FunctionCall, OperatorId},
+    },
+    schema::{QUANTILE, attributes::Derivation},
 };
 
 /// An array for each function and each array of the input.
@@ -33,7 +37,7 @@ pub(super) fn bind(
         only.to_vec()
     } else {
         let arguments: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-        let pair = map::combine(graph, id, inputs, (&[], &[]), &arguments)?;
+        let pair = map::combine(graph, id, map::operands_of(id, inputs, &[])?, &[], &arguments)?;
         // A weighted mean is the quantity that its weighted values are declared to be.
         if reductions.iter().all(|reduction| reduction.name() == "ratio_of_sums")
             && let Derivation::Map { quantity_of: of_values, .. } =
@@ -46,7 +50,7 @@ pub(super) fn bind(
     };
     let grouped_dim = aggregate.grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
     for dim in aggregate.over.iter().flatten().chain(grouped_dim) {
-        graph.check_dim(&input, dim)?;
+        check_dim(&input, dim)?;
     }
     let fitted: Vec<_> = input.iter().map(|array| fitted_to(graph, aggregate, array)).collect();
     // If no array has all the dimensions, reducing the first one says which it lacks.
@@ -57,38 +61,53 @@ pub(super) fn bind(
             unchanged.push(array.clone());
             continue;
         };
-        let array = &with_room_for_keys(graph, id, aggregate, array)?;
-        let counting = count_of(graph, aggregate, array, true)?;
-        let count = add_reduction(graph, array, counting.clone())?;
-        for reduction in &reductions {
-            let reduction = bind_labels(graph, reduction.clone(), &counting)?;
-            let single = reduction.quantile_levels().filter(|levels| levels.len() == 1);
-            let (function, level) = (Some(reduction.name()), single.map(|levels| levels[0]));
-            let has_layers = reduction.quantile_levels().is_some()
-                && (aggregate.quantile_dim || level.is_none());
-            let reducing = AggregateNode { reduction, has_layers, ..counting.clone() };
-            let (node, derivation) = add_reduction(graph, array, reducing)?;
-            let has_dim = graph.nodes[node].axis(QUANTILE).is_some();
-            arrays.push(Array {
-                function,
-                has_siblings: reductions.len() > 1,
-                count: Some(count),
-                quantile: level.or(array.quantile).filter(|_| !has_dim),
-                chunks: Rc::clone(&array.chunks),
-                ..Array::new(&array.name(), node, derivation)
-            });
-        }
+        let array = with_room_for_keys(graph, id, aggregate, array)?;
+        arrays.extend(reduce(graph, aggregate, &reductions, &array)?);
     }
     Ok([arrays, unchanged].concat())
+}
+
+/// The result of each of the `reductions` of `array`.
+fn reduce(
+    graph: &mut Graph,
+    aggregate: &Aggregate,
+    reductions: &[Reduction],
+    array: &Array,
+) -> Result<Vec<Array>, InvalidRequest> {
+    let has_layers = |reduction: &Reduction| {
+        reduction.quantile_levels().is_some_and(|levels| aggregate.quantile_dim || levels.len() > 1)
+    };
+    let new_dims = reductions.iter().any(has_layers).then_some(QUANTILE).into_iter();
+    let gives_labels = reductions.iter().any(|each| each.spec().result == ResultType::Coordinate);
+    let groups = (aggregate.over.as_deref(), aggregate.grouping.as_ref());
+    let reducing = Reducing::new(graph, array, groups, new_dims, gives_labels)?;
+    let (input, counting) =
+        (&reducing.input, count_of(graph, &reducing, aggregate.min_count, true)?);
+    let reduced = reducing.reduced(graph, &counting.roles)?;
+    let count = Some(add_reduction(graph, input, counting.clone())?);
+    let of_reduction = |reduction: &Reduction| {
+        let has_layers = has_layers(reduction);
+        let labelled = bind_labels(graph, reduction.clone(), &counting)?;
+        let node = AggregateNode { reduction: labelled, has_layers, ..counting.clone() };
+        let (node, derivation) = add_reduction(graph, input, node)?;
+        let result =
+            reduced.of_function(reduction.quantile_levels(), has_layers, aggregate.like)?;
+        let (function, has_siblings) = (Some(reduction.name()), reductions.len() > 1);
+        Ok(Array { function, has_siblings, count, ..result.computed_as(node, derivation) })
+    };
+    reductions.iter().map(of_reduction).collect()
 }
 
 /// `aggregate` along only those of its dimensions that `array` has. `None` if it has none of them, as
 /// a land mask has no time: such an array is passed on unchanged.
 fn fitted_to(graph: &Graph, aggregate: &Aggregate, array: &Array) -> Option<Aggregate> {
-    let node = &graph.nodes[array.node];
-    let has = |dim: &String| node.axis(dim).is_some();
+    let has = |dim: &String| array.schema.has_dim(dim);
     let grouped_dim = aggregate.grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
-    let has_time = || graph.time_axis(&node.axes, &array.chunks, &[]).is_some();
+    let has_time = || {
+        let has_dates =
+            |dim| array.axis(graph, dim).is_some_and(|axis| graph.times(axis).is_some());
+        array.schema.dim_names().any(|dim| dim == "time" || has_dates(dim))
+    };
     let has_grouped_dim = grouped_dim.map_or_else(has_time, has);
     let mut fitted = aggregate.clone();
     fitted.grouping = fitted.grouping.filter(|_| has_grouped_dim);
@@ -108,9 +127,7 @@ fn with_room_for_keys(
     if !has_several_keys || matches!(graph.nodes[array.node].kind, NodeKind::Map { .. }) {
         return Ok(array.clone());
     }
-    let decoded =
-        map::combine(graph, id, &[slice::from_ref(array)], (&[], &[]), &[Expr::input(0)])?;
-    Ok(Array { derivation: graph.derive(Derivation::Series(array.derivation)), ..decoded })
+    map::decode(graph, id, array)
 }
 
 /// The reductions of `aggregate`. Refuses an operator that makes no sense for any input.
@@ -188,25 +205,21 @@ fn implied_time(
     Err(InvalidRequest::variable(&array.name(), "has several dimensions of dates", advice))
 }
 
-/// The node that counts the valid values in each of the groups that `aggregate` makes of `array`.
+/// The node that counts the valid values in each of the groups of `reducing`.
 /// If it `may_sort`, its input may be another node, which has the elements sorted by key.
 pub(super) fn count_of(
     graph: &mut Graph,
-    aggregate: &Aggregate,
-    array: &Array,
+    reducing: &Reducing,
+    min_count: MinCount,
     may_sort: bool,
 ) -> Result<AggregateNode, InvalidRequest> {
-    let Aggregate { grouping, over, min_count, .. } = aggregate;
+    let Reducing { input: array, grouping, over, .. } = reducing;
     let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
     let position = |dim: &String| axes.iter().position(|axis| axis.dim == *dim);
     let named = over.as_deref().unwrap_or_default();
     let lacks = |what: &str| {
-        let advice = message![
-            "its dimensions, for ",
-            Flag::Over,
-            ", are ",
-            list(axes.iter().map(|axis| &axis.dim))
-        ];
+        let advice =
+            message!["its dimensions, for ", Flag::Over, ", are ", list(array.schema.dim_names())];
         InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
     };
     let (mut roles, mut input) = (vec![Role::Kept; axes.len()], array.node);
@@ -219,6 +232,7 @@ pub(super) fn count_of(
             Some(dim) => position(dim),
             None => implied_time(graph, &axes, array, named)?,
         };
+        let found = found.filter(|&at| array.shown_dim(&axes[at].dim).is_some());
         found.ok_or_else(|| lacks("time dimension"))
     };
     if over.is_none() {
@@ -259,7 +273,7 @@ pub(super) fn count_of(
         input,
         roles,
         reduction: Reduction::of("count"),
-        min_count: *min_count,
+        min_count,
         has_layers: false,
         extreme_type,
     })
@@ -340,12 +354,6 @@ fn bind_labels(
         return Ok(reduction.with_longest_group(longest));
     }
     let Axis { dim, range, .. } = &axes[only];
-    let needs_units =
-        graph.times(&axes[only]).is_some() || graph.duration_units(&axes[only]).is_some();
-    if needs_units && graph.source_of(&axes[only]).is_some() {
-        let problem = format!("the times of `{dim}` were assigned, or come from another operand");
-        return refuse(problem, "make this array the first operand, or store it first");
-    }
     match graph.labels(&axes[only]).and_then(|labels| NumericLabels::new(labels, range)) {
         Some(labels) => Ok(reduction.with_labels(only, labels)),
         None => refuse(
@@ -367,11 +375,8 @@ fn add_reduction(
     let input = &graph.nodes[array.node];
     let mut kept = graph.reduced_axes(array.node, roles);
     let reduced = input.axes.iter().zip(roles).filter(|(_, role)| !role.is_kept());
-    let reduced: Vec<_> = reduced.map(|(axis, _)| axis).collect();
-    if let Some(dim) = repeated(kept.iter().map(|axis| &axis.dim)) {
-        let problem = format!("would have the dimension `{dim}` twice");
-        return Err(InvalidRequest::variable(&array.name(), problem, "group by other keys"));
-    }
+    let dims: Vec<_> =
+        reduced.filter_map(|(axis, _)| array.shown_dim(&axis.dim)).cloned().collect();
     if let Some(levels) = reduction.quantile_levels().filter(|_| aggregate.has_layers) {
         if kept.iter().any(|axis| axis.dim == QUANTILE) {
             let advice = "ask for one quantile, or reduce that dimension too";
@@ -387,16 +392,12 @@ fn add_reduction(
     let input_encoding = Encoding { extreme_type: *extreme_type, ..input.encoding.clone() };
     let encoding = OutputArray::of(reduction, &input_encoding).encoding();
     let gives_label = reduction.spec().result == ResultType::Coordinate;
-    let labels = match graph.source_of(reduced[0]) {
-        Some(_) if gives_label => LabelOrigin::plain(),
-        _ => LabelOrigin::of(graph, reduced[0]),
-    };
     let derivation = Derivation::Reduce {
         input: array.derivation,
         name: array.name(),
         reduction: reduction.clone(),
-        dims: reduced.iter().map(|axis| axis.dim.clone()).collect(),
-        labels,
+        labels: label_origin(array, &dims[0]),
+        dims,
         reduces_booleans: input.encoding.is_boolean,
         may_leave_cells_empty: *min_count != MinCount::default()
             || graph.has_empty_group(roles)

@@ -12,7 +12,10 @@ use std::collections::BTreeMap;
 use gridshift_grid::{Dataset, InvalidRequest, Labels, Period};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::graph::{Array, Axis, Graph};
+use super::{
+    array::Array,
+    graph::{Axis, Graph},
+};
 use crate::LogicalPlan;
 
 /// For each output of `plan`, the digest of the labels of each of its dimensions.
@@ -20,13 +23,15 @@ pub fn label_digests(
     dataset: &Dataset,
     plan: &LogicalPlan,
 ) -> Result<Vec<BTreeMap<String, String>>, InvalidRequest> {
-    let (graph, _) = super::bind(dataset, plan)?;
-    let of_output = |arrays: &Vec<Array>| {
-        let axes = arrays.iter().flat_map(|array| &graph.nodes[array.node].axes);
-        let by_dim: BTreeMap<_, _> = axes.map(|axis| (&axis.dim, axis)).collect();
-        by_dim.into_iter().map(|(dim, axis)| (dim.clone(), digest(&graph, axis))).collect()
+    let (graph, yielded) = super::bind_operators(dataset, plan)?;
+    let of_output = |arrays: &[Array]| {
+        let dims =
+            arrays.iter().flat_map(|array| array.schema.dim_names().map(move |dim| (dim, array)));
+        let axes = dims.collect::<BTreeMap<_, _>>().into_iter();
+        let axes = axes.filter_map(|(dim, array)| Some((dim.clone(), array.axis(&graph, dim)?)));
+        axes.map(|(dim, axis)| (dim, digest(&graph, axis))).collect()
     };
-    Ok(graph.written.iter().map(of_output).collect())
+    Ok(plan.write().outputs.iter().map(|output| of_output(&yielded[output.input])).collect())
 }
 
 /// Refuses the plan unless the labels of `dim` have the `expected` digest in all `arrays` with it.
@@ -36,8 +41,7 @@ pub(super) fn check(
     dim: &str,
     expected: &str,
 ) -> Result<(), InvalidRequest> {
-    let mut axes: Vec<_> =
-        arrays.iter().filter_map(|array| graph.nodes[array.node].axis(dim)).collect();
+    let mut axes: Vec<_> = arrays.iter().filter_map(|array| array.axis(graph, dim)).collect();
     axes.dedup();
     if let Some(months) = expected.strip_prefix("days") {
         return axes.iter().try_for_each(|axis| check_days(graph, axis, months));

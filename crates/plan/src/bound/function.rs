@@ -1,27 +1,26 @@
 //! Binding a `Function`: its arguments are broadcast together, and each output has its new dimensions
 //! first and then those of the arguments that the function keeps (journal 140).
 
-use std::{ops::Range, rc::Rc};
+use std::{rc::Rc, slice};
 
-use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times};
+use gridshift_grid::{Dtype, Encoding, InvalidRequest};
 use gridshift_reduce::{Expr, FunctionAxis, MinCount, TileFunction};
 
 use super::{
     aggregate::count_of,
-    derivation::Derivation,
-    graph::{
-        Array, Axis, AxisLabels, FunctionNode, GivenLabels, Graph, Node, NodeKind, TileLengths,
-        repeated,
-    },
+    array::{Array, AxisLink, check_dim},
+    graph::{Axis, FunctionNode, Graph, Node, NodeKind, TileLengths},
+    links::rename_axis,
     map,
-    write::check_name,
+    reduced::Reducing,
 };
 use crate::{
     logical::{
-        invalid_operator,
-        operator::{Aggregate, Function, FunctionOutput, NewDimension, OperatorId},
+        check_name, invalid_operator,
+        operator::{Function, FunctionOutput, NewDimension, OperatorId},
     },
-    options::{ChunkSize, KeyLabels},
+    options::ChunkSize,
+    schema::{attributes::Derivation, coordinate::Coordinate, view::CoordinateOrigin},
 };
 
 /// The most values that a function returns for one cell of one output.
@@ -30,28 +29,6 @@ const MAX_LAYERS: u64 = 1 << 32;
 const MAX_MEMORY_BYTES: u64 = 1 << 48;
 /// The most memory that a plan may ask for with each element.
 const MAX_BYTES_PER_ELEMENT: u64 = 1 << 10;
-
-impl GivenLabels {
-    /// The same coordinate, with only the values in `range`.
-    pub(super) fn window(&self, range: &Range<u64>) -> Self {
-        let values = self.values.as_ref().map(|values| values.window(range));
-        Self { values, attributes: self.attributes.clone() }
-    }
-
-    /// The values as selections and groupings see them.
-    fn decode(&self) -> Result<Option<Labels>, InvalidRequest> {
-        let attributes: serde_json::Value =
-            serde_json::from_str(&self.attributes).unwrap_or_default();
-        let units = attributes["units"].as_str().filter(|units| units.contains(" since "));
-        let (raw, units) = match (self.values.clone(), units) {
-            (Some(KeyLabels::Integers(values)), Some(units)) => (RawTimes::Ints(values), units),
-            (Some(KeyLabels::Floats(values)), Some(units)) => (RawTimes::Floats(values), units),
-            (values, _) => return Ok(values.as_ref().map(KeyLabels::to_labels)),
-        };
-        let calendar = attributes["calendar"].as_str().unwrap_or("standard");
-        Ok(Some(Labels::Times(Times::decode(raw, units, calendar)?)))
-    }
-}
 
 impl FunctionNode {
     /// Whether a part of the results along `dim` can be computed from that part of the arguments.
@@ -78,16 +55,22 @@ pub(super) fn bind(
     if code.memory_bytes > MAX_MEMORY_BYTES || code.bytes_per_element > MAX_BYTES_PER_ELEMENT {
         return Err(invalid_operator(id, "its function asks for more memory than any node has"));
     }
-    let input = arguments(graph, id, function, inputs)?;
-    let call = Rc::new(call(graph, id, function, inputs, &input)?);
+    let reducing = reducing(graph, id, function, inputs)?;
+    let (input, call) = (&reducing.input, Rc::new(call(graph, id, function, inputs, &reducing)?));
     let kept = graph.reduced_axes(input.node, &call.roles);
+    let reduced = reducing.reduced(graph, &call.roles)?.array;
     let operands: Vec<_> = inputs.iter().map(|input| input[0].derivation).collect();
     let bind_output = |(number, (output, array)): (usize, (&FunctionOutput, _))| {
         check_name(id, &output.name)?;
-        let new_axes = output.new_dims.iter().map(|new| new_axis(graph, id, new));
-        let axes = [new_axes.collect::<Result<_, _>>()?, kept.clone()].concat();
-        if let Some(dim) = repeated(axes.iter().map(|axis| &axis.dim)) {
-            return Err(invalid_operator(id, format!("an output has the dimension `{dim}` twice")));
+        let (mut result, mut axes) = (reduced.clone(), kept.clone());
+        for (place, new) in output.new_dims.iter().enumerate() {
+            let (made, index) = new_axis(graph, id, new)?;
+            if result.links_mut().insert(new.dim.clone(), AxisLink::to(&new.dim)).is_some() {
+                let problem = format!("an output has the dimension `{}` twice", new.dim);
+                return Err(invalid_operator(id, problem));
+            }
+            result.schema_mut().insert_dim(place, (new.dim.clone(), new.size), index);
+            axes.insert(place, made);
         }
         let mut chunks = (*input.chunks).clone();
         chunks.retain(|dim, _| kept.iter().any(|axis| axis.dim == *dim));
@@ -103,11 +86,32 @@ pub(super) fn bind(
         let attributes = output.attributes.as_ref().map(|own| serde_json::json!(own).to_string());
         let derivation =
             graph.derive(Derivation::Function { operands: operands.clone(), attributes });
-        let has_own_quantile = output.new_dims.iter().any(|new| new.dim == super::graph::QUANTILE);
-        let quantile = input.quantile.filter(|_| !has_own_quantile);
-        Ok(Array { quantile, chunks, ..Array::new(&output.name, node, derivation) })
+        Ok(Array { variable: output.name.clone(), chunks, ..result.computed_as(node, derivation) })
     };
     outputs.iter().zip(call.function.arrays()).enumerate().map(bind_output).collect()
+}
+
+/// The broadcast arguments. Their node has the names of the dimensions, by which the function knows them.
+fn reducing(
+    graph: &mut Graph,
+    id: OperatorId,
+    function: &Function,
+    inputs: &[&[Array]],
+) -> Result<Reducing, InvalidRequest> {
+    let Function { over, whole, grouping, outputs, .. } = function;
+    let mut input = arguments(graph, id, function, inputs)?;
+    over.iter().chain(whole).try_for_each(|dim| check_dim(slice::from_ref(&input), dim))?;
+    if grouping.as_ref().is_some_and(|by| by.keys.len() > 1 || by.neighbours().is_some()) {
+        return Err(InvalidRequest::Plan(
+            "a function reduces groups of one key, and no windows".into(),
+        ));
+    }
+    for dim in Rc::clone(&input.schema).dim_names() {
+        let node_dim = input.links[dim].node_dim.clone();
+        rename_axis(graph, &mut input, &node_dim, dim)?;
+    }
+    let new_dims = outputs.iter().flat_map(|output| &output.new_dims).map(|new| new.dim.as_str());
+    Reducing::new(graph, &input, (Some(over), grouping.as_ref()), new_dims, false)
 }
 
 /// The array whose elements are shuffled. A lone argument that needs no decoding keeps its bits.
@@ -124,7 +128,7 @@ fn arguments(
         return Ok(only.clone());
     }
     let exprs: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-    map::combine(graph, id, inputs, (&function.drop, &[]), &exprs)
+    map::combine(graph, id, map::operands_of(id, inputs, &function.drop)?, &[], &exprs)
 }
 
 fn needs_no_decoding(encoding: &Encoding) -> bool {
@@ -144,27 +148,11 @@ fn call(
     id: OperatorId,
     function: &Function,
     inputs: &[&[Array]],
-    input: &Array,
+    reducing: &Reducing,
 ) -> Result<FunctionNode, InvalidRequest> {
-    let Function { over, whole, grouping, needs_exact_blocks, .. } = function;
-    for dim in over.iter().chain(whole) {
-        graph.check_dim(std::slice::from_ref(input), dim)?;
-    }
-    if grouping.as_ref().is_some_and(|own| own.keys.len() > 1 || own.neighbours().is_some()) {
-        return Err(InvalidRequest::Plan(
-            "a function reduces groups of one key, and no windows".into(),
-        ));
-    }
+    let (Function { over, whole, needs_exact_blocks, .. }, input) = (function, &reducing.input);
     // The function reduces and groups its axes as an aggregate would.
-    let aggregate = Aggregate {
-        inputs: Vec::new(),
-        grouping: grouping.clone(),
-        over: Some(over.clone()),
-        functions: Vec::new(),
-        min_count: MinCount::default(),
-        quantile_dim: false,
-    };
-    let groups = count_of(graph, &aggregate, input, false)?;
+    let groups = count_of(graph, reducing, MinCount::default(), false)?;
     let needs_nan = graph.has_empty_group(&groups.roles);
     let outputs = function.outputs.iter().map(|output| output_type(id, output, needs_nan));
     let numpy_type = |input: &&[Array]| {
@@ -232,22 +220,20 @@ fn output_type(
     Ok((if needs_nan && !holds_nan { Some(Dtype::F64) } else { dtype }, layers))
 }
 
-fn new_axis(graph: &mut Graph, id: OperatorId, new: &NewDimension) -> Result<Axis, InvalidRequest> {
+/// The axis and the index of a dimension that a function makes.
+fn new_axis(
+    graph: &mut Graph,
+    id: OperatorId,
+    new: &NewDimension,
+) -> Result<(Axis, Option<Coordinate>), InvalidRequest> {
     let NewDimension { dim, size, labels, attributes } = new;
     check_name(id, dim)?;
     let attributes = serde_json::json!(attributes).to_string();
-    let given = GivenLabels { values: labels.clone(), attributes };
-    let decoded = given.decode()?;
+    let decoded = labels.as_ref().map(|labels| labels.decode(&attributes)).transpose()?;
     if decoded.as_ref().is_some_and(|labels| labels.count() != *size) {
         return Err(invalid_operator(id, format!("`{dim}` does not have {size} labels")));
     }
-    // The coordinate of a later grouping takes its calendar from the source.
-    let is_in_source =
-        |times: &Times| graph.dataset.times(dim).is_some_and(|own| own.has_calendar_of(times));
-    let decoded =
-        decoded.filter(|labels| !matches!(labels, Labels::Times(times) if !is_in_source(times)));
-    let known = graph.given.iter().position(|(known, _)| *known == given);
-    let number = known.unwrap_or(graph.given.len());
-    graph.given.extend(known.is_none().then_some((given, decoded)));
-    Ok(Axis { dim: dim.clone(), range: 0..*size, labels: AxisLabels::Given(number) })
+    let origin = labels.clone().map(|values| CoordinateOrigin::Given { values, attributes });
+    let index = origin.map(|origin| Coordinate::index(dim, origin, *size));
+    Ok((graph.given_axis(dim, *size, decoded), index))
 }

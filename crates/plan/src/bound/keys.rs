@@ -12,17 +12,17 @@ use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 use gridshift_failure::Flag;
 use gridshift_grid::{
-    AxisChunks, DateComponent, GroupKeys, IndexMap, Integers, InvalidRequest, Labels,
+    AxisChunks, DateComponent, GroupKeys, IndexMap, InvalidRequest,
     index::{length, product},
 };
 use gridshift_reduce::Window;
 
 use super::{
+    array::Array,
     graph::{
-        Array, Axis, AxisLabels, Graph, KeyedGroups, MAX_TILES_PER_AXIS, NodeId, NodeKind, Section,
-        key,
+        Axis, AxisLabels, Graph, KeyedGroups, MAX_TILES_PER_AXIS, NodeId, NodeKind, Section, key,
     },
-    take::Picks,
+    picks::Picks,
 };
 use crate::options::{GroupKey, Grouping, KeyLabels};
 
@@ -33,36 +33,6 @@ const MAX_SECTIONS: u64 = 24;
 /// The factor by which reading may grow, for halos and for chunks that several sections need. With the
 /// planner's own 5% that stays below 1.3.
 const MAX_READ_AMPLIFICATION: f64 = 1.23;
-
-impl KeyLabels {
-    pub(crate) fn to_labels(&self) -> Labels {
-        match self.clone() {
-            Self::Integers(values) => Labels::Integers(Integers::Signed(values)),
-            Self::Floats(values) => Labels::Floats { values, single_precision: false },
-            Self::Floats32(values) => {
-                let values = values.into_iter().map(f64::from).collect();
-                Labels::Floats { values, single_precision: true }
-            }
-            Self::Text(values) => Labels::Text(values),
-        }
-    }
-
-    /// The labels in this range of `indices`.
-    pub(crate) fn window(&self, indices: &Range<u64>) -> Self {
-        self.take(indices.clone())
-    }
-
-    /// The labels at these `indices`.
-    fn take(&self, indices: impl Iterator<Item = u64>) -> Self {
-        let indices = indices.map(|index| index as usize);
-        match self {
-            Self::Integers(values) => Self::Integers(indices.map(|at| values[at]).collect()),
-            Self::Floats(values) => Self::Floats(indices.map(|at| values[at]).collect()),
-            Self::Floats32(values) => Self::Floats32(indices.map(|at| values[at]).collect()),
-            Self::Text(values) => Self::Text(indices.map(|at| values[at].clone()).collect()),
-        }
-    }
-}
 
 /// The index in [`Graph::keyed`] of the groups that `grouping` makes of the `grouped` axis of `input`.
 /// Without an input they are one section.

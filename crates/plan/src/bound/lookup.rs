@@ -1,13 +1,14 @@
 //! Binding a `Lookup`: a take whose positions follow from labels, as in `clim.sel(month=t.dt.month)`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, slice};
 
 use gridshift_grid::{InvalidRequest, Labels};
 
 use super::{
-    graph::{Array, Axis, Graph},
+    array::{Array, check_dim},
+    graph::{Axis, Graph},
     keys::factorize,
-    take::Picks,
+    take::take,
 };
 use crate::logical::{
     invalid_operator,
@@ -21,13 +22,13 @@ pub(super) fn bind(
     lookup: &Lookup,
     inputs: &[&[Array]],
 ) -> Result<Vec<Array>, InvalidRequest> {
-    let Lookup { inputs: _, on, dim, key } = lookup;
+    let Lookup { inputs: _, on, dim, key, repeats_scalars } = lookup;
     let [table @ [array], grouped @ [like]] = inputs else {
         return Err(invalid_operator(id, "it needs two inputs that have one array each"));
     };
-    graph.check_dim(table, on)?;
-    graph.check_dim(grouped, dim)?;
-    let axis = |array: &Array, dim: &str| graph.nodes[array.node].axis(dim).cloned();
+    check_dim(table, on)?;
+    check_dim(grouped, dim)?;
+    let axis = |array: &Array, dim: &str| array.axis(graph, dim).cloned();
     let refuse = |problem, advice| InvalidRequest::variable(&array.name(), problem, advice);
     if on != dim && axis(array, dim).is_some() {
         return Err(refuse(format!("has both `{on}` and `{dim}`"), "reduce or select one of them"));
@@ -56,9 +57,22 @@ pub(super) fn bind(
     };
     let places: Vec<_> = (0..labels.count()).map(place).collect::<Result<_, _>>()?;
     let positions = codes.into_iter().map(|code| places[code as usize]).collect();
-    Picks { dim: dim.clone(), named_by: Some(each), ..Picks::along(on, positions) }
-        // As in xarray, the level of a quantile is then no scalar coordinate.
-        .of_arrays(graph, &[Array { quantile: None, ..array.clone() }])
+    let mut table = array.clone();
+    table
+        .schema_mut()
+        .detach(|scalar| repeats_scalars.is_none() && scalar.name == crate::schema::QUANTILE);
+    let along_groups = (on.clone(), groups.len());
+    for scalar in &mut table.schema_mut().coordinates {
+        if *repeats_scalars == Some(true)
+            && scalar.dims.is_empty()
+            && scalar.is_attached
+            && !scalar.is_referenced
+        {
+            scalar.bounds.clear();
+            scalar.broadcast(vec![on.clone()], slice::from_ref(&along_groups));
+        }
+    }
+    Ok(vec![take(graph, &table, dim, &[(on.clone(), positions)].into(), Some(like))?])
 }
 
 fn shown(labels: &Labels, axis: &Axis) -> Vec<String> {

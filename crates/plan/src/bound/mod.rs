@@ -1,26 +1,30 @@
 //! Binding: gives every operator its output schema, from its inputs' schemas and the source's
 //! metadata (journal 092).
 //!
-//! An operator yields named arrays. Each refers to a node of one [`Graph`], which has its
-//! dimensions, their labels and its type. There is a file for each operator. Binding also applies
-//! three standard rewrites: selections are pushed down to the scans, maps of maps are inlined, and
-//! equal nodes are merged (common subexpression elimination).
+//! An operator yields named [`Array`]s. Each has a [schema](crate::schema), which is what users see of
+//! it, and refers to a node of one [`Graph`], which says how it is computed. There is a file for each
+//! operator. Binding also applies three standard rewrites: selections are pushed down to the scans, maps
+//! of maps are inlined, and equal nodes are merged (common subexpression elimination).
 
 pub(crate) mod aggregate;
-pub(crate) mod derivation;
+mod array;
+mod broadcast;
 pub(crate) mod digest;
 pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
+mod links;
 mod lookup;
 mod map;
 pub(crate) mod parts;
+mod picks;
 pub(crate) mod recipe;
-pub(crate) mod result_view;
+mod reduced;
+mod relabel;
 pub(crate) mod scan;
 mod select;
 mod series;
-pub(crate) mod take;
+mod take;
 pub(crate) mod write;
 
 use std::rc::Rc;
@@ -28,13 +32,17 @@ use std::rc::Rc;
 use gridshift_grid::{Dataset, InvalidRequest};
 
 use self::{
-    graph::{Array, Graph, check_array_count},
+    array::{Array, check_dim},
+    graph::{Graph, check_array_count},
     write::BoundResult,
 };
-use crate::logical::{
-    LogicalPlan, invalid_operator,
-    literal::Literal,
-    operator::{Operator, Rechunk, Scan, Select, Selector},
+use crate::{
+    logical::{
+        LogicalPlan, invalid_operator,
+        literal::Literal,
+        operator::{Operator, Rechunk, Scan, Select, Selector},
+    },
+    options::ChunkSize,
 };
 
 /// Binds `plan` to `dataset`, or says what to change about it.
@@ -42,10 +50,9 @@ pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
-    let (mut graph, yielded) = bind_operators(dataset, plan)?;
+    let (graph, yielded) = bind_operators(dataset, plan)?;
     let outputs = plan.write().outputs.iter();
     let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();
-    graph.written = inputs.iter().map(|arrays| arrays.to_vec()).collect();
     write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
 }
 
@@ -70,7 +77,8 @@ fn bind_operators<'a>(
             Operator::Labels(labels) => scan::bind(&mut graph, id, &of_values(labels.source()))?,
             Operator::Lookup(lookup) => lookup::bind(&mut graph, id, lookup, &inputs)?,
             Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
-            Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,
+            Operator::Relabel(relabel) => relabel::bind(&mut graph, id, &relabel.change, &inputs)?,
+            Operator::Rechunk(rechunk) => bind_rechunk(&mut graph, rechunk, inputs[0])?,
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
             Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
@@ -102,7 +110,7 @@ fn keep_pinned(
     for (dim, (len, digest)) in &scan.pinned {
         let first = Selector::Indices(None, i64::try_from(*len).ok());
         for by in [first, Selector::Digest(digest.clone())] {
-            arrays = select::bind(graph, &Select { input: 0, dim: dim.clone(), by }, &arrays)?;
+            arrays = select::bind(graph, &Select::new(0, dim, by), &arrays)?;
         }
     }
     Ok(arrays)
@@ -110,19 +118,21 @@ fn keep_pinned(
 
 /// A rechunk changes no node. Its lengths go with the arrays, to the stages that compute them.
 fn bind_rechunk(
-    graph: &Graph,
+    graph: &mut Graph,
     rechunk: &Rechunk,
     input: &[Array],
 ) -> Result<Vec<Array>, InvalidRequest> {
-    rechunk.chunks.keys().try_for_each(|dim| graph.check_dim(input, dim))?;
+    rechunk.chunks.keys().try_for_each(|dim| check_dim(input, dim))?;
     let mut arrays = input.to_vec();
     for array in &mut arrays {
-        for axis in &graph.nodes[array.node].axes {
-            if let Some(&size) = rechunk.chunks.get(&axis.dim) {
-                size.check(&axis.dim)?;
-                Rc::make_mut(&mut array.chunks)
-                    .insert(axis.dim.clone(), (size, axis.labels.clone()));
+        for (dim, &size) in &rechunk.chunks {
+            size.check(dim)?;
+            if matches!(size, ChunkSize::Period(_)) {
+                links::apply_labels(graph, array, dim)?;
             }
+            let axis = array.node_dim(dim).and_then(|name| graph.nodes[array.node].axis(name));
+            let length = axis.map(|axis| (axis.dim.clone(), (size, axis.labels.clone())));
+            Rc::make_mut(&mut array.chunks).extend(length);
         }
     }
     Ok(arrays)

@@ -27,8 +27,9 @@ use super::{
         Axis, AxisLabels, FunctionNode, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Part,
         Periods, Role, key,
     },
-    keys, select,
-    take::Picks,
+    keys,
+    picks::Picks,
+    select,
 };
 use crate::view::hull;
 

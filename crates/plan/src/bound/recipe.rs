@@ -27,17 +27,20 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
+    array::Array,
     digest::digest,
-    graph::{Array, Axis, Graph, MAX_TILES_PER_AXIS, key},
+    graph::{Axis, Graph, MAX_TILES_PER_AXIS, key},
 };
 use crate::{
     GroupKey, Grouping, LogicalPlan,
-    operator::{Aggregate, Function, Lookup, Operator, OperatorId, Select, Selector},
+    operator::{
+        Aggregate, Change, Function, Lookup, Operator, OperatorId, Relabel, Select, Selector,
+    },
 };
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 /// The fields of operators that change no value, or whose effect is hashed in another way.
-const UNHASHED_FIELDS: [&str; 9] = [
+const UNHASHED_FIELDS: [&str; 13] = [
     "input",
     "inputs",
     "variables",
@@ -47,6 +50,10 @@ const UNHASHED_FIELDS: [&str; 9] = [
     "attributes",
     "over",
     "grouping",
+    "like",
+    "order",
+    "squeeze",
+    "repeats_scalars",
 ];
 
 /// The recipes of `plan` on `source`. There are none if the result has no dates, or if a function
@@ -67,7 +74,16 @@ pub fn recipes(
     let Some(time) = dated.iter().find(|axis| axis.dim == "time").or(dated.first()) else {
         return Ok(BTreeSet::new());
     };
-    let fixed = Hasher { graph: &graph, plan, yielded: &yielded, time: &time.dim, own_year: None };
+    let time_names =
+        &yielded.iter().flatten().filter_map(|array| array.shown_dim(&time.dim)).collect();
+    let fixed = Hasher {
+        graph: &graph,
+        plan,
+        yielded: &yielded,
+        time: &time.dim,
+        time_names,
+        own_year: None,
+    };
     let steps = fixed.steps(&written);
     let years: BTreeSet<_> = steps.iter().flat_map(Steps::iter).map(Step::year).collect();
     let moving = Hasher { own_year: years.first().copied().filter(|_| years.len() == 1), ..fixed };
@@ -82,8 +98,10 @@ struct Hasher<'a> {
     plan: &'a LogicalPlan,
     /// The arrays of each operator but the write.
     yielded: &'a [Vec<Array>],
-    /// The result's dimension of dates.
+    /// The name that nodes have for the result's axis of dates.
     time: &'a str,
+    /// The names that operators have for it.
+    time_names: &'a BTreeSet<&'a String>,
     /// If set, a baseline of at most a year that ends in this year is hashed relative to it.
     own_year: Option<i64>,
 }
@@ -101,6 +119,7 @@ impl<'a> Hasher<'a> {
             hashes.push(match operator {
                 Operator::Write(_) => hash(&(source, of_inputs)),
                 Operator::Select(Select { by: Selector::Digest(_), .. }) => of_inputs[0],
+                Operator::Relabel(Relabel { change, .. }) if keeps_cells(change) => of_inputs[0],
                 // A user's function may depend on its blocks.
                 Operator::Rechunk(_) if !self.plan.has_functions() => of_inputs[0],
                 _ if self.only_selects_times(operator) => {
@@ -120,13 +139,17 @@ impl<'a> Hasher<'a> {
         hashes.pop()
     }
 
+    fn is_time(self, dim: &String) -> bool {
+        self.time_names.contains(dim)
+    }
+
     fn only_selects_times(self, operator: &Operator) -> bool {
         match operator {
-            Operator::Select(select) => select.dim == self.time,
+            Operator::Select(select) => self.is_time(&select.dim),
             Operator::Take(take) => {
                 take.inputs.len() == 1
-                    && take.dim == self.time
-                    && take.positions.keys().eq([self.time])
+                    && self.is_time(&take.dim)
+                    && take.positions.keys().eq([&take.dim])
             }
             _ => false,
         }
@@ -165,7 +188,7 @@ impl<'a> Hasher<'a> {
     /// The label that a key which is spelled out gives to each day of the year, if it gives only one.
     fn label_of_each_day(self, lookup: &Lookup) -> Option<BTreeMap<CalendarDay, String>> {
         let GroupKey::Given { labels, codes, .. } = &lookup.key else { return None };
-        let steps = self.steps_of(lookup.inputs[1]).pop().filter(|_| lookup.dim == self.time)?;
+        let steps = self.steps_of(lookup.inputs[1]).pop().filter(|_| self.is_time(&lookup.dim))?;
         let codes = codes.iter().flat_map(|&[first, step, len]| {
             (0..len).map(move |at| first.wrapping_add(at.wrapping_mul(step)))
         });
@@ -188,7 +211,7 @@ impl<'a> Hasher<'a> {
         open: &BTreeSet<OperatorId>,
     ) -> (Value, Vec<OperatorId>) {
         let (inputs, keeps_time) = (operator.inputs(), !self.steps_of(id).is_empty());
-        let is_time = |dim: &String| dim == self.time;
+        let is_time = |dim: &String| self.is_time(dim);
         let along_time = grouping_of(operator).filter(|by| by.dim.as_ref().is_none_or(is_time));
         let mut selections = open.iter().copied().filter(|&at| self.resampling(at).is_none());
         if let Some(resampling) = self.resampling(id) {
@@ -197,6 +220,7 @@ impl<'a> Hasher<'a> {
             return (cuts.collect(), Vec::new());
         }
         let used: Vec<OperatorId> = match operator {
+            Operator::Relabel(_) => inputs[1..].to_vec(),
             Operator::Take(take) if keeps_time && !is_time(&take.dim) => Vec::new(),
             Operator::Aggregate(_) if keeps_time && along_time.is_none() => Vec::new(),
             Operator::Series(series) if !is_time(&series.dim) => Vec::new(),
@@ -210,8 +234,18 @@ impl<'a> Hasher<'a> {
             | Operator::Pick(_)
             | Operator::Lookup(_) => Vec::new(),
             Operator::Map(map) if !map.by_position.iter().any(is_time) => {
-                let operands = inputs.iter().zip(&map.drop);
-                operands.filter(|(_, dims)| dims.iter().any(is_time)).map(|(&at, _)| at).collect()
+                let drops_time = |number| {
+                    map.drop.get(number).is_some_and(|dims: &Vec<_>| dims.iter().any(is_time))
+                };
+                let hides_time = |at: OperatorId| {
+                    self.yielded[at][0].shown_dim(self.time).is_none()
+                        && !self.steps_of(at).is_empty()
+                };
+                let operands = inputs.iter().enumerate();
+                operands
+                    .filter(|&(number, &at)| drops_time(number) || hides_time(at))
+                    .map(|(_, &at)| at)
+                    .collect()
             }
             _ => inputs.clone(),
         };
@@ -222,7 +256,10 @@ impl<'a> Hasher<'a> {
     /// The periods into which the operator `id` groups time, if it does.
     fn resampling(self, id: OperatorId) -> Option<Resampling> {
         let grouping = grouping_of(&self.plan.operators()[id])?;
-        grouping.resampling().ok()?.filter(|_| grouping.dim.iter().all(|dim| dim == self.time))
+        let arrays =
+            self.yielded[id].iter().filter(|_| grouping.dim.iter().all(|dim| self.is_time(dim)));
+        let mut axes = arrays.filter_map(|array| self.graph.nodes[array.node].axis(self.time));
+        Some(self.graph.periods_of(axes.next()?)?.resampling)
     }
 
     /// How many steps each period of the operator `id` holds that has one of `instants` as its label.
@@ -342,6 +379,12 @@ impl Step<'_> {
 /// The nanoseconds since midnight that occur among `steps`.
 fn times_of_day<'a>(steps: impl Iterator<Item = Step<'a>>) -> BTreeSet<i64> {
     steps.map(|step| step.nanos().rem_euclid(DAY_NANOS) as i64).collect()
+}
+
+/// Whether each value is still of the same place and time after `change`.
+fn keeps_cells(change: &Change) -> bool {
+    use Change::{Attributes, DropAttributes, DropAuxiliary, Share, Transpose};
+    matches!(change, Transpose(_) | Attributes(_) | DropAttributes | DropAuxiliary | Share)
 }
 
 fn grouping_of(operator: &Operator) -> Option<&Grouping> {

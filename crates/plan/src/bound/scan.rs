@@ -4,13 +4,16 @@ use gridshift_failure::{Flag, message};
 use gridshift_grid::{Dataset, InvalidRequest, Variable};
 
 use super::{
-    derivation::Derivation,
-    graph::{Array, Axis, AxisLabels, Graph, NodeKind, repeated},
+    array::Array,
+    graph::{Axis, AxisLabels, Graph, NodeKind, repeated},
 };
-use crate::logical::{
-    invalid_operator,
-    literal::qualified_name,
-    operator::{OperatorId, Scan},
+use crate::{
+    logical::{
+        invalid_operator,
+        literal::qualified_name,
+        operator::{OperatorId, Scan},
+    },
+    schema::{Schema, attributes::Derivation, coordinate::Coordinate},
 };
 
 /// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
@@ -53,7 +56,8 @@ pub(super) fn bind(
         let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
         let own_name = name.rsplit('/').next().unwrap_or(name);
-        Ok(Array::new(own_name, node, graph.derive(Derivation::Variable(name.clone()))))
+        let derivation = graph.derive(Derivation::Variable(name.clone()));
+        Ok(Array::new(own_name, node, schema_of(dataset, source, name)?, derivation))
     };
     chosen.into_iter().map(bind_variable).collect()
 }
@@ -68,6 +72,27 @@ fn all_variables(dataset: &Dataset) -> Result<Vec<(&String, &Variable)>, Invalid
         return Err(InvalidRequest::option(Flag::Var, problem, "name a group that has others"));
     }
     Ok(arrays)
+}
+
+/// The schema of the variable `name`, which lies in `source`.
+fn schema_of(
+    dataset: &Dataset,
+    source: Option<&str>,
+    name: &str,
+) -> Result<Schema, InvalidRequest> {
+    let Variable { dims, shape, .. } = &dataset.variables[name];
+    let dims = dims.iter().cloned().zip(shape.iter().copied()).collect();
+    let mut schema = Schema { dims, coordinates: Vec::new() };
+    for stored in dataset.coordinates.get(name).into_iter().flatten() {
+        let mut coordinate = Coordinate::of_source(source, stored);
+        coordinate.bounds.retain(|bounds| schema.has_lengths_of(bounds));
+        if !schema.has_lengths_of(&coordinate) {
+            let problem = format!("has another shape than its coordinate `{}`", stored.name);
+            return Err(InvalidRequest::variable(name, problem, "correct its metadata"));
+        }
+        schema.assign(coordinate);
+    }
+    Ok(schema)
 }
 
 /// Refuses inconsistent metadata. It is untrusted, and the rest of the planner relies on these

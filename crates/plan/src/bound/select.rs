@@ -1,6 +1,6 @@
 //! Binding a `Select`: finds its indices, and pushes it down to the scans.
 
-use std::{collections::BTreeMap, ops::Range, rc::Rc, slice};
+use std::{collections::BTreeMap, ops::Range, rc::Rc};
 
 use gridshift_failure::Flag;
 use gridshift_grid::{
@@ -11,9 +11,10 @@ use gridshift_grid::{
 
 use super::{
     aggregate::check_count,
+    array::{Array, check_dim},
     digest,
-    graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role},
-    take::Picks,
+    graph::{AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role},
+    take::take,
 };
 use crate::logical::operator::{Select, Selection, Selector};
 
@@ -26,37 +27,60 @@ pub(super) fn bind(
     if let Selector::Digest(expected) = &operator.by {
         return digest::check(graph, input, &operator.dim, expected).map(|()| input.to_vec());
     }
-    graph.check_dim(input, &operator.dim)?;
-    let mut pushdown = Pushdown { graph, dim: &operator.dim, done: BTreeMap::new() };
-    let mut arrays = input.to_vec();
+    let Select { dim, squeeze, drop, .. } = operator;
+    check_dim(input, dim)?;
+    let (mut arrays, mut done) = (input.to_vec(), BTreeMap::new());
     for array in &mut arrays {
-        let Some(axis) = pushdown.graph.nodes[array.node].axis(&operator.dim) else { continue };
-        let labels = pushdown.graph.labels(axis);
+        let Some(axis) = array.axis(graph, dim) else { continue };
+        let labels = graph.labels(axis);
         let listed = pieces(operator, labels, axis)?;
         let is_list = listed.is_some();
         let selections = listed.unwrap_or_else(|| vec![operator.selection()]);
-        let each = selections.iter().map(|selection| positions(pushdown.graph, axis, selection));
+        let each = selections.iter().map(|selection| positions(graph, axis, selection));
         let mut ranges = each.collect::<Result<Vec<_>, _>>()?;
         let warnings = selections.iter().filter_map(|selection| match selection {
             Selection::ByLabel(sel) => select::longitude_warning(sel, labels?),
             Selection::ByIndex(_) => None,
         });
         let warnings: Vec<_> = warnings.collect();
-        pushdown.graph.warnings.extend(warnings);
+        graph.warnings.extend(warnings);
         if is_list {
-            check_count(&operator.dim, "selected elements", total(ranges.iter().map(length)))?;
+            check_count(dim, "selected elements", total(ranges.iter().map(length)))?;
             check_disjoint(operator, &ranges)?;
-            let picks = Picks::along(&operator.dim, ranges.into_iter().flatten().collect());
-            *array = picks.of_arrays(pushdown.graph, slice::from_ref(array))?.remove(0);
-            continue;
+            let positions = [(dim.clone(), ranges.into_iter().flatten().collect())].into();
+            *array = take(graph, array, dim, &positions, None)?;
+        } else {
+            keep_range(graph, &mut done, array, dim, &ranges.remove(0))?;
         }
-        let positions = ranges.remove(0);
-        array.node = pushdown.narrow(array.node, &positions)?;
-        if let Some((count, _)) = &mut array.count {
-            *count = pushdown.narrow(*count, &positions)?;
+        if *squeeze && array.schema.len_of(dim) == Some(1) {
+            array.squeeze(dim, *drop);
         }
     }
     Ok(arrays)
+}
+
+/// Keeps only these `positions` along the dimension `dim` of `array`. `done` has what earlier calls have
+/// rewritten, for each name of a node's axis.
+fn keep_range(
+    graph: &mut Graph,
+    done: &mut BTreeMap<String, Narrowed>,
+    array: &mut Array,
+    dim: &str,
+    positions: &Range<u64>,
+) -> Result<(), InvalidRequest> {
+    let link = array.links_mut().get_mut(dim).expect("the array has the dimension");
+    if let Some(Axis { range, .. }) = &mut link.relabelled {
+        *range = range.start + positions.start..range.start + positions.end;
+    }
+    let node_dim = link.node_dim.clone();
+    let mut pushdown =
+        Pushdown { graph, dim: &node_dim, done: done.entry(node_dim.clone()).or_default() };
+    array.node = pushdown.narrow(array.node, positions)?;
+    if let Some((count, _)) = &mut array.count {
+        *count = pushdown.narrow(*count, positions)?;
+    }
+    array.schema_mut().pick(dim, &[(dim.into(), positions.clone().into())].into());
+    Ok(())
 }
 
 /// The selections that `operator` lists, unless it is only one.
@@ -116,16 +140,18 @@ pub(super) fn narrow(
     dim: &str,
     positions: &Range<u64>,
 ) -> Result<NodeId, InvalidRequest> {
-    Pushdown { graph, dim, done: BTreeMap::new() }.narrow(id, positions)
+    Pushdown { graph, dim, done: &mut BTreeMap::new() }.narrow(id, positions)
 }
+
+/// What each node has become for a start and an end position, so that a node which many paths lead to is
+/// rewritten once.
+type Narrowed = BTreeMap<(NodeId, u64, u64), NodeId>;
 
 /// The rewriting of nodes for one selection.
 struct Pushdown<'a, 'b> {
     graph: &'a mut Graph<'b>,
     dim: &'a str,
-    /// What each node has become for a start and an end position, so that a node which many paths
-    /// lead to is rewritten once.
-    done: BTreeMap<(NodeId, u64, u64), NodeId>,
+    done: &'a mut Narrowed,
 }
 
 impl Pushdown<'_, '_> {

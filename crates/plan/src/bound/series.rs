@@ -1,13 +1,12 @@
 //! Binding a `Series`: each array keeps its dimensions, and gets the type of the function's result.
 
-use std::{rc::Rc, slice};
+use std::rc::Rc;
 
 use gridshift_grid::InvalidRequest;
-use gridshift_reduce::Expr;
 
 use super::{
-    derivation::Derivation,
-    graph::{Array, Graph, Node, NodeKind},
+    array::{Array, check_dim},
+    graph::{Graph, Node, NodeKind},
     map,
 };
 use crate::logical::operator::{OperatorId, Series};
@@ -21,10 +20,10 @@ pub(super) fn bind(
 ) -> Result<Vec<Array>, InvalidRequest> {
     let Series { input: _, dim, function } = series;
     function.check()?;
-    graph.check_dim(input, dim)?;
+    check_dim(input, dim)?;
     let bind_array = |array: &Array| {
         let Node { kind, axes, encoding, .. } = graph.nodes[array.node].clone();
-        let Some(axis) = axes.iter().position(|axis| axis.dim == *dim) else {
+        let Some(axis) = axes.iter().position(|axis| Some(&axis.dim) == array.node_dim(dim)) else {
             return Ok(array.clone());
         };
         // Computed integers, such as counts, are usually small. The tile operation checks those.
@@ -38,19 +37,14 @@ pub(super) fn bind(
         }
         // A map that only decodes, since tile operations know no packing. Like any map, it is
         // refused for dates and durations.
-        let decoded =
-            map::combine(graph, id, &[slice::from_ref(array)], (&[], &[]), &[Expr::input(0)])?;
+        let decoded = map::decode(graph, id, array)?;
         let node = graph.add_node(Node {
             kind: NodeKind::Series { input: decoded.node, axis, function: *function },
             axes,
             encoding: function.output(&graph.nodes[decoded.node].encoding).encoding(),
             chunks: Rc::clone(&array.chunks),
         })?;
-        Ok(Array {
-            node,
-            derivation: graph.derive(Derivation::Series(array.derivation)),
-            ..decoded
-        })
+        Ok(Array { node, ..decoded })
     };
     input.iter().map(bind_array).collect()
 }

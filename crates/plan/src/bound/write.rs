@@ -5,48 +5,24 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     rc::Rc,
 };
 
-use gridshift_grid::{InvalidRequest, PeriodLabels};
+use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    graph::{Array, AxisLabels, Graph, NodeId, QUANTILE, TileLengths, check_array_count, repeated},
-    result_view::{self, DimView, GroupView},
+    array::Array,
+    broadcast::have_same_labels,
+    graph::{Graph, NodeId, TileLengths, check_array_count, repeated},
 };
 use crate::{
-    GivenLabels,
     logical::{
-        invalid_operator,
+        check_name, invalid_operator,
         operator::{OperatorId, Write},
     },
-    options::KeyLabels,
+    schema::{QUANTILE, Schema, view::CoordinateOrigin},
 };
-
-/// The longest name that a plan may give: that of a folder on common file systems.
-const MAX_NAME_BYTES: usize = 255;
-
-/// The labels of one dimension of a result.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ResultLabels {
-    /// The source's labels at these indices.
-    Source(Range<u64>),
-    /// Consecutive periods. Those without times are included, as in xarray's `resample`.
-    Periods(PeriodLabels),
-    /// The groups of one key.
-    Keys(KeyLabels),
-    /// The levels of quantiles.
-    Quantiles(Vec<f64>),
-    /// The level of one quantile, which is a scalar coordinate and no dimension.
-    Quantile(f64),
-    /// Labels that the plan spells out, and their number.
-    Given(GivenLabels, u64),
-}
-
-/// The labels of each dimension of one Zarr group.
-pub type GroupLabels = BTreeMap<String, ResultLabels>;
 
 /// An array that users see in DEST.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +35,19 @@ pub struct ResultArray {
     pub derivation: usize,
     /// The name of the array that counts this array's valid values, if there is one.
     pub count: Option<String>,
-    /// Whether the group's scalar coordinate `quantile` belongs to this array.
-    pub has_scalar_quantile: bool,
+    /// Each of the array's dimensions in order, with the name of the output's axis that it stands for.
+    /// The output's other axes have one element, and are not stored.
+    pub dims: Vec<(String, String)>,
+    /// The coordinates of the group that are attached to this array.
+    pub coordinates: Vec<String>,
+}
+
+impl ResultArray {
+    /// The array's coordinates that are no index.
+    pub fn auxiliary(&self) -> impl Iterator<Item = &str> {
+        let names = self.coordinates.iter().map(String::as_str);
+        names.filter(|name| self.dims.iter().all(|(dim, _)| dim != name))
+    }
 }
 
 /// One array of the result, with the node that computes it.
@@ -75,10 +62,8 @@ pub(crate) struct Written {
 /// All that a plan writes.
 pub(crate) struct BoundResult {
     pub arrays: Vec<Written>,
-    pub groups: BTreeMap<String, GroupLabels>,
-    pub views: BTreeMap<String, GroupView>,
-    /// The coordinates that each group leaves out.
-    pub dropped: BTreeMap<String, BTreeSet<String>>,
+    /// The dimensions and the coordinates of the arrays in each Zarr group.
+    pub groups: BTreeMap<String, Schema>,
 }
 
 /// An array on its way into a group, with the index of its entry in [`Write::outputs`].
@@ -109,24 +94,27 @@ pub(super) fn bind(
             let variable = wanted.name.as_ref().unwrap_or(&array.variable).clone();
             let group = wanted.group.clone().unwrap_or_default();
             let count = array.count.filter(|_| !write.compact);
-            Placed { group, output, array: Array { variable, count, ..array.clone() } }
+            let mut array = Array { variable, count, ..array.clone() };
+            let dropped = &wanted.drop_coordinates;
+            array.schema_mut().detach(|known| !known.is_attached || dropped.contains(&known.name));
+            Placed { group, output, array }
         }));
     }
     let outputs = distinct_by_variable(&placed, |placed| Some(placed.output));
     let is_shared: Vec<_> = placed.iter().map(|placed| outputs[&placed.key()].len() > 1).collect();
     let in_root = placed.iter().filter(|placed| placed.group.is_empty());
-    let root_disagrees = labels_by_group(graph, in_root).is_err();
+    let root_disagrees = schemas_by_group(graph, in_root).is_err();
     for (Placed { group, array, .. }, is_shared) in placed.iter_mut().zip(is_shared) {
         array.has_siblings |= is_shared;
         if root_disagrees && group.is_empty() {
             *group = if is_shared { array.name() } else { array.variable.clone() };
         }
     }
-    let (groups, views) = labels_by_group(graph, placed.iter()).map_err(|(group, dim)| {
+    let mut groups = schemas_by_group(graph, placed.iter()).map_err(|(group, dim)| {
         let advice = "give each output a name or a group of its own";
         invalid_operator(id, format!("the arrays in `{group}` differ along `{dim}`; {advice}"))
     })?;
-    let arrays = with_counts(&placed);
+    let arrays = with_counts(graph, &placed);
     if let Some((_, name)) =
         repeated(arrays.iter().map(|Written { array, .. }| (&array.group, &array.name)))
     {
@@ -137,33 +125,12 @@ pub(super) fn bind(
             advice,
         ));
     }
-    Ok(BoundResult { arrays, groups, views, dropped: dropped_by_group(graph, write, &placed) })
-}
-
-/// The coordinates that all arrays of each group drop, and that are no dimension of any.
-fn dropped_by_group(
-    graph: &Graph,
-    write: &Write,
-    placed: &[Placed],
-) -> BTreeMap<String, BTreeSet<String>> {
-    let mut dropped = BTreeMap::new();
-    for Placed { group, output, array } in placed {
-        let (own, axes) = (&write.outputs[*output].drop_coordinates, &graph.nodes[array.node].axes);
-        let common = dropped.entry(group.clone()).or_insert_with(|| own.clone());
-        common.retain(|name| own.contains(name) && axes.iter().all(|axis| axis.dim != *name));
+    // A coordinate gives way to an array of its name, unless it is an index.
+    for Written { array: ResultArray { group, name, .. }, .. } in &arrays {
+        let schema = groups.get_mut(group).expect("each group has a schema");
+        schema.coordinates.retain(|coordinate| coordinate.is_index() || coordinate.name != *name);
     }
-    dropped
-}
-
-/// Refuses a name that could not be a node of a Zarr hierarchy.
-pub(super) fn check_name(id: OperatorId, name: &str) -> Result<(), InvalidRequest> {
-    let is_valid = name.len() <= MAX_NAME_BYTES
-        && name.chars().any(|letter| letter != '.')
-        && !name.chars().any(|letter| letter == '/' || letter.is_control())
-        && !name.starts_with("__")
-        && name != "zarr.json";
-    let problem = || format!("`{}` cannot name an array or a group in Zarr", name.escape_debug());
-    if is_valid { Ok(()) } else { Err(invalid_operator(id, problem())) }
+    Ok(BoundResult { arrays, groups })
 }
 
 impl Placed {
@@ -184,98 +151,85 @@ fn distinct_by_variable(
     distinct
 }
 
-/// The labels of each group, and the views of those that need one.
-type LabelsByGroup = (BTreeMap<String, GroupLabels>, BTreeMap<String, GroupView>);
-
-/// The labels in each group. Fails with a group, and a dimension about which its arrays disagree.
-fn labels_by_group<'a>(
+/// The schema of each group. Fails with a group, and a dimension about which its arrays disagree.
+fn schemas_by_group<'a>(
     graph: &Graph,
     placed: impl Iterator<Item = &'a Placed>,
-) -> Result<LabelsByGroup, (String, String)> {
-    let (mut groups, mut views) = LabelsByGroup::default();
-    let mut lengths = BTreeMap::new();
+) -> Result<BTreeMap<String, Schema>, (String, String)> {
+    let (mut members, mut labelled_by) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for Placed { group, array, .. } in placed {
-        let mut axes = Vec::new();
-        for axis in &graph.nodes[array.node].axes {
-            if *lengths.entry((group, &axis.dim)).or_insert(axis.len()) != axis.len() {
-                return Err((group.clone(), axis.dim.clone()));
+        for dim in array.schema.dim_names() {
+            let first = labelled_by.entry((group, dim)).or_insert(array);
+            if !can_share(graph, [first, array], dim) {
+                return Err((group.clone(), dim.clone()));
             }
-            for (whole, view) in result_view::unpack(graph, axis) {
-                let known = views.entry(group.clone()).or_default().entry(whole.dim.clone());
-                if *known.or_insert_with(|| view.clone()) != view {
-                    return Err((group.clone(), whole.dim));
-                }
-                axes.push(whole);
+            if first.schema.coordinate(dim).is_none() {
+                *first = array;
             }
         }
-        let of_axes = axes.iter().map(|axis| {
-            let (start, end) = (axis.range.start as usize, axis.range.end as usize);
-            let labels = match &axis.labels {
-                AxisLabels::Source(_) => ResultLabels::Source(axis.range.clone()),
-                AxisLabels::Taken(_) => unreachable!("the axes are unpacked"),
-                AxisLabels::Periods(id) => {
-                    ResultLabels::Periods(graph.periods[*id].stored.window(&axis.range))
-                }
-                AxisLabels::Keys(id) => {
-                    ResultLabels::Keys(graph.key_labels[*id].0.window(&axis.range))
-                }
-                AxisLabels::Given(id) => {
-                    ResultLabels::Given(graph.given[*id].0.window(&axis.range), axis.len())
-                }
-                AxisLabels::Quantiles(levels) => {
-                    ResultLabels::Quantiles(levels[start..end].to_vec())
-                }
-            };
-            (axis.dim.as_str(), labels)
-        });
-        let known = groups.entry(group.clone()).or_default();
-        for (dim, labels) in
-            of_axes.chain(array.quantile.map(|level| (QUANTILE, ResultLabels::Quantile(level))))
-        {
-            if *known.entry(dim.into()).or_insert_with(|| labels.clone()) != labels {
-                return Err((group.clone(), dim.into()));
-            }
-        }
+        members.entry(group).or_default().push(&*array.schema);
     }
-    views.retain(|_, dims| {
-        dims.retain(|_, view| *view != DimView::default());
-        !dims.is_empty()
-    });
-    Ok((groups, views))
+    let merge = |(group, mut schemas): (&String, Vec<&Schema>)| {
+        schemas.dedup();
+        let mut schema = Schema::merge(&schemas, |_| 0);
+        schema.each_coordinate(|coordinate| coordinate.view = coordinate.view.trimmed());
+        (group.clone(), schema)
+    };
+    Ok(members.into_iter().map(merge).collect())
+}
+
+/// Whether two arrays have the same labels along `dim`. Periods must have the same bounds too.
+fn can_share(graph: &Graph, arrays: [&Array; 2], dim: &str) -> bool {
+    let [ours, theirs] = arrays.map(|array| array.axis(graph, dim).expect("it has the dimension"));
+    let periods = |array: &Array| match &*array.schema.coordinate(dim)?.view.trimmed().origin {
+        CoordinateOrigin::Periods { periods, .. } => Some(periods.clone()),
+        _ => None,
+    };
+    ours == theirs
+        || have_same_labels(graph, ours, theirs) && periods(arrays[0]) == periods(arrays[1])
 }
 
 /// The arrays of `placed`, and then the counts of those that are reductions. The reductions of a
 /// variable share one count, unless they count different values.
-fn with_counts(placed: &[Placed]) -> Vec<Written> {
+fn with_counts(graph: &Graph, placed: &[Placed]) -> Vec<Written> {
     let count_nodes = distinct_by_variable(placed, |placed| Some(placed.array.count?.0));
     let (mut arrays, mut counts) = (Vec::new(), BTreeMap::new());
     for placed @ Placed { group, array, .. } in placed {
-        let written = |name, (node, derivation), count, has_scalar_quantile| Written {
-            array: ResultArray {
-                group: group.clone(),
-                name,
-                derivation,
-                count,
-                has_scalar_quantile,
-            },
-            variable: array.variable.clone(),
-            node,
-            chunks: Rc::clone(&array.chunks),
+        // A count lacks the levels of its array's quantiles.
+        let written = |name, (node, derivation): (NodeId, _), count| {
+            let has_dim =
+                |dim: &String| graph.nodes[node].axis(&array.links[dim].node_dim).is_some();
+            let dims = array.schema.dim_names().filter(|dim| has_dim(dim));
+            let dims = dims.map(|dim| (dim.clone(), array.links[dim].node_dim.clone())).collect();
+            let coordinates = array.schema.coordinates.iter().filter(|coordinate| {
+                coordinate.is_attached
+                    && coordinate.dims.iter().all(has_dim)
+                    && (node == array.node || coordinate.name != QUANTILE)
+            });
+            let coordinates = coordinates.map(|coordinate| coordinate.name.clone()).collect();
+            Written {
+                array: ResultArray {
+                    group: group.clone(),
+                    name,
+                    derivation,
+                    count,
+                    dims,
+                    coordinates,
+                },
+                variable: array.variable.clone(),
+                node,
+                chunks: Rc::clone(&array.chunks),
+            }
         };
         let count = array.count.filter(|(count, _)| *count != array.node).map(|count| {
             let is_shared = count_nodes[&placed.key()].len() == 1;
             let name =
                 format!("{}_count", if is_shared { array.variable.clone() } else { array.name() });
             let key = (group.clone(), name.clone(), count.0);
-            counts.entry(key).or_insert_with(|| written(name.clone(), count, None, false));
+            counts.entry(key).or_insert_with(|| written(name.clone(), count, None));
             name
         });
-        arrays.push(written(
-            array.name(),
-            (array.node, array.derivation),
-            count,
-            array.quantile.is_some(),
-        ));
+        arrays.push(written(array.name(), (array.node, array.derivation), count));
     }
     // The function `count` may have been asked for, and be there already.
     for Written { array, node, .. } in &arrays {

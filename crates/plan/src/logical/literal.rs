@@ -15,9 +15,12 @@ pub struct Literal {
     pub shape: Vec<u64>,
     /// The elements, in C order. They are numbers.
     pub values: LiteralValues,
-    /// The labels of the dimensions that have any.
+    /// The values of each coordinate, in C order.
     #[serde(default)]
     pub coordinates: BTreeMap<String, LiteralValues>,
+    /// The dimensions of each coordinate that does not label the dimension of its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub coordinate_dims: BTreeMap<String, Vec<String>>,
 }
 
 /// The elements of a [`Literal`], or of one of its coordinates.

@@ -7,13 +7,15 @@ mod json_scalar;
 pub(crate) mod literal;
 mod memory;
 pub mod operator;
+mod relabel;
 
 use std::collections::BTreeSet;
 
 use gridshift_grid::InvalidRequest;
 
 use self::operator::{
-    Aggregate, Function, Lookup, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write,
+    Aggregate, Change, Function, Lookup, Operator, OperatorId, Rechunk, Relabel, Scan, Select,
+    Selector, Write,
 };
 use crate::options::ChunkSize;
 
@@ -51,13 +53,16 @@ impl LogicalPlan {
     /// of a degree.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
     /// The most operators in a plan. Planning recurses once for each. Those that only check a digest
-    /// make no node, so there may be as many again.
+    /// or relabel make no step, so there may be as many again.
     pub const MAX_OPERATORS: usize = 256;
 
     /// Makes a plan of `operators`, or says why they are not a well-formed graph.
     pub fn new(operators: Vec<Operator>) -> Result<Self, InvalidRequest> {
         let is_step = |operator: &&Operator| {
-            !matches!(operator, Operator::Select(Select { by: Selector::Digest(_), .. }))
+            !matches!(
+                operator,
+                Operator::Select(Select { by: Selector::Digest(_), .. }) | Operator::Relabel(_)
+            )
         };
         check_operator_count(operators.len(), operators.iter().filter(is_step).count())?;
         let mut is_read = vec![false; operators.len()];
@@ -123,7 +128,10 @@ impl LogicalPlan {
         let is_stored = |mut id: OperatorId| loop {
             match &self.operators[id] {
                 operator @ Operator::Aggregate(_) => return is_extreme(operator),
-                selection @ (Operator::Select(_) | Operator::Take(_) | Operator::Rechunk(_)) => {
+                selection @ (Operator::Select(_)
+                | Operator::Take(_)
+                | Operator::Rechunk(_)
+                | Operator::Relabel(_)) => {
                     id = selection.inputs()[0];
                 }
                 _ => return false,
@@ -182,11 +190,14 @@ impl LogicalPlan {
     }
 
     /// The dimensions whose labels planning needs, so that undecodable dates on them are an error.
-    /// `None` if it may need any, because a grouping names no dimension.
+    /// `None` if it may need any, because a grouping names no dimension, or one is renamed.
     pub fn labelled_dims(&self) -> Option<Vec<&str>> {
         let mut dims = Vec::new();
         for operator in &self.operators {
             match operator {
+                Operator::Relabel(Relabel {
+                    change: Change::Rename(_) | Change::Swap(_), ..
+                }) => return None,
                 Operator::Select(Select {
                     by: Selector::Indices(..) | Selector::Digest(_),
                     ..
@@ -200,6 +211,7 @@ impl LogicalPlan {
                 | Operator::Series(_)
                 | Operator::Function(Function { grouping: None, .. })
                 | Operator::Pick(_)
+                | Operator::Relabel(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
                 Operator::Lookup(Lookup { on, dim, .. }) => dims.extend([on.as_str(), dim]),
@@ -229,4 +241,18 @@ fn check_operator_count(count: usize, steps: usize) -> Result<(), InvalidRequest
 
 pub(crate) fn invalid_operator(id: OperatorId, problem: impl std::fmt::Display) -> InvalidRequest {
     InvalidRequest::Plan(format!("operator {id}: {problem}"))
+}
+
+/// Refuses a name that could not be a node of a Zarr hierarchy.
+pub(crate) fn check_name(id: OperatorId, name: &str) -> Result<(), InvalidRequest> {
+    /// The longest name of a folder on common file systems.
+    const MAX_NAME_BYTES: usize = 255;
+
+    let is_valid = name.len() <= MAX_NAME_BYTES
+        && name.chars().any(|letter| letter != '.')
+        && !name.chars().any(|letter| letter == '/' || letter.is_control())
+        && !name.starts_with("__")
+        && name != "zarr.json";
+    let problem = || format!("`{}` cannot name an array or a group in Zarr", name.escape_debug());
+    if is_valid { Ok(()) } else { Err(invalid_operator(id, problem())) }
 }

@@ -7,6 +7,7 @@ use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel, keyword_enum};
 use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
+pub use super::relabel::{Change, Relabel};
 use super::{
     json_scalar::{scalar, scalar_map},
     literal::Literal,
@@ -35,6 +36,8 @@ pub enum Operator {
     Take(Take),
     /// Repeats each element of a climatology for all the times in its group.
     Lookup(Lookup),
+    /// Changes dimensions, coordinates or attributes, and no value.
+    Relabel(Relabel),
     /// Sets the shape of the tiles.
     Rechunk(Rechunk),
     /// Computes an array from others, element by element.
@@ -64,6 +67,7 @@ impl Operator {
             }
             Self::Take(Take { inputs, .. })
             | Self::Lookup(Lookup { inputs, .. })
+            | Self::Relabel(Relabel { inputs, .. })
             | Self::Map(Map { inputs, .. })
             | Self::Function(Function { inputs, .. })
             | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
@@ -161,6 +165,10 @@ pub struct Lookup {
     pub dim: String,
     /// The key of the groups.
     pub key: GroupKey,
+    /// Whether the first input's scalar coordinates are repeated along `dim`, as by xarray's operators.
+    /// If `None` they are not, and the level of a quantile is dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats_scalars: Option<bool>,
 }
 
 /// Keeps a range of one dimension, or a list of ranges, as xarray's `sel` or `isel` does.
@@ -169,10 +177,16 @@ pub struct Lookup {
 pub struct Select {
     /// What to select from.
     pub input: OperatorId,
-    /// The dimension. It is kept, even if one element of it is selected.
+    /// The dimension.
     pub dim: String,
     /// The elements to keep.
     pub by: Selector,
+    /// Whether the dimension goes if one element is selected. Its label stays as a scalar coordinate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub squeeze: bool,
+    /// Whether the coordinates go too that `squeeze` turns into scalars, as with xarray's `drop=True`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop: bool,
 }
 
 /// A [`Select`] in the terms of [`gridshift_grid::select`].
@@ -182,6 +196,11 @@ pub(crate) enum Selection {
 }
 
 impl Select {
+    /// The selection of elements that keeps their dimension.
+    pub(crate) fn new(input: OperatorId, dim: &str, by: Selector) -> Self {
+        Self { input, dim: dim.into(), by, squeeze: false, drop: false }
+    }
+
     pub(crate) fn selection(&self) -> Selection {
         let dim = self.dim.clone();
         let wanted = match self.by.clone() {
@@ -249,6 +268,10 @@ pub struct Map {
     /// the first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub by_position: Vec<String>,
+    /// The numbers of the operands in the order in which they give the result its dimensions, unless
+    /// that is their own. The first operand decides how the work is laid out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub order: Vec<usize>,
     /// Attributes of the result, such as its `units`, which cannot be inferred.
     #[serde(default, skip_serializing_if = "serde_json::Map::is_empty")]
     pub attributes: serde_json::Map<String, serde_json::Value>,
@@ -260,8 +283,8 @@ pub struct Map {
 impl Map {
     /// The map `expr` of `inputs`, without any of the options.
     pub(crate) fn new(inputs: Vec<OperatorId>, expr: Expr) -> Self {
-        let (drop, by_position, attributes, keeps_quantity) = Default::default();
-        Self { inputs, expr, name: None, drop, by_position, attributes, keeps_quantity }
+        let (drop, by_position, order, attributes, keeps_quantity) = Default::default();
+        Self { inputs, expr, name: None, drop, by_position, order, attributes, keeps_quantity }
     }
 }
 
@@ -286,6 +309,20 @@ pub struct Aggregate {
     /// Whether a single quantile makes a dimension too, as a list of one does in xarray.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub quantile_dim: bool,
+    /// The kind of xarray object whose order of dimensions and scalar coordinates the result has. If
+    /// `None`, the quantiles come first, and all scalar coordinates stay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub like: Option<Container>,
+}
+
+/// A kind of xarray object. Each orders the dimensions of a grouped reduction in its own way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Container {
+    /// One array.
+    DataArray,
+    /// Several variables.
+    Dataset,
 }
 
 /// One function of an [`Aggregate`], by its name in the registry of reductions.
@@ -411,6 +448,9 @@ pub struct Write {
     /// Whether to leave out the counts, and to store the extremes of `float32` values in that type.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub compact: bool,
+    /// The result's own attributes, in place of those of the source. `history` is added to either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<serde_json::Map<String, serde_json::Value>>,
     /// Words to add to the result's `history` attribute, after the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_note: Option<String>,

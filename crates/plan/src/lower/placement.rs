@@ -106,7 +106,10 @@ impl<'a> Placements<'a> {
             let depth = match &node.kind {
                 NodeKind::Scan { .. } => 0,
                 NodeKind::Map { operands, exprs } => {
-                    on_tile = placements.place_map(operands).filter(|_| exprs.len() == 1);
+                    // A tile has no axis along which a map could repeat its operands.
+                    let adds_axis = node.axes.len() > graph.nodes[operands[0].node].axes.len();
+                    on_tile =
+                        placements.place_map(operands).filter(|_| exprs.len() == 1 && !adds_axis);
                     operands.iter().map(|operand| placements.depth(operand.node)).max().unwrap_or(0)
                 }
                 NodeKind::Aggregate(aggregate) => {

@@ -9,6 +9,8 @@ use gridshift_grid::{
 use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
+use super::key_labels::KeyLabels;
+
 /// Groups one dimension, into consecutive periods as xarray's `resample` does, or by keys as its
 /// `groupby` does. On the command line it is `[DIM=]GROUPS[:OPTION=VALUE]...`, such as `year`,
 /// `D:closed=right`, `time.month,time.hour` or `dayofyear:window=5`.
@@ -58,20 +60,6 @@ pub enum GroupKey {
         /// The index of each element's label, as runs of a first index, a step and a length.
         codes: Vec<[u64; 3]>,
     },
-}
-
-/// The labels of the groups of one key.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum KeyLabels {
-    /// Whole numbers.
-    Integers(Vec<i64>),
-    /// Other numbers.
-    Floats(Vec<f64>),
-    /// Strings.
-    Text(Vec<String>),
-    /// Numbers of `float32`, which a selection compares in that precision.
-    Floats32(Vec<f32>),
 }
 
 impl GroupKey {

@@ -3,13 +3,15 @@
 mod chunks;
 mod codec;
 mod grouping;
+mod key_labels;
 
 use gridshift_grid::keyword_enum;
 
 pub use self::{
     chunks::{ChunkRule, ChunkSize},
     codec::{BloscCompressor, Codec},
-    grouping::{GroupKey, Grouping, KeyLabels},
+    grouping::{GroupKey, Grouping},
+    key_labels::KeyLabels,
 };
 
 keyword_enum! {

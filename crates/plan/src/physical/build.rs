@@ -72,9 +72,13 @@ impl<'a> StageBuilder<'a> {
         let has_source_times = |stage: &LoweredStage| {
             stage.outer.is_none_or(|at| stage.axes[at].labels == AxisLabels::Source(None))
         };
+        let mut axes = written.iter().flat_map(|array| &graph.nodes[array.node].axes);
+        let is_box = axes.all(|axis| {
+            !matches!(axis.labels, AxisLabels::Taken(_)) && graph.source_of(axis).is_none()
+        });
         let may_split = writers
             .all(|stage| stage.roles.iter().all(Role::is_kept) && has_source_times(stage))
-            && result.views.is_empty()
+            && is_box
             && written
                 .iter()
                 .all(|array| array.array.group.is_empty() && array.chunks == written[0].chunks);

@@ -8,13 +8,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::stage::Stage;
 use crate::{
-    bound::{
-        derivation::Derivation,
-        graph::{AxisRole, key},
-    },
+    bound::graph::{AxisRole, key},
     flags::RequestFlags,
     logical::LogicalPlan,
     options::{AbsentChunks, Grouping},
+    schema::attributes::Derivation,
 };
 
 /// All that `stages` read, compute and write. It leaves out what is not selected, so that appending
@@ -49,6 +47,9 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
             Derivation::Map { operands, attributes, .. } => (&operands[..], attributes.as_str()),
             Derivation::Function { operands, attributes } => {
                 (&operands[..], attributes.as_deref().unwrap_or_default())
+            }
+            Derivation::Edited { input, added } => {
+                (std::slice::from_ref(input), added.as_deref().unwrap_or("none"))
             }
             Derivation::Series(input) => (std::slice::from_ref(input), ""),
             Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name.as_str()),

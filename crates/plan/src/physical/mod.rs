@@ -40,10 +40,11 @@ pub use self::{
     stage::Stage,
 };
 use crate::{
-    bound::{self, derivation::Derivation, result_view::GroupView, write::GroupLabels},
+    bound,
     logical::LogicalPlan,
     lower::lower,
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
+    schema::{Schema, attributes::Derivation},
     sub_shuffle::{self, AxisSlice, SubShuffle},
 };
 
@@ -59,9 +60,8 @@ pub struct PhysicalPlan {
     firsts: Vec<u64>,
     /// For each stage, the earlier ones whose inputs it [rechecks](Self::rechecked_by).
     rechecked: Vec<BTreeSet<usize>>,
-    groups: BTreeMap<String, GroupLabels>,
-    views: BTreeMap<String, GroupView>,
-    dropped: BTreeMap<String, BTreeSet<String>>,
+    groups: BTreeMap<String, Schema>,
+    attributes: Option<String>,
     derivations: Vec<Derivation>,
     history: String,
     warnings: BTreeSet<String>,
@@ -108,6 +108,7 @@ impl PhysicalPlan {
             }
             planned => planned?,
         };
+        let attributes = logical.write().attributes.as_ref();
         Ok(Self {
             bytes_read: total(stages.iter().map(Stage::bytes_read)),
             history: identity::history(logical, &stages),
@@ -115,8 +116,7 @@ impl PhysicalPlan {
             stages,
             firsts,
             groups: result.groups,
-            views: result.views,
-            dropped: result.dropped,
+            attributes: attributes.map(|given| serde_json::json!(given).to_string()),
             derivations: graph.derivations,
             warnings: graph.warnings,
         })
@@ -132,19 +132,14 @@ impl PhysicalPlan {
         self.stages.iter().any(|stage| stage.pipeline.is_dependent())
     }
 
-    /// The labels in each named Zarr group of the result. The root's name is empty.
-    pub fn groups(&self) -> &BTreeMap<String, GroupLabels> {
+    /// The dimensions and the coordinates of each named Zarr group of the result. The root's name is empty.
+    pub fn groups(&self) -> &BTreeMap<String, Schema> {
         &self.groups
     }
 
-    /// The view of a named Zarr `group`, if its labels have gaps or lie in another source.
-    pub fn view_of(&self, group: &str) -> Option<&GroupView> {
-        self.views.get(group)
-    }
-
-    /// The coordinates that a named Zarr `group` leaves out.
-    pub fn dropped_coordinates(&self, group: &str) -> &BTreeSet<String> {
-        &self.dropped[group]
+    /// The attributes that the result has in place of its source's, as a JSON object.
+    pub fn attributes(&self) -> Option<&str> {
+        self.attributes.as_deref()
     }
 
     /// Where the attributes of the result's arrays come from.
@@ -171,7 +166,7 @@ impl PhysicalPlan {
     /// the same sub-shuffles. It is made of the pipelines and tiles that run, so no operator can be
     /// left out of it, and no spelling of a request is in it.
     pub fn identity(&self) -> impl Serialize {
-        (identity::of_stages(&self.stages, &self.derivations), &self.groups, &self.views)
+        (identity::of_stages(&self.stages, &self.derivations), &self.groups, &self.attributes)
     }
 
     /// The number of sub-shuffles, at least 1.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times, Variable,
 };
-use gridshift_plan::{PhysicalPlan, RequestFlags, ResultLabels};
+use gridshift_plan::{CoordinateOrigin, PhysicalPlan, RequestFlags};
 
 /// Hours from 1980 to 2024.
 const HOURS: u64 = 394_488;
@@ -75,7 +75,8 @@ pub fn points(ranges: &[Range<u64>]) -> Vec<Vec<u64>> {
 
 /// The edges of the periods along `time` in the root of the result.
 pub fn period_edges(plan: &PhysicalPlan) -> &[i64] {
-    let ResultLabels::Periods(periods) = &plan.groups()[""]["time"] else {
+    let time = plan.groups()[""].coordinate("time").unwrap();
+    let CoordinateOrigin::Periods { periods, .. } = &*time.view.origin else {
         panic!("time is not grouped")
     };
     &periods.edges

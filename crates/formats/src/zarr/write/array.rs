@@ -34,8 +34,11 @@ impl<'a> ZarrOutput<'a> {
                 Some(result) => (part.period.clone(), result.name.clone()),
                 None => (INTERMEDIATES.to_owned(), format!("{index}.{number}")),
             };
-            let derivation =
-                output.result.as_ref().map(|result| &plan.derivations()[result.derivation]);
+            let all = plan.derivations();
+            let derivation = output
+                .result
+                .as_ref()
+                .map(|result| &all[Derivation::unedited(all, result.derivation)]);
             let is_rechunk = matches!(derivation, Some(Derivation::Variable(_)));
             Self { stage, output, part, field, group, name, is_rechunk }
         };
@@ -46,8 +49,16 @@ impl<'a> ZarrOutput<'a> {
         key_in(&self.group, &self.name)
     }
 
-    pub fn dims(&self) -> Vec<String> {
-        self.each_axis(|dim, _| dim.to_owned(), |axis| self.stage.output_dims[axis].clone())
+    /// The name of each of the array's dimensions, with its place among the output's axes, which start
+    /// with those of its layers. An axis that no dimension stands for has one element.
+    fn dims(&self) -> Vec<(&'a str, usize)> {
+        let layers = self.output.layer_axes.iter().map(|(dim, _)| dim);
+        let axes = layers.chain(self.output.axes.iter().map(|&axis| &self.stage.output_dims[axis]));
+        let Some(result) = &self.output.result else {
+            return axes.map(String::as_str).zip(0..).collect();
+        };
+        let place = |wanted| axes.clone().position(|axis| axis == wanted).expect("it is an axis");
+        result.dims.iter().map(|(dim, axis)| (dim.as_str(), place(axis))).collect()
     }
 
     pub fn is_sharded(&self) -> bool {
@@ -59,31 +70,49 @@ impl<'a> ZarrOutput<'a> {
         json!({
             "zarr_format": 3,
             "node_type": "array",
-            "shape": self.each_axis(|_, len| len, |axis| self.part.shape[axis]),
+            "shape": self.each_axis(|len| len, |axis| self.part.shape[axis]),
             "data_type": self.field.dtype.to_string(),
             "chunk_grid": self.chunk_grid(),
             "chunk_key_encoding": { "name": "default", "configuration": { "separator": "/" } },
             "fill_value": self.fill_value(&attributes),
             "codecs": self.codecs(),
             "attributes": Value::Object(attributes),
-            "dimension_names": self.dims(),
+            "dimension_names": self.dims().into_iter().map(|(dim, _)| dim).collect::<Vec<_>>(),
         })
     }
 
-    /// One item for each axis of the array, which starts with the axes of its layers.
+    /// One item for each dimension of the array: from the length of an axis of its layers, or from the
+    /// number of the stage's axis.
     pub fn each_axis<T>(
         &self,
-        of_layer_axis: impl Fn(&str, u64) -> T,
+        of_layer_axis: impl Fn(u64) -> T,
         of_stage_axis: impl Fn(usize) -> T,
     ) -> Vec<T> {
-        let layers = self.output.layer_axes.iter().map(|(dim, len)| of_layer_axis(dim, *len));
-        layers.chain(self.output.axes.iter().copied().map(of_stage_axis)).collect()
+        let Output { layer_axes, axes, .. } = self.output;
+        let item = |(_, place): (_, usize)| match layer_axes.get(place) {
+            Some((_, len)) => of_layer_axis(*len),
+            None => of_stage_axis(axes[place - layer_axes.len()]),
+        };
+        self.dims().into_iter().map(item).collect()
+    }
+
+    /// The codec that says in which order a chunk has the array's dimensions, unless it is their own.
+    /// So a transposed result has the chunks of any other.
+    ///
+    /// <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/transpose/>
+    fn transposition(&self) -> Option<Value> {
+        let dims = self.dims();
+        let mut order: Vec<_> = (0..dims.len()).collect();
+        order.sort_by_key(|&at| dims[at].1);
+        let lengths = self.each_axis(|len| len, |axis| self.part.chunks[axis].longest());
+        let moves_elements = !order.iter().filter(|&&at| lengths[at] > 1).is_sorted();
+        moves_elements.then(|| json!({ "name": "transpose", "configuration": { "order": order } }))
     }
 
     /// The array's chunk grid, which has a cell for each file.
     fn chunk_grid(&self) -> Value {
         let edges = self.each_axis(
-            |_, len| json!(len),
+            |len| json!(len),
             |axis| {
                 let cuts = &self.part.chunks[axis];
                 match cuts.step() {
@@ -103,11 +132,12 @@ impl<'a> ZarrOutput<'a> {
 
     fn codecs(&self) -> Value {
         let compressor = compress::metadata(self.stage.codec, self.field.dtype);
-        let of_a_chunk: Value = [little_endian()].into_iter().chain(compressor).collect();
+        let layout = self.transposition().into_iter().chain([little_endian()]);
+        let of_a_chunk: Value = layout.chain(compressor).collect();
         if !self.is_sharded() {
             return of_a_chunk;
         }
-        let chunk = self.each_axis(|_, len| len, |axis| self.part.chunks[axis].longest());
+        let chunk = self.each_axis(|len| len, |axis| self.part.chunks[axis].longest());
         json!([{
             "name": "sharding_indexed",
             "configuration": {

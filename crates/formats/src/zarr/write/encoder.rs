@@ -35,10 +35,15 @@ struct EncoderTarget {
     path: String,
     dtype: Dtype,
     layers: u64,
-    /// The number of axes that the layers form.
-    layer_axes: usize,
-    /// The stage's axes that the array has.
-    axes: Vec<usize>,
+    /// The stage's axis for each of the array's dimensions. `None` for one that the layers form.
+    axes: Vec<Option<usize>>,
+}
+
+impl EncoderTarget {
+    /// The stage's axes that the array has, in its order.
+    fn order(&self) -> Vec<usize> {
+        self.axes.iter().flatten().copied().collect()
+    }
 }
 
 impl ZarrEncoder {
@@ -47,10 +52,9 @@ impl ZarrEncoder {
         let arrays = ZarrOutput::all(plan, stage, part);
         let target = |array: &ZarrOutput| EncoderTarget {
             path: array.path(),
-            axes: array.output.axes.clone(),
+            axes: array.each_axis(|_| None, Some),
             dtype: array.field.dtype,
             layers: array.field.layers,
-            layer_axes: array.output.layer_axes.len(),
         };
         let shape = ShardShape(arrays[0].part.chunks_per_shard.clone());
         Self {
@@ -69,10 +73,13 @@ impl ZarrEncoder {
         let shape = sub_shuffle.shard_shape();
         let target = |(at, array): (usize, &OutputArray)| EncoderTarget {
             path: at.to_string(),
-            axes: (0..shape.len()).collect(),
+            axes: (array.layers > 1)
+                .then_some(None)
+                .into_iter()
+                .chain((0..shape.len()).map(Some))
+                .collect(),
             dtype: array.dtype,
             layers: array.layers,
-            layer_axes: usize::from(array.layers > 1),
         };
         Self {
             codec: Codec::Zstd(1),
@@ -90,8 +97,17 @@ impl ZarrEncoder {
 impl TileEncoder for ZarrEncoder {
     fn identity(&self) -> String {
         let Self { codec, targets, files } = self;
-        let axes: Vec<_> = targets.iter().map(|target| &target.axes).collect();
-        serde_json::json!(["zarr", codec, axes, files]).to_string()
+        // The order of an array's dimensions changes only its keys, and the index of a shard.
+        let orders = |shape: &ShardShape| -> Vec<Vec<usize>> {
+            let split =
+                |order: Vec<usize>| order.into_iter().filter(|&at| shape.0[at] > 1).collect();
+            targets.iter().map(EncoderTarget::order).map(split).collect()
+        };
+        let orders = match files {
+            FileLayout::Plain => Vec::new(),
+            FileLayout::OfTiles(shape) | FileLayout::SubChunked(shape) => orders(shape),
+        };
+        serde_json::json!(["zarr", codec, orders, files]).to_string()
     }
 
     fn encoded_bound(&self, chunk_bytes: u64) -> u64 {
@@ -119,12 +135,12 @@ impl TileEncoder for ZarrEncoder {
     }
 
     fn encode(&self, field: usize, tile: &Tile, chunk: &[u8], out: &mut [u8]) -> Result<usize> {
-        let EncoderTarget { path, dtype, layers, .. } = &self.targets[field];
+        let target @ EncoderTarget { path, dtype, layers, .. } = &self.targets[field];
         let elements = layers * tile.chunk_shape.iter().product::<u64>();
         assert_eq!(chunk.len(), elements as usize * dtype.bytes(), "not a chunk of {path}");
         match &self.files {
             FileLayout::SubChunked(shape) => {
-                shape.encode_sub_chunks((self.codec, *dtype), tile, chunk, out)
+                shape.encode_sub_chunks((self.codec, *dtype), &target.order(), tile, chunk, out)
             }
             _ => compress::compress(self.codec, *dtype, chunk, out),
         }
@@ -151,12 +167,13 @@ impl TileEncoder for ZarrEncoder {
         file: &[u8],
         chunk: &mut [u8],
     ) -> io::Result<()> {
+        let target = &self.targets[field];
         let stored = match &self.files {
             FileLayout::Plain => file,
-            FileLayout::OfTiles(shape) => shape.chunk_at(place, file)?,
+            FileLayout::OfTiles(shape) => shape.chunk_at(&target.order(), place, file)?,
             FileLayout::SubChunked(shape) => {
-                let dtype = self.targets[field].dtype;
-                return shape.decode_sub_chunks((self.codec, dtype), tile, file, chunk);
+                let format = (self.codec, target.dtype);
+                return shape.decode_sub_chunks(format, &target.order(), tile, file, chunk);
             }
         };
         ChunkDecompressor::new(self.codec, chunk.len()).decompress(stored, chunk)
@@ -172,14 +189,15 @@ impl TileEncoder for ZarrEncoder {
 
     fn key(&self, field: usize, shard: &Shard) -> String {
         let target = &self.targets[field];
-        let layers = std::iter::repeat_n(0, target.layer_axes);
-        let index = layers.chain(target.axes.iter().map(|&axis| shard.index[axis]));
+        let index = target.axes.iter().map(|axis| axis.map_or(0, |axis| shard.index[axis]));
         index.fold(format!("{}/c", target.path), |key, at| format!("{key}/{at}"))
     }
 
-    fn shard_index(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
+    fn shard_index(&self, field: usize, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
         match &self.files {
-            FileLayout::OfTiles(shape) => shape.index_of_tiles(shard, lengths),
+            FileLayout::OfTiles(shape) => {
+                shape.index_of_tiles(&self.targets[field].order(), shard, lengths)
+            }
             FileLayout::Plain | FileLayout::SubChunked(_) => Vec::new(),
         }
     }

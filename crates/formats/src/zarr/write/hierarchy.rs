@@ -4,14 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridshift_grid::InvalidRequest;
-use gridshift_plan::GroupView;
 use gridshift_storage::{BOOKKEEPING, key_in};
 use serde_json::{Value, json};
 
-use super::{
-    coordinates::{EncodedCoordinate, failed},
-    document::DOCUMENT_NAME,
-};
+use super::{coordinates::EncodedCoordinate, document::DOCUMENT_NAME};
 use crate::{Attributes, cf::attributes::prune_references, json::to_text};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
@@ -21,8 +17,6 @@ pub(crate) struct Hierarchy {
     /// Each array's metadata, by group and then by name.
     arrays: BTreeMap<String, BTreeMap<String, Value>>,
     chunks: Vec<(String, Bytes)>,
-    /// What is kept of each coordinate that is added from now on.
-    pub view: GroupView,
 }
 
 impl Hierarchy {
@@ -82,14 +76,8 @@ impl Hierarchy {
         Ok(())
     }
 
-    pub(crate) fn has_array(&self, group: &str, name: &str) -> bool {
+    fn has_array(&self, group: &str, name: &str) -> bool {
         self.arrays.get(group).is_some_and(|arrays| arrays.contains_key(name))
-    }
-
-    /// The length along `dim` of each array of `group` that has this dimension.
-    pub(crate) fn lengths_along(&self, group: &str, dim: &str) -> impl Iterator<Item = u64> {
-        let arrays = self.arrays.get(group).into_iter().flat_map(BTreeMap::values);
-        arrays.flat_map(axes_of).filter_map(move |(own, len)| (own == dim).then_some(len))
     }
 
     pub(crate) fn add_coordinate(
@@ -97,10 +85,9 @@ impl Hierarchy {
         group: &str,
         name: &str,
         coordinate: EncodedCoordinate,
-    ) -> crate::Result<()> {
-        let coordinate = coordinate.taken(&self.view).map_err(failed(name))?;
+    ) -> Result<(), InvalidRequest> {
         self.chunks.push((format!("{}/{}", key_in(group, name), coordinate.key), coordinate.chunk));
-        Ok(self.add_array(group, name, coordinate.metadata)?)
+        self.add_array(group, name, coordinate.metadata)
     }
 
     /// Every object with its key. Each comes after all that it describes, so the root comes last.

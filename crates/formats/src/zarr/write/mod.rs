@@ -20,14 +20,14 @@ pub(crate) mod document;
 pub(crate) mod encoder;
 #[cfg(test)]
 mod fuzz;
+mod group_coordinates;
 pub(crate) mod hierarchy;
 pub(crate) mod metadata;
-pub(crate) mod periods;
 pub(crate) mod read_back;
-mod scalars;
 pub(crate) mod shard;
 #[cfg(test)]
 mod tests;
+mod views;
 mod withheld;
 
 use std::{collections::BTreeMap, ops::Range};

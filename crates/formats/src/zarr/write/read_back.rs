@@ -39,11 +39,11 @@ impl ResultReader {
         let array = ZarrOutput::all(plan, stage, part).swap_remove(0);
         let dtype = array.field.dtype;
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
-        let added_axis = |_: &str, len| AxisChunks::regular(len, len);
+        let added_axis = |len| AxisChunks::regular(len, len);
         Self {
             name: array.name.clone(),
             chunks: array.each_axis(added_axis, |axis| array.part.chunks[axis].clone()),
-            source_axes: array.each_axis(|_, _| None, Some),
+            source_axes: array.each_axis(|_| None, Some),
             document_key: format!("{}/zarr.json", array.path()),
             array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
             encoding: if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced },

@@ -6,7 +6,10 @@
 
 use std::io;
 
-use gridshift_grid::{Dtype, Shard, Tile};
+use gridshift_grid::{
+    Dtype, Shard, Tile,
+    index::{ravel, unravel},
+};
 use gridshift_plan::Codec;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +21,8 @@ const INDEX_ENTRY_BYTES: u64 = 16;
 /// The size of the CRC-32C that ends an index.
 const INDEX_CHECKSUM_BYTES: u64 = 4;
 
-/// The length of a shard on each source axis, in chunks.
+/// The length of a shard on each of the stage's axes, in chunks. Its methods take the `order` in which
+/// an array has those axes, which is that of the index. An axis that it lacks has one chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardShape(pub Vec<u64>);
 
@@ -32,23 +36,36 @@ impl ShardShape {
     }
 
     /// The index of `shard`, given the `lengths` of its tiles' encoded chunks.
-    pub fn index_of_tiles(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
+    pub fn index_of_tiles(&self, order: &[usize], shard: &Shard, lengths: &[u64]) -> Vec<u8> {
         assert_eq!(lengths.len(), shard.tiles.len(), "one length for each tile");
         let mut index = ShardIndexWriter::new(self);
         for ((_, place), &length) in shard.tiles.iter().zip(lengths) {
-            index.append(self.entry_of(place), length);
+            index.append(self.entry_of(order, place), length);
         }
         index.into_bytes()
     }
 
     /// The number in the index of the chunk at `place`.
-    fn entry_of(&self, place: &[u64]) -> usize {
-        place.iter().zip(&self.0).fold(0, |flat, (at, n)| flat * n + at) as usize
+    fn entry_of(&self, order: &[usize], place: &[u64]) -> usize {
+        ravel(order.iter().map(|&axis| (place[axis], self.0[axis]))) as usize
+    }
+
+    /// The number in the index of the chunk that has this `number` in the order of the stage's axes.
+    fn entry_of_sub_chunk(&self, order: &[usize], number: usize) -> usize {
+        if order.is_sorted() {
+            return number;
+        }
+        self.entry_of(order, &unravel(number as u64, self.0.iter().copied()))
     }
 
     /// The encoded chunk at `place` in the `file` of a shard.
-    pub fn chunk_at<'a>(&self, place: &[u64], file: &'a [u8]) -> io::Result<&'a [u8]> {
-        self.chunk(self.entry_of(place), file)
+    pub fn chunk_at<'a>(
+        &self,
+        order: &[usize],
+        place: &[u64],
+        file: &'a [u8],
+    ) -> io::Result<&'a [u8]> {
+        self.chunk(self.entry_of(order, place), file)
     }
 
     fn chunk<'a>(&self, entry: usize, file: &'a [u8]) -> io::Result<&'a [u8]> {
@@ -65,6 +82,7 @@ impl ShardShape {
     pub fn decode_sub_chunks(
         &self,
         (codec, dtype): (Codec, Dtype),
+        order: &[usize],
         tile: &Tile,
         file: &[u8],
         result: &mut [u8],
@@ -72,9 +90,12 @@ impl ShardShape {
         let offsets = SubChunkOffsets::new(self, tile, dtype, result.len());
         let mut chunk = vec![0; offsets.rows.len() * offsets.row_bytes];
         let mut decompressor = ChunkDecompressor::new(codec, chunk.len());
-        for (entry, corner) in offsets.corners.iter().enumerate() {
+        for (number, corner) in offsets.corners.iter().enumerate() {
             let Some(corner) = corner else { continue };
-            decompressor.decompress(self.chunk(entry, file)?, &mut chunk)?;
+            decompressor.decompress(
+                self.chunk(self.entry_of_sub_chunk(order, number), file)?,
+                &mut chunk,
+            )?;
             for (row, values) in offsets.rows.iter().zip(chunk.chunks(offsets.row_bytes)) {
                 result[corner + row..][..offsets.row_bytes].copy_from_slice(values);
             }
@@ -100,6 +121,7 @@ impl ShardShape {
     pub fn encode_sub_chunks(
         &self,
         (codec, dtype): (Codec, Dtype),
+        order: &[usize],
         tile: &Tile,
         result: &[u8],
         out: &mut [u8],
@@ -108,14 +130,14 @@ impl ShardShape {
         let (mut compress, mut index) =
             (compress::repeatedly(codec, dtype)?, ShardIndexWriter::new(self));
         let mut chunk = Vec::with_capacity(offsets.rows.len() * offsets.row_bytes);
-        for (entry, corner) in offsets.corners.iter().enumerate() {
+        for (number, corner) in offsets.corners.iter().enumerate() {
             let Some(corner) = corner else { continue };
             chunk.clear();
             for row in &offsets.rows {
                 chunk.extend_from_slice(&result[corner + row..][..offsets.row_bytes]);
             }
             let len = compress(&chunk, &mut out[index.end as usize..])?;
-            index.append(entry, len as u64);
+            index.append(self.entry_of_sub_chunk(order, number), len as u64);
         }
         let (end, index) = (index.end as usize, index.into_bytes());
         out[end..][..index.len()].copy_from_slice(&index);

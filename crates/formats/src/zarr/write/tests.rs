@@ -76,7 +76,7 @@ impl Written {
                     file.extend(&out[..len]);
                     lengths.push(len as u64);
                 }
-                let index = encoder.shard_index(&shard, &lengths);
+                let index = encoder.shard_index(number, &shard, &lengths);
                 assert_eq!(index.len() as u64, encoder.index_bytes());
                 let key = StoreKey::new(encoder.key(number, &shard)).unwrap();
                 self.store.set(&key, [file, index].concat().into()).unwrap();

@@ -1,4 +1,4 @@
-//! The graph of a bound plan: one node for each distinct array that it computes, with its schema.
+//! The graph of a bound plan: one node for each distinct array that it computes.
 
 mod axis;
 mod groups;
@@ -13,17 +13,17 @@ use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, IndexMap, InvalidRequest, Labels, Resampling, Times,
 };
 use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 pub use self::groups::AxisRole;
 pub(crate) use self::{
     axis::{Axis, AxisLabels},
     groups::{KeyedGroups, Periods, Role, Section},
 };
-use super::derivation::Derivation;
 use crate::{
     logical::literal::qualified_name,
     options::{AbsentChunks, ChunkSize, KeyLabels},
+    schema::attributes::Derivation,
 };
 
 /// The most tiles or periods on one axis. Planning takes time in proportion to their number.
@@ -32,13 +32,10 @@ pub(crate) const MAX_TILES_PER_AXIS: u64 = 1 << 22;
 /// with the number of variables, and selections can double the nodes at each operator.
 pub(super) const MAX_ARRAYS: usize = 1 << 19;
 
-/// The name of the dimension, or of the scalar coordinate, that holds the levels of quantiles.
-pub const QUANTILE: &str = "quantile";
-
 /// A node's index in its graph. A node's inputs have lower indices.
 pub(crate) type NodeId = usize;
 
-/// One array: its schema, and how it is computed.
+/// One array: its axes, its type, and how it is computed.
 #[derive(Clone)]
 pub(crate) struct Node {
     pub kind: NodeKind,
@@ -119,49 +116,6 @@ impl AggregateNode {
 /// The tile length that is asked for along each dimension, with what a length counts there.
 pub(crate) type TileLengths = BTreeMap<String, (ChunkSize, AxisLabels)>;
 
-/// One of the arrays that an operator yields: a node, and what is said about it. Many arrays may
-/// share a node.
-#[derive(Clone)]
-pub(crate) struct Array {
-    /// The name of the array's variable.
-    pub variable: String,
-    /// The function that made the array, if it is a reduction.
-    pub function: Option<&'static str>,
-    /// Whether other functions were applied beside that one, so that its name must say which it is.
-    pub has_siblings: bool,
-    pub node: NodeId,
-    /// The index of the array's derivation among the graph's derivations.
-    pub derivation: usize,
-    /// The node and the derivation of the array's count of valid values, if it is a reduction.
-    pub count: Option<(NodeId, usize)>,
-    /// The level of the one quantile that the array is computed from: its scalar coordinate.
-    pub quantile: Option<f64>,
-    pub chunks: Rc<TileLengths>,
-}
-
-impl Array {
-    pub fn new(variable: &str, node: NodeId, derivation: usize) -> Self {
-        Self {
-            variable: variable.into(),
-            function: None,
-            has_siblings: false,
-            node,
-            derivation,
-            count: None,
-            quantile: None,
-            chunks: Rc::default(),
-        }
-    }
-
-    /// The array's name, such as `t2m` or `t2m_mean`.
-    pub fn name(&self) -> String {
-        match self.function.filter(|_| self.has_siblings) {
-            Some(function) => format!("{}_{function}", self.variable),
-            None => self.variable.clone(),
-        }
-    }
-}
-
 /// One call of a function on each tile. All its outputs share this.
 #[derive(Clone, PartialEq, Serialize)]
 pub(crate) struct FunctionNode {
@@ -174,24 +128,22 @@ pub(crate) struct FunctionNode {
     pub function: TileFunction,
 }
 
-/// A coordinate that the plan spells out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GivenLabels {
-    /// The coordinate's values. `None` if the dimension has no coordinate.
-    pub values: Option<KeyLabels>,
-    /// The coordinate's attributes, as a JSON object. CF `units` and `calendar` make it one of dates.
-    pub attributes: String,
-}
-
 /// An axis whose elements were picked from others.
 pub(crate) struct Taken {
     /// Each axis that was picked from, with an index among its labels for each element.
     pub from: Vec<(Axis, IndexMap)>,
     /// For a new dimension of points, the axis that labels it, if any does.
     pub named_by: Option<Axis>,
-    /// Whether those labels leave the dimension its other coordinates.
-    pub keeps_coordinates: bool,
     pub labels: Option<Labels>,
+}
+
+impl Taken {
+    /// The axis whose labels it has as the dimension `dim`. Points keep those of the dimension whose
+    /// name they have.
+    fn labelled_by(&self, dim: &str) -> Option<&Axis> {
+        let mut from = self.from.iter().map(|(axis, _)| axis);
+        self.named_by.as_ref().or_else(|| from.find(|axis| axis.dim == dim))
+    }
 }
 
 /// What a slice reads in place of its whole result.
@@ -214,13 +166,11 @@ pub(crate) struct Graph<'a> {
     pub keyed: Vec<KeyedGroups>,
     /// Distinct lists of labels, each as a result stores it and as selections read it.
     pub key_labels: Vec<(KeyLabels, Labels)>,
-    /// The coordinates that the plan spells out, each with its decoded values.
-    pub given: Vec<(GivenLabels, Option<Labels>)>,
+    /// The labels of each axis that is no part of a source or of a grouping, if it has any.
+    given: Vec<Option<Labels>>,
     pub derivations: Vec<Derivation>,
     /// What the user should be told about the request.
     pub warnings: BTreeSet<String>,
-    /// The arrays of each output of the plan's `Write`.
-    pub written: Vec<Vec<Array>>,
     pub takes: Vec<Taken>,
     /// The part that each slice may read in place of its whole result.
     pub parts: BTreeMap<NodeId, Part>,
@@ -242,7 +192,6 @@ impl<'a> Graph<'a> {
             given: Vec::new(),
             derivations: Vec::new(),
             warnings: BTreeSet::new(),
-            written: Vec::new(),
             takes: Vec::new(),
             parts: BTreeMap::new(),
             take_ids: BTreeMap::new(),
@@ -251,7 +200,7 @@ impl<'a> Graph<'a> {
         }
     }
 
-    /// The node of this `kind` and schema, which is added unless it is there.
+    /// The node of this `kind` with these `axes`, which is added unless it is there.
     pub fn add(
         &mut self,
         kind: NodeKind,
@@ -315,6 +264,14 @@ impl<'a> Graph<'a> {
         })
     }
 
+    /// An axis of `len` elements that has these `labels`.
+    pub fn given_axis(&mut self, dim: &str, len: u64, labels: Option<Labels>) -> Axis {
+        let known = self.given.iter().position(|known| *known == labels);
+        let id = known.unwrap_or(self.given.len());
+        self.given.extend(known.is_none().then_some(labels));
+        Axis { dim: dim.into(), range: 0..len, labels: AxisLabels::Given(id) }
+    }
+
     /// The periods that label `axis`, if any do.
     pub fn periods_of(&self, axis: &Axis) -> Option<&Periods> {
         if let AxisLabels::Periods(id) = axis.labels { Some(&self.periods[id]) } else { None }
@@ -361,15 +318,20 @@ impl<'a> Graph<'a> {
             AxisLabels::Taken(id) => self.takes[*id].labels.as_ref(),
             AxisLabels::Periods(id) => Some(&self.periods[*id].labels),
             AxisLabels::Keys(id) => Some(&self.key_labels[*id].1),
-            AxisLabels::Given(id) => self.given[*id].1.as_ref(),
+            AxisLabels::Given(id) => self.given[*id].as_ref(),
             AxisLabels::Quantiles(_) => None,
         }
     }
 
     /// The units of the labels of `axis`, if those are durations.
     pub fn duration_units(&self, axis: &Axis) -> Option<&String> {
-        let source = self.source_of(axis).map(String::as_str);
-        self.dataset.duration_units.get(&qualified_name(source, &axis.dim))
+        match &axis.labels {
+            AxisLabels::Source(source) => {
+                self.dataset.duration_units.get(&qualified_name(source.as_deref(), &axis.dim))
+            }
+            AxisLabels::Taken(id) => self.duration_units(self.takes[*id].labelled_by(&axis.dim)?),
+            _ => None,
+        }
     }
 
     /// The source that the labels of `axis` come from, unless it is the job's own.
@@ -377,10 +339,8 @@ impl<'a> Graph<'a> {
         match &axis.labels {
             AxisLabels::Source(source) => source.as_ref(),
             AxisLabels::Taken(id) => {
-                let Taken { from, named_by, .. } = &self.takes[*id];
-                // Points keep the labels of the dimension whose name they have.
-                let namesake = from.iter().map(|(own, _)| own).find(|own| own.dim == axis.dim);
-                self.source_of(named_by.as_ref().or(namesake).unwrap_or(&from[0].0))
+                let taken = &self.takes[*id];
+                self.source_of(taken.labelled_by(&axis.dim).unwrap_or(&taken.from[0].0))
             }
             AxisLabels::Periods(id) => self.source_of(&self.periods[*id].from),
             _ => None,
@@ -409,16 +369,6 @@ impl<'a> Graph<'a> {
         let candidates =
             (0..axes.len()).filter(|&at| self.times(&axes[at]).is_some() || axes[at].dim == "time");
         candidates.rev().max_by_key(|&at| priority(&axes[at]))
-    }
-
-    /// Refuses `dim` unless one of `arrays` has it.
-    pub fn check_dim(&self, arrays: &[Array], dim: &str) -> Result<(), InvalidRequest> {
-        let axes = || arrays.iter().flat_map(|array| &self.nodes[array.node].axes);
-        if axes().any(|axis| axis.dim == dim) {
-            return Ok(());
-        }
-        let known: BTreeSet<_> = axes().map(|axis| &axis.dim).collect();
-        Err(InvalidRequest::unknown("dimension", dim, known))
     }
 }
 

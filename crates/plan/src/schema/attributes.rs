@@ -1,9 +1,8 @@
-//! How each array comes from the source's variables, as far as its attributes depend on that.
+//! The attributes of an array, by reference: how it comes from the source's variables, as far as they
+//! depend on that. The writer applies the CF conventions to the source's attributes along this path.
 
 use gridshift_reduce::Reduction;
 use serde::{Deserialize, Serialize};
-
-use super::graph::{Axis, AxisLabels, Graph};
 
 /// Where an array's attributes come from. Its numbers are indices of earlier derivations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +28,14 @@ pub enum Derivation {
         /// The array's attributes, as a JSON object. If `None`, it keeps the first argument's.
         attributes: Option<String>,
     },
+    /// The array is another one with other attributes.
+    Edited {
+        /// The derivation of the other array.
+        input: usize,
+        /// The attributes that are added, as a JSON object. If `None`, all are removed that decoding
+        /// does not need.
+        added: Option<String>,
+    },
     /// The array is a reduction of another.
     Reduce {
         /// The derivation of the reduced array.
@@ -49,35 +56,35 @@ pub enum Derivation {
     },
 }
 
+impl Derivation {
+    /// The index among `all` of the derivation that gives the values of the one at `index`.
+    pub fn unedited(all: &[Self], mut index: usize) -> usize {
+        while let Self::Edited { input, .. } = all[index] {
+            index = input;
+        }
+        index
+    }
+}
+
 /// What gives the labels of an axis their attributes, such as the units in which dates are counted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LabelOrigin {
-    /// The source's coordinate that has the axis's name.
-    Source,
-    /// The same, in these CF units: the labels are the periods of an earlier reduction.
-    Periods(String),
+    /// The coordinate that has this [qualified name](crate::qualified_name) in the catalog.
+    Source(String),
+    /// The labels are periods of other labels.
+    Periods {
+        /// The origin of the labels that were grouped.
+        grouped: Box<LabelOrigin>,
+        /// The CF units of the periods.
+        units: String,
+    },
     /// The plan, which has these attributes as a JSON object.
     Given(String),
 }
 
 impl LabelOrigin {
     /// For labels that are numbers without attributes.
-    pub(super) fn plain() -> Self {
+    pub(crate) fn plain() -> Self {
         Self::Given("{}".into())
-    }
-
-    pub(super) fn of(graph: &Graph, axis: &Axis) -> Self {
-        match &axis.labels {
-            AxisLabels::Source(_) => Self::Source,
-            AxisLabels::Periods(id) => Self::Periods(graph.periods[*id].stored.units()),
-            AxisLabels::Given(id) => Self::Given(graph.given[*id].0.attributes.clone()),
-            AxisLabels::Keys(_) | AxisLabels::Quantiles(_) => Self::plain(),
-            AxisLabels::Taken(id) => {
-                let taken = &graph.takes[*id];
-                let mut from = taken.named_by.iter().chain(taken.from.iter().map(|(from, _)| from));
-                from.find(|from| from.dim == axis.dim)
-                    .map_or_else(Self::plain, |from| Self::of(graph, from))
-            }
-        }
     }
 }

@@ -1,0 +1,145 @@
+//! The coordinates that one Zarr group stores: those of its schema, and their bounds (CF conventions,
+//! section 7.1).
+
+use std::{collections::BTreeSet, ops::Range};
+
+use gridshift_grid::{PeriodLabels, Region};
+use gridshift_plan::{Coordinate, CoordinateOrigin, KeyLabels, OriginAxis, Schema};
+use zarrs::array::ArrayError;
+
+use super::{
+    coordinates::{CoordinateArray, EncodedCoordinate, failed},
+    views,
+};
+use crate::{Catalog, Result};
+
+/// The attributes by which a coordinate names its bounds.
+const BOUNDS_KEYS: [&str; 2] = ["bounds", "climatology"];
+
+/// One array that describes the data of a group.
+pub(super) struct StoredCoordinate {
+    pub name: String,
+    dims: Vec<String>,
+    pub array: CoordinateArray,
+    /// Whether it holds the bounds of periods, which no source has.
+    pub bounds_periods: bool,
+    /// The encoding of all values, once a group has needed it.
+    whole: Option<EncodedCoordinate>,
+}
+
+impl StoredCoordinate {
+    fn new(name: &str, dims: &[String], array: CoordinateArray) -> Self {
+        Self { name: name.into(), dims: dims.into(), array, bounds_periods: false, whole: None }
+    }
+
+    /// The coordinate of a group that has only a `window` of one dimension, or else all.
+    pub fn encode(&mut self, window: Option<&(&String, Range<u64>)>) -> Result<EncodedCoordinate> {
+        let encoded = match (window.filter(|(dim, _)| self.dims.contains(dim)), &self.whole) {
+            (Some((cut, kept)), _) => {
+                let range = |(dim, &len)| if dim == *cut { kept.clone() } else { 0..len };
+                let ranges: Vec<_> = self.dims.iter().zip(&self.array.shape).map(range).collect();
+                self.array.encode_part(&self.dims, &ranges)
+            }
+            (None, Some(whole)) => Ok(whole.clone()),
+            (None, None) => {
+                self.array.encode(&self.dims).inspect(|all| self.whole = Some(all.clone()))
+            }
+        };
+        encoded.map_err(failed(&self.name))
+    }
+}
+
+/// Reads the coordinates of a group with this `schema`. Its data arrays have these `data_names`, and
+/// their attributes name the `referenced` arrays.
+pub(super) async fn read(
+    catalog: &dyn Catalog,
+    schema: &Schema,
+    data_names: &BTreeSet<&str>,
+    referenced: &BTreeSet<&str>,
+) -> Result<Vec<StoredCoordinate>> {
+    let (mut stored, mut found) = (Vec::new(), Vec::new());
+    for coordinate @ Coordinate { name, dims, view, .. } in &schema.coordinates {
+        if (coordinate.is_attached || referenced.contains(name.as_str()))
+            && let Some(array) = views::read(catalog, name, view).await?
+        {
+            stored.push(StoredCoordinate::new(name, dims, array));
+            found.push(coordinate);
+        }
+    }
+    // The bounds of sources come first, since those of periods can avoid their names.
+    let mut known = found.clone();
+    for (at, coordinate) in found.iter().enumerate() {
+        let mut has = BTreeSet::new();
+        for bounds @ Coordinate { name, dims, view, .. } in &coordinate.bounds {
+            if let Some(namesake) = known.iter().find(|known| known.name == *name) {
+                has.extend(
+                    (namesake.view == *view && namesake.dims == *dims).then_some(name.as_str()),
+                );
+            } else if let Some(array) = views::read(catalog, name, view).await? {
+                stored.push(StoredCoordinate::new(name, dims, array));
+                known.push(bounds);
+                has.insert(name);
+            }
+        }
+        stored[at].array.attributes.retain(|key, named| {
+            !BOUNDS_KEYS.contains(&key.as_str())
+                || named.as_str().is_none_or(|name| has.contains(name))
+        });
+    }
+    for (at, coordinate) in found.iter().enumerate() {
+        if let CoordinateOrigin::Periods { periods, .. } = &*coordinate.view.origin {
+            let (name, side) = names_of_bounds(&coordinate.name, schema, data_names, &stored);
+            let array = bounds_of(periods, coordinate, &stored[at].array).map_err(failed(&name))?;
+            stored[at].array.attributes.insert("bounds".into(), name.as_str().into());
+            let dims = [&coordinate.dims[..], &[side]].concat();
+            stored.push(StoredCoordinate {
+                bounds_periods: true,
+                ..StoredCoordinate::new(&name, &dims, array)
+            });
+        }
+    }
+    Ok(stored)
+}
+
+/// The bounds of `coordinate`, which has these `labels` of some `periods`.
+///
+/// A period is bounded by its start and the start of the next. The first and the last are no exception,
+/// even if the selection covers only a part of them: the count says how many values there were.
+fn bounds_of(
+    periods: &PeriodLabels,
+    coordinate: &Coordinate,
+    labels: &CoordinateArray,
+) -> Result<CoordinateArray, ArrayError> {
+    let mut attributes = labels.attributes.clone();
+    attributes.retain(|key, _| key == "units" || key == "calendar");
+    let pairs = KeyLabels::Integers(periods.edges.windows(2).flatten().copied().collect());
+    let count = periods.labels.len() as u64;
+    let all = CoordinateArray { shape: vec![count, 2], ..views::of_list(&pairs, &attributes) };
+    let (mut shape, mut axes) = (coordinate.view.shape.clone(), coordinate.view.axes.clone());
+    axes.push(OriginAxis { along: Some(shape.len()), indices: (0..2).into() });
+    shape.push(2);
+    views::gather(all, &Region(vec![0..count, 0..2]), &shape, &axes)
+}
+
+/// Names for the bounds of the periods `name`, and for their dimension of two sides, that nothing else in
+/// the group has.
+fn names_of_bounds(
+    name: &str,
+    schema: &Schema,
+    data_names: &BTreeSet<&str>,
+    stored: &[StoredCoordinate],
+) -> (String, String) {
+    let of_stored = stored.iter().flat_map(|known| known.dims.iter().zip(&known.array.shape));
+    let lengths: Vec<_> =
+        schema.dims.iter().map(|(dim, len)| (dim, len)).chain(of_stored).collect();
+    let unused = |mut name: String, may_have_length: Option<u64>| {
+        while data_names.contains(name.as_str())
+            || stored.iter().any(|known| known.name == name)
+            || lengths.iter().any(|(dim, len)| **dim == name && Some(**len) != may_have_length)
+        {
+            name.push('_');
+        }
+        name
+    };
+    (unused(format!("{name}_bounds"), None), unused("bounds".into(), Some(2)))
+}
