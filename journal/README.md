@@ -48,10 +48,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [098](098-several-inputs.md) Formulas of several variables that are chunked differently
 - [130](130-groups-by-keys.md) Climatologies, `groupby`, rolling windows of groups, and any frequency
 - [131](131-anomalies.md) Anomalies: readers keep the climatology in memory
-- [135](135-selections-with-gaps.md) Selections with gaps: lists, masks and points
-- [136](136-operands.md) Operands from xarray objects and from other sources
+- [135](135-selections-with-gaps.md) Selections with gaps: lists, masks and points (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
+- [136](136-operands.md) Operands from xarray objects and from other sources (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
 - [165](165-what-positions-meant.md) A plan that selects by position also pins the labels
 - [700](700-parts-of-a-result.md) Pushing selections down, so that only the wanted part of a result is computed
+- [1020](1020-one-schema-for-each-array-in-the-planner.md) One schema for each array in the planner: dimensions, their order, and coordinates
 
 **Notes on bugs**
 
@@ -85,10 +86,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [563](563-lists-of-longitudes-as-typed.md) Sound lists of longitudes were refused or gained labels (**partly superseded by [1144](1144-longitudes-of-another-convention-are-refused.md)**)
 - [564](564-labels-and-options.md) float32 labels from `idxmax`, an indexer's labels, and options that were not checked
 - [668](668-labels-that-operands-agree-on.md) Scalar labels on which operands agree were lost (**partly superseded by [672](672-an-agreed-label-is-not-stored.md)**)
-- [672](672-an-agreed-label-is-not-stored.md) A scalar label that was stored as a dimension clashed with other variables
-- [675](675-coordinates-that-xarray-drops.md) Results kept auxiliary coordinates that xarray drops
+- [672](672-an-agreed-label-is-not-stored.md) A scalar label that was stored as a dimension clashed with other variables (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
+- [675](675-coordinates-that-xarray-drops.md) Results kept auxiliary coordinates that xarray drops (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
 - [702](702-operands-at-two-levels.md) Arithmetic on two pressure levels was labelled with one of them
-- [703](703-labels-of-points.md) Selected points lacked their labels
+- [703](703-labels-of-points.md) Selected points lacked their labels (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
 - [704](704-the-order-of-dimensions.md) Dimensions came in another order than xarray's
 - [823](823-a-meridian-twice.md) A box of longitudes took both 0 and 360
 - [941](941-coordinates-in-conflict.md) A coordinate on which operands disagree was kept
@@ -269,7 +270,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [303](303-repeated-steps-are-compared.md) Files with the same times and other values: only the first was read (**partly superseded by [1143](1143-static-variables-and-shared-steps.md)**)
 - [304](304-what-joined-coordinates-mean.md) Files with other units, levels or projections were joined
 - [305](305-what-the-hdf5-parser-misreads.md) HDF5: Latin-1 attributes, renamed dimensions and 12-bit integers
-- [307](307-grib-label-of-another-variable.md) A GRIB variable was labelled with another variable's level
+- [307](307-grib-label-of-another-variable.md) A GRIB variable was labelled with another variable's level (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
 - [308](308-unreadable-grib-fields.md) An unreadable GRIB field was left out
 - [311](311-grib-octets-that-were-ignored.md) GRIB 2's type of time increment and subdivisions of angles were ignored
 - [312](312-shared-grib-bitmaps.md) GRIB fields that share a bitmap were misread
