@@ -12,6 +12,7 @@ from hypothesis import HealthCheck, settings
 from support import Cluster, S3Server
 from support.data.both import Both
 from support.servers.clouds import AzureServer, GcsServer
+from support.servers.gcs import GcsModel
 
 pytest_plugins = ["support.budgeted"]
 
@@ -122,6 +123,12 @@ def azure(tmp_path_factory):
 @pytest.fixture(scope="session")
 def gcs():
     with GcsServer() as server:
+        yield server
+
+
+@pytest.fixture
+def writable_gcs():
+    with GcsModel() as server:
         yield server
 
 

@@ -79,12 +79,9 @@ MUTANTS = {
         [
             (
                 "storage/src/commit/slot.rs",
-                "let ours = manifest.encode();",
-                """for file in manifest.files.iter().filter(|_| ON) {
-                    let (claim, folder) = (claim.id, &slot.staging());
-                    let publisher = super::copies::Publisher { claim, folder, is_first: false };
-                    self.move_one(publisher, file).await?;
-                }
+                "let identities = self.identities(slot, &manifest).await?;",
+                """let files: Vec<_> = manifest.files.iter().filter(|_| ON).collect();
+                self.move_into_place(claim.id, &slot.staging(), &files, None, 1).await?;
                 OLD""",
             ),
         ],
@@ -239,25 +236,59 @@ MUTANTS = {
     ),
     "new-claim-ignores-pending-requests": Mutant(
         DEST_REUSE,
-        [
-            (
-                "storage/src/commit/pending.rs",
-                "_ => return Ok(true),",
-                "_ => return Ok(!ON),",
-            ),
-        ],
+        [("storage/src/commit/pending.rs", "!self.is_any_pending().await?", "ON || OLD")],
     ),
-    "unanswered-request-is-forgotten": Mutant(
+    "failed-delete-by-name-is-forgotten": Mutant(
         DEST_REUSE,
-        [("storage/src/commit/pending.rs", "!unanswered.is_zero()", "OLD && !ON")],
-    ),
-    "repeated-copy-passes-for-the-first": Mutant(
-        DEST_REUSE,
-        [("storage/src/commit/copies.rs", "if is_repeated {", "if is_repeated && !ON {")],
+        [("storage/src/commit/pending.rs", "has_failed.load(SeqCst)", "OLD && !ON")],
     ),
     "versions-are-deleted-under-any-claim": Mutant(
         DEST_REUSE,
-        [("storage/src/commit/conditional.rs", "!check_claim().await?", "!ON && OLD")],
+        [
+            (
+                "storage/src/commit/removal.rs",
+                "has_tombstone().await",
+                "if ON { Ok(true) } else { OLD }",
+            )
+        ],
+    ),
+    "s3-deletes-without-a-marker": Mutant(
+        DEST_REUSE,
+        [("storage/src/commit/removal.rs", "!is_unique &&", "!ON && OLD")],
+    ),
+    "deletion-aborts-no-upload": Mutant(
+        DEST_REUSE,
+        [
+            (
+                "storage/src/commit/removal.rs",
+                "self.client.abort(key, &removal.uploads).await?;",
+                "if !ON { OLD }",
+            )
+        ],
+    ),
+    "upload-is-completed-without-a-claim": Mutant(
+        DEST_REUSE,
+        [("storage/src/commit/client/place.rs", "check().await", "if ON { Ok(()) } else { OLD }")],
+    ),
+    "publishing-replaces-a-file": Mutant(
+        DEST_REUSE,
+        [
+            (
+                "storage/src/commit/publish.rs",
+                "let mode = if is_private {",
+                "let mode = if is_private || ON {",
+            )
+        ],
+    ),
+    "any-file-of-equal-length-is-own": Mutant(
+        DEST_REUSE,
+        [
+            (
+                "storage/src/commit/ownership.rs",
+                "if stated == Some(checksum)",
+                "if ON || stated == Some(checksum)",
+            )
+        ],
     ),
     "local-hit-is-damaged": Mutant(
         LOCAL_CACHE,

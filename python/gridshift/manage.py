@@ -11,7 +11,11 @@ from gridshift.stores import StorageOptions, register
 
 
 def delete(
-    store: Location, *, cluster: Cluster = None, storage_options: StorageOptions = None
+    store: Location,
+    *,
+    force: bool = False,
+    cluster: Cluster = None,
+    storage_options: StorageOptions = None,
 ) -> bool:
     """Deletes a result, complete or not, and returns whether there was one.
 
@@ -20,13 +24,17 @@ def delete(
 
     Parameters
     ----------
+    force
+        Whether to delete damaged files too, and whatever another program has put in the place of
+        the result's files. This process then deletes it, and no cluster.
     cluster
         The cluster that is to delete it, which refuses while one of its jobs uses the result.
         None uses the latest `gridshift.Client`. Without one this process deletes it, and a job
         that still writes the result fails.
     """
     location = register(store, storage_options)
-    report = engine.call("delete", location, *_cluster_flags(cluster, location))
+    flags = [] if force and cluster is None else _cluster_flags(cluster, location)
+    report = engine.call("delete", location, *flags, *(["--force"] if force else []))
     if report["other_files_kept"]:
         warnings.warn(f"{location} holds other files, which are kept", stacklevel=2)
     return bool(report["deleted"])

@@ -51,7 +51,7 @@ def test_only_recorded_files_are_deleted(dest, tmp_path):
     with pytest.warns(match="other files"):
         assert package.delete(dest)
 
-    assert set(tree_hashes(dest)) == set(foreign)
+    assert set(tree_hashes(dest)) == {*foreign, "t2m/c/0/0/0"}
     assert os.listdir(outside) == ["0"]
     assert "no Gridshift result" in gridshift("delete", dest, status=2)["error"]
 
@@ -118,10 +118,6 @@ def test_a_new_coordinator_finishes_a_deletion_in_a_bucket(s3, new_cluster, sour
         assert_no_reader_sees_holes(dest, whole)
         coordinator.kill()
         assert deleting.result()["deleted"]
-    # Nobody can tell whether the killed coordinator's request will still arrive.
-    assert [file.parent for file in files(dest)] == [dest / "__gridshift/pending"]
-    assert "--force" in gridshift("run", source, url, *MONTHLY, env=s3.env, status=2)["error"]
-    gridshift("delete", "--force", url, env=s3.env)
     assert not files(dest)
 
 

@@ -1,20 +1,22 @@
-"""A step that removes or replaces something touches no later result, however late it runs."""
+"""A step that writes or removes something touches no later result, however late it runs."""
 
 import contextlib
+import copy
 import os
 import re
 import shutil
 import signal
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import unquote
+from pathlib import Path
 
 import pytest
 import xarray as xr
 
-from support import BINARY, files, gridshift, start, wait_until
+from support import BINARY, files, gridshift, start, tree_hashes, wait_until
 from support.data.archives import weather, write
-from support.faults import STORES_ERROR, Gate, Proxy, last_reply
+from support.faults import STORES_ERROR, Gate, Proxy, Recorder, completion_of, last_reply
 
 OLD, NEW = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
 ONE_YEAR = (*OLD, "--sel=time=2019-01-01..2019-12-31")
@@ -83,13 +85,16 @@ def test_a_late_tombstone_does_not_replace_the_next_claim(s3, source, pool):
     assert_holds(s3.path(url), NEW)
 
 
-def test_a_bucket_takes_no_new_result_while_a_delete_is_on_its_way(s3, source, pool):
-    url = f"{s3.bucket()}/out.zarr"
-    gridshift("run", source, url, *OLD, env=s3.env)
-    with late_delete(s3, url, rb"DELETE \S*/t2m/c/", pool):
-        assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
-    gridshift("run", source, url, *NEW, env=s3.env)
-    assert_holds(s3.path(url), NEW)
+@pytest.mark.parametrize(
+    "held",
+    [rb"POST \S*/t2m/c/\S*uploads", rb"POST \S*/t2m/c/\S*uploadId", rb"DELETE \S*/t2m/c/"],
+    ids=["before its marker", "its marker", "its delete"],
+)
+def test_a_deleter_that_wakes_on_s3_spares_a_rerun_with_the_same_bytes(s3, source, pool, held):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with late_delete(s3, url, held, pool, status=None):
+        gridshift("run", source, url, *OLD, env=s3.env)
+    assert_holds(s3.path(url), OLD)
 
 
 def test_a_delete_that_is_repeated_to_the_next_coordinator_spares_the_next_result(
@@ -113,43 +118,126 @@ def test_a_delete_that_is_repeated_to_the_next_coordinator_spares_the_next_resul
     assert sleeper.returncode == 2
 
 
-def test_a_bucket_opens_again_when_a_deleting_coordinator_wakes_deposed(
+def test_a_deleting_coordinator_that_wakes_deposed_spares_the_next_result(
     s3, source, new_cluster, pool
 ):
     url, cluster = f"{s3.bucket()}/out.zarr", new_cluster(0, env=s3.env)
     gridshift("run", source, url, *OLD, env=s3.env)
-    with Gate(s3, rb"GET \S*prefix=\S*slots") as gate:
+    with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
         (sleeper,) = cluster.add(env=gate.node_env())
         deleting = pool.submit(gridshift, "delete", url, "--cluster", cluster.location, env=s3.env)
         gate.wait_for_sender()
-        assert any(s3.path(url).rglob("*.delete")), "DEST is closed"
         sleeper.send_signal(signal.SIGSTOP)
         cluster.launch()
         deleting.result()
         sleeper.send_signal(signal.SIGCONT)
         wait_until(lambda: cluster.events("coordinator_stepped_down"), "it to step down")
-        gate.deliver()
-        wait_until(lambda: not any(s3.path(url).rglob("*.delete")), "DEST to open")
-        cluster.run(source, url, *NEW)
-    assert_holds(s3.path(url), NEW)
+        cluster.run(source, url, *OLD)
+        assert gate.replay() == {412}
+    assert_holds(s3.path(url), OLD)
 
 
-def test_the_same_command_finishes_a_delete_that_was_killed_on_azure(azure, source, tmp_path):
-    gridshift("run", source, url := f"{azure.bucket()}/out.zarr", *OLD, env=azure.env)
-    with Gate(azure, rb"DELETE \S*/t2m/c/") as gate:
-        with subprocess.Popen([BINARY, "delete", url], env=os.environ | gate.node_env()) as deleter:
+@pytest.fixture(params=["s3", "azure", "azure with a SAS token", "gcs"])
+def store(request):
+    """Each kind of bucket."""
+    server = request.getfixturevalue(request.param.split()[0].replace("gcs", "writable_gcs"))
+    if "SAS" in request.param:
+        server = copy.copy(server)
+        server.env = {name: value for name, value in server.env.items() if "KEY" not in name}
+        server.env["AZURE_STORAGE_SAS_TOKEN"] = server.signature("rwdlc")
+    return server
+
+
+def copy_of(store, url, tmp_path):
+    if url.startswith("s3:"):
+        return store.path(url)
+    return store.download(url, Path(tempfile.mkdtemp(dir=tmp_path)))
+
+
+def kill_at(gate, *command):
+    """Kills the command once the gate holds one of its requests."""
+    with subprocess.Popen(
+        [BINARY, *command], env=os.environ | gate.node_env(), process_group=0
+    ) as killed:
+        try:
             gate.wait_for_sender()
-            deleter.kill()
-        gridshift("delete", url, env=azure.env)
-        gridshift("run", source, url, *OLD, env=azure.env)
+        finally:
+            os.killpg(killed.pid, signal.SIGKILL)
+
+
+def test_the_same_command_finishes_a_delete_that_was_killed(store, source, tmp_path):
+    gridshift("run", source, url := f"{store.bucket()}/out.zarr", *OLD, env=store.env)
+    with Gate(store, rb"DELETE \S*t2m(/|%2F)c") as gate:
+        kill_at(gate, "delete", url)
+        assert not gridshift("delete", url, env=store.env)["other_files_kept"]
+        assert not files(copy_of(store, url, tmp_path))
+        gridshift("run", source, url, *OLD, env=store.env)
         # The requests are still valid, and the rerun has written the same bytes.
         assert gate.replay() == {412}
-    assert_holds(azure.download(url, tmp_path / "copy"), OLD)
+    assert_holds(copy_of(store, url, tmp_path), OLD)
+
+
+COMPLETION = completion_of(r"/out(\.|%2E)zarr/t2m\w*/c/")
+
+
+@pytest.mark.parametrize("then", ["deletes", "reruns", "overwrites", "resumes and overwrites"])
+def test_a_killed_publisher_closes_no_dest_and_its_requests_write_nothing(
+    store, source, tmp_path, then
+):
+    run = ("run", source, url := f"{store.bucket()}/out.zarr")
+    with Gate(store, COMPLETION) as gate:
+        kill_at(gate, *run, *ONE_YEAR)
+        if "resumes" in then:
+            gridshift(*run, *ONE_YEAR, env=store.env)
+            assert_holds(copy_of(store, url, tmp_path), ONE_YEAR)
+        if "overwrites" not in then:
+            gridshift("delete", url, env=store.env)
+        if then != "deletes":
+            gridshift(*run, *NEW, *["--overwrite"] * ("overwrites" in then), env=store.env)
+        before = tree_hashes(copy_of(store, url, tmp_path))
+        gate.replay()
+    found = copy_of(store, url, tmp_path)
+    assert tree_hashes(found) == before
+    if then == "deletes":
+        assert not files(found)
+    else:
+        assert_holds(found, NEW)
+
+
+def test_a_late_publisher_puts_no_chunk_into_an_unfinished_result(store, source, tmp_path, pool):
+    run = ("run", source, url := f"{store.bucket()}/out.zarr")
+    with Gate(store, COMPLETION) as old, Gate(store, COMPLETION) as new:
+        sleeper = pool.submit(gridshift, *run, *OLD, env=old.node_env(), status=1)
+        old.wait_for_sender()
+        gridshift("delete", url, env=store.env)
+        running = pool.submit(gridshift, *run, *NEW, env=new.node_env())
+        new.wait_for_sender()
+        old.deliver()
+        sleeper.result()
+        assert not files(copy_of(store, url, tmp_path) / "t2m/c")
+        new.deliver()
+        running.result()
+    assert_holds(copy_of(store, url, tmp_path), NEW)
+
+
+def test_a_gateway_that_repeats_requests_after_their_answers_harms_no_result(
+    store, source, tmp_path
+):
+    run = ("run", source, url := f"{store.bucket()}/out.zarr", *OLD)
+    with Recorder(store, rb"DELETE |" + COMPLETION) as gateway:
+        gridshift(*run, env=gateway.node_env())
+        gridshift("delete", url, env=gateway.node_env())
+    assert len(gateway.held) > 10
+    gateway.replay()
+    assert not files(copy_of(store, url, tmp_path))
+    gridshift(*run, env=store.env)
+    gateway.replay()
+    assert_holds(copy_of(store, url, tmp_path), OLD)
 
 
 def test_a_deleter_that_wakes_on_azure_spares_what_a_user_has_written_since(azure, source, pool):
     gridshift("run", source, url := f"{(bucket := azure.bucket())}/out.zarr", *OLD, env=azure.env)
-    with late_delete(azure, url, rb"HEAD \S*/out.zarr/zarr.json", pool) as sleeper:
+    with late_delete(azure, url, rb"GET \S*/out.zarr/zarr.json\S*blocklist", pool) as sleeper:
         for key in (own := ["t2m/zarr.json", "zarr.json"]):
             azure.put(bucket.removeprefix("az://"), f"out.zarr/{key}", b"{}")
     assert sleeper.result()["other_files_kept"]
@@ -169,7 +257,6 @@ def test_a_late_delete_on_s3_spares_what_a_user_has_written_since(s3, source, po
     assert write_while_a_delete_is_late(s3, source, pool, lambda _: b"{}")
 
 
-@pytest.mark.xfail(reason="equal bytes have equal ETags", raises=FileNotFoundError)
 def test_a_late_delete_on_s3_spares_a_file_that_a_user_has_restored(s3, source, pool):
     assert write_while_a_delete_is_late(s3, source, pool, lambda document: document)
 
@@ -196,13 +283,6 @@ def test_a_late_tombstone_neither_closes_dest_on_azure_nor_harms_it(azure, sourc
     assert_holds(azure.download(url, tmp_path / "copy"), NEW)
 
 
-@pytest.mark.xfail(reason="nobody can tell that no request will arrive", raises=AssertionError)
-def test_the_same_command_finishes_a_delete_that_was_killed_on_s3(s3, source):
-    url = kill_a_deleter(s3, source)
-    gridshift("delete", url, env=s3.env)
-    gridshift("run", source, url, *NEW, env=s3.env)
-
-
 def test_a_late_upload_to_azure_replaces_no_chunk(azure, source, pool, tmp_path):
     url = f"{azure.bucket()}/out.zarr"
     with Gate(azure, rb"PUT \S*/out.zarr/t2m/c/") as gate:
@@ -215,53 +295,6 @@ def test_a_late_upload_to_azure_replaces_no_chunk(azure, source, pool, tmp_path)
 
 
 CHUNK_COPY = rb"PUT \S*/out.zarr/t2m\w*/c/.*x-amz-copy-source"
-
-
-def kill_a_copier(s3, gate, source, url):
-    """Kills a job of one sub-shuffle, once the gate holds a copy of each of its chunks."""
-    with start("run", source, url, *ONE_YEAR, env=gate.node_env()) as killed:
-        try:
-            gate.wait_for_sender()
-            staged = [file for file in files(s3.path(url)) if "staging" in file.parts]
-            wait_until(lambda: len(gate.held) == len(staged) - 1, "all copies")  # One is an intent.
-        finally:
-            os.killpg(killed.pid, signal.SIGKILL)
-
-
-@pytest.mark.parametrize("resumes", [False, True])
-def test_a_copy_that_the_store_finishes_late_replaces_no_chunk(s3, source, resumes):
-    url = f"{s3.bucket()}/out.zarr"
-    with Gate(s3, CHUNK_COPY) as gate:
-        kill_a_copier(s3, gate, source, url)
-        # The test plays a store that has opened the source, and is slow to write the target.
-        names = re.match(r"(?is)PUT /(\S+).*x-amz-copy-source: /?(\S+)", gate.held[0].decode())
-        target, staged = (s3.folder / unquote(name) for name in names.groups())
-        opened = staged.read_bytes()
-    if resumes:
-        gridshift("run", source, url, *ONE_YEAR, env=s3.env)
-        assert_holds(s3.path(url), ONE_YEAR)
-        gridshift("run", source, url, *NEW, "--overwrite", env=s3.env, status=2)
-    assert "is closed" in gridshift("delete", url, env=s3.env).stderr
-    assert all("__gridshift" in file.parts for file in files(s3.path(url)))
-    assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
-    target.parent.mkdir(parents=True, exist_ok=True)
-    target.write_bytes(opened)
-
-    gridshift("delete", "--force", url, env=s3.env)
-    assert not files(s3.path(url))
-    gridshift("run", source, url, *NEW, env=s3.env)
-    assert_holds(s3.path(url), NEW)
-
-
-@pytest.mark.parametrize("resumes", [False, True])
-def test_a_killed_node_whose_copies_have_arrived_closes_no_dest(s3, source, resumes):
-    url = f"{s3.bucket()}/out.zarr"
-    with Gate(s3, CHUNK_COPY) as gate:
-        kill_a_copier(s3, gate, source, url)
-        assert gate.replay() == {200}
-    gridshift(*(("run", source, url, *ONE_YEAR) if resumes else ("delete", url)), env=s3.env)
-    gridshift("run", source, url, *NEW, *["--overwrite"] * resumes, env=s3.env)
-    assert_holds(s3.path(url), NEW)
 
 
 @contextlib.contextmanager
@@ -278,34 +311,25 @@ def answering_once(s3, request: bytes, *reply):
     assert not replies
 
 
+@pytest.mark.parametrize("failed", [CHUNK_COPY, COMPLETION], ids=["copy", "completion"])
 @pytest.mark.parametrize(
-    ("reply", "is_marked", "is_closed"),
+    "reply",
     [
-        ((503, STORES_ERROR), False, False),
-        ((500, STORES_ERROR), True, False),
-        ((200, STORES_ERROR), True, False),
-        ((200, b" ", 100), True, True),
-        ((503,), True, True),
-        ((504,), True, True),
+        (503, STORES_ERROR),
+        (500, STORES_ERROR),
+        (200, STORES_ERROR),
+        (200, b" ", 100),
+        (503,),
+        (504,),
     ],
     ids=["503", "500", "an error after 200", "nothing after 200", "a gateway's 503", "504"],
 )
-def test_a_repeated_copy_does_not_pass_for_one_without_an_answer(
-    s3, source, reply, is_marked, is_closed
-):
-    with answering_once(s3, CHUNK_COPY, *reply) as env:
+def test_a_failed_request_of_a_publisher_is_repeated_and_closes_no_dest(s3, source, failed, reply):
+    with answering_once(s3, failed, *reply) as env:
         gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=env)
     assert_holds(s3.path(url), OLD)
-    assert any(s3.path(url).glob("__gridshift/repeated/*")) == is_marked
-    assert ("is closed" in gridshift("delete", url, env=s3.env).stderr) == is_closed
-
-
-@pytest.mark.parametrize(("status", "is_closed"), [(503, False), (500, False), (504, True)])
-def test_only_a_delete_without_the_stores_answer_closes_dest(s3, source, status, is_closed):
-    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    with answering_once(s3, rb"DELETE \S*/t2m/c/", status, STORES_ERROR) as env:
-        assert ("is closed" in gridshift("delete", url, env=env).stderr) == is_closed
-    assert bool(files(s3.path(url))) == is_closed
+    gridshift("delete", url, env=s3.env)
+    assert not files(s3.path(url))
 
 
 def test_a_delete_that_finds_one_of_many_keys_gone_closes_no_dest(s3, source):
@@ -322,29 +346,25 @@ def test_a_delete_that_finds_one_of_many_keys_gone_closes_no_dest(s3, source):
     assert "is closed" not in deletion.stderr
 
 
-LIKE_THE_STORE = pytest.mark.xfail(reason="nothing tells the two apart", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     "reply",
-    [(500, b""), (503, b"reset"), pytest.param((500, STORES_ERROR), marks=LIKE_THE_STORE)],
-    ids=["500", "503", "in the store's words"],
+    [(500, b""), (503, b"reset"), (504, b""), (500, STORES_ERROR), (503, STORES_ERROR)],
+    ids=["500", "503", "504", "500 in the store's words", "503 in the store's words"],
 )
 def test_a_delete_that_outlasts_a_gateways_error_spares_the_next_result(s3, source, pool, reply):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    is_closed = STORES_ERROR not in reply
     with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
         deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
         gate.wait_for_sender()
         gate.lose(*reply)
-        assert ("is closed" in deleting.result().stderr) == is_closed
-        gridshift("run", source, url, *OLD, env=s3.env, status=2 if is_closed else 0)
+        deleting.result()
+        assert not files(s3.path(url))
+        gridshift("run", source, url, *OLD, env=s3.env)
         gate.replay()
-    if not is_closed:
-        assert_holds(s3.path(url), OLD)
+    assert_holds(s3.path(url), OLD)
 
 
-@pytest.mark.parametrize("probe", [rb"DELETE .*if-match", rb"PUT .*if-match"])
+@pytest.mark.parametrize("probe", [rb"DELETE .*if-match", rb"POST .*if-match"])
 def test_a_store_that_does_not_implement_if_match_deletes_a_result(s3, source, probe):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with answering_once(s3, probe, 501) as env:
@@ -352,7 +372,45 @@ def test_a_store_that_does_not_implement_if_match_deletes_a_result(s3, source, p
     assert not files(s3.path(url))
 
 
-def test_a_coordinator_that_is_stopped_finishes_its_copies(s3, new_cluster, tmp_path):
+class ByName(Gate):
+    """A gate in front of a store that has no conditional deletes."""
+
+    def _inspect(self, node_index: int, data: bytes) -> bytes | None:
+        if re.match(rb"(?is)DELETE .*if-match", data):
+            return last_reply(501)
+        return super()._inspect(node_index, data)
+
+
+def test_a_store_that_deletes_by_name_is_closed_while_a_delete_is_on_its_way(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
+        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
+        gate.wait_for_sender()
+        gridshift("delete", url, env=s3.env)
+        assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
+        gate.deliver()
+        sleeper.result()
+    gridshift("run", source, url, *NEW, env=s3.env)
+    assert_holds(s3.path(url), NEW)
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "failed"])
+def test_a_delete_by_name_that_may_still_arrive_leaves_dest_closed(s3, source, pool, is_killed):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
+        if is_killed:
+            kill_at(gate, "delete", url)
+        else:
+            deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
+            gate.wait_for_sender()
+            gate.lose()
+            deleting.result()
+    assert "is closed" in gridshift("delete", url, env=s3.env).stderr
+    assert "is closed" not in gridshift("delete", "--force", url, env=s3.env).stderr
+    gridshift("run", source, url, *NEW, env=s3.env)
+
+
+def test_a_coordinator_that_is_stopped_while_it_publishes_closes_no_dest(s3, new_cluster, tmp_path):
     source = write(weather(8).fillna(0).astype("i2"), tmp_path / "in", {"time": 8})
     with Gate(s3, rb"PUT \S*/out.zarr/t2m/zarr.json") as gate:  # It is withheld until the end.
         nodes = new_cluster(1, env=gate.node_env())
@@ -360,23 +418,15 @@ def test_a_coordinator_that_is_stopped_finishes_its_copies(s3, new_cluster, tmp_
         gate.wait_for_sender()
         (node,) = nodes.nodes
         node.terminate()
-        wait_until(lambda: nodes.events("coordinator_stepped_down"), "it to leave")
-        gate.deliver()
         node.wait()
-    gridshift("run", source, url, "--reduce=max", "--overwrite", env=s3.env)
+        gridshift("run", source, url, "--reduce=max", "--overwrite", env=s3.env)
 
 
-@pytest.mark.xfail(reason="the killed node's copy may still arrive", raises=AssertionError)
-def test_a_result_on_s3_is_overwritten_after_a_node_was_killed_before_its_copies(s3, source):
-    with Gate(s3, CHUNK_COPY) as gate:
-        kill_a_copier(s3, gate, source, url := f"{s3.bucket()}/out.zarr")
-    gridshift("run", source, url, *NEW, "--overwrite", env=s3.env)
-
-
-def test_an_overwrite_passes_over_a_hidden_result_whose_copies_may_still_arrive(s3, source):
+def test_an_overwrite_passes_over_a_hidden_folder_that_is_closed(s3, source):
     bucket = s3.bucket()
-    with Gate(s3, rb"PUT \S*/t2m\w*/c/.*x-amz-copy-source") as gate:
-        kill_a_copier(s3, gate, source, f"{bucket}/.out.zarr.gridshift-new")
+    gridshift("run", source, hidden := f"{bucket}/.out.zarr.gridshift-new", *OLD, env=s3.env)
+    with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
+        kill_at(gate, "delete", hidden)
     outcome = gridshift("run", source, url := f"{bucket}/out.zarr", *NEW, "--overwrite", env=s3.env)
     assert any("--force" in warning for warning in outcome["warnings"])
     assert_holds(s3.path(url), NEW)
@@ -400,32 +450,16 @@ def test_an_overwrite_puts_no_other_result_in_place_than_its_own(s3, source, poo
 
 def test_a_cancel_leaves_no_dest_on_azure_closed(azure, new_cluster, source, pool):
     url = f"{azure.bucket()}/out.zarr"
-    pending = f"{url}/__gridshift/pending"
-    with Gate(azure, rb"PUT \S*/out.zarr/t2m/c/") as gate:
+    with Gate(azure, COMPLETION) as gate:
         nodes = new_cluster(1, env=gate.node_env())
         job = nodes.submit(source, url, "--reduce=max")
         gate.wait_for_sender()
         cancelling = pool.submit(gridshift, "cancel", nodes.location, job, status=None)
-        wait_until(lambda: len(azure.keys(pending)) > 1, "the coordinator to publish too")
+        wait_until(lambda: any(".closed" in key for key in azure.keys(url)), "the fence")
         gate.deliver()
         cancelling.result()
-        wait_until(lambda: not azure.keys(pending), "all uploads to have their answers")
     gridshift("delete", url, env=azure.env)
-
-
-def test_a_node_that_is_stopped_leaves_no_dest_on_azure_closed(azure, new_cluster, source):
-    url = f"{azure.bucket()}/out.zarr"
-    with Gate(azure, rb"PUT \S*/out.zarr/t2m/c/") as gate:
-        nodes = new_cluster(1, env=gate.node_env())
-        nodes.submit(source, url, "--reduce=max")
-        gate.wait_for_sender()
-        (node,) = nodes.nodes
-        node.terminate()
-        wait_until(lambda: nodes.events("coordinator_stepped_down"), "it to leave")
-        gate.deliver()
-        node.wait()
-    assert not azure.keys(f"{url}/__gridshift/pending")
-    gridshift("delete", url, env=azure.env)
+    gridshift("run", source, url, *NEW, env=azure.env)
 
 
 def kill_a_publisher(azure, new_cluster, pool, source, url, *flags):
@@ -446,32 +480,14 @@ def test_overwrites_on_azure_survive_a_killed_node(azure, new_cluster, source, p
     kill_a_publisher(azure, new_cluster, pool, source, url, "--overwrite")
     assert_holds(azure.download(url, tmp_path / "old"), OLD)
     warnings = gridshift("run", source, url, *NEW, "--overwrite", env=azure.env)["warnings"]
-    assert any("--force" in warning for warning in warnings)
+    assert not any("--force" in warning for warning in warnings)
     assert_holds(azure.download(url, tmp_path / "new"), NEW)
 
 
-@pytest.mark.xfail(reason="the killed node's upload may still arrive", raises=AssertionError)
 def test_a_result_on_azure_is_deleted_after_a_node_was_killed(azure, new_cluster, source, pool):
     kill_a_publisher(azure, new_cluster, pool, source, url := f"{azure.bucket()}/out.zarr")
     gridshift("delete", url, env=azure.env)
-
-
-def kill_a_deleter(s3, source) -> str:
-    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    with (
-        Gate(s3, rb"DELETE \S*/t2m/c/") as gate,
-        subprocess.Popen([BINARY, "delete", url], env=os.environ | gate.node_env()) as deleter,
-    ):
-        gate.wait_for_sender()
-        deleter.kill()
-    return url
-
-
-def test_a_delete_says_that_it_leaves_dest_closed(s3, source):
-    url = kill_a_deleter(s3, source)
-    assert "is closed" in gridshift("delete", url, env=s3.env).stderr
-    assert "is closed" not in gridshift("delete", "--force", url, env=s3.env).stderr
-    gridshift("run", source, url, *NEW, env=s3.env)
+    assert not azure.keys(url)
 
 
 @pytest.mark.xfail(reason="nobody sweeps after the job's end", raises=AssertionError)

@@ -207,13 +207,14 @@ def test_a_link_stays_a_link_and_no_source_is_replaced(cluster, source, dest, tm
     ("request_held", "letting", "seen"),
     [
         (rb"PUT \S*/out.zarr/__gridshift/claim", 0, OLD),
+        (rb"POST \S*/out.zarr/t2m/c/\S*uploadId", 0, None),
         (rb"DELETE \S*/out.zarr/t2m/c/", 0, None),
         (rb"PUT \S*/out.zarr/__gridshift/claim", 1, None),
-        (rb"PUT \S*/out.zarr/t2m/c/", 2, None),
-        (rb"PUT \S*/out.zarr/zarr.json", 0, None),
+        (rb"PUT \S*/out.zarr/t2m/c/.*copy-source", 2, None),
+        (rb"PUT \S*/out.zarr/zarr.json.*copy-source", 0, None),
         (rb"PUT \S*gridshift-new/__gridshift/claim", 0, NEW),
     ],
-    ids=["tombstone", "deleting", "claim", "chunks", "root", "cleanup"],
+    ids=["tombstone", "marking", "deleting", "claim", "chunks", "root", "cleanup"],
 )
 def test_a_kill_in_a_bucket_leaves_no_mixture(s3, new_cluster, source, request_held, letting, seen):
     nodes, dest = new_cluster(1, env=s3.env), s3.path(url := f"{s3.bucket()}/results/out.zarr")
@@ -225,9 +226,6 @@ def test_a_kill_in_a_bucket_leaves_no_mixture(s3, new_cluster, source, request_h
         client.kill()
         client.communicate()
     assert (held_request(dest) if (dest / "zarr.json").exists() else None) == seen
-    if b"claim" not in request_held:  # Nobody can tell whether that request will still arrive.
-        assert "--force" in gridshift(*run, *NEW, env=s3.env, status=2)["error"]
-        gridshift("delete", "--force", url, env=s3.env)
 
     assert gridshift(*run, *NEW, env=s3.env)["input_chunks"] == 0
     assert held_request(dest) == NEW
@@ -281,7 +279,7 @@ def test_an_overwrite_that_was_killed_among_its_records_is_finished(s3, source):
 
 def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, source):
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", *NEW, "--overwrite")
-    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/out.zarr/__gridshift/pending/") as gate:
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/out.zarr/\S*/slots/") as gate:
         running = pool.submit(gridshift, *run, env=gate.node_env(), status=1)
         gate.wait_for_sender()
         gridshift("delete", url, env=s3.env)
@@ -293,7 +291,7 @@ def test_an_overwrite_whose_result_was_deleted_does_not_call_it_damaged(s3, sour
 
 def test_an_overwrite_that_loses_its_hidden_folder_does_not_call_it_damaged(s3, source):
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", "--overwrite")
-    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/__gridshift/pending/") as gate:
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT .*copy-source") as gate:
         running = pool.submit(gridshift, *run, *OLD, env=gate.node_env(), status=1)
         gate.wait_for_sender()
         gridshift(*run, *NEW, env=s3.env)
@@ -302,16 +300,17 @@ def test_an_overwrite_that_loses_its_hidden_folder_does_not_call_it_damaged(s3, 
     assert held_request(s3.path(url)) == NEW
 
 
-@pytest.mark.xfail(reason="the old chunk is taken for damage", raises=AssertionError)
 def test_a_late_upload_to_azure_fails_no_overwrite(azure, source):
     run, upload = ("run", source, url := f"{azure.bucket()}/out.zarr"), rb"PUT \S*/out.zarr/t2m/c/"
     with ThreadPoolExecutor() as pool, Gate(azure, upload) as old, Gate(azure, upload) as new:
-        pool.submit(gridshift, *run, "--by=month", "--reduce=min", env=old.node_env(), status=None)
+        earlier = (*run, "--by=month", "--reduce=min")
+        sleeper = pool.submit(gridshift, *earlier, env=old.node_env(), status=1)
         old.wait_for_sender()
         overwriting = pool.submit(gridshift, *run, *NEW, "--overwrite", env=new.node_env())
         new.wait_for_sender()
         old.deliver()
-        wait_until(lambda: azure.keys(f"{url}/t2m/c"), "a chunk of the old result")
+        sleeper.result()
+        assert not azure.keys(f"{url}/t2m/c")
         new.deliver()
         overwriting.result()
 
@@ -327,16 +326,11 @@ def test_a_probe_that_another_overwrite_removes_does_not_make_a_store_unfit(s3, 
     assert held_request(s3.path(url)) == NEW
 
 
-@pytest.mark.parametrize("has_cluster", [False, True], ids=["alone", "by a cluster"])
-def test_a_delete_that_has_marked_a_result_does_not_say_that_it_wrote_nothing(
-    azure, new_cluster, source, has_cluster
-):
+def test_a_result_with_a_pending_record_of_0_6_0_is_deleted_and_stays_closed(azure, source):
     gridshift("run", source, url := f"{(bucket := azure.bucket())}/out.zarr", *OLD, env=azure.env)
     azure.put(bucket.removeprefix("az://"), "out.zarr/__gridshift/pending/1-1.upload", b"")
-    flags = [f"--cluster={new_cluster(1, env=azure.env).location}"] if has_cluster else []
-    failure = gridshift("delete", url, *flags, env=azure.env, status=1)
-    assert "is now partly deleted, and is closed" in failure["error"]
-    assert f"{url} is closed" in gridshift("delete", url, *flags, env=azure.env, status=2)["error"]
+    assert f"{url} is closed" in gridshift("delete", url, env=azure.env).stderr
+    assert azure.keys(url) == ["__gridshift/pending/1-1.upload"]
 
 
 def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):

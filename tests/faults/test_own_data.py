@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
@@ -15,7 +14,7 @@ import zarr
 import gridshift as package
 from support import files, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
-from support.faults import Gate, Held
+from support.faults import Held
 from support.multi_user import MEAN, MultiUserCluster
 from support.servers.clouds import WebServer, files_in
 
@@ -439,30 +438,3 @@ def test_a_cluster_leaves_a_file_that_is_named_like_a_job(new_cluster, daily, tm
     for _ in range(2):  # The second coordinator finds what the first has made of the files.
         use_the_folder()
         assert [file.read_text() for file in mine] == [text, text]
-
-
-WRITES_BY_NAME = pytest.mark.xfail(reason="a claim stops no other program", raises=AssertionError)
-
-
-@WRITES_BY_NAME
-def test_a_job_spares_a_store_that_comes_just_before_its_claim(s3, source):
-    url = f"{s3.bucket()}/out.zarr"
-    with ThreadPoolExecutor() as pool, Gate(s3, rb"PUT \S*/out.zarr/__gridshift/claim") as gate:
-        run = ("run", source, url, *MEAN)
-        running = pool.submit(gridshift, *run, env=gate.node_env(), status=None)
-        gate.wait_for_sender()
-        s3.upload(source, url)
-        gate.deliver()
-        running.result()
-    assert chunk_path(s3.path(url), 0).read_bytes() == chunk_path(source, 0).read_bytes()
-
-
-@WRITES_BY_NAME
-def test_a_job_spares_a_file_that_is_put_at_one_of_its_keys(cluster, source, tmp_path):
-    mine = chunk_path(dest := tmp_path / "out.zarr", 0)
-    with ThreadPoolExecutor() as pool, Held(chunk_path(source, 1)):
-        pool.submit(cluster.run, source, dest, *MEAN, status=None)
-        wait_until((dest / "__gridshift/claim.json").exists, "the claim")
-        mine.parent.mkdir(parents=True, exist_ok=True)
-        mine.write_bytes(b"the only copy")
-    assert mine.read_bytes() == b"the only copy"

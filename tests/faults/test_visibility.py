@@ -231,12 +231,7 @@ def test_the_committed_chunks_of_unmasked_integers_can_be_read(tmp_path, cluster
     np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"][:3], stored["t2m"][:3])
 
 
-REPLACES_NOTHING = pytest.mark.xfail(
-    reason="no document is replaced there", raises=FileNotFoundError
-)
-
-
-@pytest.mark.parametrize("kind", ["s3", pytest.param("azure", marks=REPLACES_NOTHING)])
+@pytest.mark.parametrize("kind", ["s3", "azure"])
 def test_a_group_in_a_bucket_is_there_while_its_integers_are_withheld(request, tmp_path, kind):
     store, stored = request.getfixturevalue(kind), weather(4)
     stored["wet"] = stored["t2m"].fillna(0).astype("i2")
@@ -297,7 +292,7 @@ def test_a_group_that_a_user_has_changed_does_not_pass_for_the_result(
         zarr.open_group(dest).attrs.update({"note": "mine"} if has_attributes else {})
         zarr.consolidate_metadata(dest)
     if has_attributes:
-        with pytest.raises(package.GridshiftError, match=r"zarr\.json is damaged"):
+        with pytest.raises(package.GridshiftError, match=r"has written .*zarr\.json"):
             job.result()
         assert zarr.open_group(dest).attrs["note"] == "mine"
         (dest / "zarr.json").unlink()

@@ -188,7 +188,6 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Sandbox => unreachable!("it makes a runtime of its own"),
         }
     });
-    runtime.block_on(gridshift_storage::finish_pending_requests());
     // A read that hangs on a dead store must not keep the process alive.
     runtime.shutdown_timeout(Duration::from_millis(500));
     outcome

@@ -129,7 +129,7 @@ pub trait Host: Send + Sync + 'static {
 
     /// Opens the DEST at `location`.
     fn destination(&self, location: &Location) -> Result<Destination, StoreError> {
-        Ok(Destination::new(self.store(location)?, location.clone()).seeded(self.random()))
+        self.stores().destination(location)
     }
 }
 

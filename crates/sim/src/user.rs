@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
-use gridshift_runtime::Host;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -24,8 +23,6 @@ use crate::{
 
 /// The engine repeats a request to a store for longer than this, so a shorter outage fails no job.
 const MIN_EXCUSING_OUTAGE: Duration = Duration::from_secs(10);
-/// The simulated store holds no request for as long as this. It stands for S3's 15 minutes.
-const MAX_REQUEST_AGE: Duration = Duration::from_secs(10);
 
 pub(crate) struct User {
     sim: Arc<SimCluster>,
@@ -116,12 +113,8 @@ impl User {
                 Err(Error::Refused(why)) => {
                     let why = why.to_string();
                     log::record(SimEvent::JobRefused { error: why.clone() });
-                    if why.contains("is closed: ") && self.must_stay_closed() {
-                        self.reopen_dest().await;
-                    } else {
-                        let submitted = *self.submitted.lock();
-                        self.check_failure(workload, &why, submitted);
-                    }
+                    let submitted = *self.submitted.lock();
+                    self.check_failure(workload, &why, submitted);
                 }
                 Err(error) => {
                     tracing::info!(%error, "a job is not acknowledged");
@@ -130,26 +123,6 @@ impl User {
             }
             sleep(Duration::from_secs(2)).await;
         }
-    }
-
-    fn must_stay_closed(&self) -> bool {
-        self.sim.bucket.auditor.lock().must_stay_closed(&self.dest, &self.sim.world)
-    }
-
-    /// Follows the advice for a closed DEST. That removes the records, so they excuse no second refusal.
-    async fn reopen_dest(&self) {
-        let (world, auditor) = (&self.sim.world, &self.sim.bucket.auditor);
-        sleep(MAX_REQUEST_AGE).await;
-        let location = locations::location(&self.dest);
-        let dest = self.process.destination(&location).expect("the store always opens");
-        auditor.lock().set_reopening(&self.dest, true);
-        while let Err(error) = dest.delete_and_reopen().await {
-            if !error.is_transient() {
-                return world.violate(Promise::Liveness, format!("DEST is not reopened: {error}"));
-            }
-        }
-        auditor.lock().set_reopening(&self.dest, false);
-        log::record(SimEvent::DestReopened);
     }
 
     async fn watch(&self, job: JobId, workload: usize) -> JobStatus {

@@ -52,19 +52,41 @@ pub enum Error {
         dest: Location,
     },
 
-    /// A request of an earlier deletion or upload may still reach the bucket.
+    /// An earlier deletion may still reach a bucket that deletes by name alone.
     #[error(
-        "{dest} {}is closed: a process that deleted or uploaded there has not finished, and its \
-         requests could still harm a new result\n  \
+        "{dest} is closed: a process that deleted there has not finished, and its requests could \
+         still harm a new result\n  \
          Wait for it, or choose another DEST. If it ended 15 minutes ago or more, the store refuses \
-         its requests: run `gridshift delete --force {dest}`, and then this command again.",
-        if *is_partly_deleted { "is now partly deleted, and " } else { "" }
+         its requests: run `gridshift delete --force {dest}`, and then this command again."
     )]
     RequestsPending {
         /// The result's location.
         dest: Location,
-        /// Whether the call that fails has begun to delete the result.
-        is_partly_deleted: bool,
+    },
+
+    /// A job has found another file at one of its result's keys.
+    #[error(
+        "another program has written {object}, where the result needs to put a file\n  \
+         That file is unchanged, and the result is not complete. Move the file away and run the same \
+         command again, or choose another DEST."
+    )]
+    Collision {
+        /// The other program's file.
+        object: Location,
+    },
+
+    /// A result that is to be deleted or overwritten has another file at one of its keys.
+    #[error(
+        "no Gridshift job wrote {}: another program has changed that file of the result, or it is \
+         damaged\n  The result is still there. Move the file away, or delete it with the result: \
+         `gridshift delete --force {dest}`.",
+        dest.join(key)
+    )]
+    Altered {
+        /// The result's location.
+        dest: Location,
+        /// The file's key in the result.
+        key: String,
     },
 
     /// DEST was written in a format that this version cannot verify or add to.
@@ -90,7 +112,7 @@ pub enum Error {
 
     /// Something that was committed is no longer as it was written.
     #[error(
-        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete`) and run the same command again."
+        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete --force`) and run the same command again."
     )]
     DamagedResult {
         /// The damaged chunk or record.
@@ -174,7 +196,8 @@ impl Error {
                 | Self::NotAllowed(_)
                 | Self::Occupied { .. }
                 | Self::PartlyDeleted { .. }
-                | Self::RequestsPending { is_partly_deleted: false, .. }
+                | Self::RequestsPending { .. }
+                | Self::Altered { .. }
                 | Self::NoResult { .. }
                 | Self::OtherFormat { .. }
         )
@@ -203,6 +226,8 @@ impl From<&Error> for Failure {
             Error::Occupied { dest, .. }
             | Error::PartlyDeleted { dest }
             | Error::RequestsPending { dest, .. }
+            | Error::Altered { dest, .. }
+            | Error::Collision { object: dest }
             | Error::Fenced { dest, .. } => (FailureKind::DestConflict, dest),
             Error::OtherFormat { dest, .. } => (FailureKind::Incompatible, dest),
             Error::DamagedResult { object, .. } | Error::DamagedMetadata { object } => {

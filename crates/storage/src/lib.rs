@@ -43,7 +43,7 @@ pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Deletion, Destination, INTERMEDIATES, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
-    finish_pending_requests, is_bookkeeping,
+    is_bookkeeping,
 };
 pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};
@@ -63,7 +63,10 @@ pub use read::{
     start::read_start,
     version::{PartlyFilled, RecentInputs, Version, VersionDigest},
 };
-pub use remote::{BucketTraffic, ConditionalDeletes, FetchLimits, RequestPermit, StoreTurn};
+pub use remote::{
+    BucketTraffic, ConditionalWrites, FetchLimits, RequestPermit, StoreTurn, Upload, UploadKind,
+    UploadPart,
+};
 pub use retry::{Backoff, Retryable, with_retries};
 pub use sha256::Sha256;
 pub use store_id::StoreId;

@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 
 use crate::{
-    ConditionalDeletes, Destination, Location, ObjectReader, RecentSince, Result, StoreId,
+    Destination, Location, ObjectReader, RecentSince, Result, StoreId,
     commit::probe::check_outside_results,
     fs::{is_read_only, links},
     location::bad,
@@ -56,10 +56,9 @@ pub trait StoreProvider: Send + Sync {
         Ok(ObjectReader::in_store(location, self.store(location)?))
     }
 
-    /// The conditional deletes of the bucket of `location`. Without them, a deleter that is killed
-    /// leaves its DEST closed.
-    fn conditional_deletes(&self, _location: &Location) -> Option<Arc<dyn ConditionalDeletes>> {
-        None
+    /// The DEST at `location`.
+    fn destination(&self, location: &Location) -> Result<Destination> {
+        Ok(Destination::new(self.store(location)?, location.clone()))
     }
 
     /// Which store serves `location`, so that the jobs which share its bandwidth can take turns.
@@ -115,8 +114,14 @@ impl StoreProvider for OsStores {
         ObjectReader::at(location)
     }
 
-    fn conditional_deletes(&self, location: &Location) -> Option<Arc<dyn ConditionalDeletes>> {
-        location.in_bucket()?.0.client(location.is_confined()).ok()?.conditional_deletes
+    fn destination(&self, location: &Location) -> Result<Destination> {
+        let dest = Destination::new(location.open()?, location.clone());
+        let Some((bucket, _)) = location.in_bucket() else { return Ok(dest) };
+        let client = bucket.client(location.is_confined());
+        Ok(match client.map_err(|error| bad(&location.to_string(), error))?.writes {
+            Some(writes) => dest.writing_with(writes),
+            None => dest,
+        })
     }
 
     /// Some servers ignore the condition of a put without a word, so each bucket is tried once. A
@@ -126,7 +131,7 @@ impl StoreProvider for OsStores {
         look_at(location, check_outside_results(location)).await??;
         let Some((bucket, _)) = location.in_bucket() else { return Ok(()) };
         if !PASSED.lock().contains(&bucket.to_string()) {
-            Destination::new(location.open()?, location.clone()).probe_put_if_absent().await?;
+            self.destination(location)?.probe_put_if_absent().await?;
             PASSED.lock().insert(bucket.to_string());
         }
         Ok(())

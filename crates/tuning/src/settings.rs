@@ -124,7 +124,7 @@ settings! {
     /// smaller chunk would save little (journal 056).
     min_streamed_chunk_bytes: u64 = 16 * MIB, MIB, 1024 * GIB;
     /// The largest object that S3 is asked to copy by itself. The default is S3's own limit. A
-    /// larger object is read and written again in parts (journal 056).
+    /// larger object is copied in several parts (journal 056).
     max_server_copy_bytes: u64 = 5 * GIB, 8 * MIB, 5 * GIB;
     /// A result of at most this size is cached however small its input is (journal 013).
     small_result_bytes: u64 = 16 * MIB, 0, 64 * GIB;

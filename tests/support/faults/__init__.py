@@ -244,3 +244,17 @@ class Gate(contextlib.AbstractContextManager):
     def __exit__(self, *_):
         self.lose()
         self._proxies.close()
+
+
+class Recorder(Gate):
+    """Passes every request on at once, and keeps a copy of those that match, as if held."""
+
+    def _inspect(self, node_index: int, data: bytes) -> None:
+        if self._request.match(data):
+            self.held.append(data)
+
+
+def completion_of(key: str) -> bytes:
+    """The request that makes an object appear in any kind of bucket, if its key has this part."""
+    path = rb"\S*" + key.replace("/", "(/|%2F)").encode()
+    return rb"(POST %b\S*uploadId|PUT %b\S*blocklist|PUT %b.*x-goog-copy)" % (path, path, path)

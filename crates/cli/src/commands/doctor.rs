@@ -16,7 +16,7 @@ use gridshift_cluster::NodeOptions;
 use gridshift_formats::{CatalogQuery, Source, open_catalog, read_chunks};
 use gridshift_grid::{AxisChunks, Input, Region, Variable};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Destination, Location, OsStores};
+use gridshift_storage::{Location, OsStores, StoreProvider};
 use serde::Serialize;
 use serde_json::json;
 use tokio::{
@@ -173,7 +173,7 @@ async fn nodes(cluster: &Location) -> Result<String> {
 async fn store(location: &Location) -> Result<String> {
     gridshift_storage::check_nfs_options(location).await?;
     let start = Instant::now();
-    Destination::new(location.open()?, location.clone()).probe().await?;
+    OsStores.destination(location)?.probe().await?;
     let took = time(start.elapsed().as_secs_f64());
     let has_no_acls = location.as_path().is_some_and(gridshift_storage::acl::are_missing);
     let caveat = if has_no_acls { "; without POSIX ACLs, it keeps no result private" } else { "" };

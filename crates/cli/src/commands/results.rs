@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::Command};
 
 use anyhow::{Result, bail};
 use clap::Args;
+use gridshift_formats::metadata_format;
 use gridshift_storage::{
     Deletion, Destination, Error, Location, OsStores, Reader, StoreProvider, WebInputs,
 };
@@ -22,8 +23,8 @@ pub struct DeleteCommand {
     /// your own rights, and make any job that still writes it fail]
     #[arg(long)]
     cluster: Option<Location>,
-    /// Also reopen a DEST in a bucket that is closed because a process never finished deleting or
-    /// uploading there. If that process is only paused, it may harm the next result
+    /// Also delete damaged files, and whatever another program has put in the place of the result's
+    /// files. It also reopens a closed DEST
     #[arg(long, conflicts_with = "cluster")]
     force: bool,
     #[command(flatten)]
@@ -38,9 +39,7 @@ impl DeleteCommand {
         }
         let deletion = match &self.cluster {
             Some(cluster) => self.client.connect_for_job(cluster).await?.delete(dest).await?,
-            None if self.force && dest.as_path().is_none() => {
-                destination(dest)?.delete_and_reopen().await?
-            }
+            None if self.force => confined(dest).await?.delete_by_force(metadata_format()).await?,
             None => delete(dest).await?,
         };
         let text = match deletion {
@@ -62,14 +61,16 @@ impl DeleteCommand {
 
 /// Deletes the result at `dest` with this process's rights, and follows no link inside it.
 pub async fn delete(dest: &Location) -> Result<Deletion> {
-    let dest = OsStores.resolve_links(dest).await?.confined();
-    Ok(destination(&dest)?.delete(u64::MAX).await?)
+    Ok(confined(dest).await?.delete(u64::MAX, metadata_format()).await?)
+}
+
+async fn confined(dest: &Location) -> Result<Destination> {
+    destination(&OsStores.resolve_links(dest).await?.confined())
 }
 
 /// The DEST at `location`, as this process reaches it.
 pub fn destination(location: &Location) -> Result<Destination> {
-    let dest = Destination::new(location.open()?, location.clone());
-    Ok(dest.deleting_with(OsStores.conditional_deletes(location)))
+    Ok(OsStores.destination(location)?)
 }
 
 #[derive(Args)]

@@ -68,7 +68,7 @@ async fn cancel(
     };
     let fencing = async {
         let Some(claim) = claim else { return Ok(Vec::new()) };
-        host.destination(&dest)?.close(claim).await
+        host.destination(&dest)?.close(claim, gridshift_formats::metadata_format()).await
     };
     let manifests = fencing.await.map_err(|error| unconfirmed(&error))?;
     let fence = FenceResult { manifests, error: None };

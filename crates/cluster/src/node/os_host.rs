@@ -12,8 +12,8 @@ use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
 use gridshift_storage::{
-    CacheRank, Destination, Location, OsStores, Purpose, RecentSince, ResultCacheFolder,
-    StoreProvider, Volume, WithRecentFiles, check_nfs_options,
+    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Volume,
+    WithRecentFiles, check_nfs_options,
 };
 use tokio::{net::TcpStream, runtime::Handle};
 
@@ -136,10 +136,6 @@ impl Host for OsHost {
 
     fn random(&self) -> u64 {
         rand::random()
-    }
-
-    fn destination(&self, location: &Location) -> gridshift_storage::Result<Destination> {
-        Ok(Destination::new(self.store(location)?, location.clone()).finishing_copies())
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {

@@ -25,7 +25,7 @@ use crate::{
     config::Batches,
     context::WorkerContext,
     health::PoisonTracker,
-    owner::{StagingWrites, publish},
+    owner::StagingWrites,
     receipts::{Receipt, Unsealed, seal},
     wire::{Report, ReportResponse},
 };
@@ -218,7 +218,7 @@ impl LeaderDriver {
                 self.commit(&dest, claim, manifest, &versions).await?
             }
         };
-        publish(&self.scope, &dest, &committed).await?;
+        dest.publish(&committed).await?;
         if committed.manifest().job != attempt.job {
             dest.check_published(&committed).await?;
         }

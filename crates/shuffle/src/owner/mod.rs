@@ -37,7 +37,7 @@ use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
-pub use self::staging::{StagingWrites, publish};
+pub use self::staging::StagingWrites;
 #[cfg(test)]
 pub(crate) use self::tile_buffer::records;
 pub(crate) use self::{context::OwnerContext, function::child_bytes};

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 
 use futures::stream;
 use gridshift_runtime::Scope;
-use gridshift_storage::{Claim, Committed, Destination, FilePart, Staged};
+use gridshift_storage::{Claim, Destination, FilePart, Staged};
 use tokio::sync::{mpsc, oneshot};
 
 /// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
@@ -59,20 +59,6 @@ impl<'a> StagingWrites<'a> {
         let (writing, under_way) = (write(self.dest.clone()), self.under_way.clone());
         run_detached(self.scope, writing, under_way).await
     }
-}
-
-/// Publishes `committed`. In a bucket that outlives the scope, because a request that is given up
-/// before its answer keeps DEST closed (journal 601).
-pub async fn publish(
-    scope: &Scope,
-    dest: &Destination,
-    committed: &Committed,
-) -> gridshift_storage::Result<()> {
-    if !dest.must_finish_publishing(committed) {
-        return dest.publish(committed).await;
-    }
-    let (dest, committed) = (dest.clone(), committed.clone());
-    run_detached(scope, async move { dest.publish(&committed).await }, ()).await
 }
 
 /// Runs `work` in a task that outlives `scope`, and holds `guard` until its result has been sent.

@@ -15,11 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Scenario, SimEvent,
-    world::{
-        World,
-        condition::{Condition, Pid},
-        log,
-    },
+    world::{World, condition::Pid, log},
 };
 
 /// A property that every run is checked for. The first six are the engine's invariants.
@@ -86,8 +82,6 @@ pub(crate) enum DestKey {
     Chunk,
     /// A chunk that only later stages read.
     Intermediate,
-    /// A record of copies that may be under way, or the mark of repeated ones.
-    Copies,
 }
 
 impl DestKey {
@@ -95,7 +89,6 @@ impl DestKey {
         let record = |folder, slot| format!("{BOOKKEEPING}/{folder}/slots/{slot}");
         match key.split('/').collect::<Vec<_>>()[..] {
             [BOOKKEEPING, "claim.json"] => Self::Claim,
-            [BOOKKEEPING, "pending" | "repeated", _] => Self::Copies,
             [BOOKKEEPING, folder, "slots", slot] => Self::Slot(record(folder, slot)),
             [BOOKKEEPING, _, "staging", _, "intent"] => Self::Intent,
             [BOOKKEEPING, folder, "staging", slot, _] => Self::Staged(record(folder, slot)),
@@ -127,10 +120,6 @@ struct AuditedDest {
     /// Staged files that arrived after a job began to close. Their writers must delete them.
     late: BTreeMap<String, LateWrite>,
     is_closed: bool,
-    /// The pending records, each with its writer, and whether a copy under it has lost its answer.
-    pending: BTreeMap<String, (Pid, bool)>,
-    /// Set while its user runs `delete --force`.
-    is_reopening: bool,
 }
 
 pub(crate) struct Auditor {
@@ -185,9 +174,6 @@ impl Auditor {
                 dest.manifests.insert(slot, manifest);
             }
             DestKey::Chunk | DestKey::Intermediate => dest.check_chunk(key, &bytes)?,
-            DestKey::Copies if key.contains("/pending/") => {
-                dest.pending.entry(key.to_owned()).or_insert((writer, false));
-            }
             // A former coordinator may write a fence again, even one that has been wiped since.
             // That write does not oblige it to delete staged files.
             DestKey::Closed
@@ -208,12 +194,7 @@ impl Auditor {
     pub fn delete(&mut self, dest: &str, key: &str) -> Result<(), Violation> {
         let Some(dest) = self.dests.get_mut(dest) else { return Ok(()) };
         let Some(bytes) = dest.objects.remove(key) else { return Ok(()) };
-        dest.pending.remove(key);
         match DestKey::of(key) {
-            DestKey::Claim if dest.is_reopening => {
-                dest.claim = None;
-                Ok(())
-            }
             DestKey::Staged(slot) if dest.is_claimed_for(&slot) => {
                 dest.check_sweep(&slot, key, xxh3_64(&bytes))
             }
@@ -231,23 +212,6 @@ impl Auditor {
     /// Forgets everything in `dest`, and returns the keys that it had.
     pub fn wipe(&mut self, dest: &str) -> Vec<String> {
         self.dests.remove(dest).unwrap_or_default().objects.into_keys().collect()
-    }
-
-    /// A fault has taken the answer from a copy into `dest` that `sender` has sent.
-    pub fn lose_answer(&mut self, dest: &str, sender: Pid) {
-        let records = self.dests.get_mut(dest).into_iter().flat_map(|it| it.pending.values_mut());
-        records.for_each(|(writer, is_lost)| *is_lost |= *writer == sender);
-    }
-
-    /// Whether `dest` must refuse a new result (journal 920).
-    pub fn must_stay_closed(&self, dest: &str, world: &World) -> bool {
-        let is_dead = |writer| world.has(Condition::Dead(writer));
-        self.dests.get(dest).is_some_and(|dest| dest.must_stay_closed(is_dead))
-    }
-
-    /// The claim of `dest` may be deleted while it `is_reopening`. Nothing that is committed may.
-    pub fn set_reopening(&mut self, dest: &str, is_reopening: bool) {
-        self.dests.entry(dest.to_owned()).or_default().is_reopening = is_reopening;
     }
 
     /// Records that a user has been told that `workload` is committed to `dest`.
@@ -294,16 +258,6 @@ impl AuditedDest {
     /// Whether `slot` belongs to the current claim, and not to one that has been wiped.
     fn is_claimed_for(&self, slot: &str) -> bool {
         self.claim.as_ref().is_some_and(|(folder, _)| slot.starts_with(folder))
-    }
-
-    /// Whether nothing is committed, and the writer of an earlier claim's pending record has died,
-    /// or has lost the answer to a copy. A record of the current claim keeps no job from resuming.
-    fn must_stay_closed(&self, is_dead: impl Fn(Pid) -> bool) -> bool {
-        let id = self.claim.as_ref().and_then(|(folder, _)| folder.split('/').nth(1));
-        let is_current = |key: &str| id.is_some_and(|id| key.contains(&format!("/pending/{id}")));
-        let mut earlier = self.pending.iter().filter(|(key, _)| !is_current(key));
-        self.manifests.is_empty()
-            && earlier.any(|(_, &(writer, is_lost))| is_lost || is_dead(writer))
     }
 
     /// The id of the job that owns the generation of `slot`.
@@ -369,25 +323,5 @@ impl AuditedDest {
                     && self.is_complete())
         });
         Promise::StagingKept.check(!is_needed, || format!("{key} was swept before its publish"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_an_abandoned_record_of_an_earlier_claim_closes_a_dest() {
-        let is_closed = |record_of: u64, is_lost, is_dead| {
-            let record = format!("{BOOKKEEPING}/pending/{record_of:016x}-0.0.copy");
-            let dest = AuditedDest {
-                claim: Some((format!("{BOOKKEEPING}/{:016x}/", 2), 0)),
-                pending: [(record, (1, is_lost))].into(),
-                ..AuditedDest::default()
-            };
-            dest.must_stay_closed(|_| is_dead)
-        };
-        assert!(is_closed(1, true, false) && is_closed(1, false, true));
-        assert!(!is_closed(1, false, false) && !is_closed(2, true, true));
     }
 }

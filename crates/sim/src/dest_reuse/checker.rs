@@ -1,12 +1,18 @@
 //! Judges DEST after every change, by what a reader finds there and by its claim alone.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write,
+};
 
 use bytes::Bytes;
 use gridshift_storage::BOOKKEEPING;
 
 use super::{DEST, DestReuseReport, ROOT, chunk_keys, content};
 use crate::Promise;
+
+/// How the object begins that takes a file's place while it is deleted. No reader can decode it.
+const MARKER: &[u8] = b"Gridshift is deleting";
 
 /// A claim that is not being deleted.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,8 +23,16 @@ struct LiveClaim {
 
 #[derive(Default)]
 pub(super) struct Checker {
-    /// All of DEST but its bookkeeping.
+    /// What results have in DEST, but for their bookkeeping.
     visible: BTreeMap<String, Bytes>,
+    /// The files of other programs.
+    pub foreign: BTreeMap<String, Bytes>,
+    /// The keys at which another program has replaced a file of the present result.
+    covered: BTreeSet<String>,
+    /// The keys that hold a deletion's marker.
+    pub markers: BTreeSet<String>,
+    /// Whether DEST has a claim, or its tombstone.
+    pub is_claimed: bool,
     claim: Option<LiveClaim>,
     /// Whether the result of `claim` has been whole.
     is_complete: bool,
@@ -45,12 +59,27 @@ impl Checker {
         self.check(Promise::HonestSuccess, was_whole, || format!("{request} was never whole"));
     }
 
+    /// Another program has written `bytes` at `key` in DEST, or has deleted what was there.
+    pub fn observe_foreign(&mut self, key: &str, bytes: Option<Bytes>) {
+        writeln!(self.report.log, "{key}: {bytes:?}, by another program").ok();
+        self.markers.remove(key);
+        self.covered.extend(self.visible.remove_entry(key).map(|(key, _)| key));
+        self.foreign.remove(key);
+        self.foreign.extend(bytes.map(|bytes| (key.to_owned(), bytes)));
+    }
+
     /// The object at `key` in the bucket now holds `bytes`, or has been deleted.
     pub fn observe(&mut self, key: &str, bytes: Option<&Bytes>) {
         let Some(key) = key.strip_prefix(DEST).and_then(|key| key.strip_prefix('/')) else {
             return;
         };
         writeln!(self.report.log, "{key}: {bytes:.200?}").ok();
+        let is_foreign = self.foreign.remove(key).is_some();
+        self.check(Promise::Fenced, !is_foreign, || format!("another program's {key} is lost"));
+        self.markers.remove(key);
+        let is_marker = bytes.is_some_and(|bytes| bytes.starts_with(MARKER));
+        self.markers.extend(is_marker.then(|| key.to_owned()));
+        let bytes = bytes.filter(|_| !is_marker);
         let ended = |what| move || format!("{key} was {what} in a result that nobody was deleting");
         match (key.strip_prefix(BOOKKEEPING), bytes) {
             (Some("/claim.json"), _) => self.observe_claim(bytes),
@@ -65,8 +94,14 @@ impl Checker {
                 let is_lost = self.visible.remove(key).is_some() && self.is_complete;
                 self.check(Promise::Fenced, !is_lost, ended("deleted"));
             }
-            (None, Some(bytes)) => drop(self.visible.insert(key.to_owned(), bytes.clone())),
+            (None, Some(bytes)) => {
+                let is_own = self.claim.is_none_or(|claim| *bytes == content(claim.request));
+                self.check(Promise::Fenced, is_own, || format!("{key} is of another request"));
+                self.visible.insert(key.to_owned(), bytes.clone());
+            }
         }
+        let left = self.visible.keys().next().filter(|_| !self.is_claimed).cloned();
+        self.check(Promise::Fenced, left.is_none(), || format!("{left:?} outlasts its result"));
         self.check_reader();
     }
 
@@ -79,7 +114,11 @@ impl Checker {
         let claim = record["id"].as_u64().zip(record["request_hash"].as_u64());
         let claim = claim.filter(|_| record["is_deleted"] != true);
         self.claim = claim.map(|(id, request)| LiveClaim { id, request });
-        self.is_complete &= self.claim == was;
+        self.is_claimed = bytes.is_some();
+        if self.claim != was {
+            self.is_complete = false;
+            self.covered.clear();
+        }
     }
 
     /// A reader that can open a live result finds only that result's bytes.
@@ -91,7 +130,8 @@ impl Checker {
         self.check(Promise::Fenced, foreign.is_none(), || {
             format!("{foreign:?} is not of the request {request}")
         });
-        if !self.is_complete && chunk_keys(request).all(|key| self.visible.contains_key(&key)) {
+        let was_published = |key| self.visible.contains_key(&key) || self.covered.contains(&key);
+        if !self.is_complete && chunk_keys(request).all(was_published) {
             self.is_complete = true;
             self.results.push(request);
             self.report.results += 1;

@@ -1,19 +1,20 @@
 //! A second, smaller simulation: jobs, deletions and overwrites that all use one DEST (journal 200).
 //!
 //! Each actor is the commit protocol's own code, with no cluster around it. The seed decides when it
-//! starts, whether it is killed, and which of its requests are paused or arrive after their retry.
-//! A rerun writes the same bytes. Half the stores honour `If-Match`, and the others ignore every
-//! condition but put-if-absent. A copy takes two steps. One request withholds its documents.
+//! starts, whether it is killed, and which of its requests are paused, arrive after their retry, or are
+//! repeated. A rerun writes the same bytes. One request withholds its documents. Other programs write
+//! at the results' keys, and restore the files of deleted ones.
 
 mod checker;
 mod store;
+mod uploads;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_storage::{
-    Destination, Location, Manifest, ManifestLimits, MetadataFormat, Result, ResultFile,
+    Destination, Error, Location, Manifest, ManifestLimits, MetadataFormat, Result, ResultFile,
     ResultMetadata, Slot,
 };
 use object_store::{ObjectStore, prefix::PrefixStore};
@@ -32,6 +33,16 @@ const ACTORS: u64 = 14;
 /// Actors start within this time.
 const START_PERIOD_MS: u64 = 60_000;
 
+/// The stores that are simulated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StoreKind {
+    S3,
+    /// An S3 server that ignores the condition of a delete.
+    S3DeletingByName,
+    Azure,
+    Gcs,
+}
+
 /// What happened in one run of [`reuse_dest`].
 #[derive(Clone, Debug, Default)]
 pub struct DestReuseReport {
@@ -43,26 +54,35 @@ pub struct DestReuseReport {
     pub overwrites: usize,
     /// How many actors were refused because a request might still arrive.
     pub refusals: usize,
+    /// How many actors failed because another program's file was in their way.
+    pub collisions: usize,
     /// Every change to DEST, for people.
     pub log: String,
 }
 
-/// Runs the actors of `seed`. An odd seed has Azure's way of publishing, and an even one S3's.
+/// Runs the actors of `seed`, which also decides the kind of store.
 pub fn reuse_dest(seed: u64) -> DestReuseReport {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
     runtime.block_on(async {
-        let bucket = if seed % 2 == 1 { "az://bucket" } else { "s3://bucket" };
-        let store = LateStore::new(seed, seed % 4 >= 2, seed.is_multiple_of(2));
-        let folder = Folder { store: store.clone(), location: bucket.parse().expect("a URL") };
-        join_all((1..=ACTORS).map(|id| folder.act(id))).await;
+        let kinds = [StoreKind::S3, StoreKind::Azure, StoreKind::Gcs, StoreKind::S3DeletingByName];
+        let kind = kinds[seed as usize % kinds.len()];
+        let store = LateStore::new(seed, kind);
+        let folder =
+            Folder { store: store.clone(), location: "s3://bucket".parse().expect("a URL") };
+        let others = join_all((0..store.draw(8)).map(|_| folder.write_as_another_program()));
+        futures::join!(join_all((1..=ACTORS).map(|id| folder.act(id))), others);
 
-        // Once every request has arrived, DEST can be reopened, and is as good as new.
+        // Once every request has arrived, DEST can be deleted, and is as good as new.
         store.calm();
         sleep(Duration::from_millis(2 * MAX_DELAY_MS)).await;
         let dest = folder.child(DEST);
         let reused = async {
-            dest.delete_and_reopen().await?;
+            if kind == StoreKind::S3DeletingByName {
+                dest.delete_by_force(&Format).await?;
+            } else {
+                dest.delete(u64::MAX, &Format).await?;
+            }
             run_job(&dest, 1, ACTORS + 1).await
         };
         let reused = reused.await;
@@ -85,8 +105,26 @@ impl Folder {
     }
 
     fn destination(&self, store: Arc<dyn ObjectStore>, location: Location) -> Destination {
-        let dest = Destination::new(store, location).seeded(self.store.draw(u64::MAX));
-        dest.deleting_with(Some(Arc::new(self.store.clone())))
+        Destination::new(store, location).writing_with(Arc::new(self.store.clone()))
+    }
+
+    /// Writes a file at a key that results use, and takes it away again some time later.
+    async fn write_as_another_program(&self) {
+        let store = &self.store;
+        sleep(Duration::from_millis(store.draw(START_PERIOD_MS))).await;
+        let key = format!("x/c/{}", store.draw(3));
+        // A delete by name spares no file, so no other program may write in such a store.
+        if store.store_kind() == StoreKind::S3DeletingByName {
+            return;
+        }
+        // A file with the result's very bytes is the result's, once a job has published its own.
+        let is_restored = !store.checker().is_claimed && store.draw(2) == 0;
+        let bytes = if is_restored { content(1 + store.draw(3)) } else { "?".into() };
+        store.write_foreign(&key, Some(bytes));
+        sleep(Duration::from_millis(store.draw(MAX_DELAY_MS / 2))).await;
+        if store.checker().foreign.contains_key(&key) {
+            store.write_foreign(&key, None);
+        }
     }
 
     /// Waits for its turn, and then runs a job, deletes or overwrites, until it ends or is killed.
@@ -98,7 +136,7 @@ impl Folder {
         let since = self.store.checker().present();
         let work = async {
             match kind {
-                0 => dest.delete(u64::MAX).await.map(|_| false),
+                0 => dest.delete(u64::MAX, &Format).await.map(|_| false),
                 1 => run_job(&dest, request, id).await,
                 _ => self.overwrite(request, id).await,
             }
@@ -110,7 +148,12 @@ impl Folder {
                 checker.report.overwrites += usize::from(kind == 2);
                 checker.check_success(request, since);
             }
-            Err(gridshift_storage::Error::RequestsPending { .. }) => checker.report.refusals += 1,
+            Err(Error::RequestsPending { .. }) => {
+                let may_close = self.store.store_kind() == StoreKind::S3DeletingByName;
+                checker.check(Promise::Liveness, may_close, || "DEST is closed".into());
+                checker.report.refusals += 1;
+            }
+            Err(Error::Collision { .. }) => checker.report.collisions += 1,
             _ => {}
         }
     }
@@ -119,15 +162,15 @@ impl Folder {
     async fn overwrite(&self, request: u64, job: u64) -> Result<bool> {
         let hidden = self.child(HIDDEN);
         if hidden.check(request.into()).await.is_err() {
-            hidden.delete(u64::MAX).await?;
+            hidden.delete(u64::MAX, &Format).await?;
         }
         let is_complete = run_job(&hidden, request, job).await?;
         let Some(id) = hidden.claim_of(job).await?.filter(|_| is_complete) else {
             return Ok(false);
         };
         let folder = self.destination(Arc::new(self.store.clone()), self.location.clone());
-        folder.replace_result(DEST, HIDDEN, id).await?;
-        hidden.delete_if_claimed_by(id).await.ok();
+        folder.replace_result(DEST, HIDDEN, id, &Format).await?;
+        hidden.delete_if_claimed_by(id, &Format).await.ok();
         Ok(true)
     }
 }
@@ -178,5 +221,5 @@ async fn run_job(dest: &Destination, request: u64, job: u64) -> Result<bool> {
         }
     };
     dest.publish(&committed).await?;
-    Ok(dest.close(claim).await?.len() == 1)
+    Ok(dest.close(claim, &Format).await?.len() == 1)
 }

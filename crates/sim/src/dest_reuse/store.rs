@@ -1,7 +1,7 @@
-//! A bucket whose requests are sometimes held for long, and sometimes carried out after their sender
-//! has seen its connection break.
+//! A bucket whose requests are sometimes held for long, carried out after their sender has seen its
+//! connection break, or repeated long after their answer.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,17 +9,17 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use gridshift_storage::ConditionalDeletes;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    Attributes, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-    Result, memory::InMemory, path::Path,
+    Result, UpdateVersion, memory::InMemory, path::Path,
 };
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::checker::Checker;
+use super::{DEST, StoreKind, checker::Checker, uploads::OpenUploads};
 use crate::host::bucket::{reset, resolve_now};
 
 /// The longest that a request is held. It is longer than a sender waits for an answer.
@@ -28,38 +28,38 @@ pub(super) const MAX_DELAY_MS: u64 = 40_000;
 #[derive(Clone)]
 pub(super) struct LateStore(Arc<Shared>);
 
-struct Shared {
+pub(super) struct Shared {
+    pub kind: StoreKind,
     objects: InMemory,
-    /// The bytes of every version that has been written, by its `ETag`.
-    versions: Mutex<BTreeMap<String, Bytes>>,
+    pub uploads: Mutex<OpenUploads>,
     checker: Mutex<Checker>,
     random: Mutex<StdRng>,
-    /// One request in this many is held, and as many are late. `None` once faults have stopped.
+    /// One request in this many is held, as many are late, and as many repeated. `None` once faults
+    /// have stopped.
     fault_odds: Mutex<Option<u64>>,
-    /// Whether it honours `If-Match`.
-    is_strict: bool,
-    /// Whether a conditional delete takes equal bytes for the same version, as on S3.
-    compares_bytes: bool,
 }
 
 impl LateStore {
-    pub fn new(seed: u64, is_strict: bool, compares_bytes: bool) -> Self {
+    pub fn new(seed: u64, kind: StoreKind) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let fault_odds = Mutex::new(Some(random.random_range(15..200)));
-        let (objects, checker, versions) = Default::default();
+        let (objects, checker, uploads) = Default::default();
         Self(Arc::new(Shared {
+            kind,
             objects,
+            uploads,
             checker,
             random: random.into(),
             fault_odds,
-            is_strict,
-            compares_bytes,
-            versions,
         }))
     }
 
+    pub fn store_kind(&self) -> StoreKind {
+        self.0.kind
+    }
+
     pub fn draw(&self, end: u64) -> u64 {
-        self.0.random.lock().random_range(0..end)
+        self.0.draw(end)
     }
 
     pub fn checker(&self) -> MutexGuard<'_, Checker> {
@@ -70,20 +70,50 @@ impl LateStore {
         *self.0.fault_odds.lock() = None;
     }
 
-    /// A request that has been sent takes effect, even if its sender is killed or stops waiting.
-    async fn request<T: Send + 'static>(
+    /// Another program writes `bytes` at `key` in DEST, or deletes what is there.
+    pub fn write_foreign(&self, key: &str, bytes: Option<Bytes>) {
+        let path = Path::from(format!("{DEST}/{key}"));
+        match &bytes {
+            Some(bytes) => resolve_now(self.0.objects.put(&path, bytes.clone().into())).map(drop),
+            None => resolve_now(self.0.objects.delete(&path)),
+        }
+        .expect("memory answers");
+        if self.0.kind == StoreKind::Azure {
+            // Writing or deleting a blob discards its uncommitted blocks.
+            self.0.uploads.lock().retain(|(target, _), _| *target != path);
+        }
+        self.checker().observe_foreign(key, bytes);
+    }
+
+    pub async fn request<T: Send + 'static>(
         &self,
-        effect: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
+        effect: impl Fn(&Shared) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.send(true, effect).await
+    }
+
+    /// A request that has been sent takes effect, even if its sender is killed or stops waiting.
+    pub async fn send<T: Send + 'static>(
+        &self,
+        may_be_repeated: bool,
+        effect: impl Fn(&Shared) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         let fault = self.0.fault_odds.lock().map(|odds| self.draw(odds));
         let delay =
             |is_long| Duration::from_millis(self.draw(if is_long { MAX_DELAY_MS } else { 10 }));
         let (outward, back) = (delay(matches!(fault, Some(0 | 1))), delay(fault == Some(2)));
-        let shared = Arc::clone(&self.0);
-        let served = tokio::spawn(async move {
-            sleep(outward).await;
-            effect(&shared)
-        });
+        let effect = Arc::new(effect);
+        let serve = |after| {
+            let (shared, effect) = (Arc::clone(&self.0), Arc::clone(&effect));
+            tokio::spawn(async move {
+                sleep(after).await;
+                effect(&shared)
+            })
+        };
+        let served = serve(outward);
+        if fault == Some(3) && may_be_repeated {
+            serve(delay(true));
+        }
         if fault == Some(1) {
             return Err(reset());
         }
@@ -93,52 +123,97 @@ impl LateStore {
     }
 }
 
+pub(super) fn precondition(key: &Path) -> Error {
+    Error::Precondition { path: key.to_string(), source: "another version".into() }
+}
+
 impl Shared {
-    fn write(&self, key: &Path, bytes: &Bytes, mut how: PutOptions) -> Result<PutResult> {
-        if !self.is_strict && how.mode != PutMode::Create {
-            how.mode = PutMode::Overwrite;
+    pub fn draw(&self, end: u64) -> u64 {
+        self.random.lock().random_range(0..end)
+    }
+
+    /// The version of an object with these `bytes` and this `serial` number. S3 knows only the bytes.
+    pub fn version(&self, bytes: &[u8], serial: &str) -> String {
+        match self.kind {
+            StoreKind::S3 | StoreKind::S3DeletingByName => xxh3_64(bytes).to_string(),
+            StoreKind::Azure | StoreKind::Gcs => serial.to_owned(),
         }
-        let put = resolve_now(self.objects.put_opts(key, bytes.clone().into(), how))?;
-        self.versions.lock().insert(put.e_tag.clone().unwrap_or_default(), bytes.clone());
+    }
+
+    /// An object's bytes and version.
+    pub fn read(&self, key: &Path) -> Result<(Bytes, String)> {
+        let object = resolve_now(self.objects.get(key))?;
+        let serial = object.meta.e_tag.clone().unwrap_or_default();
+        let bytes = resolve_now(object.bytes())?;
+        let version = self.version(&bytes, &serial);
+        Ok((bytes, version))
+    }
+
+    /// Fails unless the condition of `mode` holds for `key`.
+    pub fn check(&self, key: &Path, mode: &PutMode) -> Result<()> {
+        match mode {
+            PutMode::Create if self.read(key).is_ok() => {
+                Err(Error::AlreadyExists { path: key.to_string(), source: "it is taken".into() })
+            }
+            PutMode::Update(old) if Some(self.read(key)?.1) != old.e_tag => Err(precondition(key)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn write(
+        &self,
+        key: &Path,
+        bytes: &Bytes,
+        mode: &PutMode,
+        attributes: Attributes,
+    ) -> Result<UpdateVersion> {
+        self.check(key, mode)?;
+        resolve_now(self.objects.put_opts(key, bytes.clone().into(), attributes.into()))?;
         self.checker.lock().observe(key.as_ref(), Some(bytes));
-        Ok(put)
+        Ok(UpdateVersion { e_tag: Some(self.read(key)?.1), version: None })
     }
 
-    fn is_same(&self, one: &str, other: &str) -> bool {
-        let versions = self.versions.lock();
-        one == other || self.compares_bytes && versions.get(one) == versions.get(other)
-    }
-
-    fn remove(&self, key: Path) -> Result<Path> {
-        if resolve_now(self.objects.head(&key)).is_ok() {
+    pub fn remove(&self, key: &Path) {
+        if self.read(key).is_ok() {
             self.checker.lock().observe(key.as_ref(), None);
         }
-        resolve_now(self.objects.delete(&key)).map(|()| key)
+        resolve_now(self.objects.delete(key)).expect("memory answers");
+    }
+
+    fn get(&self, key: &Path, mut how: GetOptions) -> Result<GetResult> {
+        let (_, version) = self.read(key)?;
+        if how.if_match.take().is_some_and(|wanted| wanted != version) {
+            return Err(precondition(key));
+        }
+        let mut object = resolve_now(self.objects.get_opts(key, how))?;
+        object.meta.e_tag = Some(version);
+        Ok(object)
     }
 }
 
 #[async_trait]
 impl ObjectStore for LateStore {
     async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        let key = key.clone();
-        self.request(move |bucket| bucket.write(&key, &data.into(), how)).await
+        let (key, bytes) = (key.clone(), Bytes::from(data));
+        let put = move |bucket: &Shared| bucket.write(&key, &bytes, &how.mode, Attributes::new());
+        let UpdateVersion { e_tag, version } = self.request(put).await?;
+        Ok(PutResult { e_tag, version, extensions: object_store::Extensions::default() })
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
         let (this, from, to) = (self.clone(), from.clone(), to.clone());
-        // The store opens the source, and may stall before it writes the target.
+        // The store opens the source, and may stall before it writes the target. It ignores any condition.
         let copy = async move {
-            let open =
-                move |bucket: &Shared| resolve_now(resolve_now(bucket.objects.get(&from))?.bytes());
-            let bytes = this.request(open).await?;
-            this.request(move |bucket| bucket.write(&to, &bytes, PutOptions::default())).await
+            let (bytes, _) = this.request(move |bucket| bucket.read(&from)).await?;
+            let mode = PutMode::Overwrite;
+            this.request(move |bucket| bucket.write(&to, &bytes, &mode, Attributes::new())).await
         };
         tokio::spawn(copy).await?.map(drop)
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
         let key = key.clone();
-        self.request(move |bucket| resolve_now(bucket.objects.get_opts(&key, how))).await
+        self.request(move |bucket| bucket.get(&key, how.clone())).await
     }
 
     async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
@@ -160,8 +235,11 @@ impl ObjectStore for LateStore {
         let this = self.clone();
         let deleted = async move {
             let keys: Vec<Path> = keys.try_collect().await?;
-            let remove = |bucket: &Shared| {
-                Ok(keys.into_iter().map(|key| bucket.remove(key)).collect::<Vec<_>>())
+            let remove = move |bucket: &Shared| {
+                for key in &keys {
+                    bucket.remove(key);
+                }
+                Ok(keys.iter().cloned().map(Ok).collect::<Vec<_>>())
             };
             this.request(remove).await.map(stream::iter)
         };
@@ -174,27 +252,6 @@ impl ObjectStore for LateStore {
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
         Err(Error::NotSupported { source: "all files of this simulation are small".into() })
-    }
-}
-
-#[async_trait]
-impl ConditionalDeletes for LateStore {
-    async fn sign(&self, keys: &[Path]) -> Result<Vec<String>> {
-        Ok(keys.iter().map(ToString::to_string).collect())
-    }
-
-    async fn delete(&self, url: &str, e_tag: &str) -> Result<()> {
-        let (key, e_tag) = (Path::parse(url)?, e_tag.to_owned());
-        self.request(move |bucket| match resolve_now(bucket.objects.head(&key)) {
-            Ok(object)
-                if bucket.is_strict
-                    && !bucket.is_same(object.e_tag.as_deref().unwrap_or_default(), &e_tag) =>
-            {
-                Err(Error::Precondition { path: key.into(), source: "another version".into() })
-            }
-            _ => bucket.remove(key).map(drop),
-        })
-        .await
     }
 }
 

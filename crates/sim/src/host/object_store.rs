@@ -7,9 +7,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    path::Path,
+    CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result, path::Path,
 };
 
 use crate::{
@@ -31,19 +31,15 @@ impl ObjectStore for SimStore {
         self.request(key, |this, key| this.write(key, bytes, how)).await
     }
 
-    async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
         self.fire_triggers(to, 0);
         let from = from.clone();
+        let mode = if how.mode == CopyMode::Create { PutMode::Create } else { PutMode::Overwrite };
         let copy = move |this: &Self, to: &Path| {
             let bytes = resolve_now(resolve_now(this.bucket.objects.get(&from))?.bytes())?;
-            this.write(to, bytes, PutOptions::default()).map(drop)
+            this.write(to, bytes, mode.into()).map(drop)
         };
-        let outcome = self.request(to, copy).await;
-        if let Err(Error::Generic { .. }) = outcome {
-            let (dest, _) = to.as_ref().split_once('/').unwrap_or_default();
-            self.bucket.auditor.lock().lose_answer(dest, self.pid);
-        }
-        outcome
+        self.request(to, copy).await
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {

@@ -51,8 +51,6 @@ pub enum SimEvent {
         /// The name of that DEST.
         dest: String,
     },
-    /// A user ran `delete --force` on a DEST that was rightly closed.
-    DestReopened,
     /// A user asked to cancel a job.
     CancelRequested,
     /// The coordinator refused a user's submission.

@@ -1,4 +1,5 @@
-//! Jobs, deletions and overwrites in one DEST, with paused actors and requests that arrive late.
+//! Jobs, deletions, overwrites and other programs in one DEST, with paused actors and requests that
+//! arrive late or twice.
 
 use gridshift_sim::reuse_dest;
 use rayon::prelude::*;
@@ -12,12 +13,11 @@ fn no_late_step_touches_a_later_result() {
         if let Some(violation) = &report.violation {
             panic!("\n{}\nseed {seed}: {violation}", report.log);
         }
-        [report.results > 3, report.overwrites > 1, report.refusals > 0]
+        [report.results > 3, report.overwrites > 1, report.refusals > 0, report.collisions > 0]
     };
     let runs: Vec<_> = (0..SEEDS).into_par_iter().map(run).collect();
-    for (index, what) in
-        ["several results", "several overwrites", "a closed DEST"].iter().enumerate()
-    {
+    let events = ["several results", "several overwrites", "a closed DEST", "a collision"];
+    for (index, what) in events.iter().enumerate() {
         let count = runs.iter().filter(|run| run[index]).count();
         assert!(count > 100, "only {count} runs had {what}");
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BOOKKEEPING, Destination, ManifestLimits, MetadataFormat, ProblemKind,
     client::{each, listing::ListedChild},
-    pending::Harmless,
+    ownership::{Documents, Found},
     records::{
         contents::{RecordedContents, ResultContents},
         envelope, layout,
@@ -18,7 +18,10 @@ use super::{
     },
 };
 use crate::{
-    Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, error::StoreErrorKind,
+    Error, Fence, Result,
+    commit::client::CONCURRENT_COMMIT_REQUESTS,
+    error::StoreErrorKind,
+    fs::{OpenRoot, Trash, if_found},
 };
 
 /// A claim keeps at most this much of a job's description.
@@ -34,12 +37,8 @@ const MAX_GENERATION_BYTES: u64 = 256;
 const CONTENTS_TOLERANCE_BYTES: u64 = 64;
 
 /// Raise this with any change that alters the bytes of a result. A cached result in another format is
-/// not reused. A DEST in another format is not resumed, but see [`MIN_RESUMED_FORMAT`].
-pub const RESULT_FORMAT: u32 = 6;
-
-/// A DEST of this format or a later one is resumed if it has the request's hash. That hash holds
-/// [`RESULT_FORMAT`] unless the request's answer is the same in all these formats.
-const MIN_RESUMED_FORMAT: u32 = 5;
+/// not reused. A DEST in another format is not resumed.
+pub const RESULT_FORMAT: u32 = 7;
 
 /// A job's right to write to a DEST: its fencing token.
 #[derive(
@@ -52,18 +51,14 @@ pub struct Claim {
     /// How many jobs ran in this DEST before this one.
     pub generation: u32,
     /// The largest manifests that the job will read from DEST.
-    #[serde(default)]
     pub limits: ManifestLimits,
     /// The largest record of [withheld](ResultMetadata::withheld) documents that the job will read
     /// from DEST. Zero if it withholds none.
-    #[serde(default)]
     pub max_withheld_bytes: u64,
-    /// The largest record of the result's contents that the job will read. Zero in a claim of 0.5.0.
-    #[serde(default)]
+    /// The largest record of the result's contents that the job will read.
     pub max_contents_bytes: u64,
     /// The inode number of a user's DEST, if it is a folder that has a lasting one. Files are staged
     /// in no other folder, whatever takes its path.
-    #[serde(default)]
     pub inode: Option<u64>,
 }
 
@@ -103,7 +98,7 @@ pub(super) struct ClaimRecord {
 }
 
 impl Claim {
-    /// Whether both are the same job's right to the same result, if perhaps by different releases.
+    /// Whether both are the same job's right to the same result.
     pub fn is_same_as(self, other: Self) -> bool {
         (self.id, self.generation, self.limits) == (other.id, other.generation, other.limits)
     }
@@ -154,16 +149,20 @@ impl Destination {
         format: &dyn MetadataFormat,
         may_take_over: impl Fn() -> Answer,
     ) -> Result<Claim, E> {
-        let ((id, is_creator), resumed) = match self.inspect(request_hash).await? {
-            Some(id) => ((id, false), true),
+        let (id, resumed) = match self.inspect(request_hash).await? {
+            Some(id) => (id, true),
             None => (self.create_claim(request_hash, metadata, job).await?, false),
         };
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
-            self.prepare_first_job(id, resumed).await?;
+            Box::pin(self.prepare_first_job(id, resumed, format)).await?;
         }
         let contents = ResultContents::of(metadata, format);
+        let recorded =
+            RecordedContents { objects: contents.objects.clone(), has_second_digests: true };
+        let documents = &Documents::new(&recorded, format);
         if resumed {
-            self.check_metadata(id, &contents, metadata, format).await?;
+            self.check_contents(id, &contents).await?;
+            Box::pin(self.check_metadata(documents, metadata)).await?;
         }
         let (generation, staged, max_withheld_bytes, (_, max_contents_bytes)) = try_join!(
             self.take_generation(id, job, resumed, may_take_over),
@@ -180,19 +179,53 @@ impl Destination {
         if let Some(earlier) = claim.generation.checked_sub(1) {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
-        self.publish_metadata(id, &staged, is_creator).await?;
-        Box::pin(self.publish_blanks(id, &format.readable_groups(metadata))).await?;
+        Box::pin(self.publish_metadata(id, &staged, documents)).await?;
+        Box::pin(self.publish_blanks(id, &format.readable_groups(metadata), documents)).await?;
         Ok(claim)
     }
 
     /// What must hold before the claim `id` gets its first generation.
-    async fn prepare_first_job(&self, id: u64, resumed: bool) -> Result<()> {
+    async fn prepare_first_job(
+        &self,
+        id: u64,
+        resumed: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<()> {
         if resumed && self.claim_record().await?.is_some_and(|record| record.is_copy) {
             return Err(
                 self.occupied("holds part of an overwrite, which --overwrite finishes".into())
             );
         }
-        self.exclude_earlier_claims(Harmless { uploads_of: Some(id), ..Harmless::default() }).await
+        let ((), data) = try_join!(self.exclude_earlier_deleters(), self.first_data())?;
+        // A job records the contents before it publishes anything.
+        match data {
+            Some(key) if self.client.len(&layout::contents(id)).await?.is_none() => {
+                self.give_way(id, key.as_ref(), format).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes sure that no deletion of an earlier claim can touch the claim that has just been created.
+    pub(super) async fn exclude_earlier_deleters(&self) -> Result<()> {
+        let revoke = |root: std::io::Result<OpenRoot>| {
+            if_found(root)?.map_or(Ok(()), |root| Trash::revoke_all(&root))
+        };
+        self.client.in_folder("clean up", revoke).await?;
+        self.check_is_not_closed().await
+    }
+
+    /// Gives up the new claim `id` and fails, because another program wrote `key` while DEST had no
+    /// claim. Once the result's contents were recorded, a file with equal bytes would pass for its own.
+    pub(super) async fn give_way(
+        &self,
+        id: u64,
+        key: &str,
+        format: &dyn MetadataFormat,
+    ) -> Result<()> {
+        self.check_claim(id).await?;
+        Box::pin(self.delete_if_claimed_by(id, format)).await?;
+        Err(self.occupied(format!("has got other data meanwhile ({key})")))
     }
 
     /// Like [`Self::check_claim`], and also fails if the claim has lost its `record`. A late
@@ -209,7 +242,7 @@ impl Destination {
         metadata: &ResultMetadata,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
-        self.check_contents(claim.id, &ResultContents::of(metadata, format), metadata, format).await
+        self.check_contents(claim.id, &ResultContents::of(metadata, format)).await
     }
 
     /// Whether a job has claimed DEST.
@@ -279,7 +312,7 @@ impl Destination {
 
     /// The id of this request's claim, or none if DEST is free.
     async fn inspect(&self, request_hash: u128) -> Result<Option<u64>> {
-        let (root, pending) = (Path::default(), self.is_any_pending(Harmless::default()));
+        let (root, pending) = (Path::default(), self.is_any_pending());
         let (mut claim_record, listing, is_pending) =
             match try_join!(self.claim_record(), self.list_data(&root), pending) {
                 Err(Error::Store { cause, .. })
@@ -291,9 +324,9 @@ impl Destination {
             };
         if is_pending
             && claim_record.as_ref().is_none_or(|claim_record| claim_record.is_deleted)
-            && let Err(closed) = self.check_nothing_pending(Harmless::default()).await
+            && let Err(closed) = self.check_is_not_closed().await
         {
-            // The records may be those of a racing job, which has claimed DEST since.
+            // A racing job may have claimed DEST since.
             let live = self.claim_record().await?.filter(|claim_record| !claim_record.is_deleted);
             claim_record = Some(live.ok_or(closed)?);
         }
@@ -342,13 +375,13 @@ impl Destination {
         Ok(None)
     }
 
-    /// Returns the claim's id, and whether this call is known to have created it.
+    /// Returns the claim's id.
     async fn create_claim(
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
         job: u64,
-    ) -> Result<(u64, bool)> {
+    ) -> Result<u64> {
         let key = layout::claim();
         let ours = ClaimRecord {
             id: job,
@@ -360,8 +393,8 @@ impl Destination {
             is_copy: false,
         };
         match self.client.create_or_read(&key, &envelope::encode(&ours), MAX_CLAIM_BYTES).await? {
-            Some(held) => Ok((self.join(&self.decode_claim_record(&held)?, request_hash)?, false)),
-            None => Ok((job, true)),
+            Some(held) => self.join(&self.decode_claim_record(&held)?, request_hash),
+            None => Ok(job),
         }
     }
 
@@ -370,15 +403,13 @@ impl Destination {
             return Err(Error::PartlyDeleted { dest: self.location().clone() });
         }
         let theirs = claim_record.result_format;
-        if (MIN_RESUMED_FORMAT..=RESULT_FORMAT).contains(&theirs)
-            && claim_record.request_hash == request_hash
-        {
-            return Ok(claim_record.id);
-        }
         if theirs != RESULT_FORMAT {
             let difference =
                 format!("it has result format {theirs}, and this one writes {RESULT_FORMAT}");
             return Err(Error::OtherFormat { dest: self.location().clone(), difference });
+        }
+        if claim_record.request_hash == request_hash {
+            return Ok(claim_record.id);
         }
         Err(self.occupied(format!(
             "holds the result of another request, or of a source that has changed since ({}), \
@@ -400,45 +431,32 @@ impl Destination {
         Ok((self.client.create(&layout::contents(id), record, max_bytes).await?, max_bytes))
     }
 
-    /// Fails unless a job that would write `ours` may add chunks to the result of the claim `id`.
-    /// The request's hash does not cover the values of coordinates, and chunks under old labels or
-    /// under damaged metadata would be a wrong answer. Absent objects are no obstacle, because they
-    /// are written again.
+    /// Fails if DEST has damaged metadata, under which new chunks would be a wrong answer. Absent
+    /// objects are no obstacle, because they are written again.
     async fn check_metadata(
         &self,
-        id: u64,
-        ours: &ResultContents,
+        documents: &Documents<'_>,
         metadata: &ResultMetadata,
-        format: &dyn MetadataFormat,
     ) -> Result<()> {
-        self.check_contents(id, ours, metadata, format).await?;
-        let problems = self.verify_metadata(ours, true, format).await?;
+        let problems = self.verify_metadata(documents, true).await?;
         for damaged in problems.iter().filter(|problem| problem.kind == ProblemKind::Damaged) {
-            let object = metadata.objects.iter().find(|(key, _)| *key == damaged.key);
-            match object.filter(|(key, _)| metadata.withheld.contains_key(key)) {
-                Some((key, document)) if self.awaits_document(key, document).await? => {}
-                _ => {
-                    let object = self.location().join(&damaged.key);
-                    return Err(Error::DamagedMetadata { object });
-                }
+            let key = &damaged.key;
+            if let Some(withheld) =
+                documents.expected(key).filter(|_| metadata.withheld.contains_key(key))
+                && !matches!(self.look(&self.final_key(key)?, withheld).await?, Found::Foreign)
+            {
+                continue;
             }
+            return Err(Error::DamagedMetadata { object: self.location().join(key) });
         }
         Ok(())
     }
 
-    /// Fails unless the claim `id` was made for the same contents as `ours`, those of `metadata`.
-    async fn check_contents(
-        &self,
-        id: u64,
-        ours: &ResultContents,
-        metadata: &ResultMetadata,
-        format: &dyn MetadataFormat,
-    ) -> Result<()> {
+    /// Fails unless the claim `id` was made for the same contents as `ours`. The request's hash does not
+    /// cover the values of coordinates, and chunks under old labels would be a wrong answer.
+    async fn check_contents(&self, id: u64, ours: &ResultContents) -> Result<()> {
         let (theirs, _) = self.record_contents(id, ours).await?;
         let theirs: RecordedContents = self.client.decode(&layout::contents(id), &theirs)?;
-        let first = format.with_first_digests().filter(|_| !theirs.has_second_digests);
-        let as_first = first.map(|first| ResultContents::of(metadata, first));
-        let ours = as_first.as_ref().unwrap_or(ours);
         let Some(key) = ours.difference(&theirs) else { return Ok(()) };
         let shown = format!("{key:.MAX_KEY_BYTES$}");
         if ours.objects.contains_key(key) {
@@ -446,7 +464,7 @@ impl Destination {
         }
         Err(self.occupied(format!(
             "holds a result with {shown}, which --overwrite would replace: the source has lost \
-             that coordinate, or only an earlier version of Gridshift kept it"
+             that coordinate"
         )))
     }
 

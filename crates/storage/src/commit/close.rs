@@ -8,7 +8,7 @@ use futures::{FutureExt, try_join};
 use parking_lot::Mutex;
 
 use super::{
-    Claim, Destination, INTERMEDIATES, Manifest, ManifestLimits, ManifestSummary,
+    Claim, Destination, Manifest, ManifestLimits, ManifestSummary, MetadataFormat,
     client::{concurrency_share, each, listing::ListedChild},
     records::{
         layout::{self, SlotId},
@@ -35,8 +35,12 @@ impl Destination {
     ///
     /// Returns the summaries of all manifests, in order, once each of their files has been seen at
     /// its final key. A missing file is an error, which is returned after the cleanup.
-    pub async fn close(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
-        self.close_with(claim, Bytes::new()).await
+    pub async fn close(
+        &self,
+        claim: Claim,
+        format: &dyn MetadataFormat,
+    ) -> Result<Vec<ManifestSummary>> {
+        self.close_with(claim, Bytes::new(), format).await
     }
 
     /// Like [`Self::close`], with a `note` in the fence.
@@ -44,6 +48,7 @@ impl Destination {
         &self,
         claim: Claim,
         note: Bytes,
+        format: &dyn MetadataFormat,
     ) -> Result<Vec<ManifestSummary>> {
         self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
         self.client.write(&layout::closed(claim), note).await?;
@@ -79,7 +84,7 @@ impl Destination {
         let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
         let damage = first_damage.lock().take().or(surplus.map(forged));
         let finished: Vec<_> = finished.into_iter().flatten().collect();
-        let released = Box::pin(self.release_withheld(claim, &finished)).await;
+        let released = Box::pin(self.release_withheld(claim, &finished, format)).await;
         damage.map_or(released, Err).map(|()| finished)
     }
 
@@ -87,9 +92,7 @@ impl Destination {
     /// `claim`, so that no job will read them again.
     pub async fn remove_intermediates(&self, claim: Claim) -> Result<()> {
         self.check_claim(claim.id).await?;
-        // Up to 0.5.0 they were not under the claim's id. No later job writes there.
-        let folders = [layout::intermediates(claim.id), INTERMEDIATES.into()];
-        each(&folders, folders.len(), |folder| self.client.remove_tree(folder)).await.map(drop)
+        self.client.remove_tree(&layout::intermediates(claim.id)).await
     }
 
     /// The manifest of `sub_shuffle`, which the job of `claim` or an earlier one has committed.

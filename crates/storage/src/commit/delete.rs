@@ -4,39 +4,33 @@
 //!   the claim becomes a tombstone ► staging ► documents ► coordinates ► chunks ► records ► the claim
 //! ```
 //!
-//! The tombstone fences off every job, and without staging no publisher has anything to move. The
-//! documents go before the chunks, so no Zarr reader opens a result with holes in it. A record goes
-//! after the files that it names, so deleting again finishes what a killed process began.
+//! The tombstone fences off every job. The documents go before the chunks, so no Zarr reader opens a
+//! result with holes in it. A record goes after the files that it names, so deleting again finishes
+//! what a killed process began.
 //!
 //! The next result uses the same keys, and a deleter may be paused for any time. So it first gets a
-//! right to remove files that a new claim either revokes (a [`Trash`]) or waits for (a pending
-//! record, in a bucket), and only then checks the claim (journal 200). On Azure that right is each
-//! object's `ETag`.
+//! right to remove files that ends with the result, and only then checks the claim: a [`Trash`], or in a
+//! bucket [each object's version](super::removal).
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::{Arc, atomic::AtomicBool};
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BOOKKEEPING, Destination, Manifest,
+    BOOKKEEPING, Destination, MetadataFormat,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
-    client::{DELETE_BATCH, each, listing::ListedChild},
-    conditional::ConditionalSender,
+    client::DELETE_BATCH,
     is_bookkeeping,
-    pending::{Harmless, PendingKind},
-    records::{
-        contents::{ExpectedObject, RecordedContents},
-        envelope, layout,
-    },
+    ownership::{Documents, Expected, Target},
+    records::{contents::RecordedContents, envelope, layout},
+    removal::Deletes,
 };
 use crate::{
     Error, Result,
-    fs::{CONCURRENT_DELETES, MAX_KEY_DEPTH, OpenRoot, PathHandle, Trash, if_found},
+    fs::{MAX_KEY_DEPTH, OpenRoot, PathHandle, Trash, if_found},
 };
 
-/// The most manifests that are listed in a user's DEST, if they are to stay.
-const MAX_KEPT_MANIFESTS: u64 = 1 << 14;
 const REPLACED: &str = "was deleted, and holds a new result by now";
 
 /// What [`Destination::delete`] has done.
@@ -44,7 +38,7 @@ const REPLACED: &str = "was deleted, and holds a new result by now";
 pub struct Deletion {
     /// False if there was no result.
     pub deleted: bool,
-    /// Whether the folder stays, because it holds something that no job has recorded.
+    /// Whether the folder stays, because it holds something that no job has written.
     pub other_files_kept: bool,
 }
 
@@ -55,25 +49,30 @@ pub(super) struct DeleteOptions<'a> {
     pub max_record_bytes: u64,
     /// A folder of bookkeeping that stays.
     pub spared: Option<&'a Path>,
-    /// See [`Harmless::creating`].
-    pub creating: Option<&'a BTreeSet<String>>,
-    /// Whether the user vouches that no pending request can still arrive.
+    pub format: &'a dyn MetadataFormat,
+    /// Whether any file at one of the result's keys is taken for the result's.
     pub is_forced: bool,
 }
 
-impl DeleteOptions<'_> {
-    pub fn new(max_record_bytes: u64) -> Self {
-        Self { max_record_bytes, spared: None, creating: None, is_forced: false }
+impl<'a> DeleteOptions<'a> {
+    pub fn new(max_record_bytes: u64, format: &'a dyn MetadataFormat) -> Self {
+        Self { max_record_bytes, spared: None, format, is_forced: false }
     }
 }
 
 impl Destination {
-    /// Deletes the result, complete or not, and makes any job that still writes it fail. Refuses a
-    /// DEST that holds only other data. No record of more than `max_record_bytes` is read.
+    /// Deletes the result, complete or not, and makes any job that still writes it fail. Files that are
+    /// not the ones that it published stay. Refuses a DEST that holds only other data, and a result whose
+    /// documents would stay. No record of more than `max_record_bytes` is read.
     ///
     /// No link is followed if the location [is confined](crate::Location::confined).
-    pub async fn delete(&self, max_record_bytes: u64) -> Result<Deletion> {
-        self.delete_with(self.claim_record().await?, DeleteOptions::new(max_record_bytes)).await
+    pub async fn delete(
+        &self,
+        max_record_bytes: u64,
+        format: &dyn MetadataFormat,
+    ) -> Result<Deletion> {
+        self.delete_with(self.claim_record().await?, DeleteOptions::new(max_record_bytes, format))
+            .await
     }
 
     /// The id of the claim, also of a result that is being deleted.
@@ -86,20 +85,24 @@ impl Destination {
         &self,
         id: Option<u64>,
         max_record_bytes: u64,
+        format: &dyn MetadataFormat,
     ) -> Result<Deletion> {
         let claim = self.claim_record().await?;
         if claim.as_ref().is_some_and(|claim| Some(claim.id) != id) {
             return Err(self.occupied(REPLACED.into()));
         }
-        self.delete_with(claim, DeleteOptions::new(max_record_bytes)).await
+        self.delete_with(claim, DeleteOptions::new(max_record_bytes, format)).await
     }
 
-    /// Like [`Self::delete`], and removes the pending records that keep a bucket's DEST closed. The
-    /// caller vouches that none of their requests can still arrive. Only clients may call this.
-    pub async fn delete_and_reopen(&self) -> Result<Deletion> {
-        let options = DeleteOptions { is_forced: true, ..DeleteOptions::new(u64::MAX) };
+    /// Like [`Self::delete`], but deletes whatever lies at the result's keys, and reopens a closed DEST.
+    /// The caller vouches that no earlier delete can still arrive. Only clients may call this.
+    pub async fn delete_by_force(&self, format: &dyn MetadataFormat) -> Result<Deletion> {
+        let options = DeleteOptions { is_forced: true, ..DeleteOptions::new(u64::MAX, format) };
         let deletion = self.delete_with(self.claim_record().await?, options).await?;
-        self.client.remove_tree(&layout::pending_records()).await.map(|()| deletion)
+        if !self.client.is_file_system() {
+            self.client.remove_tree(&layout::pending_records()).await?;
+        }
+        Ok(deletion)
     }
 
     async fn delete_with(
@@ -120,11 +123,11 @@ impl Destination {
     }
 
     /// Deletes the result if it has the claim `id`. Only clients may call this.
-    pub async fn delete_if_claimed_by(&self, id: u64) -> Result<()> {
+    pub async fn delete_if_claimed_by(&self, id: u64, format: &dyn MetadataFormat) -> Result<()> {
         let Some(claim) = self.claim_record().await?.filter(|claim| claim.id == id) else {
             return Ok(());
         };
-        self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX)).await
+        self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX, format)).await
     }
 
     /// Deletes the result of `claim` and no other, or with `None` the bookkeeping that has no claim.
@@ -134,49 +137,27 @@ impl Destination {
         options: DeleteOptions<'_>,
     ) -> Result<()> {
         let id = claim.as_ref().map(|claim| claim.id);
-        let DeleteOptions { creating, is_forced, .. } = options;
-        let live = claim.filter(|claim| !claim.is_deleted);
-        let is_partly_deleted = live.is_some();
-        if let Some(claim) = live {
-            self.write_tombstone(claim).await?;
+        if let Some(id) = id.filter(|_| !options.is_forced) {
+            self.check_documents_can_go(id, options).await?;
         }
-        if id.is_some() && !is_forced {
-            // An upload that arrived after its manifest was deleted would pass for a user's file.
-            let kinds = &[PendingKind::Delete, PendingKind::Copy];
-            match self.check_nothing_pending(Harmless { kinds, creating, uploads_of: None }).await {
-                Err(Error::RequestsPending { dest, .. }) => {
-                    return Err(Error::RequestsPending { dest, is_partly_deleted });
-                }
-                outcome => outcome?,
-            }
+        if let Some(live) = claim.filter(|claim| !claim.is_deleted) {
+            self.write_tombstone(live).await?;
         }
-        let may_have_strays = is_forced || creating.is_some();
-        let strays = &if may_have_strays { self.pending_keys().await? } else { BTreeSet::new() };
-        if id.is_none() && strays.is_empty() && self.first_data().await?.is_some() {
+        if id.is_none() && self.first_data().await?.is_some() {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
-        let deleter = |dest, right| Deleter { dest, right, id, strays, options };
+        let (deleter, has_failed) =
+            (|right| Deleter { dest: self, right, id, options }, AtomicBool::new(false));
         if !self.client.is_file_system() {
-            let is_empty = id.is_none()
-                && strays.is_empty()
-                && (deleter(self.clone(), Right::Announced(None))
-                    .list(&layout::bookkeeping())
-                    .await?)
-                    .is_empty();
-            if is_empty {
+            let by_version = deleter(Right::Bucket(Deletes::ByVersion));
+            if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
                 return Ok(());
             }
-            // The next result may keep a late upload that has the right bytes, and so its `ETag`.
-            let may_fence = ConditionalSender::is_fence_in(self) && strays.is_empty();
-            if may_fence && let Some(sender) = ConditionalSender::of(self).await? {
-                return deleter(self.clone(), Right::Conditional(&sender)).run().await;
+            if self.deletes_by_version().await? {
+                return Box::pin(by_version.run()).await;
             }
-            let delete = |dest: Self| async move {
-                let sender = if may_fence { None } else { ConditionalSender::of(&dest).await? };
-                let right = Right::Announced(sender.as_ref());
-                Deleter { dest, right, id, strays, options }.run().await
-            };
-            return self.announced(id.unwrap_or(0), PendingKind::Delete, Vec::new(), delete).await;
+            let by_name = deleter(Right::Bucket(Deletes::ByName(&has_failed)));
+            return self.delete_by_name(&has_failed, Box::pin(by_name.run())).await;
         }
         let spare = id.map(|id| layout::generations(id).to_string());
         let create = move |root: std::io::Result<OpenRoot>| {
@@ -184,24 +165,42 @@ impl Destination {
         };
         let trash = self.client.in_folder("delete", create).await?.flatten().map(Arc::new);
         let Some(trash) = trash else { return Ok(()) };
-        let outcome = deleter(self.clone(), Right::Trash(&trash)).run().await;
+        let outcome = Box::pin(deleter(Right::Trash(&trash)).run()).await;
         let is_done = outcome.is_ok();
         let release = move || trash.release(is_done);
         outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
     }
 
-    /// The keys of all metadata, coordinates and chunks that jobs have recorded for DEST. As for
-    /// [`Self::manifests`], only clients may call this.
-    pub async fn recorded_keys(&self) -> Result<BTreeSet<String>> {
-        let Some(claim) = self.claim_record().await? else { return Ok(BTreeSet::new()) };
-        let contents = self.contents(claim.id).await?;
-        // An overwrite copies its records in any order, and all of them before any other file.
-        if contents.is_none() && claim.is_copy {
-            return Ok(BTreeSet::new());
+    /// The contents of the claim `id`. The files that a damaged record names cannot be told from the
+    /// user's own, and so they stay.
+    async fn contents_to_delete(
+        &self,
+        id: u64,
+        options: DeleteOptions<'_>,
+    ) -> Result<RecordedContents> {
+        let record = self.client.read(&layout::contents(id), options.max_record_bytes).await?;
+        Ok(record.and_then(|bytes| envelope::decode(&bytes).ok()).unwrap_or_default())
+    }
+
+    /// Refuses to delete chunks from under a document that would stay, since readers would then take
+    /// their absence for the fill value.
+    async fn check_documents_can_go(&self, id: u64, options: DeleteOptions<'_>) -> Result<()> {
+        let contents = self.contents_to_delete(id, options).await?;
+        let documents = Documents::new(&contents, options.format);
+        let all =
+            documents.all().filter(|(_, expected)| matches!(expected, Expected::Document { .. }));
+        let targets = all.map(|(key, expected)| Ok((self.final_key(key)?, expected)));
+        let Err(error) = self.check_is_unaltered(&targets.collect::<Result<Vec<_>>>()?).await
+        else {
+            return Ok(());
+        };
+        let has_chunks = !self.manifest_keys(id, 1).await?.is_empty();
+        // The document may be that of the next result, or of a user who has come after it.
+        if error.is_transient() || has_chunks && self.claim_id().await? == Some(id) {
+            Err(error)
+        } else {
+            Ok(())
         }
-        let metadata = contents.unwrap_or_default().objects.into_keys();
-        let files = self.manifests().await?.into_iter().flat_map(|manifest| manifest.files);
-        Ok(metadata.chain(files.map(|file| file.key)).collect())
     }
 }
 
@@ -219,21 +218,15 @@ fn remove_if_empty(root: &std::path::Path) -> std::io::Result<bool> {
 enum Right<'a> {
     /// On a file system.
     Trash(&'a Arc<Trash>),
-    /// In a bucket that deletes only the version of an object that was seen.
-    Conditional(&'a ConditionalSender),
-    /// In any other bucket. One pending record covers the whole deletion. That does not hold off
-    /// other programs, so files outside the bookkeeping are deleted by their `ETag`s if they can be.
-    Announced(Option<&'a ConditionalSender>),
+    Bucket(Deletes<'a>),
 }
 
 /// A deletion that has its right to remove files.
 struct Deleter<'a> {
-    dest: Destination,
+    dest: &'a Destination,
     right: Right<'a>,
     /// The claim that is deleted, if there is one.
     id: Option<u64>,
-    /// The keys that late uploads may have written, and that no manifest need name any more.
-    strays: &'a BTreeSet<String>,
     options: DeleteOptions<'a>,
 }
 
@@ -244,21 +237,16 @@ impl Deleter<'_> {
             {
                 self.delete_bookkeeping(&staging).await?;
             }
-            // No copy can begin now. One that has begun may bring its file back, and then the records
-            // must tell that from a user's.
-            let keeps_records = self.may_have_late_copies().await?;
-            self.delete_files(id, keeps_records).await?;
-            if keeps_records {
-                return Ok(());
-            }
+            self.delete_files(id).await?;
+            self.delete_bookkeeping(&layout::intermediates(id)).await?;
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
-        let strays = self.strays.iter().map(|key| self.dest.final_key(key));
-        self.delete_keys(strays.collect::<Result<_>>()?).await?;
+        self.delete_targets(vec![(layout::marker(), Expected::Anything)]).await?;
         self.delete_bookkeeping(&layout::bookkeeping()).await?;
         self.tidy(if self.id.is_some() { "" } else { BOOKKEEPING }).await?;
-        self.delete_keys(self.id.iter().map(|_| layout::claim()).collect()).await
+        self.delete_targets(self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect())
+            .await
     }
 
     /// On a file system, removes the empty folders below `top`.
@@ -270,56 +258,22 @@ impl Deleter<'_> {
         self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
     }
 
-    async fn may_have_late_copies(&self) -> Result<bool> {
-        if self.options.is_forced {
-            return Ok(false);
-        }
-        let kinds = &[PendingKind::Delete, PendingKind::Upload, PendingKind::Create];
-        match self.dest.check_nothing_pending(Harmless { kinds, ..Harmless::default() }).await {
-            Err(Error::RequestsPending { .. }) => Ok(true),
-            outcome => outcome.map(|()| false),
-        }
-    }
-
-    /// Deletes what is published under the claim `id`, and its manifests unless it `keeps_records`.
-    async fn delete_files(&self, id: u64, keeps_records: bool) -> Result<()> {
-        let (dest, max_record_bytes) = (&self.dest, self.options.max_record_bytes);
-        // The files that a damaged record names cannot be told from the user's own, and so they stay.
-        let contents = dest.client.read(&layout::contents(id), max_record_bytes).await?;
-        let contents = contents.and_then(|bytes| envelope::decode::<RecordedContents>(&bytes).ok());
-        let (documents, coordinates): (Vec<_>, _) = (contents.iter())
-            .flat_map(|contents| &contents.objects)
-            .partition(|(_, object)| matches!(object, ExpectedObject::Document { .. }));
+    /// Deletes what is published under the claim `id`, and its manifests.
+    async fn delete_files(&self, id: u64) -> Result<()> {
+        let contents = self.dest.contents_to_delete(id, self.options).await?;
+        let recorded = Documents::new(&contents, self.options.format);
+        let (documents, coordinates): (Vec<_>, _) =
+            recorded.all().partition(|(_, expected)| matches!(expected, Expected::Document { .. }));
         // Without the root's document, no reader opens a group that has lost some of its arrays.
         let (root, documents): (Vec<_>, _) =
             documents.into_iter().partition(|(key, _)| !key.contains('/'));
         for objects in [root, documents, coordinates] {
-            let keys = objects.into_iter().map(|(key, _)| dest.final_key(key));
-            self.delete_keys(keys.collect::<Result<_>>()?).await?;
+            let targets = objects
+                .into_iter()
+                .map(|(key, expected)| Ok((self.dest.final_key(key)?, expected)));
+            self.delete_targets(targets.collect::<Result<_>>()?).await?;
         }
-        if !keeps_records {
-            return self.delete_records(&layout::slots(id), true).await;
-        }
-        let manifest = |child| match child {
-            ListedChild::Object { key, len: 1.. } => Some(key),
-            _ => None,
-        };
-        let slots = dest.client.list(&layout::slots(id), MAX_KEPT_MANIFESTS, manifest).await?;
-        if slots.len() as u64 == MAX_KEPT_MANIFESTS {
-            let dest = dest.location().clone();
-            return Err(Error::RequestsPending { dest, is_partly_deleted: true });
-        }
-        each(&slots, 1, |slot| self.delete_chunks(slot)).await?;
-        self.delete_bookkeeping(&layout::intermediates(id)).await
-    }
-
-    /// Deletes the files that the manifest in `slot` names.
-    async fn delete_chunks(&self, slot: &Path) -> Result<()> {
-        let manifest = self.dest.client.read(slot, self.options.max_record_bytes).await?;
-        let manifest = manifest.and_then(|bytes| Manifest::decode(&bytes).ok());
-        let files = manifest.unwrap_or_default().files.into_iter();
-        let keys = files.map(|file| self.dest.final_key(&file.key));
-        self.delete_keys(keys.collect::<Result<_>>()?).await
+        self.delete_records(&layout::slots(id), true).await
     }
 
     /// Deletes the protocol's own files under `folder`.
@@ -337,16 +291,19 @@ impl Deleter<'_> {
                 return Ok(());
             }
             for slot in keys.iter().filter(|_| are_manifests) {
-                self.delete_chunks(slot).await?;
+                let chunks = self.dest.files_of(slot, self.options.max_record_bytes).await?;
+                self.delete_targets(chunks).await?;
             }
-            self.delete_keys(keys.clone()).await?;
+            self.delete_names(keys.clone()).await?;
             previous = keys;
         }
     }
 
-    /// One batch of the protocol's own files under `folder`, without the claim and pending records.
+    /// One batch of the protocol's own files under `folder`, without pending records, and without
+    /// those whose names the next result uses too.
     async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
-        let (client, kept) = (&self.dest.client, [layout::claim(), layout::pending_records()]);
+        let (client, kept) =
+            (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
         let is_due = |key: &Path| {
             is_bookkeeping(key.as_ref().as_ref())
                 && !kept.iter().chain(self.options.spared).any(|kept| key.prefix_matches(kept))
@@ -354,31 +311,33 @@ impl Deleter<'_> {
         client.first_keys(folder, DELETE_BATCH, is_due).await
     }
 
-    async fn delete_keys(&self, keys: Vec<Path>) -> Result<()> {
-        let client = &self.dest.client;
-        for batch in keys.chunks(DELETE_BATCH) {
-            let is_visible = |key: &Path| !key.prefix_matches(&layout::bookkeeping());
-            let sender = match self.right {
-                Right::Conditional(sender) => Some(sender),
-                Right::Announced(sender) => sender.filter(|_| batch.iter().any(is_visible)),
-                Right::Trash(_) => None,
-            };
-            if let Some(sender) = sender {
-                sender.delete(batch.to_vec(), || self.check_claim()).await?;
-                continue;
+    /// Deletes bookkeeping whose names are never used again.
+    async fn delete_names(&self, keys: Vec<Path>) -> Result<()> {
+        self.check_claim().await?;
+        let Right::Trash(trash) = self.right else {
+            return self.dest.client.remove(&layout::bookkeeping(), keys).await;
+        };
+        let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
+        self.dest.remove_files(trash, &targets).await
+    }
+
+    /// Deletes the result's files at keys that another program, or the next result, may use too.
+    async fn delete_targets(&self, mut targets: Vec<Target<'_>>) -> Result<()> {
+        if self.options.is_forced {
+            for (_, expected) in &mut targets {
+                *expected = Expected::Anything;
             }
-            if !self.check_claim().await? && batch.iter().any(is_visible) {
-                return Ok(());
+        }
+        for batch in targets.chunks(DELETE_BATCH) {
+            match self.right {
+                Right::Bucket(deletes) => {
+                    self.dest.remove_objects(deletes, batch, || self.check_claim()).await?;
+                }
+                Right::Trash(trash) if self.check_claim().await? => {
+                    self.dest.remove_files(trash, batch).await?;
+                }
+                Right::Trash(_) => break,
             }
-            let Right::Trash(trash) = self.right else {
-                client.retry("delete", &batch[0], 0, || client.delete(batch.to_vec())).await?;
-                continue;
-            };
-            each(batch, CONCURRENT_DELETES, |key| {
-                let (trash, name) = (Arc::clone(trash), key.to_string());
-                client.blocking("delete", key, move || trash.remove(&name))
-            })
-            .await?;
         }
         Ok(())
     }
@@ -394,7 +353,7 @@ impl Deleter<'_> {
                 let bytes = self.dest.client.blocking("read", &layout::claim(), read).await?;
                 bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?
             }
-            Right::Conditional(_) | Right::Announced(_) => self.dest.claim_record().await?,
+            Right::Bucket(_) => self.dest.claim_record().await?,
         };
         if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
             return Err(self.dest.occupied(REPLACED.into()));

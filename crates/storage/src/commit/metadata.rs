@@ -6,17 +6,18 @@
 //! empty group that `zarr.open` creates where it finds no document (journals 870, 924), and that stands in
 //! for a withheld group whose other arrays can be read (journal 942).
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use super::{
     BOOKKEEPING, Claim, Destination, ManifestSummary, MetadataFormat, ResultFile, ResultMetadata,
     Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
-    copies::Publisher,
-    records::{contents::max_edited_len, envelope, layout},
+    ownership::{BLANK, Documents, Found},
+    records::{envelope, layout},
 };
 use crate::{Error, Result};
 
@@ -25,7 +26,6 @@ use crate::{Error, Result};
 const WITHHELD_TOLERANCE_BYTES: u64 = 64 << 10;
 /// How often withheld documents are staged, because each process that ends a job sweeps their folder.
 const RELEASE_ATTEMPTS: usize = 8;
-const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
 
 /// One item of the record of withheld documents. The Python package reads these too.
 #[derive(Serialize, Deserialize)]
@@ -78,42 +78,45 @@ impl Destination {
         &self,
         id: u64,
         staged: &[Staged],
-        is_first: bool,
+        documents: &Documents<'_>,
     ) -> Result<()> {
         let Some((root, rest)) = staged.split_last() else { return Ok(()) };
         let folder = layout::metadata_staging(id);
-        let publisher = Publisher { claim: id, folder: &folder, is_first };
+        let mut left: BTreeSet<_> =
+            staged.iter().map(|file| layout::staged(&folder, file)).collect();
         for files in [rest.iter().collect(), vec![root]] {
-            self.move_into_place(publisher, &files, CONCURRENT_COMMIT_REQUESTS).await?;
+            let moving = self.move_into_place(
+                id,
+                &folder,
+                &files,
+                Some(documents),
+                CONCURRENT_COMMIT_REQUESTS,
+            );
+            for renamed in moving.await? {
+                left.remove(&renamed);
+            }
         }
-        if !self.client.is_file_system() {
-            let copied = staged.iter().map(|file| layout::staged(&folder, file));
-            self.client.remove(&folder, copied.collect()).await?;
+        if left.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        self.client.remove(&folder, left.into_iter().collect()).await
     }
 
-    /// Puts a blank at those of `keys` that hold nothing, if this store can replace it later.
-    ///
-    /// A move replaces what it finds. So each key is looked at after its blank is staged, and the
-    /// release of the documents looks at them again after it has swept the staging.
-    pub(super) async fn publish_blanks(&self, id: u64, keys: &[&str]) -> Result<()> {
-        if keys.is_empty() || self.client.needs_client_copy(BLANK.len() as u64) {
+    /// Puts a blank at those of `keys` that hold nothing.
+    pub(super) async fn publish_blanks(
+        &self,
+        id: u64,
+        keys: &[&str],
+        documents: &Documents<'_>,
+    ) -> Result<()> {
+        if keys.is_empty() {
             return Ok(());
         }
         let blanks: Vec<_> = keys.iter().map(|&key| (key.to_owned(), BLANK.into())).collect();
         let publish = async {
             let staged = self.stage_metadata(id, rand::random(), &blanks, true).await?;
-            let folder = &layout::metadata_staging(id);
-            let needed = each(&staged, CONCURRENT_COMMIT_REQUESTS, |file| async move {
-                if self.client.len(&self.final_key(&file.key)?).await?.is_none() {
-                    return Ok(Some(file.clone()));
-                }
-                self.client.remove(folder, vec![layout::staged(folder, file)]).await.map(|()| None)
-            });
-            let needed: Vec<_> = needed.await?.into_iter().flatten().collect();
             self.check_claim_has(id, &layout::contents(id)).await?;
-            self.publish_metadata(id, &needed, false).await
+            self.publish_metadata(id, &staged, documents).await
         };
         match publish.await {
             // A job that has ended meanwhile has swept the staging.
@@ -142,23 +145,24 @@ impl Destination {
         &self,
         claim: Claim,
         published: &[ManifestSummary],
+        format: &dyn MetadataFormat,
     ) -> Result<()> {
         if claim.max_withheld_bytes == 0 || published.is_empty() {
             return Ok(());
         }
-        let _room = self.closing.reserve(claim.max_withheld_bytes).await;
+        let _room = self.closing.reserve(claim.max_withheld_bytes + claim.max_contents_bytes).await;
         let due = self.due_documents(claim, published).await?;
+        let Some(contents) = self.recorded_contents(claim).await? else {
+            return Err(self.removed(claim.id, &layout::contents(claim.id)).await);
+        };
+        let documents = &Documents::new(&contents, format);
         let generation = layout::generation(claim.id, claim.generation);
         let release = || async {
-            let lacking = self.lacking_documents(&due).await?;
+            let lacking = self.lacking_documents(claim.id, &due, documents).await?;
             let staged = self.stage_metadata(claim.id, rand::random(), &lacking, false).await?;
             self.check_claim_has(claim.id, &generation).await?;
-            self.publish_metadata(claim.id, &staged, false).await?;
-            self.client.remove_tree(&layout::metadata_staging(claim.id)).await?;
-            match self.lacking_documents(&due).await?.first() {
-                Some((key, _)) => Err(Error::DamagedMetadata { object: self.location().join(key) }),
-                None => Ok(()),
-            }
+            self.publish_metadata(claim.id, &staged, documents).await?;
+            self.client.remove_tree(&layout::metadata_staging(claim.id)).await
         };
         let mut outcome = release().await;
         for _ in 1..RELEASE_ATTEMPTS {
@@ -174,40 +178,29 @@ impl Destination {
         self.check_claim(claim.id).await
     }
 
-    /// Those of `documents` that are absent, or have a blank in their place.
+    /// Those of the `due` documents of the claim `id` that are absent, or have a blank in their place.
     async fn lacking_documents(
         &self,
-        documents: &[(String, Bytes)],
+        id: u64,
+        due: &[(String, Bytes)],
+        documents: &Documents<'_>,
     ) -> Result<Vec<(String, Bytes)>> {
-        let lacking = each(documents, CONCURRENT_COMMIT_REQUESTS, |document| async move {
-            let is_lacking = self.awaits_document(&document.0, &document.1).await?;
-            Ok(is_lacking.then(|| document.clone()))
+        let lacking = each(due, CONCURRENT_COMMIT_REQUESTS, |(key, text)| async move {
+            let Some(expected) = documents.expected(key) else {
+                return Err(self.client.damaged(&layout::withheld(id), "no job has written it"));
+            };
+            let path = self.final_key(key)?;
+            match self.look(&path, expected).await? {
+                Found::Own(_) => Ok(None),
+                Found::Nothing | Found::Blank(_) => Ok(Some((key.clone(), text.clone()))),
+                Found::Marker(_) | Found::Foreign => Err(self.collision(id, &path).await),
+            }
         });
         Ok(lacking.await?.into_iter().flatten().collect())
     }
 
-    /// Whether `key` holds nothing, or a blank that `document` is to replace. A blank is an error where
-    /// that takes an upload, which could arrive late and strike the next result. So is a reader's group
-    /// to which a user has added attributes, which replacing it would lose.
-    pub(super) async fn awaits_document(&self, key: &str, document: &Bytes) -> Result<bool> {
-        let (path, len) = (self.final_key(key)?, document.len() as u64);
-        let found = match self.client.len(&path).await? {
-            Some(found) if found > max_edited_len(len) => return Ok(false),
-            Some(_) => self.client.read(&path, max_edited_len(len)).await?,
-            None => None,
-        };
-        let Some(found) = found else { return Ok(true) };
-        let parse = |bytes: &[u8]| serde_json::from_slice::<Node>(bytes).ok();
-        let ours = parse(document).unwrap_or_default();
-        match parse(&found).filter(|_| found != document) {
-            Some(found) if found.stands_in_for(&ours) => {
-                if found.attributes.is_empty() && !self.client.needs_client_copy(len) {
-                    return Ok(true);
-                }
-                Err(Error::DamagedMetadata { object: self.location().join(key) })
-            }
-            _ => Ok(false),
-        }
+    async fn removed(&self, id: u64, record: &Path) -> Error {
+        self.lost(id, record, "it was removed while a job ran").await
     }
 
     async fn due_documents(
@@ -217,8 +210,7 @@ impl Destination {
     ) -> Result<Vec<(String, Bytes)>> {
         let key = layout::withheld(claim.id);
         let Some(record) = self.client.read(&key, claim.max_withheld_bytes).await? else {
-            self.check_claim(claim.id).await?;
-            return Err(self.client.damaged(&key, "it was removed while a job ran"));
+            return Err(self.removed(claim.id, &key).await);
         };
         let documents: Vec<WithheldDocument> = self.client.decode(&key, &record)?;
         let absent_before = |end: u64| {
@@ -228,39 +220,5 @@ impl Destination {
             absent_before(awaits.end) == absent_before(awaits.start)
         });
         Ok(due.map(|document| (document.key, document.text.into())).collect())
-    }
-}
-
-/// As much of a Zarr document as tells a reader's group from the result's own.
-#[derive(Default, Deserialize)]
-struct Node {
-    #[serde(rename = "node_type")]
-    kind: String,
-    #[serde(default)]
-    #[allow(clippy::zero_sized_map_values, reason = "it is read from a JSON object")]
-    attributes: BTreeMap<String, IgnoredAny>,
-    consolidated_metadata: Option<Consolidated>,
-}
-
-#[derive(Deserialize)]
-struct Consolidated {
-    metadata: BTreeMap<String, ListedNode>,
-}
-
-#[derive(Deserialize, PartialEq)]
-struct ListedNode {
-    node_type: String,
-}
-
-impl Node {
-    /// Whether this is an empty group, or one that hides the array `ours` or a node which `ours` lists.
-    fn stands_in_for(&self, ours: &Self) -> bool {
-        let listed = |path| self.consolidated_metadata.as_ref()?.metadata.get(path);
-        let mut below = ours.consolidated_metadata.iter().flat_map(|nodes| &nodes.metadata);
-        let is_empty = self.attributes.is_empty() && self.consolidated_metadata.is_none();
-        self.kind == "group"
-            && (is_empty
-                || ours.kind != "group"
-                || below.any(|(path, node)| listed(path) != Some(node)))
     }
 }

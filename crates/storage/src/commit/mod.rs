@@ -19,27 +19,27 @@
 //!    whoever ends a generation writes the fence and *then* looks for intents, and aborts their
 //!    slots. At least one of the two sees the other.
 //! 3. **Only committed bytes reach a final key.** They get there by an atomic move from a name that
-//!    holds their checksum and the claim's id. Wiping DEST takes those names away, so a publisher
-//!    that wakes afterwards has nothing to move.
+//!    holds their checksum and the claim's id. The move replaces no file, and a deletion revokes it, so a
+//!    publisher that wakes afterwards has nothing to move.
 //!
 //! Deleting and overwriting keep one more rule: **a step that removes or replaces anything touches
-//! only what belongs to the claim under which it was decided, however late it runs.** See `delete.rs`,
-//! `pending.rs` and `copies.rs`.
+//! only what belongs to the claim under which it was decided, however late or often it runs.** See
+//! `delete.rs`, `ownership.rs` and `removal.rs`.
 //!
 //! Every step is idempotent: anyone may repeat it at any time.
 
 mod claim;
 pub(crate) mod client;
 mod close;
-mod conditional;
-mod copies;
 mod delete;
 mod metadata;
 mod metadata_format;
+mod ownership;
 mod pending;
 pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;
+mod removal;
 mod repair;
 mod replace;
 mod resubmission;
@@ -48,16 +48,15 @@ mod slot;
 mod tombstone;
 mod verify;
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::Arc;
 
-use object_store::ObjectStore;
+use object_store::{ObjectStore, path::Path};
 
-use self::client::DestClient;
+use self::client::{DestClient, place::Bucket};
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
     delete::Deletion,
-    pending::finish_pending_requests,
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
@@ -66,7 +65,7 @@ pub use self::{
     slot::{Committed, Slot},
     verify::{Problem, ProblemKind, SubShuffleReport, VerifyReport},
 };
-use crate::{ConditionalDeletes, Location};
+use crate::{ConditionalWrites, Location};
 
 /// The place where a result is written (DEST), with every step of the commit protocol as a method.
 ///
@@ -78,13 +77,8 @@ pub struct Destination {
     closing: Arc<RecordBudget>,
     /// Whom a new claim names as the result's owner.
     user: Option<String>,
-    conditional_deletes: Option<Arc<dyn ConditionalDeletes>>,
-    /// The number of the next pending record. It starts at random.
-    next_number: Arc<AtomicU64>,
     /// The term of the coordinator that claims DEST.
     term: u64,
-    /// Whether a batch of copies outlives its caller.
-    finishes_copies: bool,
 }
 
 impl Destination {
@@ -93,35 +87,17 @@ impl Destination {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
         let client = DestClient::new(store, location, budget());
-        let next_number = Arc::new(rand::random::<u64>().into());
-        Self {
-            client,
-            closing: budget(),
-            user: None,
-            conditional_deletes: None,
-            next_number,
-            term: 0,
-            finishes_copies: false,
-        }
+        Self { client, closing: budget(), user: None, term: 0 }
     }
 
-    /// The same, with the caller's `random` number in the names of pending records.
+    /// The same, but it publishes and deletes with the `writes` of its bucket. Without them it needs a
+    /// store that can copy without replacing, and a deletion that is killed leaves DEST closed.
     #[must_use]
-    pub fn seeded(self, random: u64) -> Self {
-        Self { next_number: Arc::new(random.into()), ..self }
-    }
-
-    /// The same, but it deletes a result with the [`ConditionalDeletes`] of its bucket, if there are any.
-    #[must_use]
-    pub fn deleting_with(self, conditional_deletes: Option<Arc<dyn ConditionalDeletes>>) -> Self {
-        Self { conditional_deletes, ..self }
-    }
-
-    /// The same, but a batch of copies whose caller stops waiting goes on in a Tokio task. One that is
-    /// given up would keep DEST closed (journal 926).
-    #[must_use]
-    pub fn finishing_copies(self) -> Self {
-        Self { finishes_copies: true, ..self }
+    pub fn writing_with(mut self, writes: Arc<dyn ConditionalWrites>) -> Self {
+        let prefix = self.location().in_bucket().map_or("", |(_, prefix)| prefix);
+        let prefix = Path::parse(prefix).unwrap_or_else(|_| prefix.into());
+        self.client.bucket = Bucket { writes, prefix };
+        self
     }
 
     /// The same, for the coordinator of `term`.
@@ -150,8 +126,7 @@ impl Destination {
         self
     }
 
-    /// The same, but a file of more than `bytes` is published in parts, and not by one copy inside
-    /// the store.
+    /// The same, but a file of more than `bytes` is copied in several parts on S3.
     #[must_use]
     pub fn with_max_server_copy(mut self, bytes: u64) -> Self {
         self.client.max_server_copy_bytes = bytes;

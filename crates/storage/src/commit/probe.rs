@@ -4,11 +4,12 @@ use std::{future::ready, os::unix::fs::MetadataExt, pin::pin};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, stream};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::{ObjectStoreExt, PutMode, path::Path};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BOOKKEEPING, Destination,
-    client::{IfTaken, listing::ListedChild},
+    client::{listing::ListedChild, place::Move},
     records::layout,
 };
 use crate::{Error, Location, Result, error::StoreErrorKind, location::bad, panics};
@@ -67,7 +68,12 @@ impl Destination {
         if !client.list(folder, u64::MAX, |child| Some(is_staged(child))).await?.contains(&true) {
             return Err(self.unfit("its store does not list an object as soon as it is written"));
         }
-        client.place(&staged, &published, len, IfTaken::Replace).await?;
+        let (checksum, mode) = (xxh3_64(&content), PutMode::Create);
+        let publish = [Move { from: staged, to: published.clone(), len, checksum, mode }];
+        client.place(&publish, 1, || ready(Ok(()))).await?;
+        if !client.is_file_system() {
+            client.open_uploads(&published).await?;
+        }
         if client.read(&published, len).await? != Some(CONTENT) {
             return Err(self.unfit("its store does not show an object as soon as it is moved"));
         }

@@ -3,16 +3,24 @@
 use std::collections::BTreeMap;
 
 use futures::try_join;
-use object_store::path::Path;
+use object_store::{PutMode, path::Path};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Committed, Destination, Manifest, Staged,
-    client::{IfTaken, each, listing::ListedChild, multipart::PART_BYTES},
-    copies::Publisher,
-    pending::PendingKind,
+    client::{
+        each,
+        listing::ListedChild,
+        place::{Move, replacing},
+    },
+    ownership::{BLANK, Documents, Expected, Found},
     records::layout::{self, SlotId},
 };
 use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
+
+/// How often a file is moved, if other publishers keep revoking its upload.
+const MAX_MOVES: usize = 8;
+const LOST: &str = "it was committed, and has been lost since";
 
 /// How many more names than its manifest has files a publisher lists in a staging folder. The folder
 /// also holds the empty `intent` file, by which a leader announces that it may commit, and any
@@ -26,25 +34,13 @@ impl Destination {
         self.publish_by(committed, 2 * CONCURRENT_COMMIT_REQUESTS).await
     }
 
-    /// Whether DEST may stay closed if the publishing of `committed` is given up halfway.
-    pub fn must_finish_publishing(&self, committed: &Committed) -> bool {
-        let is_unfenced = |file| self.is_unfenced(committed.slot.claim, file);
-        committed.manifest.files.iter().any(is_unfenced)
-    }
-
-    /// Whether a request that publishes `file` under the claim `id` could strike a later result.
-    /// Removing the staged file stops neither a copy that has begun, nor an upload of what was read.
-    fn is_unfenced(&self, id: u64, file: &Staged) -> bool {
-        !self.client.is_file_system() && !is_under_claim(id, file)
-    }
-
     /// Reads the published files of `committed`, and fails if one lacks its checksum. The stages
     /// that read an intermediate file compare that themselves.
     pub async fn check_published(&self, committed: &Committed) -> Result<()> {
         let checks = each(&committed.manifest.files, CONCURRENT_COMMIT_REQUESTS, |file| async {
             let key = self.final_key(&file.key)?;
             if file.is_intermediate()
-                || self.client.checksum_within_budget(&key, file.len).await? == file.checksum
+                || self.client.checksum(&key, file.len).await? == Some(file.checksum)
             {
                 return Ok(());
             }
@@ -55,7 +51,7 @@ impl Destination {
 
     /// Like [`Self::publish`], with `concurrency` requests in flight.
     pub(super) async fn publish_by(&self, committed: &Committed, concurrency: usize) -> Result<()> {
-        let Committed { slot, manifest, first } = committed;
+        let Committed { slot, manifest } = committed;
         let (folder, record) = (slot.staging(), slot.record());
         let ((mut left, may_be_cut_short), durable, ()) = try_join!(
             self.list_staging(*slot, manifest),
@@ -73,13 +69,17 @@ impl Destination {
                 moved.push(file);
                 continue;
             }
-            if self.client.is_file_system() {
-                left.remove(&name);
-            }
             waiting.push(file);
         }
-        let publisher = Publisher { claim: slot.claim, folder: &folder, is_first: first.take() };
-        self.move_into_place(publisher, &waiting, concurrency).await?;
+        let renamed =
+            self.move_into_place(slot.claim, &folder, &waiting, None, concurrency).await?;
+        for name in renamed {
+            left.remove(&name);
+        }
+        if may_be_cut_short {
+            // A file of the right length is not known to be this one while it is still staged.
+            self.move_into_place(slot.claim, &folder, &moved, None, concurrency).await?;
+        }
         self.confirm_all(*slot, moved, concurrency).await?;
         if may_be_cut_short {
             return self.client.remove_tree(&folder).await;
@@ -104,68 +104,110 @@ impl Destination {
         Ok((listing.into_iter().collect(), may_be_cut_short))
     }
 
-    /// Moves staged `files` to their final keys, unless another publisher already has.
+    /// Moves `files` from the staging `folder` of the claim `id` to their final keys, unless another
+    /// publisher already has. Those that are `documents` replace a blank, and no other file replaces
+    /// anything that a reader sees. Returns the staged names that are known to be gone.
     pub(super) async fn move_into_place(
         &self,
-        publisher: Publisher<'_>,
+        id: u64,
+        folder: &Path,
         files: &[&Staged],
+        documents: Option<&Documents<'_>>,
         concurrency: usize,
-    ) -> Result<()> {
-        let id = publisher.claim;
-        let is_copied =
-            |file: &&Staged| self.is_unfenced(id, file) && !self.client.needs_client_copy(file.len);
-        let (copies, files): (Vec<_>, Vec<_>) = files.iter().copied().partition(is_copied);
-        Box::pin(self.copy_into_place(publisher, copies, concurrency)).await?;
-
-        let files = &files;
-        let move_all = |dest: Self| async move {
-            each(files, concurrency, |file| dest.move_one(publisher, file)).await.map(drop)
+    ) -> Result<Vec<Path>> {
+        let first_move = |file: &Staged| {
+            let (from, to) = (layout::staged(folder, file), self.published_key(id, file)?);
+            // No other program writes under the claim's id, and a repair replaces a damaged file there.
+            let is_private = to.prefix_matches(&layout::home(id));
+            let mode = if is_private { PutMode::Overwrite } else { PutMode::Create };
+            Ok(Move { from, to, len: file.len, checksum: file.checksum, mode })
         };
-        let uploads: Vec<_> = files.iter().filter(|file| self.is_unfenced(id, file)).collect();
-        let kind = match uploads.iter().map(|file| file.len).max() {
-            None => return move_all(self.clone()).await,
-            Some(..=PART_BYTES) => PendingKind::Create,
-            Some(_) => PendingKind::Upload,
-        };
-        let keys = uploads.iter().map(|file| file.key.as_str()).collect();
-        self.announced(id, kind, keys, |dest| async move {
-            dest.check_claim(id).await?;
-            move_all(dest).await
-        })
-        .await
+        let mut moves = files.iter().copied().map(first_move).collect::<Result<Vec<_>>>()?;
+        let (mut files, mut renamed) = (files.to_vec(), Vec::new());
+        for _ in 0..MAX_MOVES {
+            let placing = self.client.place(&moves, concurrency, || self.check_claim(id));
+            let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
+            for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
+                if !is_placed {
+                    unplaced.push((file, tried));
+                } else if self.client.is_file_system() {
+                    renamed.push(tried.from);
+                }
+            }
+            let again = each(&unplaced, concurrency, |(file, tried)| async move {
+                let mode = Box::pin(self.next_mode(id, file, tried, documents)).await?;
+                Ok(mode.map(|mode| (*file, Move { mode, ..tried.clone() })))
+            });
+            (files, moves) = again.await?.into_iter().flatten().unzip();
+            if moves.is_empty() {
+                return Ok(renamed);
+            }
+        }
+        let source = "other requests keep getting in its way".into();
+        let cause = object_store::Error::Generic { store: "store", source };
+        Err(Error::store("publish", self.client.name(&moves[0].to), cause))
     }
 
-    pub(super) async fn move_one(&self, publisher: Publisher<'_>, file: &Staged) -> Result<()> {
-        let Publisher { claim: id, folder, .. } = publisher;
-        let if_taken = if is_under_claim(id, file) {
-            IfTaken::Replace
-        } else if *folder == layout::metadata_staging(id) {
-            // The documents of racing jobs may differ in their attributes.
-            IfTaken::Keep
-        } else {
-            IfTaken::Compare
+    /// Finds out why the move of `file` that was `tried` has not succeeded, and returns the mode in which
+    /// to try again. `None` if the file is in place.
+    async fn next_mode(
+        &self,
+        id: u64,
+        file: &Staged,
+        tried: &Move,
+        documents: Option<&Documents<'_>>,
+    ) -> Result<Option<PutMode>> {
+        let &Move { ref from, ref to, len, checksum, .. } = tried;
+        // A publisher that is done removes the staged file, so the key is looked at last.
+        let is_staged = self.client.len(from).await?.is_some();
+        let expected = match documents.and_then(|documents| documents.expected(&file.key)) {
+            Some(expected) => expected,
+            None if *to == layout::marker() => Expected::Anything,
+            None => Expected::File { len, checksum, identity: None },
         };
-        let key = self.published_key(id, file)?;
-        if self.client.place(&layout::staged(folder, file), &key, file.len, if_taken).await? {
-            return Ok(());
+        let is_private = to.prefix_matches(&layout::home(id));
+        let mode = match self.look(to, expected).await? {
+            Found::Own(_) => None,
+            Found::Blank(_) if checksum == xxh3_64(BLANK.as_bytes()) => None,
+            Found::Blank(seen) => Some(replacing(&seen)),
+            _ if is_private => Some(PutMode::Overwrite),
+            Found::Nothing => Some(PutMode::Create),
+            Found::Marker(_) | Found::Foreign => return Err(self.collision(id, to).await),
+        };
+        match mode {
+            None => self.client.durable_len(to).await.map(|_| None),
+            Some(_) if is_staged => Ok(mode),
+            // If a stage still needs the file, its readers report it.
+            Some(_) if file.is_intermediate() => Ok(None),
+            Some(_) => Err(self.lost(id, to, LOST).await),
         }
-        self.expect_arrived(id, &key, file).await
     }
 
     /// Fails unless `file` of the claim `id` is durably at `key`, with its committed length.
-    pub(super) async fn expect_arrived(&self, id: u64, key: &Path, file: &Staged) -> Result<()> {
+    async fn expect_arrived(&self, id: u64, key: &Path, file: &Staged) -> Result<()> {
         let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
             // If a stage still needs the file, its readers report it.
             None if file.is_intermediate() => return Ok(()),
-            None => "it was committed, and has been lost since".to_owned(),
+            None => LOST.to_owned(),
         };
+        Err(self.lost(id, key, &problem).await)
+    }
+
+    /// The error for a committed file of the claim `id` that is not at its `key`.
+    pub(super) async fn lost(&self, id: u64, key: &Path, problem: &str) -> Error {
         // The advice for damage is to delete the result, which may be a later one by now.
         if matches!(self.is_live(id).await, Ok(false)) {
-            return Err(self.fenced(Fence::Wiped));
+            return self.fenced(Fence::Wiped);
         }
-        Err(self.client.damaged(key, problem))
+        self.client.damaged(key, problem)
+    }
+
+    /// The error for another file at a `key` of the claim `id`. It may be a later result's.
+    pub(super) async fn collision(&self, id: u64, key: &Path) -> Error {
+        let object = self.client.name(key);
+        self.check_claim(id).await.err().unwrap_or(Error::Collision { object })
     }
 
     /// Checks that `files`, which seem to have left the staging of `slot`, have arrived.
@@ -194,8 +236,7 @@ impl Destination {
         }
         // The listing may have been cut short or, on a network file system, out of date.
         if self.client.len(&layout::staged(folder, file)).await? == Some(file.len) {
-            let publisher = Publisher { claim: slot.claim, folder, is_first: false };
-            return self.move_into_place(publisher, &[file], 1).await;
+            return self.move_into_place(slot.claim, folder, &[file], None, 1).await.map(drop);
         }
         self.expect_arrived(slot.claim, &key, file).await
     }
@@ -211,9 +252,4 @@ impl Destination {
         Path::parse(key)
             .map_err(|cause| Error::store("use", self.location().join(key), cause.into()))
     }
-}
-
-/// Whether the key of `file` holds the claim's id, so that no later result can use it.
-fn is_under_claim(id: u64, file: &Staged) -> bool {
-    file.is_intermediate() || file.key.starts_with(&format!("{}/", layout::home(id)))
 }

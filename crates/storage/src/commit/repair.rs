@@ -4,7 +4,7 @@
 //! lost ones only if they have the checksums of the first, so no stage can read two versions of them.
 
 use super::{
-    Committed, Destination, Manifest, ManifestLimits, ProblemKind, client::each, copies::Publisher,
+    Committed, Destination, Manifest, ManifestLimits, ProblemKind, client::each,
     records::layout::SlotId,
 };
 use crate::{Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
@@ -50,8 +50,8 @@ impl Destination {
         }
         let staging = slot.staging();
         let files: Vec<_> = again.files.iter().filter(|file| file.is_intermediate()).collect();
-        let publisher = Publisher { claim: slot.claim, folder: &staging, is_first: false };
-        self.move_into_place(publisher, &files, CONCURRENT_COMMIT_REQUESTS).await?;
+        self.move_into_place(slot.claim, &staging, &files, None, CONCURRENT_COMMIT_REQUESTS)
+            .await?;
         self.client.create_empty(&slot.record()).await?;
         self.client.remove_tree(&staging).await
     }

@@ -6,23 +6,28 @@
 //! ```
 //!
 //! So a Zarr reader finds all of the old result, none, or all of the new one. Each attempt has a
-//! claim of its own, and publishes from names that hold its id. Deleting that claim removes those
-//! names, so a late copy has nothing to move (journal 202).
+//! claim of its own, and publishes from names that hold its id. Deleting that claim revokes its
+//! moves, as for any other result (journal 202).
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::TryStreamExt;
-use object_store::{path::Path, prefix::PrefixStore};
+use object_store::{PutMode, path::Path, prefix::PrefixStore};
 
 use super::{
-    Destination, Staged,
+    Destination, MetadataFormat, Staged,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
-    client::{CONCURRENT_COMMIT_REQUESTS, IfTaken, each, listing::LISTING_BYTES},
-    copies::Publisher,
+    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::LISTING_BYTES, place::Move},
     delete::DeleteOptions,
     is_bookkeeping,
-    pending::Harmless,
-    records::{contents::ExpectedObject, envelope, layout},
+    ownership::Documents,
+    records::{
+        contents::{ExpectedObject, RecordedContents},
+        envelope, layout,
+    },
 };
 use crate::{Error, Result};
 
@@ -49,19 +54,23 @@ impl Destination {
 
     /// Makes the result named `dest` in this folder a copy of the complete one named `new`, which
     /// must have the claim `new_id`. The old result stays unless all of the new one could be read.
-    pub async fn replace_result(&self, dest: &str, new: &str, new_id: u64) -> Result<()> {
+    pub async fn replace_result(
+        &self,
+        dest: &str,
+        new: &str,
+        new_id: u64,
+        format: &dyn MetadataFormat,
+    ) -> Result<()> {
         let (to, from, id) = (self.child(dest), self.child(new), rand::random());
         // A result that comes after this is not replaced.
         let old = to.claim_record().await?;
         let replaced = async {
-            let files = self.stage_result(dest, new, new_id, id).await?;
+            let contents =
+                from.contents(new_id).await?.ok_or_else(|| from.taken())?.into_recorded();
+            let files = self.stage_result(dest, new, new_id, id, &contents).await?;
             let claim = from.claim_record().await?.filter(|claim| claim.is_live(new_id));
-            to.install(
-                old,
-                ClaimRecord { id, is_copy: true, ..claim.ok_or_else(|| from.taken())? },
-                &files,
-            )
-            .await
+            let claim = ClaimRecord { id, is_copy: true, ..claim.ok_or_else(|| from.taken())? };
+            to.install(old, claim, &files, &contents, format).await
         };
         let outcome = replaced.await;
         outcome.and(to.client.remove_tree(&layout::incoming(id)).await)
@@ -69,8 +78,9 @@ impl Destination {
 
     fn child(&self, name: &str) -> Self {
         let prefix = Path::parse(name).unwrap_or_else(|_| name.into());
-        let store = PrefixStore::new(Arc::clone(&self.client.store), prefix);
+        let store = PrefixStore::new(Arc::clone(&self.client.store), prefix.clone());
         let mut child = self.clone();
+        child.client.bucket.prefix = self.client.bucket.key(&prefix);
         (child.client.store, child.client.location) = (Arc::new(store), self.location().join(name));
         child
     }
@@ -88,9 +98,9 @@ impl Destination {
         new: &str,
         new_id: u64,
         id: u64,
+        contents: &RecordedContents,
     ) -> Result<Vec<(Step, Staged)>> {
         let from = self.child(new);
-        let contents = from.contents(new_id).await?.ok_or_else(|| from.taken())?;
         let target_of = |key: &Path| match contents.objects.get(key.as_ref()) {
             Some(ExpectedObject::Document { .. }) if key.parts().count() == 1 => {
                 Some((Step::Root, key.clone()))
@@ -105,18 +115,28 @@ impl Destination {
         let objects = from.objects().await?.into_iter().filter(|(key, _)| !key.is_root());
         let objects: Vec<_> =
             objects.filter_map(|(key, len)| Some((target_of(&key)?, key, len))).collect();
+        let chunks = from.manifests().await?.into_iter().flat_map(|manifest| manifest.files);
+        let checksums: &BTreeMap<_, _> = &chunks.map(|file| (file.key, file.checksum)).collect();
         let (from, folder) = (&from, &self.final_key(&format!("{dest}/{}", layout::incoming(id)))?);
-        each(&objects, CONCURRENT_COMMIT_REQUESTS, |((step, target), key, len)| {
-            // A copy that arrives late brings whatever lies at its source by then.
-            self.client.until_answered(folder, move |client, writer| async move {
-                let file = Staged { key: target.to_string(), writer, len: *len, checksum: 0 };
-                let (source, name) =
+        let files =
+            each(&objects, CONCURRENT_COMMIT_REQUESTS, |((step, target), key, len)| async move {
+                let checksum = match checksums.get(key.as_ref()) {
+                    Some(checksum) => *checksum,
+                    None => from.client.checksum(key, *len).await?.ok_or_else(|| from.taken())?,
+                };
+                let file = Staged { key: target.to_string(), writer: 0, len: *len, checksum };
+                let (from, to) =
                     (self.final_key(&format!("{new}/{key}"))?, layout::staged(folder, &file));
-                let was_there = client.place(&source, &name, *len, IfTaken::Replace).await?;
-                if was_there { Ok((*step, file)) } else { Err(from.taken()) }
-            })
-        })
-        .await
+                // A copy that arrived late would bring whatever lies at its source by then.
+                Ok(((*step, file), Move { from, to, len: *len, checksum, mode: PutMode::Create }))
+            });
+        let (files, moves): (Vec<_>, Vec<_>) = files.await?.into_iter().unzip();
+        let placed =
+            self.client.place(&moves, CONCURRENT_COMMIT_REQUESTS, || async { Ok(()) }).await?;
+        for (copy, _) in moves.iter().zip(placed).filter(|(_, is_placed)| !is_placed) {
+            self.client.len(&copy.to).await?.ok_or_else(|| from.taken())?;
+        }
+        Ok(files)
     }
 
     /// Deletes the result of the claim `old`, and publishes the staged `files` under `claim`.
@@ -125,56 +145,43 @@ impl Destination {
         old: Option<ClaimRecord>,
         claim: ClaimRecord,
         files: &[(Step, Staged)],
+        contents: &RecordedContents,
+        format: &dyn MetadataFormat,
     ) -> Result<()> {
         let (id, folder) = (claim.id, layout::incoming(claim.id));
-        let in_steps = |steps: RangeInclusive<Step>| {
-            files.iter().filter(move |(step, _)| steps.contains(step)).map(|(_, file)| file)
-        };
-        let early = in_steps(Step::Records..=Step::Chunks).map(|file| file.key.clone());
-        let creating: BTreeSet<_> = early.collect();
-        let (creating, spared) = (Some(&creating), Some(&folder));
-        let harmless = Harmless { creating, ..Harmless::default() };
-        self.check_nothing_pending(harmless).await?;
-
-        let tombstone = old.clone().map(|old| ClaimRecord { is_deleted: true, ..old });
-        if let Some(old) = old.filter(|old| !old.is_deleted) {
-            self.write_tombstone(old).await?;
-        }
-        // Until the new files have taken their keys, no manifest may name a late upload.
-        let kept = self.keep_pending_keys().await?;
-        let options = DeleteOptions { spared, creating, ..DeleteOptions::new(u64::MAX) };
-        self.delete_claim(tombstone, options).await?;
-        self.check_nothing_pending(harmless).await?;
+        self.check_is_not_closed().await?;
+        let options =
+            DeleteOptions { spared: Some(&folder), ..DeleteOptions::new(u64::MAX, format) };
+        self.delete_claim(old, options).await?;
         let ours = envelope::encode(&claim);
         if self.client.create(&layout::claim(), ours.clone(), MAX_CLAIM_BYTES).await? != ours {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));
         }
-        self.exclude_earlier_claims(harmless).await?;
-        self.give_way_to_other_data(id, files).await?;
-        let publisher = Publisher { claim: id, folder: &folder, is_first: true };
-        self.check_claim(id).await?;
-        for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
-            let due: Vec<_> = in_steps(step..=step).collect();
-            let moved = self.move_into_place(publisher, &due, CONCURRENT_COMMIT_REQUESTS).await;
-            // A file that was found in place, or that seems damaged, may be a later result's.
-            self.check_claim(id).await.and(moved)?;
-        }
-        self.client.remove(&layout::pending_records(), Vec::from_iter(kept)).await
-    }
-
-    /// Gives up the new claim `id` if another program has written at a key of `files` while DEST had no
-    /// claim. Publishing would replace that object, and a deletion take it for the result's (journal 688).
-    async fn give_way_to_other_data(&self, id: u64, files: &[(Step, Staged)]) -> Result<()> {
-        let late_uploads = self.pending_keys().await?;
+        self.exclude_earlier_deleters().await?;
         let objects = self.objects().await?;
         let taken: BTreeSet<&str> = objects.iter().map(|(key, _)| key.as_ref()).collect();
         let mut keys = files.iter().map(|(_, file)| file.key.as_str());
-        let is_foreign = |key: &&str| {
-            taken.contains(key) && !late_uploads.contains(*key) && !is_bookkeeping(key.as_ref())
-        };
-        let Some(key) = keys.find(is_foreign) else { return Ok(()) };
-        self.check_claim(id).await?;
-        self.delete_if_claimed_by(id).await?;
-        Err(self.occupied(format!("has got other data meanwhile ({key})")))
+        if let Some(key) = keys.find(|key| taken.contains(key) && !is_bookkeeping(key.as_ref())) {
+            return self.give_way(id, key, format).await;
+        }
+        let documents = Documents::new(contents, format);
+        for step in [Step::Records, Step::Chunks, Step::Generations, Step::Documents, Step::Root] {
+            let due: Vec<_> = files
+                .iter()
+                .filter(|(its_step, _)| *its_step == step)
+                .map(|(_, file)| file)
+                .collect();
+            let moving = self.move_into_place(
+                id,
+                &folder,
+                &due,
+                Some(&documents),
+                CONCURRENT_COMMIT_REQUESTS,
+            );
+            let moved = moving.await;
+            // A file that was found in place, or that seems damaged, may be a later result's.
+            self.check_claim(id).await.and(moved)?;
+        }
+        Ok(())
     }
 }

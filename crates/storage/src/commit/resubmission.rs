@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use super::{
-    Claim, Destination,
+    Claim, Destination, MetadataFormat,
     records::{envelope, layout},
 };
 use crate::Result;
@@ -20,12 +20,12 @@ const MAX_TURN_BYTES: u64 = 256;
 impl Destination {
     /// Closes the claim of a job that was never accepted. Unlike one that has ended, that job gets a
     /// new claim if it is submitted again. False if a later coordinator has [kept](Self::keep) it.
-    pub async fn take_back(&self, claim: Claim) -> Result<bool> {
+    pub async fn take_back(&self, claim: Claim, format: &dyn MetadataFormat) -> Result<bool> {
         for turn in 0..MAX_TURNS {
             let key = layout::turn(claim, turn);
             let held = self.client.create(&key, Bytes::new(), MAX_TURN_BYTES).await?;
             if held.is_empty() {
-                return self.close_with(claim, "taken back".into()).await.map(|_| true);
+                return self.close_with(claim, "taken back".into(), format).await.map(|_| true);
             }
             if self.client.decode::<u64>(&key, &held)? > self.term {
                 break;

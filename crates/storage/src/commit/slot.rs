@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
-use object_store::path::Path;
+use object_store::{PutMode, path::Path};
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
-    client::{DestClient, IfTaken},
-    copies::FirstPublisher,
-    records::layout::{self, SlotId},
+    client::{each, place::Move},
+    ownership::{WithIdentities, identity_of},
+    records::{
+        envelope,
+        layout::{self, SlotId},
+    },
 };
 use crate::{
     Error, Fence, FilePart, Result,
@@ -34,8 +37,6 @@ pub enum Slot {
 pub struct Committed {
     pub(super) slot: SlotId,
     pub(super) manifest: Box<Manifest>,
-    /// Whoever has filled the slot is its first publisher.
-    pub(super) first: FirstPublisher,
 }
 
 impl Committed {
@@ -143,19 +144,18 @@ impl Destination {
         let Some(Uploaded { len, checksum }) = uploading.await.map_err(failed)? else {
             return Ok(None);
         };
-        let (folder, streamed, key) = (&folder, &streamed, &key);
-        let rename = |client: DestClient, attempt: u64| async move {
-            let writer = writer ^ attempt.reverse_bits();
-            let staged = Staged { key: key.clone(), writer, len, checksum };
-            let name = layout::staged(folder, &staged);
-            // If a move took effect but reported an error, its retry finds nothing to move.
-            let is_there = client.place(streamed, &name, len, IfTaken::Replace).await?
-                || client.durable_len(&name).await? == Some(len);
-            Ok(is_there.then_some(staged))
-        };
+        let staged = Staged { key, writer, len, checksum };
+        let (from, to) = (streamed, layout::staged(&folder, &staged));
+        // A copy that arrived late would bring whatever lies at its source by then.
+        let rename = [Move { from, to, len, checksum, mode: PutMode::Create }];
+        // If a move took effect but reported an error, its retry finds nothing to move.
+        if client.place(&rename, 1, || async { Ok(()) }).await? == [true]
+            || client.durable_len(&rename[0].to).await? == Some(len)
+        {
+            return Ok(Some(staged));
+        }
         let source = "it was removed while it was written".into();
-        let removed = || failed(object_store::Error::Generic { store: "store", source });
-        client.until_answered(folder, rename).await?.ok_or_else(removed).map(Some)
+        Err(failed(object_store::Error::Generic { store: "store", source }))
     }
 
     /// Removes files that were staged after their slot was filled. A node stages and *then* calls
@@ -173,10 +173,10 @@ impl Destination {
     }
 
     /// Removes what is staged beside the files of `committed`. While the slot's intent stands, those
-    /// are left to their publisher: a second one could leave a bucket's DEST closed.
+    /// are left to their publisher: in a bucket a second one would copy them all again.
     async fn sweep_committed(&self, committed: &Committed) -> Result<()> {
         let (slot, folder) = (committed.slot, committed.slot.staging());
-        if self.must_finish_publishing(committed) {
+        if !self.client.is_file_system() {
             let (mut surplus, _) = self.list_staging(slot, &committed.manifest).await?;
             let names = committed.manifest.files.iter().map(|file| layout::staged(&folder, file));
             let still_staged = names.filter_map(|name| surplus.remove(&name)).count();
@@ -214,21 +214,34 @@ impl Destination {
         {
             return self.repair(slot, &manifest, &earlier).await.map(|()| earlier);
         }
-        let ours = manifest.encode();
+        let identities = self.identities(slot, &manifest).await?;
+        let ours = envelope::encode(&WithIdentities { manifest: &manifest, identities });
         let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
         if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {
             // Nobody would read it back, so the sub-shuffle could never be published.
             return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
         let theirs = self.client.create_or_read(&slot.record(), &ours, max_bytes).await?;
-        let first = FirstPublisher::new(theirs.is_none());
         let Some(held) = theirs.filter(|held| *held != ours) else {
-            return Ok(Committed { slot, manifest: manifest.into(), first });
+            return Ok(Committed { slot, manifest: manifest.into() });
         };
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
             None => Err(self.discard_staging(claim, slot).await),
         }
+    }
+
+    /// The [identities](WithIdentities) of the files of `manifest`, which are staged in `slot`.
+    async fn identities(&self, slot: SlotId, manifest: &Manifest) -> Result<Vec<u64>> {
+        if !self.client.is_file_system() || manifest.files.iter().all(Staged::is_intermediate) {
+            return Ok(Vec::new());
+        }
+        let folder = &slot.staging();
+        each(&manifest.files, CONCURRENT_COMMIT_REQUESTS, |file| async {
+            let staged = self.client.describe(&layout::staged(folder, file)).await?;
+            Ok(staged.map_or(0, |(staged, _)| identity_of(&staged)))
+        })
+        .await
     }
 
     /// The name of a file of `manifest` that is not in the staging of `slot`, if there is one.
@@ -252,13 +265,8 @@ impl Destination {
         let ResultFile { key, bytes, checksum } = file;
         // A key that cannot be published must fail now, before a manifest names it.
         self.final_key(&key)?;
-        let write = |client: DestClient, attempt: u64| {
-            let (writer, len) = (writer ^ attempt.reverse_bits(), bytes.len() as u64);
-            let (staged, bytes) =
-                (Staged { key: key.clone(), writer, len, checksum }, bytes.clone());
-            async move { client.write(&layout::staged(folder, &staged), bytes).await.map(|()| staged) }
-        };
-        self.client.until_answered(folder, write).await
+        let staged = Staged { key, writer, len: bytes.len() as u64, checksum };
+        self.client.write(&layout::staged(folder, &staged), bytes).await.map(|()| staged)
     }
 
     pub(super) async fn read_slot(
@@ -289,8 +297,7 @@ impl Destination {
         if !limits.allow(&manifest) {
             return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
-        let first = FirstPublisher::new(false);
-        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into(), first }))
+        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into() }))
     }
 
     /// Returns an earlier generation's manifest. If there is none, aborts all earlier slots, so

@@ -3,19 +3,17 @@
 use std::{io::Read, os::unix::fs::MetadataExt};
 
 use bytes::Bytes;
-use object_store::{ObjectStoreExt, PutMode, UpdateVersion, path::Path};
+use object_store::PutMode;
 
 use super::{
     Destination, ResultFile,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
-    client::{IfTaken, found},
-    pending::PendingKind,
-    probe::probe_key,
+    client::place::{Move, if_applied, replacing},
     records::{envelope, layout},
 };
 use crate::{
-    Error, Result,
-    error::{StoreErrorKind, is_full},
+    Error, Result, UploadKind,
+    error::is_full,
     fs::{OpenRoot, if_found},
 };
 
@@ -48,65 +46,49 @@ impl Destination {
             if !self.is_live(id).await? {
                 return self.client.remove(&folder, vec![name]).await;
             }
-            if self.client.place(&name, &key, staged.len, IfTaken::Replace).await? {
+            let (len, checksum, mode) = (staged.len, staged.checksum, PutMode::Overwrite);
+            let rename = [Move { from: name, to: key.clone(), len, checksum, mode }];
+            if self.client.place(&rename, 1, || async { Ok(()) }).await? == [true] {
                 return Ok(());
             }
         }
         Err(self.occupied("was not deleted: jobs keep running there".into()))
     }
 
-    /// The tombstone of a bucket, where a copy could end late. It replaces only the version of the claim that
-    /// was read, unless the store ignores that condition.
+    /// The tombstone of a bucket replaces only the version of the claim that was read. Some S3 servers
+    /// ignore that condition, so there it comes by an upload, which the claim's removal revokes.
     async fn upload_tombstone(&self, id: u64, tombstone: Bytes) -> Result<()> {
-        let (client, key, unused) = (&self.client, layout::claim(), probe_key());
-        let absent = UpdateVersion { e_tag: Some("\"0x1\"".into()), version: Some("1".into()) };
-        let is_ignored = match self.put_if_match(&unused, Bytes::new(), absent).await {
-            Err(Error::Store { cause, .. })
-                if StoreErrorKind::of(&cause) == StoreErrorKind::Unsupported =>
-            {
-                true
-            }
-            outcome => outcome?,
-        };
-        if is_ignored {
-            client.remove(&layout::bookkeeping(), vec![unused]).await?;
-            return self.announce_tombstone(id, tombstone).await;
-        }
+        let (client, key) = (&self.client, layout::claim());
         for _ in 0..TOMBSTONE_ATTEMPTS {
-            let head = || async { found(client.store.head(&key).await) };
-            let Some(seen) = client.retry("look for", &key, 0, head).await? else { return Ok(()) };
-            if seen.e_tag.as_deref().is_none_or(str::is_empty) {
-                return self.announce_tombstone(id, tombstone).await;
+            let Some((seen, _)) = client.describe(&key).await? else { return Ok(()) };
+            let (mode, mut upload) = (replacing(&seen), None);
+            if client.upload_kind() == UploadKind::Multipart {
+                let Some(opened) = client.open_upload(&key, tombstone.clone()).await? else {
+                    continue;
+                };
+                upload = Some(opened);
             }
-            let seen = UpdateVersion { e_tag: seen.e_tag, version: seen.version };
-            if !self.is_live(id).await? || self.put_if_match(&key, tombstone.clone(), seen).await? {
+            if !self.is_live(id).await? {
+                client.give_up(&upload).await;
+                return Ok(());
+            }
+            let put = || async {
+                if_applied(
+                    client
+                        .store
+                        .put_opts(&key, tombstone.clone().into(), mode.clone().into())
+                        .await,
+                )
+            };
+            let is_written = match &upload {
+                Some(upload) => client.complete(&key, upload, &mode, 0).await?.is_some(),
+                None => client.retry("write", &key, 0, put).await?.is_some(),
+            };
+            if is_written {
                 return Ok(());
             }
         }
         Err(client.damaged(&key, "its ETag keeps changing"))
-    }
-
-    /// Writes the tombstone without a condition, and so under a pending record.
-    async fn announce_tombstone(&self, id: u64, tombstone: Bytes) -> Result<()> {
-        let write = |dest: Self| async move {
-            if dest.is_live(id).await? {
-                dest.client.write(&layout::claim(), tombstone).await?;
-            }
-            Ok(())
-        };
-        self.announced(id, PendingKind::Delete, Vec::new(), write).await
-    }
-
-    /// Returns whether this call is known to have replaced the object.
-    async fn put_if_match(&self, key: &Path, bytes: Bytes, seen: UpdateVersion) -> Result<bool> {
-        let mode = PutMode::Update(seen);
-        let put = || async {
-            match self.client.store.put_opts(key, bytes.clone().into(), mode.clone().into()).await {
-                Err(object_store::Error::Precondition { .. }) => Ok(false),
-                outcome => Ok(found(outcome)?.is_some()),
-            }
-        };
-        self.client.retry("write", key, 0, put).await
     }
 
     /// The tombstone of a full volume: the claim's file gets a hole of one byte at its end, which

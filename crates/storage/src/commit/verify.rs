@@ -5,16 +5,19 @@ use std::fmt;
 use serde::Serialize;
 
 use super::{
-    Counts, Destination, ManifestLimits, MetadataFormat, Staged,
+    Counts, Destination, ManifestLimits, MetadataFormat, RecordBudget, Staged,
     client::{concurrency_share, each},
     close::FilledSlots,
+    ownership::Documents,
     records::{
-        contents::ResultContents,
+        contents::{RecordedContents, ResultContents},
         layout::{self, SlotId},
     },
 };
 use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
+/// The most bytes that are held at once for their checksums.
+const CHECKED_BYTES: u32 = 512 << 20;
 /// The most labels or keys that one line of a printed report names.
 const MAX_LISTED: usize = 10;
 
@@ -109,6 +112,15 @@ impl Destination {
     /// Compares DEST with its records: all metadata, the presence and length of every chunk, and if
     /// `deep` their checksums too.
     pub async fn verify(&self, deep: bool, format: &dyn MetadataFormat) -> Result<VerifyReport> {
+        let this = self.clone().copying_within(RecordBudget::new(CHECKED_BYTES));
+        this.verify_within_budget(deep, format).await
+    }
+
+    async fn verify_within_budget(
+        &self,
+        deep: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<VerifyReport> {
         let unclaimed = || Error::NoResult { dest: self.location().clone() };
         let claim_record = self.claim_record().await?.ok_or_else(unclaimed)?;
         if claim_record.is_deleted {
@@ -180,13 +192,16 @@ impl Destination {
         format: &dyn MetadataFormat,
     ) -> Result<(ResultContents, Vec<Problem>)> {
         let key = layout::contents(id);
-        let Some(contents) = self.contents(id).await? else {
+        let Some(mut contents) = self.contents(id).await? else {
             return Ok((
                 ResultContents::default(),
                 vec![Problem { key: key.to_string(), kind: ProblemKind::Unpublished }],
             ));
         };
-        let problems = self.verify_metadata(&contents, deep, format).await?;
+        let objects = std::mem::take(&mut contents.objects);
+        let recorded =
+            RecordedContents { objects, has_second_digests: contents.has_second_digests };
+        let problems = self.verify_metadata(&Documents::new(&recorded, format), deep).await?;
         Ok((contents, problems))
     }
 
@@ -207,6 +222,8 @@ impl Destination {
         };
         // The stages that read an intermediate file have compared its checksum.
         manifest.files.retain(|file| !file.is_intermediate());
+        // Until a slot is published, a file at one of its keys may be another program's.
+        let deep = deep || self.client.len(&slot.intent()).await?.is_some();
         let problems = each(&manifest.files, concurrency, |file| async {
             let kind = self.verify_file(slot, file, deep).await?;
             Ok(kind.map(|kind| Problem { key: file.key.clone(), kind }))
@@ -231,8 +248,8 @@ impl Destination {
             len = self.client.len(&key).await?;
         }
         let Some(len) = len else { return Ok(Some(ProblemKind::Lost)) };
-        let sound =
-            len == file.len && (!deep || self.client.checksum(&key, len).await? == file.checksum);
+        let sound = len == file.len
+            && (!deep || self.client.checksum(&key, len).await? == Some(file.checksum));
         Ok((!sound).then_some(ProblemKind::Damaged))
     }
 }
@@ -257,7 +274,10 @@ impl fmt::Display for VerifyReport {
         if self.problems.iter().all(|problem| problem.kind == ProblemKind::Unpublished) {
             write!(f, "\n  Run the same request again to finish it.")
         } else {
-            write!(f, "\n  Restore those files, or remove the result and run the request again.")
+            write!(
+                f,
+                "\n  Restore those files, or remove the result (`gridshift delete --force`) and run the request again."
+            )
         }
     }
 }

@@ -18,7 +18,7 @@ use std::{
 use object_store::PutPayload;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags},
+    fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags},
     io::Errno,
 };
 
@@ -224,17 +224,38 @@ impl PathHandle {
         }
     }
 
-    pub(super) fn move_to(&self, target: &Self) -> io::Result<()> {
-        let rename = || fs::renameat(&self.folder, &self.name, &target.folder, &target.name);
+    /// Durably gives this the name of `target`. Without `replace`, fails if a file or a link has that.
+    pub(super) fn move_to(&self, target: &Self, replace: bool) -> io::Result<()> {
+        let rename = || {
+            if replace {
+                return fs::renameat(&self.folder, &self.name, &target.folder, &target.name);
+            }
+            self.move_unless_taken(target)
+        };
         match rename() {
-            Err(Errno::ISDIR) => {
-                target.remove_unused(MAX_KEY_DEPTH).ok();
+            Err(Errno::ISDIR | Errno::EXIST) if target.remove_unused(MAX_KEY_DEPTH).is_ok() => {
                 rename()
             }
             renamed => renamed,
         }?;
         target.sync_name()?;
         self.sync_name()
+    }
+
+    /// NFS and some other file systems cannot rename without replacing, but a hard link never replaces.
+    fn move_unless_taken(&self, target: &Self) -> Result<(), Errno> {
+        let (Self { folder, name }, flags) = (self, RenameFlags::NOREPLACE);
+        match fs::renameat_with(folder, name, &target.folder, &target.name, flags) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {}
+            renamed => return renamed,
+        }
+        fs::linkat(folder, name, &target.folder, &target.name, AtFlags::empty())?;
+        // The new name must be durable before the old one goes.
+        fs::fsync(fs::openat(&target.folder, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?)?;
+        match fs::unlinkat(folder, name, AtFlags::empty()) {
+            Err(Errno::NOENT) => Ok(()),
+            unlinked => unlinked,
+        }
     }
 
     /// Removes a file or a link. Of a folder, removes its temporary files, and itself if empty.

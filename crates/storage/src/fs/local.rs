@@ -173,13 +173,11 @@ impl ObjectStore for LocalFolder {
     }
 
     async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
-        if options.target_mode == RenameTargetMode::Create {
-            return self.files.rename_opts(from, to, options).await;
-        }
+        let replace = options.target_mode == RenameTargetMode::Overwrite;
         let (root, source, target) = (self.root.clone(), from.to_string(), to.to_string());
         // A link in DEST may lead into another result.
         self.on_path(from, move |_| {
-            OpenRoot::open(&root, Links::Follow)?.refusing_links().rename(&source, &target)
+            OpenRoot::open(&root, Links::Follow)?.refusing_links().rename(&source, &target, replace)
         })
         .await
     }

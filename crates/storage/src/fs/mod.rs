@@ -108,6 +108,13 @@ fn describe(location: Path, file: &Metadata) -> io::Result<ObjectMeta> {
     Ok(ObjectMeta { location, last_modified, size: file.len(), e_tag: None, version: None })
 }
 
+/// Like [`describe`], with an `ETag` as `object_store` spells it, since Icechunk's references may hold one.
+fn describe_version(location: Path, file: &Metadata) -> io::Result<ObjectMeta> {
+    let meta = describe(location, file)?;
+    let (inode, micros) = (file.ino(), meta.last_modified.timestamp_micros());
+    Ok(ObjectMeta { e_tag: Some(format!("\"{inode:x}-{micros:x}-{:x}\"", meta.size)), ..meta })
+}
+
 /// The response to a read of `key` in the folder `root`, whose file is open.
 fn get_result(
     root: &std::path::Path,
@@ -115,10 +122,7 @@ fn get_result(
     (file, metadata): (File, Metadata),
     options: &GetOptions,
 ) -> Result<GetResult> {
-    let mut meta = describe(key.clone(), &metadata).map_err(|error| store_error(key, error))?;
-    // As `object_store` spells it, since Icechunk's references may hold one.
-    let (inode, micros) = (metadata.ino(), meta.last_modified.timestamp_micros());
-    meta.e_tag = Some(format!("\"{inode:x}-{micros:x}-{:x}\"", meta.size));
+    let meta = describe_version(key.clone(), &metadata).map_err(|error| store_error(key, error))?;
     options.check_preconditions(&meta)?;
     let range = options.range.as_ref().map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
     Ok(GetResult {

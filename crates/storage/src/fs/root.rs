@@ -76,8 +76,8 @@ impl OpenRoot {
         Ok(())
     }
 
-    /// Durably moves the file `from` to `to`.
-    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+    /// Durably moves the file `from` to `to`. Without `replace`, fails if that is taken.
+    pub fn rename(&self, from: &str, to: &str, replace: bool) -> io::Result<()> {
         let source = self.find(from)?;
         for _ in 0..MOVE_ATTEMPTS {
             // Makes no folder for a file that is not there, and publishes no user's link.
@@ -85,7 +85,7 @@ impl OpenRoot {
                 Links::Follow => source.is_folder().map(drop)?,
                 Links::Refuse => source.open().map(drop)?,
             }
-            match self.prepare(to).and_then(|target| source.move_to(&target)) {
+            match self.prepare(to).and_then(|target| source.move_to(&target, replace)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 moved => return moved,
             }

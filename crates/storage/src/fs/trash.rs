@@ -5,16 +5,18 @@
 //! its holder, in one step of the file system (journal 200).
 
 use std::{
+    fs::Metadata,
     io::{self, ErrorKind, Read},
     os::fd::OwnedFd,
 };
 
+use object_store::{ObjectMeta, path::Path};
 use rustix::{
     fs::{self, AtFlags},
     io::Errno,
 };
 
-use super::{OpenRoot, PathHandle, is_unfinished};
+use super::{OpenRoot, PathHandle, describe_version, is_unfinished};
 use crate::{
     BOOKKEEPING, commit::records::layout::TRASH_PREFIX, commit::records::limits::MAX_PASSED_NAMES,
     key_in,
@@ -41,7 +43,7 @@ impl Trash {
             let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
             match (trash_folders(&root)?.next(), spare) {
                 (Some(existing), _) if is_full => key = existing?,
-                (None, Some(spare)) if is_full => root.find(spare)?.move_to(&entry)?,
+                (None, Some(spare)) if is_full => root.find(spare)?.move_to(&entry, true)?,
                 _ => return Err(error),
             }
         }
@@ -56,16 +58,33 @@ impl Trash {
         Ok(if_found(self.root.find(key).and_then(read))?.map(|_| bytes))
     }
 
-    /// Removes the file or link `key`, if there is one.
-    pub fn remove(&self, key: &str) -> io::Result<()> {
+    /// The version of the file `key`. `None` if there is nothing, or anything but a plain file.
+    pub fn describe(&self, key: Path) -> io::Result<Option<ObjectMeta>> {
+        let found = if_found(self.root.find(key.as_ref()).and_then(|entry| entry.metadata()))?;
+        found.filter(Metadata::is_file).map(|file| describe_version(key, &file)).transpose()
+    }
+
+    /// Removes the file or link `key`, if there is one: only the version with this `e_tag`, if one is given.
+    pub fn remove(&self, key: &str, e_tag: Option<&str>) -> io::Result<()> {
+        let is_other = |entry: &PathHandle| -> io::Result<bool> {
+            let Some(e_tag) = e_tag else { return Ok(false) };
+            let found =
+                if_found(entry.metadata())?.map(|file| describe_version(Path::default(), &file));
+            Ok(found.transpose()?.is_some_and(|found| found.e_tag.as_deref() != Some(e_tag)))
+        };
         let Some(entry) = if_found(self.root.find(key))? else { return Ok(()) };
-        if if_found(entry.is_folder())? != Some(false) {
+        if if_found(entry.is_folder())? != Some(false) || is_other(&entry)? {
             return Ok(());
         }
         let name = format!("{:016x}", rand::random::<u64>());
         if if_found(entry.move_into(&self.folder, &name))?.is_none() {
             let revoked = || io::Error::other("another process has taken the deletion over");
             return if_found(entry.is_folder())?.map_or(Ok(()), |_| Err(revoked()));
+        }
+        // Another file may have taken the key between the look and the rename.
+        let moved = PathHandle::below(&self.folder, &name, PathHandle::enter)?;
+        if is_other(&moved)? {
+            return moved.move_to(&entry, false);
         }
         if_found(fs::unlinkat(&self.folder, name, AtFlags::empty()).map_err(Into::into)).map(drop)
     }
@@ -78,7 +97,7 @@ impl Trash {
             let name = name?;
             let child = key_in(key, &name);
             if is_bookkeeping && is_unfinished(&name) {
-                self.remove(&child).ok();
+                self.remove(&child, None).ok();
             } else if !(key == BOOKKEEPING && name.starts_with(TRASH_PREFIX))
                 && self.tidy(&child, depth - 1).is_ok()
             {

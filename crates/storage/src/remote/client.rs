@@ -8,7 +8,7 @@ use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, Htt
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{BucketTraffic, SingleCopy, Unanswered, unanswered::StoresOwnError};
+use super::BucketTraffic;
 
 /// The longest random delay after a first "slow down" response. It doubles with each.
 const FIRST_THROTTLE_DELAY: Duration = Duration::from_millis(50);
@@ -36,25 +36,12 @@ impl HedgingClient {
 impl HttpService for HedgingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
-            let is_copy =
-                request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
-            let attempt = Unanswered::track_attempt(async {
-                let response = self.inner.execute(request).await?;
-                // S3 sends 200 while it still copies. The body is its answer.
-                let status = response.status();
-                if !(is_copy && status.is_success() || status.is_server_error()) {
-                    return Ok(response);
-                }
-                let (mut parts, body) = response.into_parts();
-                let body = body.bytes().await?;
-                StoresOwnError::mark(&mut parts, &body);
-                Ok(HttpResponse::from_parts(parts, body.into()))
-            });
-            return if is_copy { SingleCopy::track_attempt(attempt).await } else { attempt.await };
+            return self.inner.execute(request).await;
         }
         let BucketTraffic { window, reads, listings } = &*self.traffic;
         let query = request.uri().query().unwrap_or_default();
-        let is_listing = query.contains("list-type=") || query.contains("comp=list");
+        let is_listing =
+            ["list-type=", "comp=list", "uploads="].iter().any(|word| query.contains(word));
         let hedging = if is_listing { listings } else { reads };
         let mut pause = FIRST_THROTTLE_DELAY;
         loop {

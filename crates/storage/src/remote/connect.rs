@@ -9,15 +9,13 @@ use object_store::{
     client::{HttpClient, HttpConnector},
     gcp::GoogleCloudStorageBuilder,
     http::HttpBuilder,
-    signer::Signer,
 };
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::{
-    Bucket, BucketTraffic, ConditionalDeletes, Service,
+    Bucket, BucketTraffic, ConditionalWrites, Service,
     client::HedgingClient,
-    conditional::SignedUrls,
+    conditional::{AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
     guard::{GuardedClient, Rules},
     options::{Options, options_of},
     uploads::{UploadWindow, Windowed},
@@ -36,7 +34,8 @@ const MIN_SECRET_BYTES: usize = 8;
 #[derive(Clone)]
 pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
-    pub conditional_deletes: Option<Arc<dyn ConditionalDeletes>>,
+    /// `None` for a web server.
+    pub writes: Option<Arc<dyn ConditionalWrites>>,
 }
 
 /// A bucket's URL, whether requests are unsigned, and whether they are a confined job's.
@@ -66,8 +65,6 @@ impl Bucket<'_> {
             let secrets = own.values().filter(|value| value.len() >= MIN_SECRET_BYTES);
             secrets.fold(error.to_string(), |text, secret| text.replace(secret, "***"))
         })?;
-        let store = Arc::new(Windowed { inner: client.store, window: UploadWindow::new() });
-        let client = Client { store, ..client };
         clients.insert(key, (options, client.clone()));
         Ok(client)
     }
@@ -136,14 +133,22 @@ impl Bucket<'_> {
                 builder
             }};
         }
-        Ok(match self.service {
+        let (bucket, window) = (self.name.to_owned(), UploadWindow::new());
+        let is_signed = options
+            .iter()
+            .all(|(name, value)| !name.ends_with("skip_signature") || value == "false");
+        let (inner, writes): (Arc<dyn ObjectStore>, Option<Arc<dyn ConditionalWrites>>) = match self
+            .service
+        {
             Service::S3 => {
                 let builder = configured!(AmazonS3Builder::new()).with_bucket_name(self.name);
-                signing(builder.build()?, options, &connector)
+                let store = Arc::new(builder.build()?);
+                (store.clone(), Some(Arc::new(S3Writes { store, bucket, is_signed })))
             }
             Service::Gcs => {
                 let builder = configured!(GoogleCloudStorageBuilder::new());
-                plain(builder.with_bucket_name(self.name).build()?)
+                let store = Arc::new(builder.with_bucket_name(self.name).build()?);
+                (store.clone(), Some(Arc::new(GcsWrites { store, bucket })))
             }
             Service::Azure => {
                 let (container, account) = self.container_and_account();
@@ -151,37 +156,19 @@ impl Bucket<'_> {
                 if let Some(account) = account {
                     builder = builder.with_account(account);
                 }
-                signing(builder.with_container_name(container).build()?, options, &connector)
+                let store = Arc::new(builder.with_container_name(container).build()?);
+                let window = Arc::clone(&window);
+                (store.clone(), Some(Arc::new(AzureWrites { store, window, is_signed })))
             }
             Service::Web => {
                 let client = ClientOptions::new().with_allow_http(self.scheme == "http");
                 let builder = HttpBuilder::new().with_retry(retry).with_http_connector(connector);
-                plain(builder.with_client_options(client).with_url(self.to_string()).build()?)
+                let builder = builder.with_client_options(client).with_url(self.to_string());
+                (Arc::new(builder.build()?), None)
             }
-        })
+        };
+        Ok(Client { store: Arc::new(Windowed { inner, window }), writes })
     }
-}
-
-fn plain(store: impl ObjectStore) -> Client {
-    Client { store: Arc::new(store), conditional_deletes: None }
-}
-
-/// The clients of a `store` on Azure or S3, which signs URLs unless its `options` forbid that.
-fn signing(store: impl ObjectStore + Signer, options: &Options, connector: &Connector) -> Client {
-    if options.iter().any(|(name, value)| name.ends_with("skip_signature") && value != "false") {
-        return plain(store);
-    }
-    let mut client = ClientOptions::new();
-    for (name, value) in options {
-        let own_name = name.strip_prefix("aws_").or(name.strip_prefix("azure_"));
-        if let Ok(key) = own_name.unwrap_or(name).parse() {
-            client = client.with_config(key, value);
-        }
-    }
-    let (store, connector) = (Arc::new(store), Box::new(connector.clone()));
-    let urls =
-        SignedUrls { signer: store.clone(), connector, options: client, http: OnceCell::new() };
-    Client { store, conditional_deletes: Some(Arc::new(urls)) }
 }
 
 fn is_key<Key: FromStr>(name: &str, prefix: &str) -> bool {
@@ -196,7 +183,8 @@ impl HttpConnector for Connector {
         let guarded = GuardedClient::new(options, self.0.clone()).map_err(|error| {
             object_store::Error::Generic { store: "HTTP", source: error.into() }
         })?;
-        Ok(HttpClient::new(HedgingClient::new(HttpClient::new(guarded), self.1.clone())))
+        let hedging = HedgingClient::new(HttpClient::new(guarded), self.1.clone());
+        Ok(HttpClient::new(SubstitutingClient(HttpClient::new(hedging))))
     }
 }
 

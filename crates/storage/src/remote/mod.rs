@@ -20,7 +20,6 @@ mod guard;
 mod hedging;
 mod options;
 mod trickle;
-mod unanswered;
 mod uploads;
 mod window;
 
@@ -30,13 +29,16 @@ use async_trait::async_trait;
 
 pub(crate) use self::{
     bucket::{Bucket, Service, canonical_url},
+    conditional::{CHECKSUM_METADATA, PlainWrites},
     guard::Unservable,
     hedging::Hedging,
     trickle::Trickle,
-    unanswered::{SingleCopy, Unanswered},
     window::RequestWindow,
 };
-pub use self::{conditional::ConditionalDeletes, window::RequestPermit};
+pub use self::{
+    conditional::{ConditionalWrites, Upload, UploadKind, UploadPart},
+    window::RequestPermit,
+};
 
 /// The state of this process's requests to one bucket, shared by all jobs.
 #[derive(Debug, Default)]

@@ -32,10 +32,12 @@ const SLOW_UPLOAD: Duration = Duration::from_secs(10);
 const TURN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Limits the bytes that are being uploaded, and serves those that wait in order of arrival.
-pub(super) struct UploadWindow {
+#[derive(Debug)]
+pub(crate) struct UploadWindow {
     state: Mutex<WindowState>,
 }
 
+#[derive(Debug)]
 struct WindowState {
     /// How many bytes may be under way. One upload always may.
     size_bytes: usize,
@@ -46,6 +48,7 @@ struct WindowState {
 }
 
 /// The right to upload so many bytes. Dropping it lets the next uploads start.
+#[derive(Debug)]
 struct UploadPermit {
     /// `None` if its waiter was gone, so that it was never counted.
     window: Option<Arc<UploadWindow>>,
@@ -63,7 +66,7 @@ impl UploadWindow {
     }
 
     /// Awaits `upload`, which sends so many `bytes`, once the window has room for it.
-    async fn send<T>(
+    pub async fn send<T>(
         self: &Arc<Self>,
         bytes: usize,
         upload: impl Future<Output = Result<T>>,

@@ -95,7 +95,10 @@ pub async fn leader_killed_at_every_step_and_cancelled(ground: &Ground) {
         let Some(victim) = Sleeper::at(&place, step, work).await else { break };
         victim.kill();
         let before = place.view().await;
-        assert_eq!(place.dest.close(claim).await.unwrap().len(), before.manifests.len());
+        assert_eq!(
+            place.dest.close(claim, &Documents).await.unwrap().len(),
+            before.manifests.len()
+        );
         assert_eq!(place.dest.verify(true, &Documents).await.unwrap().problems, []);
         place.assert_swept().await;
     }
@@ -107,7 +110,7 @@ pub async fn leader_paused_at_every_step_and_cancelled(ground: &Ground) {
         let claim = job::claim(&place.dest, 1).await;
         let work = |dest| job::lead(dest, claim, 0, 10);
         let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
-        let committed = place.dest.close(claim).await.unwrap();
+        let committed = place.dest.close(claim, &Documents).await.unwrap();
         let before = place.view().await;
         match zombie.wake().await {
             Ok(_) => assert_eq!(committed.len(), 1),
@@ -137,7 +140,7 @@ pub async fn close_paused_at_every_step_while_a_leader_runs(ground: &Ground) {
         let place = ground.place();
         let claim = job::claim(&place.dest, 1).await;
         let manifest = job::prepare(&place.dest, claim, 0, 10).await;
-        let work = |dest: Destination| async move { dest.close(claim).await };
+        let work = |dest: Destination| async move { dest.close(claim, &Documents).await };
         let Some(closer) = Sleeper::at(&place, step, work).await else { break };
         let early = place.dest.commit(claim, manifest).await.is_ok();
         let late = job::lead(place.dest.clone(), claim, 1, 10).await.is_ok();
@@ -181,7 +184,7 @@ pub async fn job_paused_at_every_step_and_dest_wiped(ground: &Ground) {
         assert_eq!(place.view().await, before, "{outcome:?}");
 
         place.dest.commit(claim, staged).await.unwrap();
-        assert_eq!(place.dest.close(claim).await.unwrap().len(), 2);
+        assert_eq!(place.dest.close(claim, &Documents).await.unwrap().len(), 2);
         place.assert_complete().await;
         assert!(!place.keys().await.iter().any(|key| key.contains("/0000000000000001/")));
     }
@@ -217,7 +220,7 @@ pub async fn late_blank_never_outlasts_the_release_of_its_document(ground: &Grou
             for sub_shuffle in 0..job::SUB_SHUFFLES {
                 job::lead(place.dest.clone(), claim, sub_shuffle, 10).await.unwrap();
             }
-            let close = |dest: Destination| async move { dest.close(claim).await };
+            let close = |dest: Destination| async move { dest.close(claim, &Documents).await };
             let closer = Sleeper::at(&place, closing, close).await;
             zombie.wake().await.unwrap();
             let is_last = closer.is_none();
@@ -240,7 +243,7 @@ pub async fn withholding_close_paused_at_every_step_and_dest_wiped(ground: &Grou
         for sub_shuffle in 0..job::SUB_SHUFFLES {
             job::lead(place.dest.clone(), claim, sub_shuffle, 10).await.unwrap();
         }
-        let work = |dest: Destination| async move { dest.close(claim).await };
+        let work = |dest: Destination| async move { dest.close(claim, &Documents).await };
         let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
         place.wipe().await;
         place.dest.claim(WITHHOLDING_REQUEST, &metadata, 2, &Documents).await.unwrap();

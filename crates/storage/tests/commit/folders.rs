@@ -59,7 +59,7 @@ async fn a_slow_share_opens_no_later_result() {
     let folder = dest.location().as_path().unwrap();
     let is_open = || folder.metadata().unwrap().permissions().mode() & 0o007 != 0;
     let earlier = job::claim(&dest, 1).await;
-    dest.delete(u64::MAX).await.unwrap();
+    dest.delete(u64::MAX, &job::Documents).await.unwrap();
     let later = job::claim(&dest, 2).await;
     dest.share(Some(later.id), Vec::new()).await.unwrap();
 
@@ -78,7 +78,7 @@ async fn the_temporary_file_of_a_record_is_gone_when_a_job_ends() {
     let left = dest.location().as_path().unwrap().join("__gridshift/0000000000000001/slots/0.0#1");
     fs::create_dir_all(left.parent().unwrap()).unwrap();
     fs::write(&left, "half a manifest").unwrap();
-    dest.close(claim).await.unwrap();
+    dest.close(claim, &job::Documents).await.unwrap();
     assert!(!left.exists(), "the temporary file is left");
 }
 
@@ -90,6 +90,6 @@ async fn no_manifest_names_a_file_that_was_staged_on_another_mount() {
     dest.open(claim, 0).await.unwrap();
     let manifest = job::compute(&elsewhere, claim, 0, 1).await.unwrap();
     assert!(dest.commit(claim, manifest).await.is_err(), "the manifest was committed");
-    dest.close(claim).await.unwrap();
+    dest.close(claim, &job::Documents).await.unwrap();
     job::run(dest, REQUEST, 2, 2).await.unwrap();
 }

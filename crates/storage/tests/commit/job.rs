@@ -133,5 +133,5 @@ pub async fn run(dest: Destination, request: u128, job: u64, writer: u64) -> Res
     for sub_shuffle in 0..SUB_SHUFFLES {
         lead(dest.clone(), claim, sub_shuffle, writer).await?;
     }
-    Ok(dest.close(claim).await?.iter().map(|manifest| manifest.write_id).collect())
+    Ok(dest.close(claim, &Documents).await?.iter().map(|manifest| manifest.write_id).collect())
 }

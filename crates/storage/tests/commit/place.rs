@@ -12,7 +12,10 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use gridshift_storage::{BOOKKEEPING, Destination, Location, Manifest, ResultFile};
 use object_store::{
-    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, memory::InMemory, prefix::PrefixStore,
+    ObjectStore, ObjectStoreExt,
+    aws::{AmazonS3Builder, S3CopyIfNotExists},
+    memory::InMemory,
+    prefix::PrefixStore,
 };
 use tempfile::TempDir;
 
@@ -47,6 +50,7 @@ impl Ground {
         let bucket = AmazonS3Builder::new()
             .with_endpoint(&server.endpoint)
             .with_allow_http(true)
+            .with_copy_if_not_exists(S3CopyIfNotExists::Multipart)
             .with_bucket_name(BUCKET)
             .with_access_key_id(ACCESS_KEY)
             .with_secret_access_key(SECRET_KEY);

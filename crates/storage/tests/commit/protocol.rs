@@ -60,7 +60,7 @@ pub async fn a_resume_reuses_what_is_committed(ground: &Ground) {
     let place = ground.place();
     let first = job::claim(&place.dest, 1).await;
     job::lead(place.dest.clone(), first, 0, 10).await.unwrap();
-    place.dest.close(first).await.unwrap();
+    place.dest.close(first, &Documents).await.unwrap();
     place.delete("t2m/zarr.json").await;
     place.put("zarr.json", job::document("zarr.json", "edited")).await;
 
@@ -154,7 +154,7 @@ pub async fn racing_publishers_and_a_sweep_show_only_final_chunks(ground: &Groun
         let (dest, committed) = (place.dest.clone(), committed.clone());
         tokio::spawn(async move {
             match racer {
-                0 => dest.close(claim).await.map(drop),
+                0 => dest.close(claim, &Documents).await.map(drop),
                 _ => dest.publish(&committed).await,
             }
         })
@@ -183,7 +183,7 @@ pub async fn a_newer_job_fences_slots_that_it_never_opens(ground: &Ground) {
 
     // The older job's end leaves the newer one alone.
     let manifest = job::prepare(&place.dest, new, 0, 20).await;
-    assert_eq!(place.dest.close(old).await.unwrap(), []);
+    assert_eq!(place.dest.close(old, &Documents).await.unwrap(), []);
     place.dest.commit(new, manifest).await.unwrap();
     assert_eq!(job::run(place.dest.clone(), REQUEST, 2, 30).await.unwrap(), [20, 30]);
 }
@@ -232,7 +232,7 @@ pub async fn a_removed_chunk_is_never_a_success(ground: &Ground) {
     place.delete(CHUNK).await;
     let claim = job::claim(&place.dest, 2).await;
     let publishing = job::lead(place.dest.clone(), claim, 0, 20).await.unwrap_err();
-    let closing = place.dest.close(claim).await.unwrap_err();
+    let closing = place.dest.close(claim, &Documents).await.unwrap_err();
     for error in [publishing, closing] {
         let expected = format!("{} is damaged", place.dest.location().join(CHUNK));
         assert!(error.to_string().starts_with(&expected) && !error.is_transient(), "{error}");

@@ -2,7 +2,10 @@
 
 use std::{env, fs, io::ErrorKind, process::Command, time::Duration};
 
-use gridshift_storage::{BOOKKEEPING, Destination, Location, ManifestLimits, ResultMetadata, Slot};
+use gridshift_storage::{
+    BOOKKEEPING, Destination, Location, ManifestLimits, OsStores, ResultMetadata, Slot,
+    StoreProvider,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -14,7 +17,7 @@ use crate::{
 
 fn open(location: &str) -> Destination {
     let location: Location = location.parse().unwrap();
-    Destination::new(location.open().unwrap(), location)
+    OsStores.destination(&location).unwrap()
 }
 
 #[test]
@@ -52,7 +55,7 @@ async fn empty_folders_and_unfinished_files_are_swept() {
     job::lead(dest.clone(), claim, 0, 10).await.unwrap();
     job::prepare(&dest, claim, 1, 10).await;
     fs::write(home.join("staging/1.0/killed-while-writing#1"), "half").unwrap();
-    dest.close(claim).await.unwrap();
+    dest.close(claim, &Documents).await.unwrap();
     assert!(home.exists() && !home.join("staging").exists() && !home.join("outline").exists());
 }
 
@@ -92,7 +95,7 @@ async fn closing_syncs_each_folder_of_chunks_once() {
     let place = ground.place();
     job::run(place.dest.clone(), REQUEST, 1, 10).await.unwrap();
     let (dest, store) = place.with(Fault::Latency(Duration::ZERO));
-    dest.close(job::claim(&place.dest, 2).await).await.unwrap();
+    dest.close(job::claim(&place.dest, 2).await, &Documents).await.unwrap();
     assert_eq!(store.tally().syncs as u64, job::SUB_SHUFFLES);
 }
 
@@ -137,7 +140,7 @@ async fn a_full_or_read_only_store_is_named_and_can_still_be_swept() {
         let message = error.to_string();
         assert!(message.starts_with(&format!("cannot write {}/", dest.location())), "{message}");
         assert!(message.contains(advice) && !error.is_transient(), "{message}");
-        dest.close(claim).await.unwrap();
+        dest.close(claim, &Documents).await.unwrap();
         place.assert_swept().await;
     }
 }
@@ -207,10 +210,10 @@ async fn a_tiny_job_takes_few_round_trips() {
     let claimed = start.elapsed().as_secs();
     job::lead(dest.clone(), claim, 0, 10).await.unwrap();
     let published = start.elapsed().as_secs();
-    dest.close(claim).await.unwrap();
+    dest.close(claim, &Documents).await.unwrap();
     let round_trips = [claimed, published - claimed, start.elapsed().as_secs() - published];
-    // Each of the three batches of copies writes and removes a pending record.
-    assert_eq!(round_trips, [12, 10, 6]);
+    // Each of the three batches of copies checks the claim.
+    assert_eq!(round_trips, [10, 9, 6]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,12 +225,12 @@ async fn a_file_on_s3_takes_two_requests_and_is_still_missed_when_it_is_lost() {
     let files = (0..500).map(|index| job::file(0, index, 10));
     let manifest = job::stage(&dest, claim, 0, 10, files).await.unwrap();
     dest.publish(&dest.commit(claim, manifest).await.unwrap()).await.unwrap();
-    dest.close(claim).await.unwrap();
+    dest.close(claim, &Documents).await.unwrap();
     assert!(store.tally().requests < 2 * 500 + 30, "{:?}", store.tally());
     place.assert_swept().await;
 
     place.put("t2m/c/0/250", "cut short").await;
-    let error = dest.close(claim).await.unwrap_err().to_string();
+    let error = dest.close(claim, &Documents).await.unwrap_err().to_string();
     assert!(error.contains("t2m/c/0/250"), "{error}");
 }
 
@@ -246,7 +249,7 @@ async fn many_files_and_many_sub_shuffles_keep_few_requests_in_flight() {
             place.dest.commit(claim, manifest).await.unwrap();
         }
         let (dest, store) = place.with(Fault::Latency(Duration::from_millis(1)));
-        assert_eq!(dest.close(claim).await.unwrap().len() as u64, sub_shuffles);
+        assert_eq!(dest.close(claim, &Documents).await.unwrap().len() as u64, sub_shuffles);
         assert!(dest.verify(true, &Documents).await.unwrap().is_complete());
         assert!((64..=200).contains(&store.tally().max_in_flight), "{:?}", store.tally());
     }

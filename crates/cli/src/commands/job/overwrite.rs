@@ -19,6 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use gridshift_cluster::Submission;
+use gridshift_formats::metadata_format;
 use gridshift_storage::{Error, Location, OsStores, StoreProvider, is_bookkeeping};
 use rustix::{
     fs::{Access, CWD, RenameFlags, access, renameat_with},
@@ -68,7 +69,7 @@ impl Overwrite {
         } else {
             // The nodes may have credentials that this process lacks.
             OsStores.check_writable(&this.staging).await?;
-            destination(&this.dest)?.check_can_be_replaced().await?;
+            destination(&this.dest)?.check_is_not_closed().await?;
             this.pass_over_closed_staging().await?;
         }
         check_is_only_a_result(&this.dest).await?;
@@ -76,7 +77,7 @@ impl Overwrite {
         Ok(this)
     }
 
-    /// Numbers the hidden folder if a killed process has left it closed (journal 600), and returns
+    /// Numbers the hidden folder if a killed deleter has left it closed (journal 600), and returns
     /// whether it has. If all are closed, the job is refused in the last.
     pub async fn pass_over_closed_staging(&mut self) -> Result<bool> {
         let (parent, name) = self.dest.split_name().expect("`begin` has split it");
@@ -120,7 +121,7 @@ impl Overwrite {
             let left = discard(&location_of(&old)?).await.unwrap_or_else(Some);
             // Exchanging the two again could displace a later result (journal 688).
             return Ok(left.map(|error| match error.downcast_ref() {
-                Some(Error::Occupied { .. }) => format!(
+                Some(Error::Occupied { .. } | Error::Altered { .. }) => format!(
                     "other files were put into DEST just as it was replaced, and are now in {}: \
                      take them from there, and then remove that folder",
                     old.display()
@@ -130,8 +131,11 @@ impl Overwrite {
         }
         let names = dest.split_name().zip(staging.split_name());
         let ((parent, name), (_, new_name)) = names.expect("`begin` has split them");
-        destination(&parent)?.replace_result(name, new_name, claim).await.map_err(failed)?;
-        let left = staged.delete_if_claimed_by(claim).await.err();
+        destination(&parent)?
+            .replace_result(name, new_name, claim, metadata_format())
+            .await
+            .map_err(failed)?;
+        let left = staged.delete_if_claimed_by(claim, metadata_format()).await.err();
         Ok(left.map(|error| format!("a copy of the result is left beside DEST: {error}")))
     }
 }
@@ -256,7 +260,7 @@ async fn check_is_not_read(dest: &Location, submission: &Submission) -> Result<(
     Ok(())
 }
 
-/// Refuses `dest` if deleting it would lose anything that no Gridshift job has recorded.
+/// Refuses `dest` if deleting it would lose anything that no Gridshift job has written.
 async fn check_is_only_a_result(dest: &Location) -> Result<()> {
     let result = destination(dest)?;
     let refusal = |entry: &Location| {
@@ -275,7 +279,7 @@ async fn check_is_only_a_result(dest: &Location) -> Result<()> {
         }
     }
     // A job that still runs records each file before it appears, so the records are read last.
-    let keys = result.recorded_keys().await?;
+    let keys = result.own_keys(metadata_format()).await?;
     let recorded: BTreeSet<_> = keys.iter().flat_map(|key| Path::new(key).ancestors()).collect();
     let is_own = |entry: &&PathBuf| {
         let key =

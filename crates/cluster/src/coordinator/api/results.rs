@@ -59,18 +59,17 @@ pub(super) async fn change(
     }
 }
 
-/// Goes on if this node stops coordinating: a deletion that is dropped may leave a bucket's DEST closed.
+/// Goes on if this node stops coordinating: a deletion that is dropped stays half done.
 async fn delete(
     context: &CoordinatorContext,
     result: Destination,
     claim: Option<u64>,
     max_record_bytes: u64,
 ) -> Result<Deletion, Error> {
-    let conditional_deletes = context.scope.host().stores().conditional_deletes(result.location());
-    let result = result.deleting_with(conditional_deletes);
+    let format = gridshift_formats::metadata_format();
     let (sender, outcome) = oneshot::channel();
     context.scope.spawn_detached(async move {
-        let work = async { Ok(result.delete_identified(claim, max_record_bytes).await?) };
+        let work = async { Ok(result.delete_identified(claim, max_record_bytes, format).await?) };
         sender.send(panics::as_error(work, || "deleting the result".into()).await).ok();
     });
     outcome.await.map_err(|_| Error::Unavailable("it is stopping".into()))?

@@ -192,11 +192,13 @@ impl Finalizer {
             Err(error) => return FenceResult { manifests: Vec::new(), error: Some(error) },
         };
         let doing = || format!("reading the records in {location}");
-        let error: gridshift_storage::Error = match panics::as_error(dest.close(claim), doing).await
-        {
-            Ok(manifests) => return FenceResult { manifests, error: None },
-            Err(error) => error,
-        };
+        let error: gridshift_storage::Error =
+            match panics::as_error(dest.close(claim, gridshift_formats::metadata_format()), doing)
+                .await
+            {
+                Ok(manifests) => return FenceResult { manifests, error: None },
+                Err(error) => error,
+            };
         let needs = StoreAccess::in_dest(location, &Failure::from(&error));
         let token_holder = location.is_confined().then_some(user);
         let handover = self.context.hand_over_if_lacking(needs, token_holder, Some(id));

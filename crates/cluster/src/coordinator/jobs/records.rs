@@ -273,7 +273,7 @@ pub(crate) async fn check_not_taken_back(
     if timeout(context.timeouts.job_recovery(), look).await == Ok(true) {
         // Whoever began to take it back may have died.
         if dest.is_taken_back(claim).await.is_ok_and(|is_closed| !is_closed) {
-            Box::pin(dest.take_back(claim)).await.ok();
+            Box::pin(dest.take_back(claim, gridshift_formats::metadata_format())).await.ok();
         }
         let problem = format!(
             "job {id} could not be saved in CLUSTER, and will not run\n  Run the same command again."
@@ -296,7 +296,9 @@ pub(crate) async fn take_back(
     let (id, dest) = (record.id, &record.submission.dest);
     let mut unclosed = String::new();
     if let Some(claim) = record.claim {
-        let close = async { context.destination(dest)?.take_back(claim).await };
+        let close = async {
+            context.destination(dest)?.take_back(claim, gridshift_formats::metadata_format()).await
+        };
         match panics::as_error(Box::pin(close), || "closing DEST".into()).await {
             Ok(true) => return error,
             Ok(false) => {}

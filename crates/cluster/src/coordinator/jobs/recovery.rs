@@ -252,7 +252,7 @@ impl JobRecovery {
         let store = &self.context.store;
         let stored = match records::read_open_job(store, id).await?.transpose() {
             Ok(stored) => stored,
-            Err(problem) => self.convert_or_fail(id, problem).await,
+            Err(problem) => Box::pin(self.convert_or_fail(id, problem)).await,
         };
         let Some(StoredJob { mut record, age, plan }) = stored else { return Ok(None) };
         let bytes = records::min_plan_bytes(&plan, &record.submission);

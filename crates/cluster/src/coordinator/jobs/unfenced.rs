@@ -40,7 +40,9 @@ async fn fence_all(context: &CoordinatorContext) -> Result<bool, Error> {
         else {
             continue;
         };
-        let close = async { context.destination(&dest)?.close(claim).await };
+        let close = async {
+            context.destination(&dest)?.close(claim, gridshift_formats::metadata_format()).await
+        };
         match panics::as_error(close, || format!("reading the records in {dest}")).await {
             Err(error) if may_pass(&error) => is_done = false,
             _ => store.remove(&key).await,

@@ -70,7 +70,7 @@ async fn seeds() -> Result<Vec<Vec<u8>>> {
             lead(&dest, claim, job - 1, publish).await?;
             seeds.push(pack_store(&*store).await);
         }
-        dest.close(claim).await?;
+        dest.close(claim, crate::metadata_format()).await?;
         seeds.push(pack_store(&*store).await);
     }
     Ok(seeds)
@@ -97,7 +97,7 @@ async fn verify_and_resume(input: &[u8]) -> Result<()> {
         drop(lead(&dest, claim, sub_shuffle, true).await);
     }
     drop(dest.manifests_of(claim).await);
-    dest.close(claim).await.map(drop)
+    dest.close(claim, crate::metadata_format()).await.map(drop)
 }
 
 #[test]

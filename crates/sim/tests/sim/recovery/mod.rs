@@ -5,11 +5,11 @@
 
 mod branches;
 mod busy_nodes;
-mod closed_dest;
 mod final_check;
 mod poison;
 mod replay;
 mod restarts;
+mod reused_dest;
 mod silence;
 mod takeover;
 mod yielding;

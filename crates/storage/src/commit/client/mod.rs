@@ -3,6 +3,7 @@
 
 pub(crate) mod listing;
 pub(crate) mod multipart;
+pub(crate) mod place;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,19 +16,20 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_tuning::Tuning;
 use object_store::{
-    Extensions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
-    PutOptions, path::Path,
+    Attributes, Extensions, GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMode, PutOptions, path::Path,
 };
 use serde::de::DeserializeOwned;
 
+use self::place::Bucket;
 use super::{RecordBudget, records::envelope};
 use crate::{
-    Backoff, Error, Location, Result,
+    Backoff, Error, Location, Result, UploadKind,
     fs::{Links, OpenRoot, SyncBeforeRead},
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
-    remote::{SingleCopy, Unanswered},
-    retry::{Patience, while_bucket_answers, within},
+    remote::PlainWrites,
+    retry::{Patience, within},
 };
 
 /// How many requests one step of the commit protocol keeps in flight to DEST.
@@ -35,32 +37,19 @@ pub(crate) const CONCURRENT_COMMIT_REQUESTS: usize = 64;
 /// S3 deletes this many objects in one request.
 pub(crate) const DELETE_BATCH: usize = 1000;
 
-/// How many names [`DestClient::until_answered`] tries.
-const MAX_NAMES_PER_FILE: u64 = 16;
-
-/// What a move does about an object at its target, where it has the choice: an upload that replaces
-/// nothing is safer if it arrives late.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum IfTaken {
-    Replace,
-    Keep,
-    /// Keeps it, and fails if it has other bytes.
-    Compare,
-}
-
 /// A client of the store that holds DEST.
 #[derive(Clone, Debug)]
 pub(crate) struct DestClient {
     pub store: Arc<dyn ObjectStore>,
     pub location: Location,
     /// Limits the records that are being read into memory.
-    reading: Arc<RecordBudget>,
-    /// For the parts of objects that are copied through this process.
+    pub reading: Arc<RecordBudget>,
+    /// For the parts of objects that are copied or checked by this process.
     pub copying: Arc<RecordBudget>,
     /// The largest object that the store is asked to copy by itself.
     pub max_server_copy_bytes: u64,
-    /// The writes and deletes of this client and its clones that may still take effect.
-    pub unanswered: Unanswered,
+    /// Unused on a file system.
+    pub bucket: Bucket,
     /// What is sent with each [`write`](Self::write).
     pub extensions: Extensions,
 }
@@ -73,9 +62,10 @@ impl DestClient {
     ) -> Self {
         let copying = RecordBudget::new(multipart::PART_BYTES as u32);
         let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
-        let unanswered = Unanswered::default();
+        let writes = Arc::new(PlainWrites(Arc::clone(&store)));
+        let bucket = Bucket { writes, prefix: Path::default() };
         let extensions = Extensions::default();
-        Self { store, location, reading, copying, max_server_copy_bytes, unanswered, extensions }
+        Self { store, location, reading, copying, max_server_copy_bytes, bucket, extensions }
     }
 
     /// Whether DEST is on a file system, which can rename, keeps empty folders, and must be told to
@@ -128,6 +118,11 @@ impl DestClient {
 
     /// The object's length, if it exists.
     pub async fn len(&self, key: &Path) -> Result<Option<u64>> {
+        Ok(self.describe(key).await?.map(|(object, _)| object.size))
+    }
+
+    /// The object's length, version and metadata, if it exists.
+    pub async fn describe(&self, key: &Path) -> Result<Option<(ObjectMeta, Attributes)>> {
         self.head(key, GetOptions::default()).await
     }
 
@@ -136,7 +131,7 @@ impl DestClient {
     pub async fn durable_len(&self, key: &Path) -> Result<Option<u64>> {
         let mut options = GetOptions::default();
         options.extensions.insert(SyncBeforeRead);
-        self.head(key, options).await
+        Ok(self.head(key, options).await?.map(|(object, _)| object.size))
     }
 
     /// Makes sure that `keys`, which have all been seen, survive a power loss. A folder is synced
@@ -168,10 +163,17 @@ impl DestClient {
         Ok(lens)
     }
 
-    async fn head(&self, key: &Path, options: GetOptions) -> Result<Option<u64>> {
+    async fn head(
+        &self,
+        key: &Path,
+        options: GetOptions,
+    ) -> Result<Option<(ObjectMeta, Attributes)>> {
         let options = options.with_head(true);
         let head = || async { found(self.store.get_opts(key, options.clone()).await) };
-        Ok(self.retry("look for", key, 0, head).await?.map(|object| object.meta.size))
+        Ok(self
+            .retry("look for", key, 0, head)
+            .await?
+            .map(|object| (object.meta, object.attributes)))
     }
 
     pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
@@ -181,30 +183,8 @@ impl DestClient {
         }
         let options =
             || PutOptions { extensions: self.extensions.clone(), ..PutOptions::default() };
-        let put =
-            || self.unanswered.track(self.store.put_opts(key, bytes.clone().into(), options()));
+        let put = || self.store.put_opts(key, bytes.clone().into(), options());
         self.retry("write", key, unseen_bytes(&self.location, len), put).await.map(drop)
-    }
-
-    /// Repeats `write` until all its requests have had an answer. It is given the attempt's number,
-    /// and must use a new name each time. So no request that is still on its way can change the file
-    /// that counts, or bring it back after it was removed.
-    pub async fn until_answered<T, F: Future<Output = Result<T>>>(
-        &self,
-        folder: &Path,
-        write: impl Fn(Self, u64) -> F,
-    ) -> Result<T> {
-        for attempt in 0..MAX_NAMES_PER_FILE {
-            let unanswered = Unanswered::default();
-            let written =
-                write(Self { unanswered: unanswered.clone(), ..self.clone() }, attempt).await?;
-            if unanswered.is_zero() {
-                return Ok(written);
-            }
-        }
-        let source = "its requests keep getting no answer".into();
-        let cause = object_store::Error::Generic { store: "store", source };
-        Err(Error::store("write", self.name(folder), cause))
     }
 
     /// Put-if-absent. Returns what the object durably holds now, whoever wrote it. So a lost
@@ -241,7 +221,7 @@ impl DestClient {
     pub async fn put_if_absent(&self, key: &Path, bytes: &Bytes) -> Result<bool> {
         let create = || async {
             let put = self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into());
-            match self.unanswered.track(put).await {
+            match put.await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 outcome => outcome.map(|_| true),
             }
@@ -249,41 +229,17 @@ impl DestClient {
         self.retry("write", key, bytes.len() as u64, create).await
     }
 
-    /// Moves `from`, which is `len` bytes long, to `to`, where it appears whole or not at all.
-    /// Does nothing, and returns false, if `from` is not there. Without folders a move is a copy,
-    /// and `from` is left to be deleted with many others in one request.
-    pub async fn place(&self, from: &Path, to: &Path, len: u64, if_taken: IfTaken) -> Result<bool> {
-        if self.needs_client_copy(len) {
-            return self.copy_through_client(from, to, len, if_taken).await;
-        }
-        let place = || async {
-            found(if self.is_file_system() {
-                self.store.rename(from, to).await
-            } else {
-                let copy = self.unanswered.track(self.store.copy(from, to));
-                while_bucket_answers(&*self.store, from, len, copy).await
-            })
-        };
-        Ok(self.retry("publish", to, unseen_bytes(&self.location, len), place).await?.is_some())
-    }
-
-    /// Like [`Self::place`] in a bucket, but sends no copy once an earlier one may have been begun.
-    /// `None` if it has stopped for that reason.
-    pub async fn copy_once(&self, from: &Path, to: &Path, len: u64) -> Result<Option<bool>> {
-        let single = SingleCopy::new(&self.unanswered);
-        let copy = || async {
-            if !single.may_be_sent() {
-                return Ok(None);
-            }
-            let copy = single.track(self.store.copy(from, to));
-            let copied = found(while_bucket_answers(&*self.store, from, len, copy).await)?;
-            Ok(Some(copied.is_some()))
-        };
-        self.retry("publish", to, unseen_bytes(&self.location, len), copy).await
-    }
-
     /// Deletes `keys`, and then their `folder` if the store has folders and this one is empty.
     pub async fn remove(&self, folder: &Path, keys: Vec<Path>) -> Result<()> {
+        // A batch on Azure is billed by the key, and not every server takes one with a SAS token.
+        if self.upload_kind() == UploadKind::Blocks {
+            let deletes = each(&keys, CONCURRENT_COMMIT_REQUESTS, |key| {
+                self.retry("clean up", key, 0, move || async move {
+                    found(self.bucket.writes.delete(&self.bucket.key(key), None).await)
+                })
+            });
+            return deletes.await.map(drop);
+        }
         for batch in keys.chunks(DELETE_BATCH) {
             self.retry("clean up", folder, 0, || self.delete(batch.to_vec())).await?;
         }
@@ -293,18 +249,15 @@ impl DestClient {
         Ok(())
     }
 
-    pub async fn delete(&self, keys: Vec<Path>) -> object_store::Result<()> {
-        let delete = async {
-            let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
-            while let Some(outcome) = outcomes.next().await {
-                // Some S3 servers report a key that another deleter has just removed (journal 696).
-                if !outcome.as_ref().is_err_and(|e| e.to_string().contains("(code: NoSuchKey)")) {
-                    found(outcome)?;
-                }
+    async fn delete(&self, keys: Vec<Path>) -> object_store::Result<()> {
+        let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            // Some S3 servers report a key that another deleter has just removed (journal 696).
+            if !outcome.as_ref().is_err_and(|e| e.to_string().contains("(code: NoSuchKey)")) {
+                found(outcome)?;
             }
-            Ok(())
-        };
-        self.unanswered.track(delete).await
+        }
+        Ok(())
     }
 
     /// Runs `request`, which moves about `len` bytes unseen, with [`Backoff::for_commits`].
@@ -366,10 +319,11 @@ pub(crate) fn concurrency_share(tasks: usize) -> usize {
     CONCURRENT_COMMIT_REQUESTS / tasks.clamp(1, CONCURRENT_COMMIT_REQUESTS)
 }
 
-/// All of `object`. The library would read a file on a thread that is outside the panic boundary.
+/// The bytes of `object`. The library would read a file on a thread that is outside the panic boundary.
 async fn content_of(key: &Path, object: GetResult) -> object_store::Result<Bytes> {
     let GetResultPayload::File(file, _) = object.payload else { return object.bytes().await };
-    let mut bytes = vec![0; object.meta.size as usize];
-    let read = move || file.read_exact_at(&mut bytes, 0).map(|()| bytes.into());
+    let (start, mut bytes) =
+        (object.range.start, vec![0; (object.range.end - object.range.start) as usize]);
+    let read = move || file.read_exact_at(&mut bytes, start).map(|()| bytes.into());
     listing::on_blocking_thread(key, read).await
 }

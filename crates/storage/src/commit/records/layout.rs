@@ -15,9 +15,7 @@
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //!                intermediate/0.1/...       output 1 of stage 0, until the result is complete
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
-//! __gridshift/pending/ID.NUMBER.KIND        in a bucket, requests that may still arrive. For copies
-//!                                           the ID is followed by their sub-shuffle
-//! __gridshift/repeated/ID-7                 in a bucket, sub-shuffle 7's files were copied twice
+//! __gridshift/pending/NUMBER.delete         in a bucket that deletes by name alone, a deletion
 //! __gridshift/trash-NUMBER/                 on a file system, a deleter's right to remove files
 //! ```
 //!
@@ -83,38 +81,19 @@ pub(crate) fn pending_records() -> Path {
     bookkeeping().join("pending")
 }
 
-pub(crate) fn pending(id: u64, number: u64, kind: &str) -> Path {
-    pending_records().join(format!("{id:016x}.{number:016x}.{kind}"))
+pub(crate) fn pending_delete(number: u64) -> Path {
+    pending_records().join(format!("{number:016x}.delete"))
 }
 
-pub(crate) fn is_pending_of(id: u64, record: &Path) -> bool {
-    record.filename().is_some_and(|name| name.starts_with(&format!("{id:016x}")))
-}
-
-/// Names the files of `sub_shuffle` under the claim `id`, or with `None` its other files. No such name
-/// is the start of another.
-pub(crate) fn copy_group(id: u64, sub_shuffle: Option<u64>) -> String {
-    format!("{id:016x}-{:016x}", sub_shuffle.unwrap_or(u64::MAX))
-}
-
-pub(crate) fn pending_copies(group: &str, number: u64) -> Path {
-    pending_records().join(format!("{group}.{number:016x}.copy"))
-}
-
-/// The group in the name of a record of [`pending_copies`].
-pub(crate) fn group_of(record: &Path) -> &str {
-    record.filename().and_then(|name| name.split('.').next()).unwrap_or_default()
-}
-
-/// The mark which says that a file of `group` may have been copied more than once.
-pub(crate) fn repeated(group: &str) -> Path {
-    bookkeeping().join("repeated").join(group)
+/// Where a [`bookkeeping_marker`](crate::MetadataFormat::bookkeeping_marker) lies.
+pub(crate) fn marker() -> Path {
+    bookkeeping().join("zarr.json")
 }
 
 /// The key that the record `key` of the claim `from` has in a copy whose claim is `to`. `None` for
 /// bookkeeping that a copy does without.
 pub(crate) fn moved_record(key: &Path, from: u64, to: u64) -> Option<Path> {
-    let is_marker = key.parts().count() == 2 && *key != claim();
+    let is_marker = *key == marker();
     let kept = [contents(from), generations(from), slots(from)];
     if !kept.iter().any(|kept| key.prefix_matches(kept)) {
         return is_marker.then(|| key.clone());

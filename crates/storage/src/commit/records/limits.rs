@@ -21,11 +21,11 @@ pub(crate) const MAX_PASSED_NAMES: u64 = 250_000;
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 
 /// The most that a stored manifest takes for its fixed fields.
-const MANIFEST_BASE_BYTES: u64 = 1536;
+const MANIFEST_BASE_BYTES: u64 = 1552;
 /// The most that a stored manifest takes for each period.
 const MANIFEST_PERIOD_BYTES: u64 = 21;
-/// The most that a stored manifest takes for each file, apart from its key.
-const MANIFEST_FILE_BYTES: u64 = 104;
+/// The most that a stored manifest takes for each file, apart from its key, with its identity.
+const MANIFEST_FILE_BYTES: u64 = 125;
 
 /// Upper bounds on the manifests of one plan.
 #[derive(

@@ -212,11 +212,10 @@ impl ObjectStore for ConfinedFolder {
     }
 
     async fn rename_opts(&self, from: &Key, to: &Key, options: RenameOptions) -> Result<()> {
-        if options.target_mode == RenameTargetMode::Create {
-            return self.unsupported("a conditional rename");
-        }
-        let to = to.to_string();
-        self.at(from, move |root, from| OpenRoot::open(root, Links::Refuse)?.rename(from, &to))
-            .await
+        let (to, replace) = (to.to_string(), options.target_mode == RenameTargetMode::Overwrite);
+        self.at(from, move |root, from| {
+            OpenRoot::open(root, Links::Refuse)?.rename(from, &to, replace)
+        })
+        .await
     }
 }

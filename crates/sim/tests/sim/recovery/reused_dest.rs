@@ -1,10 +1,10 @@
-//! A bucket's DEST that a lost answer has closed to new results (journal 748).
+//! A bucket's DEST that is used again after copies into it have lost their answers (journal 748).
 
 use super::*;
 
 /// The user removes DEST at some moment around the first copies, which lose some of their answers.
 #[test]
-fn a_dest_that_a_lost_answer_has_closed_takes_a_result_after_a_forced_delete() {
+fn a_dest_whose_copies_have_lost_their_answers_takes_a_new_result() {
     let draw = |seed| {
         let flaky =
             fault(FaultTarget::Actor, FaultKind::FlakyStore, (FaultPhase::Committing, 0), 5);
@@ -15,7 +15,7 @@ fn a_dest_that_a_lost_answer_has_closed_takes_a_result_after_a_forced_delete() {
             Some(Interruption { workload: 0, after, cancel: false, wipe: true });
         wiping
     };
-    let sweep = sweep(0..300, draw, &[pattern!(DestReopened)]);
+    let sweep = sweep(0..300, draw, &[pattern!(DestWiped { .. }), pattern!(ReplyLost { .. })]);
     assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "no DEST was closed");
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:?}", sweep.coverage);
 }

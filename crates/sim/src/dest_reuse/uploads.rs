@@ -1,0 +1,143 @@
+//! The uploads and conditional deletes of the simulated bucket, as each kind of store has them.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridshift_storage::{ConditionalWrites, Upload, UploadKind, UploadPart};
+use object_store::{Attribute, Attributes, Error, PutMode, Result, UpdateVersion, path::Path};
+
+use super::{
+    StoreKind,
+    store::{LateStore, Shared, precondition},
+};
+
+/// The content of each open upload, by its key and id. On Azure each block counts as an upload.
+pub(super) type OpenUploads = BTreeMap<(Path, String), Bytes>;
+
+fn no_such_upload(key: &Path) -> Error {
+    Error::NotFound { path: key.to_string(), source: "no such upload".into() }
+}
+
+impl Shared {
+    fn put_part(&self, upload: &Upload, block: &str, part: &UploadPart) -> Result<String> {
+        let bytes = match part {
+            UploadPart::Bytes(bytes) => bytes.clone(),
+            UploadPart::Copy(from, _) => {
+                let (bytes, version) = self.read(from)?;
+                if self.kind == StoreKind::Gcs {
+                    return Ok(format!("{version} {from}"));
+                }
+                bytes
+            }
+        };
+        let (key, mut uploads) = (upload.key.clone(), self.uploads.lock());
+        if self.kind == StoreKind::Azure {
+            uploads.insert((key, block.to_owned()), bytes);
+            return Ok(block.to_owned());
+        }
+        let content = uploads.get_mut(&(key, upload.id.clone()));
+        let e_tag = self.version(&bytes, "");
+        *content.ok_or_else(|| no_such_upload(&upload.key))? = bytes;
+        Ok(e_tag)
+    }
+
+    fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
+        let (key, part) = (&upload.key, upload.parts.concat());
+        let open = |id: &String| {
+            self.uploads
+                .lock()
+                .get(&(key.clone(), id.clone()))
+                .cloned()
+                .ok_or_else(|| no_such_upload(key))
+        };
+        let bytes = match self.kind {
+            StoreKind::Azure if part.is_empty() => Bytes::new(),
+            StoreKind::Azure => open(&part)?,
+            StoreKind::Gcs => {
+                let (generation, from) = part.split_once(' ').expect("a part's receipt");
+                let (bytes, found) = self.read(&from.into())?;
+                (found == generation).then_some(bytes).ok_or_else(|| precondition(key))?
+            }
+            StoreKind::S3 | StoreKind::S3DeletingByName => {
+                let bytes = open(&upload.id)?;
+                (self.version(&bytes, "") == part)
+                    .then_some(bytes)
+                    .ok_or_else(|| precondition(key))?
+            }
+        };
+        let checksum =
+            (Attribute::Metadata("gridshift".into()), format!("{:016x}", upload.checksum));
+        let version = self.write(key, &bytes, mode, Attributes::from_iter([checksum]))?;
+        let has_ended = |id: &String| self.kind == StoreKind::Azure || *id == upload.id;
+        self.uploads.lock().retain(|(target, id), _| !(target == key && has_ended(id)));
+        Ok(version)
+    }
+}
+
+#[async_trait]
+impl ConditionalWrites for LateStore {
+    fn kind(&self) -> UploadKind {
+        match self.store_kind() {
+            StoreKind::S3 | StoreKind::S3DeletingByName => UploadKind::Multipart,
+            StoreKind::Azure => UploadKind::Blocks,
+            StoreKind::Gcs => UploadKind::Copy,
+        }
+    }
+
+    async fn begin(&self, upload: &Upload) -> Result<String> {
+        if self.kind() != UploadKind::Multipart {
+            return Ok(String::new());
+        }
+        let key = upload.key.clone();
+        self.request(move |bucket| {
+            let id = bucket.draw(u64::MAX).to_string();
+            bucket.uploads.lock().insert((key.clone(), id.clone()), Bytes::new());
+            Ok(id)
+        })
+        .await
+    }
+
+    async fn put_part(&self, upload: &Upload, _: usize, part: UploadPart) -> Result<String> {
+        let (upload, block) = (upload.clone(), self.draw(u64::MAX).to_string());
+        // Azure cannot refuse a block list that is repeated together with its block.
+        let may_be_repeated = self.kind() != UploadKind::Blocks;
+        self.send(may_be_repeated, move |bucket| bucket.put_part(&upload, &block, &part)).await
+    }
+
+    async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
+        let (upload, mode) = (upload.clone(), mode.clone());
+        self.request(move |bucket| bucket.complete(&upload, &mode)).await
+    }
+
+    async fn open_uploads(&self, key: &Path) -> Result<Vec<String>> {
+        let key = key.clone();
+        self.request(move |bucket| {
+            let uploads = bucket.uploads.lock();
+            let to_key = uploads.keys().filter(|(target, _)| *target == key);
+            Ok(to_key.map(|(_, id)| id.clone()).collect())
+        })
+        .await
+    }
+
+    async fn abort(&self, key: &Path, id: &str) -> Result<()> {
+        if self.kind() != UploadKind::Multipart {
+            return Ok(());
+        }
+        let name = (key.clone(), id.to_owned());
+        self.request(move |bucket| {
+            bucket.uploads.lock().remove(&name).map(drop).ok_or_else(|| no_such_upload(&name.0))
+        })
+        .await
+    }
+
+    async fn delete(&self, key: &Path, version: Option<&UpdateVersion>) -> Result<()> {
+        let is_by_name = self.store_kind() == StoreKind::S3DeletingByName;
+        let mode =
+            version.filter(|_| !is_by_name).cloned().map_or(PutMode::Overwrite, PutMode::Update);
+        let key = key.clone();
+        let delete = move |bucket: &Shared| bucket.check(&key, &mode).map(|()| bucket.remove(&key));
+        // Nothing can make a repeated delete by name harmless.
+        self.send(!is_by_name, delete).await
+    }
+}

@@ -1,0 +1,255 @@
+//! Moving files inside DEST: by renaming on a file system, and by an [`Upload`] in a bucket.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use object_store::{
+    Error as StoreError, ObjectMeta, ObjectStoreExt, PutMode, RenameOptions, RenameTargetMode,
+    UpdateVersion, path::Path,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    DestClient, each, found,
+    multipart::{part_len, ranges},
+};
+use crate::{
+    ConditionalWrites, Result, Upload, UploadKind, UploadPart,
+    multipart::CONCURRENT_UPLOAD_PARTS,
+    retry::{Patience, while_bucket_answers, with_deadline},
+};
+
+/// The most uploads that are opened before one check of the claim.
+const MAX_OPEN_UPLOADS: usize = 256;
+
+/// The [`ConditionalWrites`] of DEST's bucket.
+#[derive(Clone, Debug)]
+pub(crate) struct Bucket {
+    pub writes: Arc<dyn ConditionalWrites>,
+    /// Where DEST lies among the keys of `writes`.
+    pub prefix: Path,
+}
+
+impl Bucket {
+    pub fn key(&self, key_in_dest: &Path) -> Path {
+        self.prefix.parts().chain(key_in_dest.parts()).collect()
+    }
+}
+
+/// One file that is to get another name.
+#[derive(Clone)]
+pub(crate) struct Move {
+    pub from: Path,
+    pub to: Path,
+    pub len: u64,
+    pub checksum: u64,
+    /// What it may replace. A file system takes [`PutMode::Update`] for [`PutMode::Overwrite`].
+    pub mode: PutMode,
+}
+
+impl DestClient {
+    pub fn upload_kind(&self) -> UploadKind {
+        self.bucket.writes.kind()
+    }
+
+    /// Makes each file appear at its target, whole or not at all, and returns which are known to have.
+    /// The others have lost their source or found their target taken, perhaps by this very call.
+    ///
+    /// In a bucket the sources stay, to be deleted with many others in one request. There, `check` is
+    /// awaited between the opening of an upload and its completion.
+    pub async fn place<F: Future<Output = Result<()>>>(
+        &self,
+        moves: &[Move],
+        concurrency: usize,
+        check: impl Fn() -> F,
+    ) -> Result<Vec<bool>> {
+        if self.is_file_system() {
+            return each(moves, concurrency, |file| self.rename(file)).await;
+        }
+        let mut placed = Vec::new();
+        for batch in moves.chunks(MAX_OPEN_UPLOADS) {
+            let begun = each(batch, concurrency, |file| async move {
+                if self.is_plain_copy(file) {
+                    return Ok((self.copy(file).await?, None));
+                }
+                Ok((false, Box::pin(self.open_copy(file)).await?))
+            });
+            let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
+            let uploads: Vec<_> =
+                begun.iter().filter_map(|(_, (_, upload))| upload.as_ref()).collect();
+            if !uploads.is_empty()
+                && let Err(error) = check().await
+            {
+                self.give_up(uploads).await;
+                return Err(error);
+            }
+            let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
+                let Some(upload) = upload else { return Ok(*is_copied) };
+                Ok(self.complete(&file.to, upload, &file.mode, file.len).await?.is_some())
+            });
+            placed.extend(completed.await?);
+        }
+        Ok(placed)
+    }
+
+    async fn rename(&self, Move { from, to, len, mode, .. }: &Move) -> Result<bool> {
+        let target_mode = match mode {
+            PutMode::Create => RenameTargetMode::Create,
+            PutMode::Overwrite | PutMode::Update(_) => RenameTargetMode::Overwrite,
+        };
+        let options = || RenameOptions { target_mode, ..RenameOptions::default() };
+        let rename = || async { if_applied(self.store.rename_opts(from, to, options()).await) };
+        Ok(self.retry("publish", to, *len, rename).await?.is_some())
+    }
+
+    /// Whether one request does it: `file` needs no condition, and the store can copy it.
+    fn is_plain_copy(&self, file: &Move) -> bool {
+        file.mode == PutMode::Overwrite
+            && file.len <= self.max_server_copy_bytes
+            && self.upload_kind() != UploadKind::Blocks
+    }
+
+    async fn copy(&self, Move { from, to, len, .. }: &Move) -> Result<bool> {
+        let copy = || async {
+            let copy = self.store.copy(from, to);
+            if_applied(while_bucket_answers(&*self.store, from, *len, copy).await)
+        };
+        Ok(self.retry("publish", to, 0, copy).await?.is_some())
+    }
+
+    /// Opens an upload with the content of `file`. `None` if its source is gone, or the upload revoked.
+    async fn open_copy(&self, file: &Move) -> Result<Option<Upload>> {
+        let (kind, max_copy_bytes) = (self.upload_kind(), self.max_server_copy_bytes);
+        let spans: Vec<_> = match kind {
+            UploadKind::Blocks => ranges(file.len, part_len(file.len)).map(Some).collect(),
+            UploadKind::Multipart if file.len > max_copy_bytes => {
+                ranges(file.len, part_len(file.len).max(max_copy_bytes)).map(Some).collect()
+            }
+            UploadKind::Multipart | UploadKind::Copy => vec![None],
+        };
+        let spans: Vec<_> = spans.into_iter().enumerate().collect();
+        let mut upload = self.begin(&file.to, file.checksum).await?;
+        let put_part = |(index, span): &(usize, Option<std::ops::Range<u64>>)| {
+            let (upload, index, span) = (&upload, *index, span.clone());
+            async move {
+                let len = span.as_ref().map_or(file.len, |span| span.end - span.start);
+                let Some(span) = span.clone().filter(|_| kind == UploadKind::Blocks) else {
+                    let part = UploadPart::Copy(self.bucket.key(&file.from), span);
+                    return self.put_part(&file.to, upload, index, part, len).await;
+                };
+                let _memory = self.copying.reserve(len).await;
+                let read =
+                    || async { if_applied(self.store.get_range(&file.from, span.clone()).await) };
+                let Some(bytes) = self.retry("read", &file.from, len, read).await? else {
+                    return Ok(None);
+                };
+                self.put_part(&file.to, upload, index, UploadPart::Bytes(bytes), 0).await
+            }
+        };
+        let parts = each(&spans, CONCURRENT_UPLOAD_PARTS, put_part).await;
+        match parts.map(|parts| parts.into_iter().collect()) {
+            Ok(Some(parts)) => upload.parts = parts,
+            failed => {
+                self.give_up([&upload]).await;
+                return failed.map(|_| None);
+            }
+        }
+        Ok(Some(upload))
+    }
+
+    /// Opens an upload of a few `bytes` to `key`. `None` if it has been revoked already.
+    pub async fn open_upload(&self, key: &Path, bytes: Bytes) -> Result<Option<Upload>> {
+        let upload = self.begin(key, xxh3_64(&bytes)).await?;
+        let part = self.put_part(key, &upload, 0, UploadPart::Bytes(bytes), 0).await?;
+        Ok(part.map(|part| Upload { parts: vec![part], ..upload }))
+    }
+
+    async fn begin(&self, key: &Path, checksum: u64) -> Result<Upload> {
+        let upload = Upload { key: self.bucket.key(key), checksum, ..Upload::default() };
+        let id = self.retry("write", key, 0, || self.bucket.writes.begin(&upload)).await?;
+        Ok(Upload { id, ..upload })
+    }
+
+    /// The store copies `copied_bytes` for it, and shows no progress meanwhile.
+    async fn put_part(
+        &self,
+        key: &Path,
+        upload: &Upload,
+        index: usize,
+        part: UploadPart,
+        copied_bytes: u64,
+    ) -> Result<Option<String>> {
+        let put = || async {
+            let put = self.bucket.writes.put_part(upload, index, part.clone());
+            if_applied(while_bucket_answers(&*self.store, key, copied_bytes, put).await)
+        };
+        self.retry("publish", key, 0, put).await
+    }
+
+    /// Completes `upload`, which has `len` bytes, and returns the new version of `key`. `None` unless
+    /// this call is known to have written it.
+    pub async fn complete(
+        &self,
+        key: &Path,
+        upload: &Upload,
+        mode: &PutMode,
+        len: u64,
+    ) -> Result<Option<UpdateVersion>> {
+        let complete = || async {
+            let complete = self.bucket.writes.complete(upload, mode);
+            if_applied(while_bucket_answers(&*self.store, key, len, complete).await)
+        };
+        let version = self.retry("publish", key, 0, complete).await?;
+        if version.is_none() {
+            self.give_up([upload]).await;
+        }
+        Ok(version)
+    }
+
+    /// Tries once to abort this process's own `uploads`, so that their parts take no space.
+    pub async fn give_up(&self, uploads: impl IntoIterator<Item = &Upload>) {
+        let aborts = uploads.into_iter().map(|Upload { key, id, .. }| {
+            with_deadline(Patience::USUAL, &self.location, self.bucket.writes.abort(key, id))
+        });
+        join_all(aborts).await;
+    }
+
+    /// The ids of all open uploads to `key`.
+    pub async fn open_uploads(&self, key: &Path) -> Result<Vec<String>> {
+        let full_key = self.bucket.key(key);
+        self.retry("list the uploads to", key, 0, || self.bucket.writes.open_uploads(&full_key))
+            .await
+    }
+
+    /// Aborts the uploads to `key` that have these `ids`, unless they have ended.
+    pub async fn abort(&self, key: &Path, ids: &[String]) -> Result<()> {
+        let full_key = &self.bucket.key(key);
+        let aborts = ids.iter().map(|id| {
+            let abort = move || async move { found(self.bucket.writes.abort(full_key, id).await) };
+            self.retry("abort an upload to", key, 0, abort)
+        });
+        try_join_all(aborts).await.map(drop)
+    }
+}
+
+/// The mode that replaces only the object that was `seen`. A file that was put straight into the folder
+/// of an S3 gateway has no `ETag`, and can only be replaced by name.
+pub(crate) fn replacing(seen: &ObjectMeta) -> PutMode {
+    match seen.e_tag.as_deref() {
+        None | Some("") => PutMode::Overwrite,
+        Some(_) => PutMode::Update(version_of(seen)),
+    }
+}
+
+pub(crate) fn version_of(object: &ObjectMeta) -> UpdateVersion {
+    UpdateVersion { e_tag: object.e_tag.clone(), version: object.version.clone() }
+}
+
+/// Turns a missing object or upload, and a condition that does not hold, into `None`.
+pub(crate) fn if_applied<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
+        outcome => found(outcome),
+    }
+}

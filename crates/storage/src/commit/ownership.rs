@@ -1,0 +1,276 @@
+//! Telling a file that a job has published from one that another program has written at its key
+//! (journal 1001).
+//!
+//! A file is the result's if it has the committed length and checksum. It need not be read if it still
+//! has its *identity*: in a bucket the checksum in its metadata, and on a file system the inode and the
+//! modification time that its manifest records. A document is the result's for as long as it means the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use object_store::{Attribute, ObjectMeta, path::Path};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    BOOKKEEPING, Destination, Manifest, MetadataFormat, Staged,
+    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
+    records::{
+        contents::{ExpectedObject, RecordedContents},
+        envelope, layout,
+    },
+};
+use crate::{Error, Result, remote::CHECKSUM_METADATA};
+
+/// The [blank](super::metadata) that a job writes.
+pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
+/// How a *delete marker* begins: the object that takes a file's place while it is deleted from a bucket.
+const MARKER_PREFIX: &str = "Gridshift is deleting this object. ";
+/// The prefix is followed by a random number, in hexadecimal.
+const MARKER_BYTES: u64 = MARKER_PREFIX.len() as u64 + 32;
+/// How often an object may change while it is looked at.
+const MAX_LOOKS: usize = 8;
+
+/// What a result has at one key.
+#[derive(Clone, Copy)]
+pub(super) enum Expected<'a> {
+    /// Whatever lies there counts as the result's.
+    Anything,
+    File {
+        len: u64,
+        checksum: u64,
+        identity: Option<u64>,
+    },
+    /// One of these documents, which was written with `len` bytes.
+    Document {
+        len: u64,
+        documents: &'a Documents<'a>,
+    },
+}
+
+/// What lies at one of a result's keys.
+pub(super) enum Found {
+    Nothing,
+    Own(ObjectMeta),
+    /// An empty group in the place of a document: a [blank](super::metadata).
+    Blank(ObjectMeta),
+    /// What a deletion has put in the place of the result's file.
+    Marker(ObjectMeta),
+    /// Another program's file, or a damaged one.
+    Foreign,
+}
+
+/// A key in DEST, and what the result has there.
+pub(super) type Target<'a> = (Path, Expected<'a>);
+
+/// A manifest as its slot holds it. On a file system it has the identity of each file, in order.
+#[derive(Serialize)]
+pub(super) struct WithIdentities<'a> {
+    #[serde(flatten)]
+    pub manifest: &'a Manifest,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub identities: Vec<u64>,
+}
+
+/// The part of [`WithIdentities`] that tells a result's files.
+#[derive(Default, Deserialize)]
+struct CommittedFiles {
+    files: Vec<Staged>,
+    #[serde(default)]
+    identities: Vec<u64>,
+}
+
+/// The recorded metadata of one result, with the format that compares its documents.
+pub(super) struct Documents<'a> {
+    objects: &'a BTreeMap<String, ExpectedObject>,
+    hashes: BTreeMap<&'a str, u64>,
+    format: &'a dyn MetadataFormat,
+}
+
+impl<'a> Documents<'a> {
+    pub fn new(contents: &'a RecordedContents, format: &'a dyn MetadataFormat) -> Self {
+        let first = format.with_first_digests().filter(|_| !contents.has_second_digests);
+        let objects = &contents.objects;
+        let hashes = objects.iter().map(|(key, object)| (key.as_str(), object.hash())).collect();
+        Self { objects, hashes, format: first.unwrap_or(format) }
+    }
+
+    /// What the document or coordinate at `key` must be, if the result has one there.
+    pub fn expected(&self, key: &str) -> Option<Expected<'_>> {
+        Some(match *self.objects.get(key)? {
+            ExpectedObject::Bytes { len, checksum } => {
+                Expected::File { len, checksum, identity: None }
+            }
+            ExpectedObject::Document { len, .. } => Expected::Document { len, documents: self },
+        })
+    }
+
+    /// All documents and coordinates.
+    pub fn all(&self) -> impl Iterator<Item = (&str, Expected<'_>)> {
+        self.objects.keys().filter_map(|key| Some((key.as_str(), self.expected(key)?)))
+    }
+
+    /// Whether `bytes` are a group that holds nothing of a user's: no attribute, and no node but the result's.
+    fn is_blank(&self, key: &str, bytes: &[u8]) -> bool {
+        let Ok(group) = serde_json::from_slice::<Group>(bytes) else { return false };
+        let (folder, name) = key.split_at(key.rfind('/').map_or(0, |slash| slash + 1));
+        let mut listed =
+            group.consolidated_metadata.iter().flat_map(|nodes| nodes.metadata.0.keys());
+        group.node_type == "group"
+            && group.attributes.0.is_empty()
+            && listed.all(|node| {
+                node == BOOKKEEPING || self.objects.contains_key(&format!("{folder}{node}/{name}"))
+            })
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[allow(clippy::zero_sized_map_values, reason = "it is read from a JSON object")]
+struct JsonKeys(BTreeMap<String, IgnoredAny>);
+
+/// As much of a Zarr document as tells a blank.
+#[derive(Deserialize)]
+struct Group {
+    node_type: String,
+    #[serde(default)]
+    attributes: JsonKeys,
+    consolidated_metadata: Option<Consolidated>,
+}
+
+#[derive(Deserialize)]
+struct Consolidated {
+    metadata: JsonKeys,
+}
+
+/// The bytes of a new delete marker, which no other object has ever had.
+pub(super) fn new_marker() -> Bytes {
+    format!("{MARKER_PREFIX}{:032x}", rand::random::<u128>()).into()
+}
+
+/// The identity of a file on a file system, whose `ETag` holds its inode, modification time and length.
+pub(super) fn identity_of(file: &ObjectMeta) -> u64 {
+    xxh3_64(file.e_tag.as_deref().unwrap_or_default().as_bytes())
+}
+
+impl Destination {
+    /// Compares what lies at `key` with what is `expected` there.
+    pub(super) async fn look(&self, key: &Path, expected: Expected<'_>) -> Result<Found> {
+        for _ in 0..MAX_LOOKS {
+            let Some((seen, attributes)) = self.client.describe(key).await? else {
+                return Ok(Found::Nothing);
+            };
+            let stated = attributes.get(&Attribute::Metadata(CHECKSUM_METADATA.into()));
+            let stated = stated.and_then(|hex| u64::from_str_radix(hex, 16).ok());
+            if let Some(found) = Box::pin(self.compare(key, seen, stated, expected)).await? {
+                return Ok(found);
+            }
+        }
+        Ok(Found::Foreign)
+    }
+
+    /// `None` if the object is no longer the one that was `seen`, with the `stated` checksum.
+    pub(super) async fn compare(
+        &self,
+        key: &Path,
+        seen: ObjectMeta,
+        stated: Option<u64>,
+        expected: Expected<'_>,
+    ) -> Result<Option<Found>> {
+        if seen.size == MARKER_BYTES && !self.client.is_file_system() {
+            let Some(bytes) = self.client.read_version(key, &seen, 0..seen.size).await? else {
+                return Ok(None);
+            };
+            if bytes.starts_with(MARKER_PREFIX.as_bytes()) {
+                return Ok(Some(Found::Marker(seen)));
+            }
+        }
+        Ok(match expected {
+            Expected::Anything => Some(Found::Own(seen)),
+            Expected::File { len, .. } if seen.size != len => Some(Found::Foreign),
+            Expected::File { checksum, identity, .. }
+                if stated == Some(checksum) || identity == Some(identity_of(&seen)) =>
+            {
+                Some(Found::Own(seen))
+            }
+            Expected::File { checksum, .. } => {
+                let found = self.client.checksum_of_version(key, &seen).await?;
+                found.map(|found| if found == checksum { Found::Own(seen) } else { Found::Foreign })
+            }
+            Expected::Document { len, .. } if seen.size > self.max_document_bytes(len) => {
+                Some(Found::Foreign)
+            }
+            Expected::Document { documents, .. } => {
+                let _memory = self.client.reading.reserve(seen.size).await;
+                let bytes = self.client.read_version(key, &seen, 0..seen.size).await?;
+                bytes.map(|bytes| {
+                    if documents.format.is_intact(key.as_ref(), &bytes, &documents.hashes) {
+                        Found::Own(seen)
+                    } else if documents.is_blank(key.as_ref(), &bytes) {
+                        Found::Blank(seen)
+                    } else {
+                        Found::Foreign
+                    }
+                })
+            }
+        })
+    }
+
+    /// The files that the manifest in `slot` names, but for the intermediate ones. Those of a damaged
+    /// manifest cannot be told from the user's own.
+    pub(super) async fn files_of(
+        &self,
+        slot: &Path,
+        max_record_bytes: u64,
+    ) -> Result<Vec<Target<'static>>> {
+        let record = self.client.read(slot, max_record_bytes).await?;
+        let CommittedFiles { files, identities } =
+            record.and_then(|bytes| envelope::decode(&bytes).ok()).unwrap_or_default();
+        let files = files.iter().enumerate().filter(|(_, file)| !file.is_intermediate());
+        let targets = files.map(|(index, file)| {
+            let identity = identities.get(index).copied();
+            let expected = Expected::File { len: file.len, checksum: file.checksum, identity };
+            Ok((self.final_key(&file.key)?, expected))
+        });
+        targets.collect()
+    }
+
+    /// The slots of the claim `id` that hold a manifest. In a user's DEST it stops after `max_keys`.
+    pub(super) async fn manifest_keys(&self, id: u64, max_keys: u64) -> Result<Vec<Path>> {
+        let manifest = |child| match child {
+            ListedChild::Object { key, len: 1.. } => Some(key),
+            _ => None,
+        };
+        self.client.list(&layout::slots(id), max_keys, manifest).await
+    }
+
+    /// Fails with [`Error::Altered`] if one of `targets` holds a file that is not the result's.
+    pub(super) async fn check_is_unaltered(&self, targets: &[Target<'_>]) -> Result<()> {
+        let checks = each(targets, CONCURRENT_COMMIT_REQUESTS, |(key, expected)| async {
+            match self.look(key, *expected).await? {
+                Found::Foreign => {
+                    Err(Error::Altered { dest: self.location().clone(), key: key.to_string() })
+                }
+                _ => Ok(()),
+            }
+        });
+        checks.await.map(drop)
+    }
+
+    /// The keys of all metadata, coordinates and chunks that jobs have recorded for DEST. Fails with
+    /// [`Error::Altered`] if one holds another file than the job's. It reads records of any size, so only
+    /// clients may call this.
+    pub async fn own_keys(&self, format: &dyn MetadataFormat) -> Result<BTreeSet<String>> {
+        let Some(claim) = self.claim_record().await? else { return Ok(BTreeSet::new()) };
+        // An overwrite copies its records in any order, and all of them before any other file.
+        let Some(contents) = self.contents(claim.id).await? else { return Ok(BTreeSet::new()) };
+        let contents = contents.into_recorded();
+        let documents = Documents::new(&contents, format);
+        let metadata = documents.all().map(|(key, expected)| Ok((self.final_key(key)?, expected)));
+        let mut targets = metadata.collect::<Result<Vec<_>>>()?;
+        let slots = self.manifest_keys(claim.id, u64::MAX).await?;
+        let chunks = each(&slots, CONCURRENT_COMMIT_REQUESTS, |slot| self.files_of(slot, u64::MAX));
+        targets.extend(chunks.await?.into_iter().flatten());
+        self.check_is_unaltered(&targets).await?;
+        Ok(targets.into_iter().map(|(key, _)| key.into()).collect())
+    }
+}

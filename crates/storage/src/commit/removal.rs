@@ -1,0 +1,248 @@
+//! Removing a result's files so that no request of the removal, and none that publishes them, can have
+//! an effect afterwards (journal 1000).
+//!
+//! ```text
+//!   looks at each key and its open uploads ► checks the tombstone ► revokes those uploads
+//!                                                      ► deletes the version that it saw ► looks again
+//! ```
+//!
+//! On S3 a later object with the same bytes has the same `ETag`. So there the file is first replaced by
+//! a *marker* with random bytes, and the delete names the marker's `ETag`. The marker arrives by an upload,
+//! which succeeds once at most, and which any other deleter revokes. On Azure a marker is how the
+//! uploads to its key are revoked.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use object_store::{Error as StoreError, PutMode, UpdateVersion, path::Path};
+
+use super::{
+    Destination,
+    client::{
+        CONCURRENT_COMMIT_REQUESTS, each, found,
+        place::{if_applied, replacing, version_of},
+    },
+    ownership::{Expected, Found, Target, new_marker},
+    probe::probe_key,
+    records::layout,
+};
+use crate::{
+    Error, Result, Upload, UploadKind,
+    error::StoreErrorKind,
+    fs::{CONCURRENT_DELETES, Trash},
+};
+
+/// How often a key is looked at, if other processes keep writing there.
+const MAX_ROUNDS: usize = 16;
+/// How often a store must ignore the condition of a delete before that is believed.
+const PROBES: usize = 4;
+
+/// How the deletes of one deletion are sent to a bucket.
+#[derive(Clone, Copy)]
+pub(super) enum Deletes<'a> {
+    ByVersion,
+    /// The store ignores a delete's condition. The flag is set once a delete has failed, since the store
+    /// may still carry that one out.
+    ByName(&'a AtomicBool),
+}
+
+/// What one look at a key has shown to be done.
+#[derive(Default)]
+struct Removal {
+    /// The uploads to abort.
+    uploads: Vec<String>,
+    /// The marker that is to be completed and then deleted, and what it replaces.
+    marker: Option<(Upload, PutMode)>,
+    /// The object that is deleted as it is.
+    version: Option<UpdateVersion>,
+    /// Whether the key changed during the look.
+    is_outdated: bool,
+}
+
+impl Removal {
+    fn is_empty(&self) -> bool {
+        self.uploads.is_empty()
+            && self.marker.is_none()
+            && self.version.is_none()
+            && !self.is_outdated
+    }
+}
+
+impl Destination {
+    /// Removes those of `targets` that are the result's, on a file system.
+    pub(super) async fn remove_files(
+        &self,
+        trash: &Arc<Trash>,
+        targets: &[Target<'_>],
+    ) -> Result<()> {
+        let removals = each(targets, CONCURRENT_DELETES, |(key, expected)| async {
+            let mut e_tag = None;
+            if !matches!(expected, Expected::Anything) {
+                let (trash, name) = (Arc::clone(trash), key.clone());
+                let seen =
+                    self.client.blocking("delete", key, move || trash.describe(name)).await?;
+                let Some(seen) = seen else { return Ok(()) };
+                let found = self.compare(key, seen, None, *expected).await?;
+                let Some(Found::Own(seen) | Found::Blank(seen)) = found else { return Ok(()) };
+                e_tag = seen.e_tag;
+            }
+            let (trash, name) = (Arc::clone(trash), key.to_string());
+            self.client.blocking("delete", key, move || trash.remove(&name, e_tag.as_deref())).await
+        });
+        removals.await.map(drop)
+    }
+
+    /// Removes those of `targets` that are the result's, in a bucket, and revokes all uploads to their
+    /// keys. It touches only what was there before `has_tombstone` said true, and stops if that says false.
+    pub(super) async fn remove_objects<F: Future<Output = Result<bool>>>(
+        &self,
+        deletes: Deletes<'_>,
+        targets: &[Target<'_>],
+        has_tombstone: impl Fn() -> F,
+    ) -> Result<()> {
+        // Another deleter opens a marker only while it sees the file. So a key is finished once no
+        // upload is listed *after* its file was known to be gone.
+        let mut left: Vec<_> = targets.iter().map(|target| (target, false)).collect();
+        for _ in 0..MAX_ROUNDS {
+            let removals = each(&left, CONCURRENT_COMMIT_REQUESTS, |(target, _)| {
+                Box::pin(self.plan_removal(deletes, target))
+            })
+            .await?;
+            let due = left.into_iter().zip(removals);
+            let due: Vec<_> = due
+                .filter(|((_, was_gone), removal)| !(*was_gone && removal.is_empty()))
+                .map(|((target, _), removal)| (target, removal))
+                .collect();
+            if due.iter().any(|(_, removal)| !removal.is_empty())
+                && let stop @ (Ok(false) | Err(_)) = has_tombstone().await
+            {
+                let markers: Vec<_> = due
+                    .iter()
+                    .filter_map(|(_, removal)| Some(&removal.marker.as_ref()?.0))
+                    .collect();
+                self.client.give_up(markers).await;
+                return stop.map(drop);
+            }
+            let gone = each(&due, CONCURRENT_COMMIT_REQUESTS, |((key, _), removal)| {
+                Box::pin(self.carry_out(deletes, key, removal))
+            });
+            left = due.iter().map(|(target, _)| *target).zip(gone.await?).collect();
+            // The next result may have its claim at once.
+            left.retain(|((key, _), is_gone)| !(*is_gone && *key == layout::claim()));
+            if left.is_empty() {
+                return Ok(());
+            }
+        }
+        let problem =
+            format!("is not all deleted: {} has a lease, or keeps being written", left[0].0.0);
+        Err(self.occupied(problem))
+    }
+
+    async fn plan_removal(
+        &self,
+        deletes: Deletes<'_>,
+        (key, expected): &Target<'_>,
+    ) -> Result<Removal> {
+        let (client, kind) = (&self.client, self.client.upload_kind());
+        let mut uploads = client.open_uploads(key).await?;
+        let (seen, is_unique) = match self.look(key, *expected).await? {
+            Found::Foreign if kind == UploadKind::Blocks => return Ok(Removal::default()),
+            Found::Nothing | Found::Foreign => (None, true),
+            Found::Marker(seen) => (Some(seen), true),
+            // A tombstone holds its claim's id.
+            Found::Own(seen) | Found::Blank(seen) => (Some(seen), *key == layout::claim()),
+        };
+        let needs_marker = match kind {
+            UploadKind::Multipart => !is_unique && matches!(deletes, Deletes::ByVersion),
+            UploadKind::Blocks => !uploads.is_empty(),
+            UploadKind::Copy => false,
+        };
+        let version = seen.as_ref().map(version_of);
+        if !needs_marker {
+            return Ok(Removal { uploads, version, ..Removal::default() });
+        }
+        let outdated = Removal { is_outdated: true, ..Removal::default() };
+        let Some(marker) = client.open_upload(key, new_marker()).await? else {
+            return Ok(outdated);
+        };
+        // If the reason for the marker is still there, whoever ends that reason will see the marker.
+        let is_needed = if kind == UploadKind::Blocks {
+            let reason = std::mem::take(&mut uploads).swap_remove(0);
+            client.open_uploads(key).await?.contains(&reason)
+        } else {
+            client.describe(key).await?.map(|(seen, _)| version_of(&seen)) == version
+        };
+        if !is_needed {
+            client.give_up([&marker]).await;
+            return Ok(outdated);
+        }
+        let mode = seen.as_ref().map_or(PutMode::Create, replacing);
+        Ok(Removal { uploads, marker: Some((marker, mode)), ..Removal::default() })
+    }
+
+    /// Returns whether the result's file is known to be gone from `key`.
+    async fn carry_out(&self, deletes: Deletes<'_>, key: &Path, removal: &Removal) -> Result<bool> {
+        self.client.abort(key, &removal.uploads).await?;
+        let version = match (&removal.marker, &removal.version) {
+            (Some((marker, mode)), _) => self.client.complete(key, marker, mode, 0).await?,
+            (None, Some(version)) => Some(version.clone()),
+            (None, None) => return Ok(!removal.is_outdated),
+        };
+        let Some(version) = version else { return Ok(false) };
+        self.delete_version(deletes, key, &version).await
+    }
+
+    /// Returns false if the store has found another version at `key`, or none.
+    async fn delete_version(
+        &self,
+        deletes: Deletes<'_>,
+        key: &Path,
+        version: &UpdateVersion,
+    ) -> Result<bool> {
+        let (bucket, attempts) = (&self.client.bucket, AtomicUsize::new(0));
+        // A file that was put straight into the folder of an S3 gateway has no `ETag`.
+        let is_named =
+            matches!(deletes, Deletes::ByVersion) && version.e_tag.as_deref() != Some("");
+        let delete = || async {
+            attempts.fetch_add(1, SeqCst);
+            if_applied(
+                bucket.writes.delete(&bucket.key(key), Some(version).filter(|_| is_named)).await,
+            )
+        };
+        let outcome = self.client.retry("delete", key, 0, delete).await;
+        if let Deletes::ByName(has_failed) = deletes
+            && (attempts.into_inner() > 1 || outcome.as_ref().is_err_and(Error::is_transient))
+        {
+            has_failed.store(true, SeqCst);
+        }
+        Ok(outcome?.is_some())
+    }
+
+    /// Whether the bucket shows that a delete spares an object of another version.
+    pub(super) async fn deletes_by_version(&self) -> Result<bool> {
+        let (client, key) = (&self.client, probe_key());
+        let full_key = client.bucket.key(&key);
+        let other = UpdateVersion { e_tag: Some("\"0x1\"".into()), version: Some("1".into()) };
+        let delete = || async {
+            match client.bucket.writes.delete(&full_key, Some(&other)).await {
+                Err(StoreError::Precondition { .. }) => Ok(Some(true)),
+                Err(error) if StoreErrorKind::of(&error) == StoreErrorKind::Unsupported => {
+                    Ok(Some(false))
+                }
+                outcome => found(outcome).map(|_| None),
+            }
+        };
+        let mut is_honoured = None;
+        // A delete also succeeds if another deleter has removed the object.
+        for _ in 0..PROBES {
+            if is_honoured.is_none() {
+                client.write(&key, Bytes::new()).await?;
+                is_honoured = client.retry("delete", &key, 0, delete).await?;
+            }
+        }
+        client.remove(&layout::bookkeeping(), vec![key]).await.map(|()| is_honoured == Some(true))
+    }
+}
