@@ -490,7 +490,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [006](006-commit.md) The commit protocol, on put-if-absent alone
 - [007](007-result-layout.md) The layout of a Zarr result, and its fill values
 - [660](660-absent-chunks-that-read-as-data.md) Withholding metadata, so that an absent chunk of integers never reads as data (**partly superseded by [942](942-floats-beside-a-withheld-array.md)**)
-- [920](920-copies-under-a-record.md) Pending records stop a late copy from reaching the next result
+- [920](920-copies-under-a-record.md) Pending records stop a late copy from reaching the next result (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 
 **Notes on bugs**
 
@@ -507,16 +507,16 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [601](601-a-cancel-closed-dest.md) A cancel during publishing closed DEST on Azure
 - [664](664-nodes-check-nfs.md) Nodes check NFS for `lookupcache=positive`
 - [665](665-a-write-after-the-end.md) A write that arrives after its job's end leaves a file in `__gridshift`
-- [682](682-stopping-a-publisher.md) SIGTERM during publishing closed DEST on Azure
-- [686](686-a-gateways-error.md) A gateway's 500 or 503 was taken for the store's own answer
+- [682](682-stopping-a-publisher.md) SIGTERM during publishing closed DEST on Azure (**superseded by [1000](1000-late-requests-in-buckets.md)**)
+- [686](686-a-gateways-error.md) A gateway's 500 or 503 was taken for the store's own answer (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [687](687-the-length-of-the-contents.md) Lost metadata went unnoticed in a user's result of over 10,000 files
-- [691](691-files-that-come-while-a-job-runs.md) A job replaces files that another program writes into its DEST
+- [691](691-files-that-come-while-a-job-runs.md) A job replaces files that another program writes into its DEST (**superseded by [1001](1001-files-of-other-programs-in-dest.md)**)
 - [748](748-a-record-in-a-removed-dest.md) A DEST that was removed by hand became closed
 - [870](870-an-empty-group-in-a-documents-place.md) The empty group that `zarr.open` creates replaced a result's metadata (**partly superseded by [924](924-a-changed-group-in-a-documents-place.md)**)
 - [882](882-a-copy-that-ends-late.md) A copy that S3 finished late replaced a chunk of the next result (**superseded by [920](920-copies-under-a-record.md)**)
 - [924](924-a-changed-group-in-a-documents-place.md) A group that a user had changed passed for a result's metadata
-- [925](925-an-answered-error.md) An error from the store itself closed DEST (**partly superseded by [686](686-a-gateways-error.md)**)
-- [926](926-a-stopped-coordinators-copies.md) A coordinator that was stopped while publishing closed DEST
+- [925](925-an-answered-error.md) An error from the store itself closed DEST (**superseded by [1000](1000-late-requests-in-buckets.md)**)
+- [926](926-a-stopped-coordinators-copies.md) A coordinator that was stopped while publishing closed DEST (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [938](938-a-late-intent.md) A paused leader left an intent file in a bucket
 - [942](942-floats-beside-a-withheld-array.md) Committed floats could not be read beside an unfinished array of integers
 - [976](976-labels-lost-while-a-job-ran.md) A job did not notice that its result's coordinates were removed (**partly superseded by [687](687-the-length-of-the-contents.md)**)
@@ -528,11 +528,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 
 - [146](146-overwriting.md) `--overwrite` on a file system, by exchanging folders (**partly superseded by [171](171-overwriting-in-buckets.md)**)
 - [171](171-overwriting-in-buckets.md) `--overwrite` in buckets, and recomputing lost intermediate files
-- [200](200-late-deletes.md) Stopping a late delete from removing the next result
+- [200](200-late-deletes.md) Stopping a late delete from removing the next result (**partly superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [230](230-what-a-job-really-reads.md) Refusing to replace or delete what a job reads through links or references
 - [681](681-deletes-that-expire.md) Reopening DEST once a delete's signature has expired (**superseded by [880](880-no-delete-rests-on-time.md)**)
 - [880](880-no-delete-rests-on-time.md) No delete relies on a timeout: conditional deletes, and a closed DEST
-- [922](922-deletes-by-etag-on-s3.md) Conditional deletes by ETag on S3
+- [922](922-deletes-by-etag-on-s3.md) Conditional deletes by ETag on S3 (**superseded by [1000](1000-late-requests-in-buckets.md)**)
+- [1000](1000-late-requests-in-buckets.md) Late and repeated requests in a bucket: every write is an upload that a deletion revokes
+- [1001](1001-files-of-other-programs-in-dest.md) A job replaces, and `delete` removes, no file of another program
 
 **Measurements and checks**
 
