@@ -30,7 +30,7 @@ xarray keeps a non-index coordinate only if all operands that have it agree, and
 | Make "what these have in common" an origin like any other, and let the writer compare | Chosen. Equal references need no comparison. Later selections apply to the outcome, as in xarray, so two `area`s that differ anywhere stay dropped at a point where they agree. |
 
 The cost: the planner knows a coordinate's dimensions before it knows whether it exists. If `a` and `b` disagree about a coordinate along `lat`, and `c` has a
-scalar of that name, then `(a - b + c).mean("lat")` lacks it, and xarray has `c`'s. It can lose a label so, and never gives a wrong one.
+scalar of that name, then `(a - b + c).mean("lat")` lacks it, and xarray has `c`'s. It can lose a label so, or repeat one along a further dimension, and never gives a wrong one.
 
 ## The order of dimensions in a store
 
@@ -41,6 +41,15 @@ scalar of that name, then `(a - b + c).mean("lat")` lacks it, and xarray has `c`
 | The `transpose` codec inside the shard | Chosen. A chunk's bytes stay as they are. Only the keys and the order of a shard's index change, so the cache key has that order, and only where it changes bytes. |
 
 A squeezed axis has chunks of one element, so leaving it out changes only keys.
+
+## What was guessed wrong
+
+- Two coordinates that are equal once broadcast were first merged into one with the dimensions of both. xarray keeps the first as it is. Random plans found that at seed 203.
+- Bounds were first left out if another variable had their second dimension. Now only a labelled dimension counts as foreign.
+- Attributes keep their order in `zarr.json`, so adding `coordinates` last changed the main job's metadata. It is added where it was.
+
+Of 900 random plans (`tests/support/fuzz/plans.py`), 899 store what xarray computes. Seed 770 repeats a coordinate, as described above.
+All recorded results keep their bytes.
 
 ## What stays as it was
 

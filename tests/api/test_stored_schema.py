@@ -10,7 +10,7 @@ import xarray as xr
 import gridshift
 import support
 from support.data.archives import synthetic
-from support.fuzz.plans import Plan, Steps, archive
+from support.fuzz.plans import SUBTRACT, Plan, Steps, archive
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -117,3 +117,83 @@ def test_bounds_follow_their_coordinate(run, tmp_path):
     assert (stored.y.bounds, stored.edges.values.tolist()) == ("edges", [2, 4])
     dest, _ = run(tmp_path / "source", plan.text(plan.add(None, "select", **one, drop=True)))
     assert list(xr.open_zarr(dest).variables) == ["x"]
+
+
+@pytest.mark.parametrize("layout", ["groups", "rectilinear"])
+def test_unequal_periods_are_stored_under_their_new_names(source, run, layout):
+    plan = Plan(xr.load_dataset(source).x)
+    expected = plan.source.isel(lat=1).rename(time="day").transpose("lon", "day", ...)
+    one = {"dim": "lat", "by": {"indices": [1, 2]}, "squeeze": True}
+    last = plan.add(None, "select", input=plan.scan(), **one)
+    last = plan.relabel(None, {"rename": {"time": "day"}}, last)
+    last = plan.relabel(None, {"transpose": ["lon", "day"]}, last)
+    last = plan.add(None, "rechunk", input=last, chunks={"day": "year"})
+    dest, _ = run(source, plan.text(last, layout=layout))
+    xr.testing.assert_equal(gridshift.open(dest).x, expected)
+    if layout == "groups":
+        xr.testing.assert_equal(xr.open_zarr(dest, group="2000").x, expected.sel(day="2000"))
+
+
+def test_a_result_is_not_resumed_under_another_schema(source, run, cluster):
+    plan = Plan(xr.load_dataset(source).x)
+    dest, _ = run(source, plan.text(plan.scan()))
+    changes = [{"transpose": ["lon"]}, {"rename": {"lon": "y"}}, {"drop": ["area"]}]
+    for change in [*changes, {"attributes": {"units": "m"}}]:
+        dest.with_suffix(".json").write_text(plan.text(plan.relabel(None, change, 0)))
+        cluster.run(source, dest, "--plan", dest.with_suffix(".json"), status=2)
+    assert_stored(dest, plan.source)
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs", "is_kept"),
+    [
+        (xr.Variable((), 2.0), xr.Variable((), np.int16(2)), True),
+        (xr.Variable((), 2.0), xr.Variable((), 10.0), False),
+        (xr.Variable((), 2.0, {"units": "m"}), xr.Variable((), 2.0, {"units": "km"}), False),
+        (xr.Variable((), "era5"), xr.Variable((), "era5"), True),
+        (xr.Variable((), "era5"), xr.Variable((), "jra3q"), False),
+        (xr.Variable("lat", [np.nan, 1]), xr.Variable("lat", [np.nan, 1]), True),
+        (xr.Variable("lat", [0.0, 1]), xr.Variable("lat", [0.0, 2]), False),
+        (xr.Variable("lat", [1.0, 1]), xr.Variable((), 1.0), True),
+        *(
+            (
+                xr.Variable(
+                    (), np.datetime64("2000-01-02"), {}, {"units": "days since 2000-01-01"}
+                ),
+                xr.Variable((), np.datetime64(date), {}, {"units": "hours since 2000-01-01"}),
+                date == "2000-01-02",
+            )
+            for date in ("2000-01-02", "2000-01-01T01")
+        ),
+    ],
+)
+def test_coordinates_of_two_sources_are_compared_by_value(run, tmp_path, ours, theirs, is_kept):
+    for name, coordinate in {"ours": ours, "theirs": theirs}.items():
+        xr.Dataset({"x": ("lat", [1.0, 2])}, {"c": coordinate}).to_zarr(tmp_path / name)
+    plan = Plan(xr.DataArray(name="x"))
+    inputs = [plan.scan(), plan.add(None, "scan", variables=["x"], source=str(tmp_path / "theirs"))]
+    last = plan.add(None, "map", inputs=inputs, expr=SUBTRACT)
+    # As in xarray, a coordinate that was dropped does not return where the two agree.
+    last = plan.add(None, "select", input=last, dim="lat", by={"indices": [0, 1]})
+    dest, _ = run(tmp_path / "ours", plan.text(last))
+    assert list(xr.open_zarr(dest).coords) == ["c"] * is_kept
+
+
+def test_precomputed_statistics_serve_a_transposed_and_squeezed_request(run, new_cluster):
+    source, cluster = synthetic("2019", "4x6"), new_cluster(1, "--cache=1GiB")
+    support.gridshift("precompute", cluster.location, source, "--var=t2m", "--by=year")
+    results = []
+    for function in ({"name": "max"}, {"name": "quantile", "parameters": {"q": [0.1, 0.9]}}):
+        plan = Plan(xr.DataArray(name="t2m"))
+        grouping = {"dim": "time", "keys": ["year"]}
+        years = {"inputs": [plan.scan()], "functions": [function], "grouping": grouping}
+        last = plan.add(None, "aggregate", **years, like="data_array")
+        last = plan.add(None, "select", input=last, dim="year", by={"label": "2019"}, squeeze=True)
+        results.append(
+            run(source, plan.text(plan.relabel(None, {"transpose": ["lon"]}, last)), cluster)
+        )
+    hours = gridshift.source(source).t2m.chunk(time=-1).compute().astype("f8")
+    expected = hours.groupby("time.year").quantile([0.1, 0.9]).sel(year=2019).transpose("lon", ...)
+    dest, report = results[1]
+    assert report["bytes_read"] == 0
+    xr.testing.assert_equal(xr.open_zarr(dest).x, expected)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import xarray as xr
 
+SUBTRACT = [{"input": 0}, {"input": 1}, {"call": ["subtract", [0, 1]]}]
 NEW_NAMES = (*"abcdefgh", "lat", "lon", "time", "month", "year")
 
 
@@ -202,12 +203,11 @@ class Steps:
             if a[name].ndim
         ):
             return None  # xarray keeps such a coordinate beside the dimension of its name.
-        expr = [{"input": 0}, {"input": 1}, {"call": ["subtract", [0, 1]]}]
         try:
             difference = x - y
         except (TypeError, ValueError):  # Such as dates beside numbers.
             return None
-        return self.plan.add(difference, "map", inputs=[at, other], expr=expr)
+        return self.plan.add(difference, "map", inputs=[at, other], expr=SUBTRACT)
 
     def can_meet(self, x, y, dim):
         """Whether the planner takes `dim` of both for the same. It aligns no labels."""
