@@ -363,7 +363,7 @@ def test_a_coordinate_about_which_operands_disagree_is_dropped(new_both, code):
 
 
 def test_a_selected_step_cannot_be_resampled(both):
-    with pytest.raises(gridshift.RequestRefused, match="no dimension 'time'"):
+    with pytest.raises(gridshift.RequestRefused, match="no dimension `time`"):
         both.ours("era.t.isel(time=0).resample(time='D').max()")
 
 

@@ -171,7 +171,6 @@ def test_reductions_are_computed_in_float64(compare, code):
         ("ds.a + 2**60", "float64 may round"),
         ("ds.a.sel(time='2019') - ds.a.sel(time='2020')", "does not match"),
         ("ds.a.resample(time='ME').max() - ds.a.resample(time='MS').max()", "does not match"),
-        ("ds.a.groupby('time.year').max().sel(year=2019.2, method='nearest')", "by label"),
         ("ds.a + gridshift.source('synth://?years=2019..2019&grid=4x5').t2m", "does not match"),
     ],
 )

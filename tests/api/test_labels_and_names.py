@@ -89,6 +89,7 @@ def test_a_selected_label_stays_exactly_where_the_operands_agree(both, code):
         "x.groupby('time.year').max().sel(year=2000) - y.groupby('time.year').max().sel(year=2000)",
         "x - x.groupby('time.year').max().sel(year=2000)",
         "x.groupby('time.year').max().sel(year=2000) - x.isel(time=3)",
+        "x.groupby('time.year').max().sel(year=2000.2, method='nearest')",
         "(x - x.groupby('time.year').max().sel(year=2000)).groupby('time.year').max().max('year')",
         "(x - (m := x.groupby('time.year').max()).sel(year=2000)).max('time') - m.sel(year=2001)",
         "x - (m := x.groupby('time.year').max()).sel(year=2000) - m.sel(year=2001)",
@@ -101,7 +102,6 @@ def test_a_selected_level_or_year_of_a_groupby_labels_the_result(both, code):
     assert_same_with_coordinates(both, code)
 
 
-@pytest.mark.xfail(reason="a coordinate that is no dimension's differs", raises=AssertionError)
 @pytest.mark.parametrize(
     "code",
     [
@@ -116,7 +116,6 @@ def test_a_result_has_just_the_auxiliary_coordinates_that_xarray_keeps(both, cod
     assert set(both.ours(code).coords) == set(eval(code, both.eager).coords)
 
 
-@pytest.mark.xfail(reason="the dropped selection is stored", raises=AssertionError)
 def test_a_store_has_no_label_that_was_dropped(both, cluster, tmp_path):
     both.run("anomaly = x.sel(lat=20) - x.isel(lat=1) - x.sel(lat=-10, drop=True)")
     both.lazy["anomaly"].to_zarr(tmp_path / "out", cluster=cluster.location)
@@ -153,7 +152,6 @@ def points(new_both):
     return both
 
 
-@pytest.mark.xfail(reason="only the other variable has the labels", raises=AssertionError)
 @pytest.mark.parametrize("step", ["[['b']]", ".cumsum('lat').b"])
 def test_points_label_a_variable_that_gets_their_dimension_from_them(points, step):
     assert_same_with_coordinates(points, f"ds.isel(lat=at, time=at){step}")
@@ -170,7 +168,6 @@ def test_variables_with_and_without_the_dimension_of_their_points_share_a_group(
     xr.testing.assert_equal(tree["points"].to_dataset(), expected)
 
 
-@pytest.mark.xfail(reason="only the other variable has the coordinate", raises=AssertionError)
 def test_a_variable_has_the_coordinates_of_its_points_along_a_dimension_that_it_lacked(points):
     points.run("stations = at.rename(lat='station')")
     assert "lat" in eval("ds.isel(lat=stations, time=stations).b", points.lazy).coords
@@ -231,8 +228,7 @@ def test_idxmax_gives_the_labels_that_were_assigned(both):
     for labels in ("x.lon", "(x.lon + 180) % 360 - 180", "[5, 3, 1, 7]"):
         both.assert_same(f"x.assign_coords(lon={labels}).idxmax('lon')")
     both.assert_same("x.assign_coords(time=np.arange(x.time.size)).idxmin('time')")
-    with pytest.raises(gridshift.RequestRefused, match="times of `time` were assigned"):
-        both.ours("x.assign_coords(time=x.time + np.timedelta64(1, 'h')).idxmax('time')")
+    both.assert_same("x.assign_coords(time=x.time + np.timedelta64(1, 'h')).idxmax('time')")
 
 
 def test_labels_may_be_assigned_with_their_dimension(both):

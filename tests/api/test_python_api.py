@@ -42,8 +42,6 @@ def dest(tmp_path):
 
 def assert_like_xarray(ours: xr.DataArray, theirs: xr.DataArray):
     assert ours.dims == theirs.dims
-    if "quantile" in theirs.coords:  # xarray's quantile alone forgets scalar coordinates.
-        ours = ours.drop_vars("height")
     xr.testing.assert_allclose(ours, theirs, rtol=1e-12)
     for name in theirs.coords:
         attrs = {key: value for key, value in theirs[name].attrs.items() if key != "bounds"}
@@ -143,10 +141,12 @@ def test_attributes_are_kept(cluster, t2m, dest):
 
 
 def test_attributes_can_be_left_behind(cluster, archive, dest):
-    mean = gridshift.source(archive).t2m.mean("time", keep_attrs=False)
-    result = mean.to_zarr(dest, cluster=cluster.location)
-    assert result.attrs == result["t2m"].attrs == {}
-    assert result["lat"].attrs["units"] == "degrees_north"
+    mean = gridshift.source(archive)[["t2m"]].mean("time", keep_attrs=False)
+    assert mean.attrs == mean.t2m.attrs == {}
+    for result in (mean.to_zarr(dest, cluster=cluster.location), xr.open_zarr(dest)):
+        assert list(result.attrs) == ["history"]
+        assert result["t2m"].attrs.keys() <= {"ancillary_variables"}
+        assert result["lat"].attrs["units"] == "degrees_north"
 
 
 def test_several_reductions_in_one_read(cluster, t2m, dest):

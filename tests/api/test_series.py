@@ -240,5 +240,5 @@ def test_the_engine_refuses_an_empty_window(archive):
 
 
 def test_a_scalar_coordinate_is_no_series(archive):
-    with pytest.raises(gridshift.RequestRefused, match="no dimension 'time'"):
-        gridshift.source(archive).x.isel(time=3).rolling(time=2).sum()
+    with pytest.raises(gridshift.RequestRefused, match="no dimension `time`"):
+        gridshift.source(archive).x.isel(time=3).rolling(time=2).sum().plan()

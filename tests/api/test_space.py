@@ -112,7 +112,7 @@ def test_selections_with_gaps(compare, code):
 def test_longitudes_can_be_relabelled_and_sorted(libraries, cluster):
     code = "ds.p.assign_coords(lon=(ds.lon + 180) % 360 - 180).sortby('lon').sel(lon=slice(-70, 9))"
     theirs, ours = (eval(code, dict(names)) for names in libraries)
-    xr.testing.assert_equal(ours.compute(cluster=cluster.location), theirs.drop_vars("cell"))
+    xr.testing.assert_equal(ours.compute(cluster=cluster.location), theirs)
 
 
 def test_a_selection_keeps_the_packing_and_reads_only_its_chunks(paths, cluster, tmp_path):

@@ -247,8 +247,8 @@ def test_a_coordinate_that_a_function_drops_is_not_stored(cluster, tmp_path):
 
 def test_a_store_keeps_the_coordinates_that_any_of_its_variables_has(cluster, tmp_path):
     t2m = weather(4).t2m.assign_coords(height=2.0, area=("lat", np.arange(1.0, 10)))
-    highs = gridshift.source(t2m).quantile(0.9, "time")
-    some = highs.map_blocks(lambda block: block.drop_vars(["area", "quantile"]))
+    highs = gridshift.source(t2m).max("time")
+    some = highs.map_blocks(lambda block: block.drop_vars("area"))
     none = highs.map_blocks(lambda block: block.reset_coords(drop=True))
     both = gridshift.Dataset({"some": some, "none": none})
     both.to_zarr(tmp_path / "out", cluster=cluster.location)

@@ -311,15 +311,15 @@ def test_a_scalar_variable_that_its_file_names_as_a_coordinate(tmp_path, cluster
         assert (found["height"], len(copies)) == (height, copied)
 
 
-@pytest.mark.parametrize(("name", "copied"), [("lat", 0), ("height", 1), ("lon", 1)])
-def test_corrected_units_of_a_coordinate_are_kept(tmp_path, cluster, copies, name, copied):
+@pytest.mark.parametrize("name", ["lat", "height", "lon"])
+def test_corrected_units_of_a_coordinate_are_kept(tmp_path, cluster, copies, name):
     data = weather(2).assign_coords(height=2.0, width=lambda it: it["lon"] + 1)
     data[name].attrs["units"] = "km"
     data = xr.open_dataset(netcdf.write_file(data, tmp_path / "in.nc"))
     data[name].attrs["units"] = "m"
     found = gridshift.source(data).compute(cluster=cluster.location)
     xr.testing.assert_equal(found, data)
-    assert (found[name].attrs["units"], len(copies)) == ("m", copied)
+    assert (found[name].attrs["units"], len(copies)) == ("m", 0)
 
 
 @pytest.mark.parametrize("name", ["u/v", "u\\v"])

@@ -157,6 +157,7 @@ def test_an_applied_range_masks_what_netcdf4_masks(tmp_path, on):
         expected = file["x"][:].filled(np.nan)
     x = gridshift.source(source, valid_range="apply").x
     np.testing.assert_array_equal((x + 0).compute(**on), expected)
+    np.testing.assert_array_equal(x.isel(time=4).compute(**on), expected[4])
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any, Literal
 
 import numpy as np
@@ -95,7 +95,7 @@ def _is_elementwise(func: Callable[..., Any], kwargs: Mapping[str, Any] | None) 
 
 @dataclass(frozen=True)
 class _Signature:
-    """The arguments of `apply_ufunc`, but for the arrays. Dimensions have xarray's names."""
+    """The arguments of `apply_ufunc`, but for the arrays."""
 
     udf: Function
     kwargs: Mapping[str, Any]
@@ -144,9 +144,6 @@ class _Call:
         if not self._lazy:
             raise RequestRefused("none of the arguments is lazy\n  Use xarray.apply_ufunc.")
         self._variables = [array._operand("") for array in self._lazy]
-        self._stored = {
-            own.form.shown(dim): dim for own in self._variables for dim in own.form.dims
-        }
         self._templates = [arg._template() if isinstance(arg, DataArray) else arg for arg in args]
         self._arrays: list[Any] = [
             it for it in self._templates if isinstance(it, xr.DataArray | xr.Variable)
@@ -213,7 +210,7 @@ class _Call:
 
     def _outputs(self, kept: frozenset[str], numbers: Sequence[int]) -> list[Variable]:
         signature, udf = self._signature, self._signature.udf
-        over = [self._name(dim) for dim in self._core if dim in self._sizes and dim not in kept]
+        over = [dim for dim in self._core if dim in self._sizes and dim not in kept]
         new = {
             number: [dim for dim in signature.outputs[number] if dim not in kept]
             for number in numbers
@@ -237,7 +234,10 @@ class _Call:
                 sizes = dict(zip(dims, shape, strict=False)) | sizes
         assert dtypes
         outputs = [
-            (self._output(dtype, new[number], sizes), self._dims_of(number, kept))
+            (
+                self._output(dtype, new[number], sizes),
+                [*self._loop_dims, *signature.outputs[number]],
+            )
             for number, dtype in zip(numbers, dtypes, strict=True)
         ]
         made = {dim: sizes[dim] for dims in new.values() for dim in dims}
@@ -251,17 +251,17 @@ class _Call:
             self._variables,
             outputs,
             over=over,
-            whole=sorted(map(self._name, whole)),
+            whole=sorted(whole),
             code=user_functions.code(udf, adapter, list(lazy), sample, tried),
         )
-        is_bare = not signature.keeps_attrs
-        return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]
+        return (
+            variables if signature.keeps_attrs else [*map(Variable.without_attributes, variables)]
+        )
 
     def _sample(self) -> Sample:
-        sizes = {self._name(dim): size for dim, size in self._sizes.items()}
-        extents = {self._name(dim): self._sizes[dim] for dim in self._cut_dims}
+        extents = {dim: self._sizes[dim] for dim in self._cut_dims}
         dtypes = [array.dtype.name for array in self._lazy]
-        return Sample(dtypes, sizes | dict.fromkeys(extents, 1), extents)
+        return Sample(dtypes, self._sizes | dict.fromkeys(extents, 1), extents)
 
     def _results_of(
         self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
@@ -294,20 +294,12 @@ class _Call:
             "attributes": None if is_inherited else user_functions.plain_attributes(attributes),
         }
 
-    def _dims_of(self, number: int, kept: frozenset[str]) -> list[str]:
-        core = [self._name(dim) if dim in kept else dim for dim in self._signature.outputs[number]]
-        return [*map(self._name, self._loop_dims), *core]
-
-    def _name(self, dim: Any) -> str:
-        """The engine's name for the dimension that xarray calls `dim`."""
-        return self._stored.get(dim, str(dim))
-
     def _adapter(
         self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
     ) -> Any:
         def name(dim: Any) -> str:
-            # An argument in memory may have a `time` of its own, beside the years of a groupby.
-            return self._stored.get(dim, f"in memory/{dim}")
+            # A block may still have the axis of which a lazy argument has selected one element.
+            return str(dim) if dim in self._sizes else f"in memory/{dim}"
 
         def described(arg: Any, core: Sequence[str]) -> tuple[Any, Any, Any]:
             if not hasattr(arg, "dims"):
@@ -315,16 +307,12 @@ class _Call:
             is_lazy = isinstance(arg, DataArray)
             return None if is_lazy else arg.values, [*map(name, arg.sizes)], [*map(name, core)]
 
-        def dims_of(number: int) -> tuple[list[str], Sequence[str]]:
-            core = self._signature.outputs[number]
-            return [dim if dim in new[number] else self._name(dim) for dim in core], new[number]
-
         return functools.partial(
             adapters.ufunc,
             func=self._signature.func(),
             inputs=list(map(described, self._args, self._signature.inputs)),
-            loop_dims=[*map(self._name, self._loop_dims)],
-            outputs={number: dims_of(number) for number in new},
+            loop_dims=self._loop_dims,
+            outputs={number: (self._signature.outputs[number], new[number]) for number in new},
             output_count=len(self._signature.outputs),
             over=over,
             sizes=sizes,

@@ -19,8 +19,8 @@ def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -
     The function needs the dimensions in `whole` in one piece, so a source's chunks do not cut them.
     """
     rules: dict[str, int | str] = {}
-    for dim in dict.fromkeys(dim for own in variables for dim in own.form.dims):
-        having = [own.node for own in variables if dim in own.form.dims]
+    for dim in dict.fromkeys(dim for own in variables for dim in own.dims):
+        having = [own.node for own in variables if dim in own.dims]
         found = [rule for node in having for rule in _chunks_along(dim, node, set())]
         for rule, is_changed, is_inherited in found:
             if is_changed and not is_inherited and isinstance(rule, int):
@@ -40,29 +40,35 @@ def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -
         rules[dim] = rule
 
     def rechunked(own: Variable) -> Variable:
-        chunks = {dim: rule for dim, rule in rules.items() if dim in own.form.dims}
+        chunks = {dim: rule for dim, rule in rules.items() if dim in own.dims}
         return replace(own, node=own.node.then("rechunk", chunks=chunks)) if chunks else own
 
     return [*map(rechunked, variables)]
 
 
 def _chunks_along(
-    dim: str, node: Node, seen: set[tuple[Node, bool]], is_changed: bool = False
+    dim: str, node: Node, seen: set[tuple[str, Node, bool]], is_changed: bool = False
 ) -> Iterator[tuple[int | str | None, bool, bool]]:
     """The last rule for the chunks along `dim`, on each path that leads to `node`.
 
     With each, whether a later operator has changed the elements, after which xarray would keep the
     old boundaries while the engine counts anew; and whether the rule is an xarray source's.
     """
-    if (node, is_changed) in seen:
+    if (dim, node, is_changed) in seen:
         return
-    seen.add((node, is_changed))
+    seen.add((dim, node, is_changed))
     fields = node.fields
     if origin := origin_of(node):
         if dim in origin.chunks:
             yield origin.chunks[dim], is_changed, True
     elif node.op == "rechunk" and dim in fields["chunks"]:
         yield fields["chunks"][dim], is_changed, False
+    elif node.op == "relabel":
+        change = fields["change"] if isinstance(fields["change"], dict) else {}
+        names = change.get("rename") or change.get("swap") or {}
+        earlier_name = next((old for old, new in names.items() if new == dim), dim)
+        if change.get("expand", {}).get("dim") != dim:
+            yield from _chunks_along(earlier_name, node.inputs[0], seen, is_changed)
     elif dim not in fields.get("over", ()) or fields.get("grouping"):
         if node.op == "take" or (node.op == "select" and "digest" not in fields["by"]):
             is_changed |= fields["dim"] == dim

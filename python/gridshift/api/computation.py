@@ -3,21 +3,19 @@
 from __future__ import annotations
 
 import copy
-import itertools
 import os
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import replace
 from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
 
 import xarray as xr
 
 from gridshift import engine, stores
-from gridshift.api import logical_plan
+from gridshift.api import chains, logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import check_have_their_units, required_units
-from gridshift.api.operands import check_labels_are_alike, in_one_source
+from gridshift.api.operands import check_labels_are_alike
 from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
 from gridshift.api.schema import (
@@ -27,7 +25,7 @@ from gridshift.api.schema import (
     outer_join,
     without_values,
 )
-from gridshift.api.variable import Variable
+from gridshift.api.variable import Variable, in_one_source
 from gridshift.engine.clusters import Cluster, NamedCluster, cluster_folder, or_default
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
@@ -36,6 +34,9 @@ from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result.store import StoredResult, default_chunks, opened_for, planned_objects
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
 from gridshift.stores import StorageOptions
+
+VALID_RANGE = ("valid_range", "valid_min", "valid_max")
+_ANY_NAME = "described values"
 
 Mode = Literal["w", "w-"]
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
@@ -72,6 +73,8 @@ class _Described(NamedTuple):
     """The template of each variable by itself."""
     label_digests: Mapping[str, Mapping[str, str]]
     """For each variable, the digest of each dimension's labels."""
+    companions: Mapping[str, xr.DataArray]
+    """The bounds and the grid mappings, which xarray shows as data variables."""
 
 
 class Computation(Schema):
@@ -82,14 +85,22 @@ class Computation(Schema):
     """The variables as a job stores them. Each may have labels of its own."""
     _joined: dict[str, Variable] | None
     """What `_variables` gives, once that is known."""
+    _attributes: Mapping[str, Any] | None = None
+    """The global attributes of the result, unless they are those of the source."""
 
-    def __init__(self, variables: Mapping[str, Variable], joint: Node | None = None) -> None:
-        """`variables` are by their paths in the result. `joint` is a chain that yields all."""
+    def __init__(self, variables: Mapping[str, Variable]) -> None:
+        """`variables` are by their paths in the result."""
         if not variables:
             raise RequestRefused("a job needs at least one variable")
         in_source = in_one_source(list(variables.values()))
-        self._variables, self._joint = dict(zip(variables, in_source, strict=True)), joint
+        self._variables = dict(zip(variables, in_source, strict=True))
         self._source = in_source[0].source
+
+    @classmethod
+    def _of(cls, variables: Mapping[str, Variable]) -> Self:
+        lazy = cls.__new__(cls)
+        Computation.__init__(lazy, variables)
+        return lazy
 
     @property
     def _variables(self) -> dict[str, Variable]:
@@ -108,8 +119,7 @@ class Computation(Schema):
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
-        nodes = logical_plan.with_all_inputs(node for node, _ in self._outputs())
-        plan, node_flags = self._split(options, required_units(nodes))
+        plan, node_flags = self._split(options, requires_units=True)
         return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
 
     def compute(
@@ -134,6 +144,7 @@ class Computation(Schema):
         # The types that the source had when this was last shown may be outdated.
         self = copy.copy(self)
         self._described = None
+        self._apply_valid_ranges()
         check_fits_memory(self.nbytes)
         if isinstance(cluster := or_default(cluster), NamedCluster):
             temp_store = temp_store or cluster.temp_store
@@ -143,6 +154,17 @@ class Computation(Schema):
             planned = self._describe().parts
             parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
             return self._unwrap(self._combine(parts, _merge).load())
+
+    def _apply_valid_ranges(self) -> None:
+        """Decodes each plain copy whose valid range is to be applied, which xarray would not do."""
+        variables = dict(self._written)
+        for path, part in self._describe().parts.items():
+            nodes = logical_plan.with_all_inputs([variables[path].node])
+            is_applied = any(node.fields.get("valid_range") == "apply" for node in nodes)
+            if is_applied and any(array.attrs.keys() & VALID_RANGE for array in part.values()):
+                variables[path] = variables[path].with_quantity(variables[path])
+        if variables != self._written:
+            self._written = variables
 
     @property
     def plot(self) -> Plot:
@@ -180,18 +202,12 @@ class Computation(Schema):
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
             for dim in joined.indexes:
                 check_labels_are_alike(joined.variables[dim])
-        # The stored values cannot be read without their attributes.
-        with_attrs = copy.copy(self)
-        with_attrs._written = {
-            name: replace(own, form=replace(own.form, bare=False))
-            for name, own in self._written.items()
-        }
         with NetCdfExport(
             absolute(path),
             self._source,
             plan,
             series=series,
-            shape=lambda stored: self._combine(with_attrs._parts(stored), _merge),
+            shape=lambda stored: self._combine(self._parts(stored), _merge),
             overwrite=overwrite,
             memory=options.get("memory"),
         ) as export:
@@ -293,16 +309,19 @@ class Computation(Schema):
             return DetachedJob(folder, recorded["id"], recorded["submission"], open_result)
         return AttachedJob(run, plan, folder, open_result)
 
-    def _outputs(self) -> list[tuple[Node, dict[str, Any]]]:
-        """What the plan writes: each node, with its `group` and its `name` if that is new."""
-        if self._joint is not None:
-            return [(self._joint, {})]
-        outputs = []
+    def _outputs(self) -> list[tuple[list[str], Node, dict[str, Any]]]:
+        """What the plan writes: the paths of some variables, their node, and its group and name."""
+        alike: dict[Any, list[str]] = {}
         for path, variable in self._written.items():
             group, name = self._place(path)
-            fields = {"group": group, "name": name != variable.name and name}
-            dropped = sorted(variable.form.removed)
-            outputs.append((variable.node, {**fields, "drop_coordinates": dropped}))
+            chain = name == variable.name and chains.signature(variable.node)
+            alike.setdefault((group, chain or path), []).append(path)
+        outputs = []
+        for paths in alike.values():
+            (group, name), first = self._place(paths[0]), self._written[paths[0]]
+            nodes = [self._written[path].node for path in paths]
+            node = chains.combined(nodes) if nodes[1:] else first.node
+            outputs.append((paths, node, {"group": group, "name": name != first.name and name}))
         return outputs
 
     def _place(self, path: str) -> tuple[str, str]:
@@ -317,18 +336,27 @@ class Computation(Schema):
         # A copy of this object with other variables inherits the cache, and must not use it.
         if self._described is None or self._described.variables is not self._written:
             objects, digests = self._planned()
-            stored = {name: without_values(own) for name, own in _open_groups(objects).items()}
-            parts = self._parts(stored, only_requested=True)
+            stored = _open_groups(objects)
+            requested = self._parts(stored, only_requested=True)
+            parts = {path: without_values(part) for path, part in requested.items()}
+            values = {name for part in parts.values() for name in part.data_vars}
+            companions = {
+                str(name): array
+                for group in stored.values()
+                for name, array in group.data_vars.items()
+                if name not in values
+            }
             template = self._combine(parts, merge_templates)
-            self._described = _Described(self._written, template, parts, digests)
+            self._described = _Described(self._written, template, parts, digests, companions)
         return self._described
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        plan = logical_plan.to_json(self._outputs(), layout="rectilinear", compact=True)
+        plan, _ = self._split({"layout": "rectilinear", "compact": True})
         objects, digests = planned_objects(self._source, plan)
-        # A joint chain is one output for all variables.
-        return objects, dict(zip(self._written, itertools.cycle(digests)))
+        by_output = zip(self._outputs(), digests, strict=True)
+        by_path = {path: by_dim for (paths, *_), by_dim in by_output for path in paths}
+        return objects, {path: by_path[path] for path in self._written}
 
     def _pinned(self, dims: Iterable[Any]) -> Self:
         """A copy that the engine refuses to run if `dims` have other labels by then (journal 165).
@@ -336,18 +364,15 @@ class Computation(Schema):
         Positions are worked out from today's labels, and a source may gain files in the meantime.
         """
         pinned, dims = copy.copy(self), set(dims)
+        if not dims:
+            return pinned
         pinned._variables = self._variables
         described = (self if self._variables is self._written else pinned)._describe()
-        pinned._variables, of_joint = {}, {}
-        for name, own in self._variables.items():
-            digests = described.label_digests[name]
-            stored = (*own.form.dims, *sorted(own.form.scalars.intersection(digests)))
-            for dim in (dim for dim in stored if own.form.shown(dim) in dims):
-                of_joint[dim] = {"digest": digests[dim]}
-                own = replace(own, node=own.node.then("select", dim=dim, by=of_joint[dim]))
-            pinned._variables[name] = own
-        for dim, by in of_joint.items():
-            pinned._joint = pinned._joint and pinned._joint.then("select", dim=dim, by=by)
+        pinned._variables = {}
+        for name, variable in self._variables.items():
+            for dim in sorted(dims.intersection(variable.dims)):
+                variable = variable.select(dim, {"digest": described.label_digests[name][dim]})
+            pinned._variables[name] = variable
         pinned._described = described._replace(variables=pinned._variables)
         return pinned
 
@@ -357,7 +382,7 @@ class Computation(Schema):
     def _parts(
         self, stored: Mapping[str, xr.Dataset], only_requested: bool = False
     ) -> dict[str, xr.Dataset]:
-        """Each variable as xarray would have shaped it, with its coordinates.
+        """Each variable in the `stored` groups, with its coordinates.
 
         Its count, and bounds and grid mappings, stand beside it unless `only_requested`.
         """
@@ -366,23 +391,15 @@ class Computation(Schema):
             group, name = self._place(path)
             # Variables that disagree about a dimension each have a group of their own.
             group = group if group in stored and stored[group].data_vars else name
-            functions = variable.node.fields.get("functions", ())
-            suffixes = [function["name"] for function in functions] if functions[1:] else []
-            names = [f"{name}_{suffix}" for suffix in suffixes] or [name]
-            requested[path] = list(names)
-            if f"{path}_count" not in self._written and "count" not in suffixes:
-                names.append(f"{name}_count")
-            places[path] = group, [own for own in names if own in stored[group]]
+            requested[path] = [f"{name}_{suffix}" for suffix in variable.statistics] or [name]
+            has_count = f"{path}_count" not in self._written and "count" not in variable.statistics
+            names = [*requested[path], *([f"{name}_count"] if has_count else [])]
+            places[path] = group, [array for array in names if array in stored[group]]
         parts = {}
-        selected = {dim for own in self._written.values() for dim in own.form.scalars}
         for path, (group, names) in places.items():
-            others = {name for own, taken in places.values() if own == group for name in taken}
-            alone = stored[group].drop_vars(others.difference(names))
-            # Another variable's selection is a scalar coordinate, and no dimension of this part.
-            unused = selected.intersection(alone.dims).difference(*(alone[it].dims for it in names))
-            shaped = self._written[path].form.apply(alone.drop_dims(unused), names)
-            everything = [*names, *(name for name in shaped.variables if name not in names)]
-            parts[path] = shaped[requested[path] if only_requested else everything]
+            taken = {name for other, arrays in places.values() if other == group for name in arrays}
+            companions = [name for name in stored[group].variables if name not in taken]
+            parts[path] = stored[group][requested[path] if only_requested else names + companions]
         return parts
 
     @staticmethod
@@ -394,13 +411,32 @@ class Computation(Schema):
         """What `compute` returns."""
         return combined
 
-    def _split(
-        self, options: Options, units: logical_plan.Units | None = None
-    ) -> tuple[str, list[str]]:
-        """The logical plan, with the options of the write, and the other options as flags."""
+    def _split(self, options: Options, requires_units: bool = False) -> tuple[str, list[str]]:
+        """The logical plan, with the options of the write, and the other options as flags.
+
+        A plan that may be saved `requires_units` of its sources, if its numbers rest on those.
+        """
         of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
         for_nodes = {name: it for name, it in options.items() if name not in of_write}
-        return logical_plan.to_json(self._outputs(), units, **of_write), engine.flags(for_nodes)
+        outputs = [(node, fields) for _, node, fields in self._outputs()]
+        nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
+        plan = logical_plan.to_json(
+            outputs, required_units(nodes), attributes=self._attributes, **of_write
+        )
+        return plan, engine.flags(for_nodes)
+
+
+def template_of(variable: Variable) -> xr.DataArray:
+    """What `variable` looks like. Its name is not its own, which a coordinate may have too."""
+    template: xr.DataArray = Computation({_ANY_NAME: variable})._template()[_ANY_NAME]
+    return template
+
+
+def corner_of(variable: Variable, whole: str | None = None) -> xr.DataArray:
+    """The template of the first element along each dimension but `whole`. It is quick to plan."""
+    for dim in (dim for dim in variable.dims if dim != whole):
+        variable = variable.select(dim, {"indices": [0, 1]})
+    return template_of(variable)
 
 
 def _overwrites(mode: str) -> bool:

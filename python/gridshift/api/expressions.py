@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import functools
 import json
@@ -14,12 +13,10 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api.computation import Computation
-from gridshift.api.logical_plan import Node, with_all_inputs
-from gridshift.api.operands import in_one_source
-from gridshift.api.variable import Variable, as_operand
+from gridshift.api.computation import Computation, corner_of
+from gridshift.api.logical_plan import Node
+from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
-from gridshift.result.xarray_compat import Form, Label
 
 
 def _names(text: str) -> frozenset[str]:
@@ -42,7 +39,7 @@ _NUMERIC = _names(
 )
 FUNCTIONS = _PREDICATES | _KEEP_BOOLEANS | _NUMERIC
 """The functions that the engine has: NumPy's ufuncs, `where`, `mask`, and casts by their types."""
-_MOVES = _names("select take rechunk lookup")
+_MOVES = _names("select take rechunk lookup relabel")
 """The operators that only move the values of their first input."""
 _KEEP_TYPES = _names("min max quantile positive multiply absolute maximum minimum fmax fmin where")
 """The functions that give the same numbers for booleans as for floats, and keep either type."""
@@ -65,203 +62,25 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
     places = [
         place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
     ]
-    form, drop = broadcast([operands[place] for place in places])
     in_source = dict(zip(places, in_one_source([operands[place] for place in places]), strict=True))
-    operands = [in_source.get(place, operand) for place, operand in enumerate(operands)]
     # The engine lays the result out as its first input, so the largest goes first.
-    inputs = sorted(
-        zip(places, drop, strict=True), key=lambda own: -len(operands[own[0]].form.dims)
-    )
+    inputs = sorted(places, key=lambda place: -len(in_source[place].dims))
     expr: list[dict[str, Any]] = [{"input": number} for number in range(len(inputs))]
-    arguments = {place: number for number, (place, _) in enumerate(inputs)}
-    for place, operand in enumerate(operands):
-        if place not in arguments:
-            arguments[place] = _append_scalar(expr, operand)
-    expr.append({"call": [function, [arguments[place] for place in range(len(operands))]]})
+    arguments = [
+        inputs.index(place) if place in inputs else _append_scalar(expr, operand)
+        for place, operand in enumerate(operands)
+    ]
+    expr.append({"call": [function, arguments]})
 
-    first, values = operands[places[0]], operands[1:] if function == "where" else operands
-    fields = {
-        "expr": expr,
-        "name": first.name,
-        "drop": [own for _, own in inputs] if any(drop) else None,
-    }
-    node = Node("map", fields, tuple(as_operand(operands[place].node) for place, _ in inputs))
+    first, values = in_source[places[0]], operands[1:] if function == "where" else operands
+    shown_order = None if inputs == places else [inputs.index(place) for place in places]
+    fields = {"expr": expr, "name": first.name, "order": shown_order}
+    node = Node("map", fields, tuple(in_source[place].node for place in inputs))
     is_boolean = function in _PREDICATES or (
         function in _KEEP_BOOLEANS and all(map(_is_boolean, values))
     )
-    return Variable(first.source, node, first.name, form, is_boolean)
-
-
-def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
-    """The form of a function of `variables`, and the stored dimensions that each loses first."""
-    forms = [variable.form for variable in variables]
-
-    def selections(dim: str) -> set[tuple[Any, ...]]:
-        having = [form for form in forms if dim in form.dims or dim in form.scalars]
-        return {
-            (
-                dim in form.scalars,
-                form.shown(dim),
-                *(at for own, at in form.selections if own == dim),
-            )
-            for form in having
-        }
-
-    own_labels = frozenset().union(*(form.own_labels for form in forms))
-
-    @functools.cache
-    def disagree(dim: str) -> bool:
-        labels = {label for own, label in own_labels if own == dim}
-        selected = [own for own in variables if labels and dim in own.form.scalars]
-        return (
-            len(selections(dim)) > 1
-            or len(labels | {_label(dim, it) for it in selected}) > 1
-            or _differs_from_left_label(dim, variables)
-            or _have_other_labels(dim, [own for own in variables if dim in own.form.scalars])
-        )
-
-    # As in xarray, a scalar coordinate is kept only if all operands that have it agree.
-    drop = [sorted(filter(disagree, form.scalars)) for form in forms]
-    left_labels = _left_labels(variables, drop)
-    own_labels = frozenset(own for own in own_labels if not disagree(own[0]))
-    forms = [form.without(own) for form, own in zip(forms, drop, strict=True)]
-    dims = tuple(dict.fromkeys(dim for form in forms for dim in form.dims))
-    for dim in dims:
-        having = [form for form in forms if dim in form.dims]
-        if len({form.shown(dim) for form in having}) > 1:
-            raise RequestRefused(
-                f"the operands have different labels along {dim}\n  Resample them alike."
-            )
-    scalars = frozenset().union(*(form.scalars for form in forms))
-    looked_up = frozenset().union(*(form.looked_up for form in forms))
-    # An anomaly's `month` gives way to a dimension of that name, and conflicts with a scalar.
-    clashes = {name for dim, name, _ in looked_up if dim and name in {*dims, *scalars}}
-    labelled = frozenset().union(*(form.scalars - form.dropped for form in forms)) - clashes
-    combined = Form(
-        dims,
-        scalars=scalars,
-        dropped=frozenset().union(scalars, *(form.dropped for form in forms)) - labelled,
-        selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
-        periods={dim: period for form in forms for dim, period in form.periods.items()},
-        looked_up=frozenset(own for own in looked_up if own[1] not in clashes),
-        own_labels=frozenset(own for own in own_labels if own[0] not in dims),
-        bare=all(form.bare for form in forms),
-        removed=_removed_from_all(variables),
-        left_labels=left_labels,
-    )
-    taken = {*map(combined.shown, {*dims, *labelled}), *(name for _, name, _ in looked_up)}
-    combined = combined.without_left_labels(taken)
-    if len(set(map(combined.shown, dims))) < len(dims):
-        raise RequestRefused(
-            "only some of the operands are grouped by year\n  Resample them alike."
-        )
-    return combined, drop
-
-
-def with_agreed_labels(variables: Sequence[Variable]) -> list[Variable]:
-    """`variables`, with only those selected labels that a function of them all would have."""
-    form, drop = broadcast(variables)
-    each = map(Variable.without_scalars, variables, drop)
-    return [replace(own, form=replace(own.form, left_labels=form.left_labels)) for own in each]
-
-
-def _left_labels(variables: Sequence[Variable], drop: Sequence[list[str]]) -> frozenset[Label]:
-    """The scalar coordinates on which `variables` agree, among those of the dimensions they `drop`.
-
-    They may have selected a label in other ways, or hold it as the same year of two calendars.
-    No dimension is stored for it, which would clash with other arrays' (journal 672).
-    """
-    labels = {label for own in variables for label in own.form.left_labels}
-    # A dimension stays, and a GRIB variable's own label shows in no template.
-    settled = {dim for own in variables for dim in (*own.form.dims, *dict(own.form.own_labels))}
-    for own, dims in zip(variables, drop, strict=True):
-        names = {name for dim, name, _ in own.form.looked_up if dim in dims}
-        names = names.union(map(own.form.shown, dims)).difference(dims)
-        gone = set(dims) - settled - own.form.dropped
-        with contextlib.suppress(RequestRefused, ValueError):  # The engine will tell.
-            coords = _template(own).coords.variables if names or gone else {}
-            if gone:
-                names |= {*map(str, coords)}.difference(_template(own.without_scalars(gone)).coords)
-            labels |= {
-                Label.of(name, coords[name])
-                for name in names
-                if name in coords and not coords[name].ndim
-            }
-    counts = collections.Counter(label.name for label in labels)
-    return frozenset(label for label in labels if counts[label.name] == 1)
-
-
-def _differs_from_left_label(dim: str, variables: Sequence[Variable]) -> bool:
-    """Whether one of `variables` has selected another label of `dim` than one has left."""
-    left = {label for own in variables for label in own.form.left_labels if label.name == dim}
-    for own in (own for own in variables if left and dim in own.form.scalars):
-        with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
-            left.add(Label.of(dim, _template(own)[dim].variable))
-    return len(left) > 1
-
-
-def _removed_from_all(variables: Sequence[Variable]) -> frozenset[str]:
-    """The coordinates that a function has dropped, and that no other of `variables` brings back."""
-    removed = frozenset().union(*(own.form.removed for own in variables))
-    for own in (own for own in variables if own.source and removed - own.form.removed):
-        removed = removed.difference(Computation({own.name: own}).coords)
-    return removed
-
-
-def agree(one: xr.Variable, other: xr.Variable) -> bool:
-    """Whether two coordinates are equal, once they are broadcast."""
-    try:
-        return bool(one.broadcast_equals(other))  # type: ignore[no-untyped-call]
-    except TypeError:  # Such as dates of two calendars.
-        return False
-
-
-def _have_other_labels(dim: str, variables: Sequence[Variable]) -> bool:
-    """Whether one selection, such as that of the last time, gave `variables` different labels."""
-    by_origin = {_origin_of_labels(dim, own): own for own in variables} if variables[1:] else {}
-    if len(by_origin) < 2:
-        return False
-    labels = []
-    for own in by_origin.values():
-        stored = Form(own.form.dims, own.form.scalars)
-        with contextlib.suppress(RequestRefused, KeyError, ValueError):  # The engine will tell.
-            labels.append(_template(replace(own, form=stored))[dim].variable)
-    return not all(agree(own, labels[0]) for own in labels[1:])
-
-
-def _origin_of_labels(dim: str, variable: Variable) -> frozenset[str]:
-    """The sources and the steps that may have given `variable` its labels of `dim`."""
-    origins = set()
-    for node in with_all_inputs([variable.node]):
-        if node.op == "scan":
-            origins.add(node.fields.get("source") or variable.source)
-        elif node.op == "literal" and dim in node.fields["coordinates"]:
-            origins.add(repr(node.fields["coordinates"][dim]))
-        elif (grouping := node.fields.get("grouping")) and (
-            dim == grouping["dim"] or "keys" in grouping
-        ):
-            origins.add(repr(grouping))
-            # The groups that there are depend on what was selected before.
-            earlier = (own.fields for own in with_all_inputs(node.inputs) if own.op in _MOVES)
-            origins.update(repr(own) for own in earlier if own.get("dim") == grouping["dim"])
-        elif dim == "quantile" == _function(node):
-            origins.add(repr(node.fields["functions"]))
-    return frozenset(origins)
-
-
-def _label(dim: str, variable: Variable) -> Any:
-    """The label that was selected of `dim`, as the number that is stored."""
-    kept = replace(variable, form=replace(variable.form, dropped=frozenset()))
-    label = _template(kept)[variable.form.shown(dim)]
-    return xr.conventions.encode_cf_variable(label.variable).values.item()
-
-
-def _template(variable: Variable) -> xr.DataArray:
-    """The type, attributes and scalar coordinates of `variable`, from a plan of one element."""
-    for dim in variable.form.dims:
-        variable = variable.select(dim, {"indices": [0, 1]})
-    template: xr.DataArray = Computation({variable.name: variable})._template()[variable.name]
-    return template
+    dims = tuple(dict.fromkeys(dim for variable in in_source.values() for dim in variable.dims))
+    return Variable(first.source, node, first.name, dims, is_boolean)
 
 
 def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:
@@ -306,7 +125,7 @@ def _picks_booleans_with_gaps(source: str, aggregate: Node) -> bool:
     """Asks the engine, unless `aggregate` is known to read numbers."""
 
     def stored(node: Node) -> Any:
-        copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", Form(()))
+        copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", ())
         objects, _ = Computation({"copied values": copied})._planned()
         return json.loads(objects["copied values/zarr.json"])
 
@@ -365,7 +184,7 @@ def _with_equal_ties(operands: Sequence[Any]) -> Sequence[Any]:
         # Its `cell_methods` say whether it is one of sums, but they name no series.
         how = _cell_methods(limit)
         is_of_sums = _RANK_OF_SUMS.search(how) or ("series" in adders and _QUANTILE.search(how))
-        if is_of_sums and _template(rounded).dtype == "float32":
+        if is_of_sums and corner_of(rounded).dtype == "float32":
             is_lazy = isinstance(limit, Variable)
             return [sums, call("float32", [limit]) if is_lazy else limit.astype("f4")][::step]
     return operands
@@ -381,8 +200,7 @@ def _cell_methods(operand: Any) -> str:
     if node.op != "scan":
         return node.cell_methods
     (name,) = node.fields["variables"]
-    scanned = Computation({name: Variable(operand.source, node, name, Form(()))})
-    return _cell_methods(scanned._template()[name])
+    return _cell_methods(corner_of(Variable(operand.source, node, name, ())))
 
 
 def _passed_input(node: Node) -> int | None:
@@ -416,7 +234,7 @@ def _quantile_of_rounded(node: Node) -> Node | None:
 def _rounded(node: Node) -> Node:
     """`node` in NumPy's type, to which any arithmetic rounds."""
     expr = [{"input": 0}, {"constant": "1"}, {"call": ["multiply", [0, 1]]}]
-    return as_operand(node).then("map", expr=expr) if _adders(node) else node
+    return node.then("map", expr=expr) if _adders(node) else node
 
 
 def _adders(node: Node) -> set[str]:
@@ -425,8 +243,9 @@ def _adders(node: Node) -> set[str]:
     while pending:
         own = pending.pop()
         if own.op in _MOVES or _function(own) in _PASS_VALUES_ON:
-            pending += set(own.inputs) - seen
-            seen.update(own.inputs)
+            inputs = set(own.inputs[:1] if own.op in _MOVES else own.inputs)
+            pending += inputs - seen
+            seen |= inputs
         elif own.op == "series" or _function(own) in ("sum", "mean", "median"):
             found.add(own.op)
     return found

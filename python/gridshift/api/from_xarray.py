@@ -19,6 +19,7 @@ import zarr
 from zarr.storage import FsspecStore, LocalStore
 
 from gridshift import stores
+from gridshift.api.computation import VALID_RANGE
 from gridshift.api.open_files import is_still_at
 from gridshift.api.operands import check_are_plain, scalar
 from gridshift.api.origins import Origin
@@ -33,7 +34,6 @@ _MAX_COMPUTED_BYTES = 1 << 30
 """Lazy values that cannot be read from files are computed here and copied, up to this size."""
 _COPY_CHUNK_BYTES = 8 << 20
 _UNNAMED = "data"
-_VALID_RANGE = ("valid_range", "valid_min", "valid_max")
 _DECODING = (
     "_FillValue",
     "missing_value",
@@ -41,7 +41,7 @@ _DECODING = (
     "add_offset",
     "_Unsigned",
     "dtype",
-    *_VALID_RANGE,
+    *VALID_RANGE,
 )
 
 _copies = contextlib.ExitStack()
@@ -90,8 +90,8 @@ def from_xarray(
             warnings.warn(f"leaving out {key}: its type is {data[key].dtype}", stacklevel=3)
     if scalars:
         every = noted | scalars
-        return type(lazy)._of({key: every[key] for key in data.variables if key in every})
-    lazy = type(lazy)._of(noted, lazy._joint)
+        return type(lazy)._of_unjoined({key: every[key] for key in data.variables if key in every})
+    lazy = type(lazy)._of(noted)
     return lazy[name] if name else lazy
 
 
@@ -155,7 +155,7 @@ def _from_files(data: xr.Dataset, source: Callable[..., Any]) -> Any:
         selection = _Selection(data[name], opened)
         stored = source_of(*(part.place for part in selection.parts))
         lazy[name] = selection.of(stored, data.variables.keys())
-    return type(stored)(lazy)
+    return stored._of({name: array._operand(name) for name, array in lazy.items()})
 
 
 @dataclass(frozen=True, eq=False)
@@ -297,7 +297,7 @@ class _Selection:
             raise NotFromFiles(f"{handle.variable} is not the data variable that it was")
         if place.is_zarr and _is_stale(leaf.backend.get_array()):
             raise NotFromFiles("its store's metadata is not the one that it was opened with")
-        ranges = [[str(it.attrs.get(key)) for key in _VALID_RANGE] for it in (stored, self._array)]
+        ranges = [[str(it.attrs.get(key)) for key in VALID_RANGE] for it in (stored, self._array)]
         if pieces(stored.variable)[0].leaf.decoding != leaf.decoding or ranges[0] != ranges[1]:
             raise NotFromFiles("it is not decoded as it is by default")
         if tuple(itertools.compress(stored.dims, self._is_kept)) != self._array.dims:
@@ -327,32 +327,25 @@ class _Selection:
         lazy = source[first.stored.name]
         if list(lazy.sizes.items()) != list(self._sizes.items()):
             raise NotFromFiles("its files do not all have the same variables")
-        sliced, [digests] = [], lazy._describe().label_digests.values()
+        [digests] = lazy._describe().label_digests.values()
+        box = {}
         for dim, start, is_kept in zip(self._sizes, first.shifts, self._is_kept, strict=True):
             at = slice(start, start + self._array.sizes[dim]) if is_kept else start
             if at != slice(0, self._sizes[dim]):
-                lazy = lazy.isel({dim: at}, drop=dim not in self._array.coords)
-                sliced.append(dim)
+                box[dim] = at if is_kept else slice(start, start + 1)
         # The user may have selected by label, and these are positions (journal 789).
-        lazy = lazy._pinned(sliced)
+        lazy = lazy.isel(box)._pinned(box)
+        lazy = lazy._each(lambda it: it.squeezed(set(self._sizes).difference(self._array.dims)))
         if lazy.dtype != self._array.dtype:
             raise NotFromFiles(f"its type is not {lazy.dtype}")
         labels = lazy.coords
-        if dropped := [dim for dim in lazy.dims if dim in labels and dim not in self._array.coords]:
-            raise NotFromFiles(f"its coordinate {dropped[0]} was dropped")
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
             units = {str(it.attrs["units"]) for it in (own, labels[name]) if "units" in it.attrs}
             if len(units) > 1:
-                # New labels would drop the other coordinates along their dimension.
-                along = [key for key, it in labels.items() if name in it.dims]
-                if along != [name]:
-                    raise NotFromFiles(f"its coordinate {name} has other units than in its files")
                 lazy = lazy.assign_coords({name: own.drop_attrs().assign_attrs(_final(own.attrs))})
-        if gone := set(labels).difference(kept):
-            variables = lazy._variables.items()
-            lazy = lazy._of({key: own.without_coordinates(gone) for key, own in variables})
+        lazy = lazy._without_coordinates(set(labels).difference(kept))
         attrs = _final(self._array.attrs)
         if str(attrs.get("units")) != str(first.stored.attrs.get("units")):
             # The climate indices convert their thresholds by the units.
@@ -362,10 +355,8 @@ class _Selection:
         elif str(self._array.attrs) != str(first.stored.attrs):
             warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
         # The object is a snapshot: a selection that kept everything looks like none (journal 1121).
-        whole = {
-            dim: (size, digests[dim]) for dim, size in self._sizes.items() if dim not in sliced
-        }
-        has_range = any(key in part.stored.attrs for part in self.parts for key in _VALID_RANGE)
+        whole = {dim: (size, digests[dim]) for dim, size in self._sizes.items() if dim not in box}
+        has_range = any(key in part.stored.attrs for part in self.parts for key in VALID_RANGE)
         fields = {"pinned": whole or None, "valid_range": "ignore" if has_range else None}
         return lazy._of(
             {

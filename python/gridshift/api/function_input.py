@@ -32,10 +32,10 @@ def read_block(arguments: Sequence[Variable], sample: Sample) -> Block | None:
     region = {dim: slice(whole[dim] - length, whole[dim]) for dim, length in lengths.items()}
     values = []
     for variable in arguments:
-        node, stored = variable.node, {variable.form.shown(dim): dim for dim in variable.form.dims}
-        for dim in (dim for dim in variable.form.dims if lengths.get(dim) != whole.get(dim)):
+        node = variable.node
+        for dim in (dim for dim in variable.dims if lengths.get(dim) != whole.get(dim)):
             node = node.then("select", dim=dim, by={"indices": [region[dim].start, whole[dim]]})
-        chunks = {dim: lengths[dim] for dim in variable.form.dims if dim in lengths}
+        chunks = {dim: lengths[dim] for dim in variable.dims if dim in lengths}
         node = node.then("rechunk", chunks=chunks) if chunks else node
         part = Computation({variable.name: replace(variable, node=node)})
         try:
@@ -46,6 +46,6 @@ def read_block(arguments: Sequence[Variable], sample: Sample) -> Block | None:
                 array = part.compute(progress=False)[variable.name]
         except GridshiftError:
             return None
-        arranged = with_dims(array.values, [stored[dim] for dim in array.dims], list(region))
+        arranged = with_dims(array.values, variable.dims, list(region))
         values.append(np.broadcast_to(arranged, list(lengths.values())))
     return values, region

@@ -34,15 +34,12 @@ def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None) -> DataArray:
 
 
 def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
-    a, b = as_lazy(a), as_lazy(b)
+    a, b = (as_lazy(array, beside=[a, b]) for array in (a, b))
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
         raise RequestRefused(f"{function['name']} takes two DataArrays")
-    if "year" in a.dims and "year" in b.dims:
-        a, b = a._with_numbered_years(), b._with_numbered_years()
     product: DataArray = a * b
     how = Aggregate([function], product._reduced_dims(dim))
-    reduced = reduce_pair(a._operand(""), b._operand(""), how)
-    return product._changed(lambda _, own: reduced.without_coordinates(own.form.removed))
+    return product._each(lambda _: reduce_pair(a._operand(""), b._operand(""), how))
 
 
 def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:

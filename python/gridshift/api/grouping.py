@@ -2,32 +2,30 @@
 
 from __future__ import annotations
 
-import copy
 import functools
-from abc import abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, ClassVar, NoReturn, Self
+from typing import Any, ClassVar, NoReturn, Self, cast
 
 import numpy as np
 import xarray as xr
 from xarray.core.groupby import DataArrayGroupBy
 from xarray.core.resample import DataArrayResample
 
-from gridshift.api import user_functions
+from gridshift.api import expressions, static_variables, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
-from gridshift.api.operands import in_one_source
+from gridshift.api.indexers import as_names
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.regions import cells_of
-from gridshift.api.selections import Selections
+from gridshift.api.relabel import Relabelling
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
 
-class Groupable(Selections, Reductions):
-    """The methods that group a lazy array."""
+class Groupable(Relabelling, Reductions):
+    """The methods that group and reduce a lazy array."""
 
     def resample(
         self,
@@ -47,10 +45,8 @@ class Groupable(Selections, Reductions):
         """
         match list({**(indexer or {}), **by_name}.items()):
             case [(dim, frequency)]:
-                if dim not in self.dims and any(own.has(dim) for own in self._variables.values()):
-                    raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
                 options = {"closed": closed, "label": label, "offset": offset, "origin": origin}
-                grouping = Grouping(self._stored(dim), resampling(frequency, **options))
+                grouping = Grouping(dim, resampling(frequency, **options))
                 return Resample(self, dim, grouping)
         raise RequestRefused('resample takes one dimension, as in resample(time="YS")')
 
@@ -78,21 +74,59 @@ class Groupable(Selections, Reductions):
             raise RequestRefused("the keys of a groupby must lie along one dimension")
         (dim,) = dims
         if not all(isinstance(key, str) for _, key in keys):  # A given key goes by position.
-            self = (self._with_numbered_years() if dim == "year" else self)._pinned([dim])
-        return GroupBy(self, dim, Grouping(self._stored(dim), {"keys": [key for _, key in keys]}))
+            self = self._pinned([dim])
+        grouping = Grouping(dim, {"keys": [key for _, key in keys]})
+        # A coordinate's name has become its labels, so this is a dimension that has none.
+        return GroupBy(self, dim, grouping, _has_labels=not isinstance(group, str) or group != dim)
+
+    def reduce(
+        self,
+        func: Callable[..., Any],
+        dim: Dims = None,
+        *,
+        keep_attrs: bool | None = None,
+        **kwargs: Any,
+    ) -> Self:
+        """Reduces `dim` with `func(values, axis=..., **kwargs)`, which runs at the nodes.
+
+        It gets NumPy arrays that are whole along `dim`, and may have any part of the others.
+        `gridshift.function` sets limits on its memory and time.
+        """
+        how = user_functions.reduction(func, kwargs, keep_attrs, passes_axis=dim not in (None, ...))
+        return cast(Self, self._reduce(how, dim))
+
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        how, in_dataset = replace(how, over=self._reduced_dims(dim)), self._in_xarray is xr.Dataset
+        if not how.functions or (self.dims and not how.over):
+            raise RequestRefused("a reduction needs at least one operation and one dimension")
+        if how.grouped and how.grouped.dim not in how.over:
+            raise RequestRefused(f"after resample or groupby, dim must include {how.grouped.dim!r}")
+        if self._all_have(how.over) or not set(how.over) <= set(self.dims):
+            reduced = self._each(lambda variable: variable.aggregate(how, in_dataset))
+        else:
+            grouped = self._pinned([how.grouped.dim] if how.grouped else [])
+            variables = static_variables.reduce(grouped._variables, how, grouped._template)
+            reduced = self._changed(lambda name, _: variables[name])
+            reduced._shares_coordinates &= "quantile" not in how.names
+        if in_dataset and how.bare:
+            reduced._attributes = {}
+        if how.functions[1:]:
+            return Computation(reduced._variables)
+        if how.gives_labels() and getattr(self.coords.get(how.over[0]), "dtype", None) == "float32":
+            return reduced._each(lambda it: expressions.call("float32", [it]).with_quantity(it))
+        return reduced
+
+    def _reduced_dims(self, dim: Dims) -> tuple[str, ...]:
+        return self.dims if dim is None or dim is ... else as_names(dim)
 
     def _by_region(self, raster: xr.DataArray, is_ordered: bool) -> GroupBy:
         cells, labels = cells_of(raster, self, is_ordered)
-        return self.isel(cells)._with_last(str(labels.dims[0])).groupby(labels)
+        stacked = str(labels.dims[0])
 
-    def _with_last(self, dim: str) -> Self:
-        """The same array with `dim` as its last dimension, where xarray's `stack` puts one."""
+        def with_cells_last(variable: Variable) -> Variable:  # As xarray's `stack` has them.
+            return variable.transposed(sorted(variable.dims, key=lambda dim: dim == stacked))
 
-        def move(own: Variable) -> Variable:
-            dims = tuple(sorted(own.form.dims, key=lambda other: other == dim))
-            return replace(own, form=replace(own.form, dims=dims))
-
-        return self._each(move, lambda joint: joint)
+        return self.isel(cells)._each(with_cells_last).groupby(labels)
 
     def _key(self, group: Any) -> tuple[str, Any]:
         """The dimension along which `group` lies, and the key that stands for it in a plan."""
@@ -118,30 +152,16 @@ class Groupable(Selections, Reductions):
             return dim, name
         return dim, given_key(group)
 
-    @property
-    @abstractmethod
-    def dims(self) -> tuple[str, ...]:
-        """The dimensions."""
+    def _looked_up(self, grouped: Groupable, grouping: Grouping, is_operator: bool) -> Groupable:
+        """This array's value for the group of each element of `grouped`.
 
-    def _looked_up(self, function: str, grouped: Groupable, grouping: Grouping) -> Groupable:
-        """This array's value for the group of each element of `grouped`, for `function`."""
+        xarray's operators repeat its scalar coordinates for each element, and its functions do not.
+        """
         (key,) = grouping.keys
         if key not in self.dims:
             raise RequestRefused(f"the other operand of a groupby needs the dimension {key!r}")
-        like = next(own for own in grouped._variables.values() if grouping.dim in own.form.dims)
-        quantile, level = self.coords.get("quantile") if self._source else None, None
-        if quantile is not None and quantile.ndim == 0:
-            # xarray repeats the level for each element, except in `where` and `fillna`.
-            level = (None if function in ("where", "mask") else grouping.dim, quantile.item())
-        looked_up = copy.copy(self)
-        looked_up._joint = None
-        like, *variables = in_one_source([like, *self._variables.values()])
-        looked_up._source = like.source
-        looked_up._variables = {
-            name: own.look_up(self._stored(key), like, grouping, level)
-            for name, own in zip(self._variables, variables, strict=True)
-        }
-        return looked_up
+        like = next(it for it in grouped._variables.values() if grouping.dim in it.dims)
+        return self._each(lambda table: table.look_up(like, grouping, is_operator), [key])
 
 
 @dataclass(frozen=True, eq=False)
@@ -152,6 +172,8 @@ class Resample(Reductions):
     _array: Groupable = field(repr=False)
     _dim: str
     _grouping: Grouping
+    _has_labels: bool = field(default=True, kw_only=True)
+    """False if the key is a dimension without labels, and so gives the groups none."""
 
     def reduce(
         self,
@@ -173,8 +195,16 @@ class Resample(Reductions):
         return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
-        how = replace(how, grouped=self._grouping)
-        return self._array._reduce(how, self._dim if dim is None else dim)
+        array, how = self._array, replace(how, grouped=self._grouping)
+        reduced = array._reduce(how, self._dim if dim is None else dim)
+        if not isinstance(reduced, Groupable) or self._grouping.keys != [self._dim]:
+            return reduced
+        # If each element is a group, and they stay in order, xarray keeps their coordinates.
+        is_in_order = np.array_equal(array._coordinate(self._dim), reduced._coordinate(self._dim))
+        if is_in_order and array._in_xarray is xr.DataArray and "quantile" not in how.names:
+            (grouped,) = array._variables.values()
+            reduced = reduced._each(lambda it: it.relabel("share", grouped))
+        return reduced if self._has_labels else reduced._without_coordinates([self._dim])
 
 
 @dataclass(frozen=True, eq=False)
@@ -182,15 +212,6 @@ class GroupBy(Resample, Elementwise):
     """An array grouped by keys. In arithmetic, each element meets the operand of its group."""
 
     _in_xarray: ClassVar[type] = DataArrayGroupBy
-
-    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
-        if self._grouping.fields == {"keys": ["year"]}:
-            steps = np.diff(self._array._coordinate(f"{self._dim}.year"))
-            # Years without a gap are periods, whose results all requests for a year share.
-            if np.isin(steps, (0, 1)).all():
-                years = Grouping(self._grouping.dim, {"period": "year"}, shown="year")
-                return Resample(self._array, self._dim, years)._reduce(how, dim)
-        return super()._reduce(how, dim)
 
     def _apply(
         self,
@@ -201,14 +222,14 @@ class GroupBy(Resample, Elementwise):
     ) -> Any:
         return self._array._apply(function, operands, order, named)
 
-    def _ungrouped(self, function: str, operands: Sequence[Any]) -> list[Any]:
+    def _ungrouped(self, operands: Sequence[Any], is_operator: bool) -> list[Any]:
         """`operands` with the array in place of this, and the other arrays looked up by its key."""
         if self._grouping.keys[1:] or sum(isinstance(own, GroupBy) for own in operands) > 1:
             raise RequestRefused("arithmetic takes one grouped operand, which has one key")
 
         def aligned(operand: Any) -> Any:
             if isinstance(operand, Groupable):
-                return operand._looked_up(function, self._array, self._grouping)
+                return operand._looked_up(self._array, self._grouping, is_operator)
             return self._array if operand is self else operand
 
         return [*map(aligned, operands)]
@@ -217,23 +238,20 @@ class GroupBy(Resample, Elementwise):
         self, result: Variable, grouped: Variable, earlier: Sequence[Any] | None = None
     ) -> Variable:
         """`result`, of `grouped`. Only a ufunc gives `earlier`: the operands that then lead."""
-        dims, own = result.form.dims, grouped.form.dims
-        along = self._grouping.dim if self._grouping.dim in dims else self._dim
-        leading = [] if along in own else [along]
+        along = self._grouping.dim
+        leading = [] if along in grouped.dims else [along]
         if earlier is not None:
-            forms = [other.form for other in earlier if isinstance(other, Variable)]
-            leading += [*(dim for form in forms for dim in form.dims if dim != along), *own]
-        ordered = tuple(dict.fromkeys(dim for dim in [*leading, *dims] if dim in dims))
-        return replace(result, form=replace(result.form, dims=ordered))
+            arrays = [operand for operand in earlier if isinstance(operand, Variable)]
+            leading += [dim for array in arrays for dim in array.dims if dim != along]
+            leading += grouped.dims
+        return result.transposed(list(dict.fromkeys([*leading, *result.dims])))
 
     def fillna(self, value: Any) -> Any:
         """The elements, with the `value` of their group in place of NaN."""
         filled = self._array.fillna(self._apply("where", [True, value, self]))
-        filled._variables = {
-            name: self._in_xarrays_order(own, self._array._variables.get(name, own))
-            for name, own in filled._variables.items()
-        }
-        return filled
+        return filled._changed(
+            lambda name, it: self._in_xarrays_order(it, self._array._variables.get(name, it))
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -246,7 +264,7 @@ class Regions(GroupBy):
         """Reduces each region with `func`, which gets its cells row by row, as in xarray."""
         return self._in_order().reduce(func, dim, **kwargs)
 
-    def _ungrouped(self, function: str, operands: Sequence[Any]) -> NoReturn:
+    def _ungrouped(self, operands: Sequence[Any], is_operator: bool) -> NoReturn:
         raise RequestRefused(
             "an array that is grouped by a raster can only be reduced\n"
             "  Compute the values of the regions, and select them by the raster in xarray."
@@ -268,7 +286,9 @@ class Windows:
         if grouped._dim != self._dim:
             raise RequestRefused(f"the windows lie along {self._dim!r}, so group that dimension")
         grouping = replace(grouped._grouping, fields={**grouped._grouping.fields, **self._fields})
-        return GroupedWindows(self._array, self._dim, grouping, self._window_dim)
+        return GroupedWindows(
+            self._array, self._dim, grouping, self._window_dim, _has_labels=grouped._has_labels
+        )
 
     def __getattr__(self, name: str) -> NoReturn:
         raise missing_attribute(self, name, xr.DataArray)

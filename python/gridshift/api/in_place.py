@@ -74,5 +74,9 @@ class InPlace(Computation):
             Computation.__init__(self, variables)
             return
         [(own, new)] = variables.items()
+        before = self._variables[own]
         for (_, name), holder in list(self._holders_of(own).items()):
-            Computation.__init__(holder, holder._variables | {name: new})
+            changed, old = new, holder._variables[name]
+            if old.node is not before.node:  # Only the values are shared, and not the coordinates.
+                changed = new.relabel("drop_auxiliary").relabel("share", old)
+            Computation.__init__(holder, holder._variables | {name: changed})

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import datetime
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,6 +23,11 @@ class Nearest:
     """An indexer that selects the label closest to `label`."""
 
     label: Any
+
+
+def as_names(given: Any) -> tuple[Any, ...]:
+    """One name or several."""
+    return tuple(given) if isinstance(given, Iterable) and not isinstance(given, str) else (given,)
 
 
 def chunk_rule(chunk: Any) -> int | str:

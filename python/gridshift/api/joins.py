@@ -1,68 +1,111 @@
-"""The outer join that xarray makes of a Dataset's variables when they are put together.
+"""What makes a Dataset of variables: as in xarray, they have the same labels and share coordinates.
 
-A job stores each variable with its own labels. They are joined only when a further step needs it.
+A job stores each variable with its own labels, and its readers join them. They are joined in the
+plan only when a further step needs that.
 """
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+import contextlib
+from collections.abc import Mapping
 
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.shorthands import ArrayShorthands
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
-if TYPE_CHECKING:
-    from gridshift.api.dataset import DataArray, Dataset
+
+def without_shadowed_scalars(variables: Mapping[str, Variable]) -> dict[str, Variable]:
+    """`variables` without the scalar coordinates that have the name of another one's dimension."""
+    dims = {dim for variable in variables.values() for dim in variable.dims}
+    return {
+        name: variable.without_coordinates(dims.difference(variable.dims))
+        for name, variable in variables.items()
+    }
 
 
-def joined(dataset: Dataset, array_type: type[DataArray]) -> dict[str, Variable]:
+def joined(dataset: Computation, array_type: type[ArrayShorthands]) -> dict[str, Variable]:
     """The written variables of `dataset`, each with NaN for the labels that only others have."""
     written = dataset._written
-    forms = [own.form for own in written.values()]
-    # A groupby's years are `time` to the engine, which cannot tell them from another `time`.
-    names = {(dim, form.shown(dim)) for form in forms for dim in form.dims}
-    years = {dim for dim, shown in names if dim != shown}
-    is_ambiguous = bool(years) and any((dim, dim) in names for dim in {*years, "year"})
-    if len(written) == 1 or (not is_ambiguous and have_same_labels(dataset)):
+    if len(written) == 1 or have_same_labels(written):
         return written
-    _, template, parts, _ = dataset._describe()
-    # Years that are reindexed become numbers, and so those of the other variables must too.
-    by_year = [part for part in parts.values() if "year" in part.indexes]
-    lacks_years = any(not part.indexes["year"].equals(template.indexes["year"]) for part in by_year)
-    variables = {}
+    described, variables = dataset._describe(), {}
+    template, digests = described.template, described.label_digests
     for name, variable in written.items():
         array = array_type._of({name: variable})
-        if (is_ambiguous or lacks_years) and "year" in array.dims:
-            array = array._with_numbered_years()
-        for dim, index in parts[name].indexes.items():
+        for dim, index in described.parts[name].indexes.items():
             if not index.equals(template.indexes[dim]):
                 array = array._reindexed(template[dim])
-        variables[name] = array._operand(name)
+        if array._written[name].node is not variable.node:
+            array = _with_joined_coordinates(array, template)
+        (variables[name],) = array._variables.values()
+    # A variable without labels along a dimension gets those of the others.
+    for dim in template.indexes:
+        having = [name for name, variable in written.items() if dim in variable.dims]
+        is_reindexed = any(variables[name].node is not written[name].node for name in having)
+        donors = {digests[name][dim]: variables[name] for name in having}
+        for name in having:
+            if not is_reindexed or dim not in described.parts[name].indexes:
+                for donor in (donors[other] for other in donors if other != digests[name][dim]):
+                    variables[name] = variables[name].relabel("share", donor)
     return variables
 
 
-def in_order_of(dataset: Dataset, added: DataArray) -> DataArray:
-    """`added`, such that joining it leaves the labels of `dataset`, as `assign` does.
+def _with_joined_coordinates(array: ArrayShorthands, template: xr.Dataset) -> ArrayShorthands:
+    """A reindexed `array` with the auxiliary coordinates that it has lost, now with their gaps."""
+    known = set(array.coords)
+    for name, labels in template.coords.variables.items():
+        if labels.ndim and name not in template.dims and name not in known:
+            with contextlib.suppress(RequestRefused):  # Text cannot be stored with gaps.
+                array = array._with_coordinates({name: labels})
+    return array
+
+
+def with_shared_coordinates(variables: Mapping[str, Variable]) -> dict[str, Variable]:
+    """The joined `variables` of a Dataset, each with all its coordinates that fit the variable."""
+    described = Computation(variables)._describe()
+    listed = {
+        name: part[name].encoding.get("coordinates", "").split()
+        for name, part in described.parts.items()
+    }
+    shared = dict(variables)
+    for name in variables:
+        lacking = set(described.template[name].coords).difference(listed[name])
+        for donor, coordinates in listed.items():
+            given = sorted(lacking.intersection(coordinates))
+            shared[name] = shared[name].with_coordinates(given, of=variables[donor])
+            lacking.difference_update(given)
+    return shared
+
+
+def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Variable:
+    """`added`, such that joining it leaves the coordinates of `dataset`, as `assign` does.
 
     xarray would drop the labels that the Dataset lacks. That is refused.
     """
-    if have_same_labels(dataset._of(dataset._written | {"added values": added._operand("")})):
-        return added
-    for dim in dataset.indexes.keys() & added.indexes.keys():
-        own, others = dataset.indexes[dim], added.indexes[dim]
-        if not others.isin(own).all():
-            raise RequestRefused(
-                f"the new variable has labels along {dim} that the Dataset lacks\n"
-                "  Select the same labels first, or keep them all with gridshift.merge."
-            )
-        if not own.equals(others) and not own.is_monotonic_increasing:  # A join sorts them.
-            added = added._reindexed(dataset._coordinate(dim))
-    return added
+    (variable,) = added._variables.values()
+    if not have_same_labels(dataset._written | {"added values": variable}):
+        for dim in dataset.indexes.keys() & added.indexes.keys():
+            ours, theirs = dataset.indexes[dim], added.indexes[dim]
+            if not theirs.isin(ours).all():
+                raise RequestRefused(
+                    f"the new variable has labels along {dim} that the Dataset lacks\n"
+                    "  Select the same labels first, or keep them all with gridshift.merge."
+                )
+            if not ours.equals(theirs) and not ours.is_monotonic_increasing:  # A join sorts them.
+                added = added._reindexed(dataset._coordinate(dim))
+        (variable,) = added._variables.values()
+    # The Dataset's coordinates hold, and stay even if they came from a variable that is replaced.
+    variable = variable.without_coordinates({*map(str, dataset.coords)} - {*variable.dims})
+    if name in dataset._written and dataset.coords.keys() - {*dataset._written[name].dims}:
+        variable = variable.relabel("share", dataset._variables[name])
+    return variable
 
 
-def have_same_labels(dataset: Dataset) -> bool:
-    """Whether the engine has the same digest of each dimension's labels for all variables."""
-    _, digests = dataset._planned()
-    pairs = {
-        (dim, digests[name][dim]) for name, own in dataset._written.items() for dim in own.form.dims
-    }
+def have_same_labels(variables: Mapping[str, Variable]) -> bool:
+    """Whether the engine has the same digest of each dimension's labels for all `variables`."""
+    _, digests = Computation(variables)._planned()
+    pairs = {(dim, digests[name][dim]) for name, it in variables.items() for dim in it.dims}
     return len(pairs) == len(dict(pairs))

@@ -26,6 +26,8 @@ class Opened:
 
     address: str
     variables: Mapping[str, Mapping[str, Any]]
+    left_out: Mapping[str, str]
+    """The variables that cannot be read, each with the reason."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,8 +38,6 @@ class Node:
     fields: Mapping[str, Any]
     """Those that are None are left out, and get the engine's defaults."""
     inputs: tuple[Node, ...] = ()
-    gives_float32_labels: bool = False
-    """Whether its values are labels of float32, which the engine holds as float64."""
     cell_methods: str = ""
     """For a literal, the attribute of that name, which says how its values were computed."""
     is_finite: bool = False
@@ -49,15 +49,11 @@ class Node:
         """An operator that reads only this one."""
         return Node(op, fields, (self,))
 
-    def is_grouped(self) -> bool:
-        """Whether this operator or an earlier one has a grouping."""
-        return bool(self.fields.get("grouping")) or any(own.is_grouped() for own in self.inputs)
-
     def scanning(self, variables: Sequence[str]) -> Node:
         """The same chain of operators on other variables."""
         if self.op == "scan":
             return replace(self, fields={**self.fields, "variables": list(variables)})
-        return replace(self, inputs=(self.inputs[0].scanning(variables),))
+        return replace(self, inputs=(self.inputs[0].scanning(variables), *self.inputs[1:]))
 
     def with_scan_fields(self, **fields: Any) -> Node:
         """The same chain of operators on a scan that also has these `fields`."""

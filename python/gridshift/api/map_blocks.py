@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import warnings
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -44,7 +43,6 @@ class MapBlocks:
             if isinstance(arg, Computation)
             for name, variable in arg._variables.items()
         ]
-        self._stored = {own.form.shown(dim): dim for own, _ in self._lazy for dim in own.form.dims}
         self._sizes = {dim: size for _, array in self._lazy for dim, size in array.sizes.items()}
         self._indexes = {dim: at for _, array in self._lazy for dim, at in array.indexes.items()}
         objects = [own for own in map(_in_memory, args) if _is_xarray(own)]
@@ -73,12 +71,9 @@ class MapBlocks:
             for kept, names in by_kept.items()
             for name, variable in zip(names, self._outputs(kept, names), strict=True)
         }
-        dropped = set(map(str, known.difference(self.template.coords)))
+        dropped = set(map(str, known.difference(self.template.coords, self.template.dims)))
         variables = (made[name] for name in _arrays_of(self.template))
-        return {
-            own.name: replace(own, form=replace(own.form, removed=own.form.removed | dropped))
-            for own in variables
-        }
+        return {variable.name: variable.without_coordinates(dropped) for variable in variables}
 
     def _inferred_template(self) -> Any:
         """As in xarray, the function is called on objects without elements."""
@@ -118,7 +113,7 @@ class MapBlocks:
 
     def _outputs(self, kept: frozenset[Hashable], names: Sequence[str | None]) -> list[Variable]:
         arrays = {name: _arrays_of(self.template)[name] for name in names}
-        over = [self._stored[str(dim)] for dim in self._sizes if dim not in kept]
+        over = [str(dim) for dim in self._sizes if dim not in kept]
         new: dict[Any, Any] = {
             name: [dim for dim in own.dims if dim not in kept] for name, own in arrays.items()
         }
@@ -132,7 +127,7 @@ class MapBlocks:
             func=self._udf.func,
             kwargs=dict(self._kwargs),
             inputs=[_skeleton(arg) for arg in self._args],
-            shown={stored: shown for shown, stored in self._stored.items()},
+            input_dims=list(map(str, self._sizes)),
             sizes=made,
             labels=labels,
             outputs=list(new.items()),
@@ -154,10 +149,10 @@ class MapBlocks:
 
     def _sample(self, kept: frozenset[Hashable]) -> Sample:
         sizes = {
-            self._stored[str(dim)]: 1 if dim in kept and not self._is_time(dim) else size
+            str(dim): 1 if dim in kept and not self._is_time(dim) else size
             for dim, size in self._sizes.items()
         }
-        extents = {self._stored[str(dim)]: size for dim, size in self._sizes.items() if dim in kept}
+        extents = {str(dim): size for dim, size in self._sizes.items() if dim in kept}
         return Sample([array.dtype.name for _, array in self._lazy], sizes, extents)
 
     def _types(self, templates: Iterable[xr.DataArray], tried: Trial | None) -> list[Any]:
@@ -189,7 +184,7 @@ class MapBlocks:
             "new_dims": new_dims,
             "attributes": user_functions.plain_attributes(array.attrs),
         }
-        return output, [self._stored[str(dim)] if dim in kept else str(dim) for dim in array.dims]
+        return output, list(map(str, array.dims))
 
 
 def _in_memory(value: Any) -> Any:

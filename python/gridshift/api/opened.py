@@ -52,4 +52,6 @@ def required_units(nodes: Collection[Node]) -> dict[Node, dict[str, str]]:
 
 
 def _may_rest_on_units(node: Node) -> bool:
-    return node.op == "function" or "units" in (node.fields.get("attributes") or ())
+    change = node.fields.get("change")
+    attributes = (change if isinstance(change, dict) else node.fields).get("attributes")
+    return node.op == "function" or "units" in (attributes or ())

@@ -1,10 +1,11 @@
-"""Operands from outside a job's own source: xarray's arrays, and those of other sources."""
+"""xarray's arrays and coordinates as literals, whose values are written out in the plan."""
 
 from __future__ import annotations
 
 import base64
+import contextlib
 import zlib
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
 from typing import Any
 
@@ -13,10 +14,8 @@ import xarray as xr
 
 from gridshift.api.logical_plan import Node
 from gridshift.api.origins import Origin
-from gridshift.api.variable import Variable
+from gridshift.api.variable import DUMMY_DIM, Variable
 from gridshift.errors import RequestRefused
-from gridshift.result.xarray_compat import Form
-from gridshift.stores import Address
 
 LITERAL_NAME = "values"
 """What the engine calls the array of a literal."""
@@ -28,43 +27,67 @@ _TYPES = frozenset(
 
 
 def literal(array: xr.DataArray) -> Variable:
-    """`array` as a variable that belongs to no source. The plan holds its values and its labels."""
+    """`array` as a variable that belongs to no source. The plan holds it, with its labels."""
     described = f"the xarray operand {array.name!r}" if array.name else "an xarray operand"
-    too_large = RequestRefused(
-        f"{described} is too large to be sent with the request\n"
-        "  Store it with to_zarr, and read that with gridshift.source."
-    )
-    if array.size > _MAX_ELEMENTS:
-        raise too_large
     if array.dtype.name not in _TYPES or not array.size:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
-    for dim in array.indexes.keys() & set(array.dims):
-        check_are_plain(dim, array.coords.variables[dim])
+    advice = "Store it with to_zarr, and read that with gridshift.source."
+    variable = _literal(array.variable, array.coords.variables, described, advice)
+    how, is_finite = str(array.attrs.get("cell_methods", "")), not np.isinf(array.values).any()
     # Beside another array, an operand's own chunks do not count.
     origin = replace(Origin.of(array), chunks={})
-    values = _numbers(array.values, {})
-    if len(values["numbers"]["data"]) > _MAX_TEXT_BYTES:
-        raise too_large
-    dims = tuple(map(str, array.dims))
-    labels = {dim: _labels(array[dim].variable) for dim in dims if dim in array.coords}
-    fields = {"dims": dims, "shape": array.shape, "values": values, "coordinates": labels}
-    how, is_finite = str(array.attrs.get("cell_methods", "")), not np.isinf(array.values).any()
-    node = Node("literal", fields, cell_methods=how, is_finite=is_finite)
-    return Variable("", origin.noted_on(node), LITERAL_NAME, Form(dims), array.dtype == bool)
+    node = origin.noted_on(replace(variable.node, cell_methods=how, is_finite=is_finite))
+    return replace(variable, node=node).squeezed([DUMMY_DIM])
 
 
 def scalar(array: xr.DataArray) -> Variable:
-    """`array`, which has no dimensions, as a variable. A literal has one, which a map drops."""
-    one = literal(xr.DataArray(array.values[None], dims="scalar", name=array.name))
+    """`array`, which has no dimensions, as a variable that has its attributes."""
     attributes = {key: it for key, it in array.attrs.items() if isinstance(it, str)}
-    fields = {"expr": [{"input": 0}], "drop": [["scalar"]], "attributes": attributes or None}
-    return replace(one, node=Node("map", fields, (one.node,)), form=Form(()))
+    return literal(array.reset_coords(drop=True)).with_quantity(None, attributes)
 
 
-def labels_of(coordinate: xr.DataArray) -> Node:
-    """A literal that has only the labels of `coordinate`, which are those of its one dimension."""
-    zeros = xr.DataArray(np.zeros(coordinate.shape, bool), dims=coordinate.dims)
-    return literal(zeros.assign_coords({coordinate.dims[0]: coordinate.variable})).node
+def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
+    """The xarray object `operand`, without the auxiliary coordinates that `template()` has too."""
+
+    def is_known(name: Hashable) -> bool:
+        ours, theirs = operand.coords.variables[name], template().coords.variables.get(name)
+        with contextlib.suppress(TypeError):  # Such as dates of two calendars.
+            return theirs is not None and bool(ours.equals(theirs))
+        return False
+
+    return operand.drop_vars(
+        [it for it in operand.coords if it not in operand.dims and is_known(it)]
+    )
+
+
+def holding(name: str, coordinate: xr.Variable) -> Variable:
+    """A literal whose only purpose is its `coordinate`."""
+    zeros = xr.Variable(coordinate.dims, np.broadcast_to(False, coordinate.shape))
+    advice = "Assign it to the result."
+    return _literal(zeros, {name: coordinate}, f"the coordinate {name}", advice).squeezed(
+        [DUMMY_DIM]
+    )
+
+
+def _literal(
+    values: xr.Variable, coordinates: Mapping[Hashable, xr.Variable], described: str, advice: str
+) -> Variable:
+    """The literal of `values`. If they have no dimension, it has `DUMMY_DIM`."""
+    too_large = RequestRefused(f"{described} is too large to be sent with the request\n  {advice}")
+    if values.size > _MAX_ELEMENTS:
+        raise too_large
+    for name, coordinate in coordinates.items():
+        check_are_plain(name, coordinate)
+    numbers = _numbers(values.values, {})
+    labels = {str(name): _labels(name, coordinate) for name, coordinate in coordinates.items()}
+    arrays = (array["numbers"] for array in (numbers, *labels.values()) if "numbers" in array)
+    if any(len(array["data"]) > _MAX_TEXT_BYTES for array in arrays):
+        raise too_large
+    dims = tuple(map(str, values.dims)) or (DUMMY_DIM,)
+    auxiliary = {str(name): it.dims for name, it in coordinates.items() if it.dims != (name,)}
+    fields = {"dims": dims, "shape": values.shape or (1,), "values": numbers, "coordinates": labels}
+    node = Node("literal", {**fields, "coordinate_dims": auxiliary or None})
+    return Variable("", node, LITERAL_NAME, dims, values.dtype == bool)
 
 
 def check_are_plain(name: Hashable, coordinate: xr.Variable) -> None:
@@ -90,22 +113,23 @@ def check_labels_are_alike(coordinate: xr.Variable) -> None:
         )
 
 
-def _labels(coordinate: xr.Variable) -> dict[str, Any]:
+def _labels(name: Hashable, coordinate: xr.Variable) -> dict[str, Any]:
     """Labels as the engine would find them in a source."""
     values = coordinate.values
     if all(isinstance(label, str | bytes) for label in values.flat):
-        return {"text": [it.decode() if isinstance(it, bytes) else str(it) for it in values]}
+        return {"text": [it.decode() if isinstance(it, bytes) else str(it) for it in values.flat]}
     check_labels_are_alike(coordinate)
     attributes = {key: it for key, it in coordinate.attrs.items() if isinstance(it, str)}
     encoded = xr.Variable(coordinate.dims, values)
-    if values.dtype.kind == "m" and "units" in coordinate.encoding:
+    if values.dtype.kind == "m":
         # The engine knows durations only as the numbers that are stored.
-        encoded.encoding["units"] = coordinate.encoding["units"]
+        if "units" in coordinate.encoding:
+            encoded.encoding["units"] = coordinate.encoding["units"]
         encoded = xr.coders.CFTimedeltaCoder().encode(encoded)
     encoded = xr.coders.CFDatetimeCoder().encode(encoded)
     if encoded.dtype.name not in _TYPES:
         raise RequestRefused(
-            f"cannot use the labels of {coordinate.dims[0]}, which are of type {values.dtype}\n"
+            f"cannot use the labels of {name}, which are of type {values.dtype}\n"
             "  Labels must be numbers, dates or text."
         )
     return _numbers(encoded.values, attributes | encoded.attrs)
@@ -118,28 +142,3 @@ def _numbers(values: np.ndarray, attributes: dict[str, Any]) -> dict[str, Any]:
     shuffled = little_endian.reshape(-1, 1).view("uint8").T.tobytes()
     data = base64.b64encode(zlib.compress(shuffled)).decode()
     return {"numbers": {"dtype": values.dtype.name, "data": data, "attributes": attributes}}
-
-
-def in_one_source(variables: Sequence[Variable]) -> list[Variable]:
-    """The same variables, for a job whose own source is the first that any of them has."""
-    source = next((variable.source for variable in variables if variable.source), "")
-    source = Address.of(source, [variable.source for variable in variables])
-    return [
-        replace(own, source=source) if own.source == source else _in_source(own, source)
-        for own in variables
-    ]
-
-
-def _in_source(variable: Variable, source: str) -> Variable:
-    rewritten: dict[Node, Node] = {}
-
-    def rewrite(node: Node) -> Node:
-        if node not in rewritten:
-            fields = node.fields
-            if node.op == "scan":
-                own = fields.get("source") or variable.source
-                fields = {**fields, "source": None if own == source else own}
-            rewritten[node] = replace(node, fields=fields, inputs=tuple(map(rewrite, node.inputs)))
-        return rewritten[node]
-
-    return replace(variable, source=source, node=rewrite(variable.node))

@@ -35,11 +35,8 @@ class Grouping:
     """How one dimension is grouped."""
 
     dim: str
-    """The dimension, by the name that the engine knows."""
     fields: Mapping[str, Any]
     """The other fields of the plan's `grouping`."""
-    shown: str | None = None
-    """xarray's name for the dimension of the periods, if that is not `dim`."""
 
     @property
     def keys(self) -> list[str]:

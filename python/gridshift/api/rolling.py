@@ -4,13 +4,15 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any, Generic, NoReturn, Self, TypeVar
+from typing import Any, Generic, Literal, NoReturn, Self, TypeVar
 
 import numpy as np
 import xarray as xr
 
+from gridshift.api import statistics
 from gridshift.api.grouping import Groupable, Windows
 from gridshift.api.reductions import missing_attribute
+from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
 LazyT = TypeVar("LazyT")
@@ -31,6 +33,26 @@ class AlongSeries(Groupable):
         """The sum up to each element along `dim`. A missing value counts as 0."""
         return self._along(dim, "cumsum")
 
+    def diff(self, dim: str, n: int = 1, *, label: Literal["upper", "lower"] = "upper") -> Self:
+        """The difference of neighbours along `dim`, taken `n` times."""
+        if n < 0 or label not in ("upper", "lower") or dim not in self.dims:
+            raise RequestRefused(
+                f'diff takes one of {self.dims}, an n of 0 or more, and "upper" or "lower"'
+            )
+
+        def of(name: str, own: Variable) -> Variable:
+            if dim not in own.dims:
+                return own
+            differences = own
+            for _step in range(n):
+                differences = statistics.difference(differences, dim, label)
+            scale = str(self._describe().parts[name][name].attrs.get("units_metadata"))
+            changed = {"units_metadata": "temperature: difference"}
+            is_temperature = n > 0 and scale.startswith("temperature:")
+            return differences.with_quantity(own, changed if is_temperature else None)
+
+        return self._changed(of)
+
     def rolling(
         self,
         dim: Mapping[str, int] | None = None,
@@ -48,27 +70,18 @@ class AlongSeries(Groupable):
             raise RequestRefused(
                 "rolling takes one dimension, as in rolling(time=5, center=True, min_periods=1)"
             )
-        [(shown, window)] = windows.items()
+        [(name, window)] = windows.items()
         min_periods = window if min_periods is None else min_periods
-        for name, count in {"the window": window, "min_periods": min_periods}.items():
+        for what, count in {"the window": window, "min_periods": min_periods}.items():
             if not isinstance(count, int | np.integer) or count < 1:
-                raise RequestRefused(f"rolling: {name} must be a positive integer, not {count!r}")
-        return Rolling(self, shown, int(window), bool(center), int(min_periods))
+                raise RequestRefused(f"rolling: {what} must be a positive integer, not {count!r}")
+        return Rolling(self, name, int(window), bool(center), int(min_periods))
 
-    def _along(self, shown: str, function: str | Mapping[str, Any]) -> Self:
+    def _along(self, dim: str, function: str | Mapping[str, Any]) -> Self:
         """Applies one of the engine's functions of a whole series."""
-        if not isinstance(shown, str):
-            raise RequestRefused(f'this takes the name of one dimension, as "time", not {shown!r}')
-        dim = self._stored(shown)
-        # To the engine, a dimension of which one element was selected is a series of length 1.
-        if shown not in self.dims and any(own.has(dim) for own in self._variables.values()):
-            raise RequestRefused(f"there is no dimension {shown!r}; choose from {self.dims}")
-        along = self._each(
-            lambda own: own.along(dim, function) if self._applies(dim, own) else own,
-            lambda joint: joint,
-        )
-        along._joint = None
-        return along
+        if not isinstance(dim, str):
+            raise RequestRefused(f'this takes the name of one dimension, as "time", not {dim!r}')
+        return self._along_each(dim, lambda variable: variable.along(dim, function))
 
 
 @dataclass(frozen=True)

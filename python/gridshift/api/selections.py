@@ -4,19 +4,19 @@ from __future__ import annotations
 
 import contextlib
 import copy
-from abc import abstractmethod
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any, Self
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api.computation import Computation
+from gridshift.api.computation import Computation, corner_of
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.in_place import InPlace
 from gridshift.api.indexers import (
     Nearest,
+    chunk_rule,
     has_gaps,
     has_odd_period,
     index_selector,
@@ -24,14 +24,23 @@ from gridshift.api.indexers import (
     may_be_duration,
     without_periods,
 )
-from gridshift.api.logical_plan import Node
-from gridshift.api.take import Take, takes
+from gridshift.api.operands import holding
+from gridshift.api.take import selected_by
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
 
 class Selections(InPlace, Elementwise):
     """Selections by label and by position. Only the chunks that hold their elements are read."""
+
+    _shares_coordinates = True
+    """Whether each variable is known to have all of the Dataset's coordinates that fit it."""
+
+    @property
+    def dims(self) -> tuple[str, ...]:
+        """The names of the dimensions."""
+        variables = self._written.values()
+        return tuple(dict.fromkeys(dim for variable in variables for dim in variable.dims))
 
     def sel(
         self,
@@ -47,22 +56,24 @@ class Selections(InPlace, Elementwise):
         latitudes descend. DataArrays of xarray along a common dimension select points.
         """
         chosen = {**(indexers or {}), **by_name}
-        for shown, at in chosen.items():
+        for dim, at in list(chosen.items()):
             if not method and has_odd_period(at):
-                chosen[shown] = without_periods(at, self.indexes.get(shown))
+                chosen[dim] = at = without_periods(at, self.indexes.get(dim))
+            if not method and isinstance(at, slice) and isinstance(at.step, int) and at.step > 1:
+                # The engine checks a range of labels, as it does those of longitudes.
+                within = self.sel({dim: slice(at.start, at.stop)})
+                self = within.isel({dim: slice(None, None, chosen.pop(dim).step)})
         is_plain = method in (None, "nearest") and tolerance is None
         by_xarray = {
-            shown: at
-            for shown, at in chosen.items()
+            dim: at
+            for dim, at in chosen.items()
             if not is_plain
             or has_gaps(at)
             or (method and isinstance(at, slice))
-            or (may_be_duration(at) and self._has_durations(shown))
+            or (may_be_duration(at) and self._has_durations(dim))
         }
-        for shown in [shown for shown in chosen if shown not in by_xarray]:
-            at, dim = Nearest(chosen[shown]) if method else chosen[shown], self._stored(shown)
-            for variable in self._variables.values():
-                variable.check_labels(dim, at)
+        for dim in [dim for dim in chosen if dim not in by_xarray]:
+            at = Nearest(chosen[dim]) if method else chosen[dim]
             self = self._select(dim, label_selector(at), self._is_one_label(dim, at), drop)
         if by_xarray:
             return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), by_xarray, drop)
@@ -79,11 +90,10 @@ class Selections(InPlace, Elementwise):
         chosen = {**(indexers or {}), **by_name}
         if not chosen:
             return copy.copy(self)
-        by_xarray = {shown: at for shown, at in chosen.items() if has_gaps(at)}
-        for shown, at in chosen.items():
-            if shown not in by_xarray:
-                selector, is_scalar = index_selector(shown, at), not isinstance(at, slice)
-                self = self._select(self._stored(shown), selector, is_scalar, drop)
+        by_xarray = {dim: at for dim, at in chosen.items() if has_gaps(at)}
+        for dim, at in chosen.items():
+            if dim not in by_xarray:
+                self = self._select(dim, index_selector(dim, at), not isinstance(at, slice), drop)
         return self._take_as(lambda it: it.isel(by_xarray), by_xarray, drop) if by_xarray else self
 
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
@@ -92,32 +102,26 @@ class Selections(InPlace, Elementwise):
         names = [name for key in keys for name in getattr(key, "dims", [key])]
         return self._take_as(lambda it: it.sortby(variables, ascending=ascending), names)
 
-    def assign_coords(self, coords: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
-        """Gives dimensions new labels, as in `assign_coords(lon=(x.lon + 180) % 360 - 180)`."""
-        original, self = self, copy.copy(self)
-        for dim, given in {**(coords or {}), **by_name}.items():
-            labels = given(original) if callable(given) else given
-            if isinstance(labels, tuple) and labels[1:] and np.ndim(labels[1]):
-                labels = xr.Variable(*labels)  # As in `lat=("lat", values)`.
-                labels = labels if labels.dims == (dim,) else None
-            if dim not in self.sizes or np.shape(labels) != (self.sizes[dim],):
-                raise RequestRefused(
-                    f"cannot assign {dim!r}: only a label for each element of a dimension can be\n"
-                    "  Assign other coordinates to the result."
-                )
-            labelled = xr.DataArray(labels, dims=dim, attrs=getattr(labels, "attrs", None))
-            self = self._with_numbered_years() if dim == "year" else self
-            self = self._pinned([dim])._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
-        return self
+    def chunk(self, chunks: Mapping[str, Any] | int | None = None, **by_name: Any) -> Self:
+        """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
 
-    def _with_numbered_years(self) -> Self:
-        """The same array, in which the years of a `groupby` are numbers to the engine too."""
-        if (stored := self._stored("year")) == "year":
-            return self
-        years = self._coordinate("year")
-        take = Take("year", {stored: np.arange(years.size)}, years)
-        # Labelling the points once more drops the dates that they were taken from.
-        return self._pinned(["year"])._take_stored(take).assign_coords(year=years)
+        Lengths count from the start of the selection. A `TimeResampler` works as a period. None
+        and "auto" leave a dimension as it is. One length alone stands for every dimension.
+        """
+        named = chunks if isinstance(chunks, Mapping) else dict.fromkeys(self.dims, chunks)
+        rules = {
+            dim: chunk_rule(chunk)
+            for dim, chunk in {**named, **by_name}.items()
+            if chunk not in (None, "auto")
+        }
+        unknown = rules.keys() - self.dims  # The engine names the dimension that may be meant.
+
+        def rechunk(variable: Variable) -> Variable:
+            fitting = {dim: rules[dim] for dim in rules if dim in variable.dims or dim in unknown}
+            node = variable.node.then("rechunk", chunks=fitting) if fitting else variable.node
+            return replace(variable, node=node)
+
+        return self._each(rechunk) if rules else self
 
     def _take_as(
         self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False
@@ -126,25 +130,28 @@ class Selections(InPlace, Elementwise):
         template, dims = self._template(), list(self.sizes)
         if all(isinstance(name, str) and name in dims for name in names):
             dims = list(names)
-        self = self._pinned(dims)
-        for take in takes(template, select):
-            self = self._take(take) if isinstance(take, Take) else self.isel(dict([take]), drop)
-        return self
+        selected = selected_by(select, template)
+        self = self._pinned(dims).isel(selected.single, drop)
+        for take in selected.takes:
+            if not take.positions.keys() & self.dims:
+                raise RequestRefused(f"no variable has the dimension {' or '.join(take.positions)}")
+            points = take.positions if take.positions.keys() != {take.dim} else ()
+            self = self._each(take.of, makes_coordinates_of=points)
+            if points and not self._shares_coordinates:
+                self._joined = None  # A variable may have the points' dimension without its labels.
+        return self._with_coordinates(selected.coordinates)
 
-    def _take(self, take: Take) -> Self:
-        if "year" in take.positions and {take.dim, *take.positions} != {"year"}:
-            self = self._with_numbered_years()
-        positions = {self._stored(shown): own for shown, own in take.positions.items()}
-        dim = self._stored(take.dim) if take.dim in take.positions else take.dim
-        return self._take_stored(replace(take, dim=dim, positions=positions))
+    def _with_coordinates(self, coordinates: Mapping[Hashable, xr.Variable]) -> Self:
+        """The same variables, each with those of the `coordinates` that fit it by position."""
+        holders = {str(name): holding(str(name), labels) for name, labels in coordinates.items()}
 
-    def _take_stored(self, take: Take) -> Self:
-        """Like `_take`, for a `take` that has the engine's names of the dimensions."""
-        if not any(own.form.dims & take.positions.keys() for own in self._variables.values()):
-            raise RequestRefused(f"no variable has the dimension {' or '.join(take.positions)}")
-        taken = self._each(take.of, lambda joint: joint)
-        taken._joint = None
-        return taken
+        def assign(variable: Variable) -> Variable:
+            for name, holder in holders.items():
+                if set(holder.dims) <= set(variable.dims):
+                    variable = variable.with_coordinates([name], of=holder)
+            return variable
+
+        return self._each(assign)
 
     def _where_dropping(self, cond: Any, other: Any) -> Self:
         if not isinstance(cond, xr.DataArray):
@@ -156,12 +163,13 @@ class Selections(InPlace, Elementwise):
         kept = {str(dim): cond.any(set(cond.dims) - {dim}).values for dim in cond.dims}
         return masked.isel(kept)
 
-    def _select(self, dim: str, by: Mapping[str, Any], is_scalar: bool, drop: bool) -> Self:
-        selected = self._each(
-            lambda own: own.select(dim, by, is_scalar, drop) if self._applies(dim, own) else own,
-            lambda joint: joint.then("select", dim=dim, by=by),
-        )
-        kept = [name for name, own in selected._written.items() if own is self._variables[name]]
+    def _select(
+        self, dim: str, by: Mapping[str, Any], squeeze: bool = False, drop: bool = False
+    ) -> Self:
+        selected = self._along_each(dim, lambda variable: variable.select(dim, by, squeeze, drop))
+        selected._shares_coordinates &= not squeeze or drop or self._all_have([dim])
+        before, after = self._variables, selected._variables
+        kept = [name for name in after if after[name].node is before[name].node]
         return self._share_with(selected, {name: name for name in kept})
 
     def _is_one_label(self, dim: str, at: Any) -> bool:
@@ -172,10 +180,10 @@ class Selections(InPlace, Elementwise):
         is_slice = isinstance(at, slice)
         given = [at.start, at.stop] if is_slice else [at.label if isinstance(at, Nearest) else at]
         has_integer = any(np.asarray(label).dtype.kind in "iu" for label in given)
-        having = [own for own in self._variables.values() if dim in own.form.dims]
+        having = [variable for variable in self._variables.values() if dim in variable.dims]
         if not having or (is_slice and not has_integer):
             return not is_slice
-        selected = _labels_along(dim, having[0].select(dim, label_selector(at)))
+        selected = corner_of(having[0].select(dim, label_selector(at)), whole=dim)[dim]
         are_dates = selected.dtype.kind == "M" or hasattr(selected.values[0], "calendar")
         if are_dates and has_integer:
             raise RequestRefused(
@@ -188,45 +196,33 @@ class Selections(InPlace, Elementwise):
             return True
         # pandas takes text for a span of time if it is coarser than the resolution of all labels.
         with contextlib.suppress(KeyError, ValueError):
-            return not _labels_along(dim, having[0]).sel({dim: at}).ndim
+            return not corner_of(having[0], whole=dim)[dim].sel({dim: at}).ndim
         return False
 
-    @abstractmethod
-    def _stored(self, shown: str) -> str:
-        """The engine's name for the dimension that xarray calls `shown`."""
+    def _all_have(self, dims: Collection[str]) -> bool:
+        return all(set(dims) <= set(variable.dims) for variable in self._written.values())
 
-    @abstractmethod
-    def _applies(self, dim: str, variable: Variable) -> bool:
-        """Whether to pass a call about `dim` on to `variable`."""
+    def _changed(self, change: Callable[[str, Variable], Variable]) -> Self:
+        """The same object with each variable changed, which is given with its name."""
+        changed = copy.copy(self)
+        variables = {name: change(name, variable) for name, variable in self._variables.items()}
+        Computation.__init__(changed, variables)
+        return changed
 
-    @abstractmethod
     def _each(
-        self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
+        self, change: Callable[[Variable], Variable], makes_coordinates_of: Collection[str] = ()
     ) -> Self:
-        """The same object with each variable changed, and the chain that yields all of them."""
+        """The same object with each variable changed.
 
+        If that turns the labels of some dimensions into other coordinates, a variable that lacks
+        those dimensions does not get them.
+        """
+        changed = self._changed(lambda _, variable: change(variable))
+        changed._shares_coordinates &= self._all_have(makes_coordinates_of)
+        return changed
 
-def years_need_numbers(operands: Sequence[Variable]) -> bool:
-    """Whether the years of a `groupby` cannot meet other `operands` as the dates of their starts.
-
-    That is so beside years that are numbers, and beside the years of another calendar.
-    """
-    if any(own.has("year") for own in operands):
-        return True
-    by_source = {
-        own.source: (dim, replace(own, form=replace(own.form, periods={})))
-        for own in operands
-        for dim in own.form.dims
-        if own.form.shown(dim) != dim
-    }
-    with contextlib.suppress(RequestRefused):  # What cannot be planned alone may yet run.
-        starts = (_labels_along(*own).values[0] for own in by_source.values())
-        return len(by_source) > 1 and len(set(map(type, starts))) > 1
-    return False
-
-
-def _labels_along(dim: str, variable: Variable) -> xr.DataArray:
-    """The labels of `variable` along `dim`. Only one series is planned, which is quick."""
-    for other in variable.form.dims:
-        variable = variable if other == dim else variable.select(other, {"indices": [0, 1]})
-    return Computation({variable.name: variable})._coordinate(variable.form.shown(dim))
+    def _along_each(self, dim: str, change: Callable[[Variable], Variable]) -> Self:
+        """The same object with a `change` of each variable that has `dim`."""
+        # If none has it, the engine says so, and names the dimension that may have been meant.
+        is_unknown = dim not in self.dims
+        return self._each(lambda it: change(it) if is_unknown or dim in it.dims else it)

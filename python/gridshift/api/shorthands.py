@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, Self, TypeVar, cast
 
 import numpy as np
@@ -13,6 +13,7 @@ import xarray as xr
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims
 from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
 T = TypeVar("T")
@@ -58,14 +59,6 @@ class Shorthands(Groupable):
         given = {**(indexers or {}), **by_name}
         return self._take_as(lambda it: it.drop_isel(given), given)
 
-    def squeeze(self, dim: str | Iterable[str] | None = None, drop: bool = False) -> Self:
-        """The same elements without the dimensions of length 1, or without those named."""
-        single = [str(own) for own, size in self.sizes.items() if size == 1]
-        dims = single if dim is None else [dim] if isinstance(dim, str) else list(dim)
-        if not set(dims) <= set(single):
-            raise RequestRefused(f"cannot squeeze {dims}: only {single} have the length 1")
-        return self._pinned(dims).isel(dict.fromkeys(dims, 0), drop)
-
     def roll(
         self, shifts: Mapping[str, int] | None = None, roll_coords: bool = False, **by_name: int
     ) -> Self:
@@ -81,18 +74,22 @@ class Shorthands(Groupable):
         return np.arange(self.sizes[dim])
 
     def _moved(self, dim: str, positions: np.ndarray) -> Self:
-        """The elements at `positions`, under the labels that `dim` has now."""
-        along = [name for name, coordinate in self.coords.items() if dim in coordinate.dims]
-        if along != [dim]:
-            raise RequestRefused(
-                f"elements can be moved along {dim} only if it has labels, and no other coordinate"
-                "\n  Give it new labels with assign_coords, which drops the others."
-            )
-        return self.isel({dim: positions}).assign_coords({dim: self._coordinate(dim)})
+        """The elements at `positions`, under the coordinates that `dim` has now."""
+        along = [str(name) for name, labels in self.coords.items() if dim in labels.dims]
+
+        def relabelled(name: str, moved: Variable) -> Variable:
+            return moved.with_coordinates(along * (dim in moved.dims), of=self._variables[name])
+
+        return self.isel({dim: positions})._changed(relabelled)
 
 
 class ArrayShorthands(Shorthands):
     """Those that only DataArrays have here."""
+
+    @property
+    def T(self) -> Self:
+        """The same elements with their dimensions in reverse order."""
+        return self.transpose()
 
     def round(self, decimals: int = 0) -> Self:
         """The elements, rounded to so many decimals. Halves go to the even neighbour."""
@@ -151,14 +148,14 @@ class ArrayShorthands(Shorthands):
         """The elements under `labels`, which are a coordinate, and NaN for those that are new."""
         (dim,) = map(str, labels.dims)
         positions = self.indexes[dim].get_indexer(labels.to_index())
-        moved = self.isel({dim: positions.clip(0)}).assign_coords({dim: labels})
-        exists = xr.DataArray(positions >= 0, dims=dim)
-        return moved if exists.all() else self._like(moved.where(exists))
+        moved = self.isel({dim: positions.clip(0)})._with_coordinates({dim: labels.variable})
+        if (exists := xr.DataArray(positions >= 0, dims=dim)).all():
+            return moved
+        others = [name for name, it in self.coords.items() if dim in it.dims and name != dim]
+        return self._like(moved._without_coordinates(others).where(exists))
 
     def _like(self, changed: Self) -> Self:
         """`changed`, with the units and the other attributes of this array."""
         others = {key: value for key, value in self.attrs.items() if key not in _OF_QUANTITY}
         (like,) = self._variables.values()
-        return changed._each(
-            lambda own: own.with_quantity(like, plain_attributes(others)), lambda joint: joint
-        )
+        return changed._each(lambda it: it.with_quantity(like, plain_attributes(others)))

@@ -23,7 +23,6 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute, as_one
-from gridshift.result.xarray_compat import Form
 from gridshift.stores import Address, StorageOptions, of_source
 
 
@@ -119,10 +118,8 @@ def source(
         "valid_range": None if valid_range == "error" else valid_range,
         "extra_bytes": extra_bytes if padding else None,
     }
-    scan = Node("scan", fields, opened=Opened(address, described["variables"]))
-    variables = {}
-    for name, own in dims.items():
-        labels = frozenset(described["variables"][name].get("own_labels", {}).items())
-        form = Form(tuple(own), own_labels=labels)
-        variables[name] = Variable(address, scan.scanning([name]), name, form)
-    return Dataset._of(variables, scan)
+    opened = Opened(address, described["variables"], described["left_out"])
+    scan = Node("scan", fields, opened=opened)
+    return Dataset._of(
+        {name: Variable(address, scan.scanning([name]), name, tuple(dims[name])) for name in dims}
+    )

@@ -1,16 +1,17 @@
-"""Reducing a variable of a Dataset that lacks some of the reduced dimensions, as a land mask does.
+"""Reducing a Dataset in which some variables lack reduced dimensions, as a land mask lacks time.
 
-As in xarray, it is reduced along those that it has, and repeated for each group.
+As in xarray, each variable is reduced along those that it has, and repeated for each group.
 """
 
 from __future__ import annotations
 
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 
 import numpy as np
 import xarray as xr
 
-from gridshift.api.computation import Computation
+from gridshift.api.computation import template_of
 from gridshift.api.expressions import call
 from gridshift.api.operands import literal
 from gridshift.api.periods import Grouping
@@ -18,60 +19,60 @@ from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
-_KEEP_ONE_VALUE = ("sum", "mean", "min", "max", "median", "quantile")
+_KEEP_ONE_VALUE = {"sum", "mean", "min", "max", "median", "quantile"}
 """The reductions that xarray does not apply to a variable without any of the dimensions."""
-_ONE = "one element"
 
 
-def groups_of(reduced: Variable, grouping: Grouping, coordinate: xr.DataArray) -> Variable:
-    """1 for each group of `reduced`, which `grouping` made of `coordinate`. An empty one is NaN."""
-    ones = xr.DataArray(np.ones(coordinate.size, "int8"), dims=grouping.dim)
-    if coordinate.name in coordinate.coords:
-        ones = ones.assign_coords({grouping.dim: (grouping.dim, coordinate.data, coordinate.attrs)})
-    how = Aggregate([{"name": "max"}], (grouping.dim,), grouping)
-    groups = literal(ones).aggregate(how, in_dataset=True)
-    # Only with the very labels of `reduced` are both stored in one group.
-    labelled = call("isnan", [reduced])
-    if others := tuple(dim for dim in reduced.form.dims if dim not in groups.form.dims):
-        labelled = labelled.aggregate(Aggregate([{"name": "max"}], others), in_dataset=True)
-    return call("where", [labelled, groups, groups])
-
-
-def reduce(name: str, variable: Variable, how: Aggregate, groups: Variable | None) -> Variable:
-    """`how` of `variable`. If it lacks the grouped dimension, it is repeated along `groups`."""
+def reduce(
+    variables: Mapping[str, Variable], how: Aggregate, template: Callable[[], xr.Dataset]
+) -> dict[str, Variable]:
+    """`how` of each of the `variables` of a Dataset that looks like `template()`."""
     if how.gives_labels():
-        raise RequestRefused(f"{name} has no dimension {how.over[0]!r}\n  Leave it out first.")
-    is_grouped = how.grouped and how.grouped.dim in variable.form.dims
-    over = tuple(dim for dim in how.over if dim in variable.form.dims)
-    own = replace(how, over=over, grouped=how.grouped if is_grouped else None)
-    if over:
-        reduced = variable.aggregate(own, in_dataset=True)
-    elif how.functions[1:] or (how.functions[0]["name"] in _KEEP_ONE_VALUE and not how.replacement):
-        reduced = (
-            variable
-            if how.listed_q or how.functions[1:]
-            else variable._with_level(how.functions[0])
+        lacking = [name for name, variable in variables.items() if how.over[0] not in variable.dims]
+        raise RequestRefused(
+            f"{lacking} have no dimension {how.over[0]!r}\n  Leave them out first."
         )
-        reduced = replace(reduced, form=replace(reduced.form, bare=reduced.form.bare or how.bare))
-    else:
-        one = literal(xr.DataArray([True], dims=_ONE))
-        longer = _described_as(call("where", [one, variable, variable], [1, 0, 2]), variable)
-        reduced = longer.aggregate(replace(own, over=(_ONE,)), in_dataset=True)
-    if groups is None or is_grouped or how.functions[1:]:
+    reduced = {name: _reduced(variable, how, template) for name, variable in variables.items()}
+    if not how.grouped or how.functions[1:]:
         return reduced
-    order = [0, 1] if groups.form.dims[1:] else [1, 0]
-    is_group = call("equal", [groups, 1])
-    if _template(groups).dtype.kind == "f":
-        return _described_as(call("mask", [reduced, is_group], order), reduced)
-    return _described_as(call("where", [is_group, reduced, reduced], [*order[::-1], 2]), reduced)
+    static = [name for name, variable in variables.items() if how.grouped.dim not in variable.dims]
+    if static:
+        labelled = next(variable for name, variable in reduced.items() if name not in static)
+        groups = _groups(how.grouped, template())
+        for name in static:
+            repeated = _repeated(reduced[name], groups)
+            repeated = repeated.with_coordinates(groups.dims, of=labelled)
+            reduced[name] = repeated.without_attributes() if how.bare else repeated
+    return reduced
 
 
-def _described_as(changed: Variable, like: Variable) -> Variable:
-    """`changed` with the name and the attributes of `like`."""
-    described = changed.with_quantity(like, plain_attributes(_template(like).attrs), name=like.name)
-    return replace(described, name=like.name)
+def _reduced(variable: Variable, how: Aggregate, template: Callable[[], xr.Dataset]) -> Variable:
+    over = tuple(dim for dim in how.over if dim in variable.dims)
+    is_grouped = how.grouped and how.grouped.dim in variable.dims
+    is_unchanged = how.functions[1:] or ({*how.names} <= _KEEP_ONE_VALUE and not how.replacement)
+    if over or not is_unchanged:
+        fitted = replace(how, over=over, grouped=how.grouped if is_grouped else None)
+        return variable.aggregate(fitted, in_dataset=True)
+    if how.names == ("quantile",):  # xarray's quantile of a Dataset drops its scalar coordinates.
+        scalars = [str(name) for name, labels in template().coords.items() if not labels.ndim]
+        variable = variable.without_coordinates(scalars)
+    return variable.without_attributes() if how.bare else variable
 
 
-def _template(variable: Variable) -> xr.DataArray:
-    template: xr.DataArray = Computation({variable.name: variable})._template()[variable.name]
-    return template
+def _groups(grouping: Grouping, template: xr.Dataset) -> Variable:
+    """1 for each group that `grouping` makes of `template`, and NaN for an empty one."""
+    dim = grouping.dim
+    labels = {dim: template.coords.variables[dim]} if dim in template.coords else {}
+    ones = xr.DataArray(np.ones(template.sizes[dim], "int8"), labels, dim)
+    return literal(ones).aggregate(Aggregate([{"name": "max"}], (dim,), grouping), in_dataset=True)
+
+
+def _repeated(static: Variable, groups: Variable) -> Variable:
+    """`static` for each of the `groups`, which lead unless they have several keys."""
+    static = static.without_coordinates(groups.dims)
+    is_group, order = call("equal", [groups, 1]), [0, 1] if groups.dims[1:] else [1, 0]
+    if template_of(replace(groups, source=static.source).with_quantity(None)).dtype.kind == "f":
+        repeated = call("mask", [static, is_group], order)
+    else:
+        repeated = call("where", [is_group, static, static], [*order[::-1], 2])
+    return repeated.with_quantity(static, plain_attributes(template_of(static).attrs))

@@ -9,10 +9,10 @@ from typing import Any, Generic, NoReturn, TypeVar
 import numpy as np
 import xarray as xr
 
-from gridshift.api.expressions import broadcast, call
-from gridshift.api.operands import in_one_source, literal
+from gridshift.api.expressions import call
+from gridshift.api.operands import literal
 from gridshift.api.reductions import Dims, is_false, missing_attribute
-from gridshift.api.variable import Aggregate, Variable, as_operand
+from gridshift.api.variable import DUMMY_DIM, Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
 
 LazyT = TypeVar("LazyT")
@@ -20,18 +20,22 @@ LazyT = TypeVar("LazyT")
 
 def reduce_pair(a: Variable, b: Variable, how: Aggregate) -> Variable:
     """A reduction of two variables. It skips an element that is missing in either."""
-    # The product has the dimensions, the labels and the name of the pair.
-    product, pair = call("multiply", [a, b]), in_one_source([a, b])
-    inputs = [
-        as_operand(own.node).then("map", expr=[{"input": 0}], drop=[dims]) if dims else own.node
-        for own, dims in zip(pair, broadcast([a, b])[1], strict=True)
-    ]
-    reduced = product.aggregate(how, in_dataset=False)
-    return replace(reduced, node=how.node(*map(as_operand, inputs)), name=a.name)
+    a, b = in_one_source([a, b])
+    dims = how.dims_left_of(tuple(dict.fromkeys([*a.dims, *b.dims])), in_dataset=False)
+    return Variable(a.source, how.node(a.node, b.node), a.name, dims)
+
+
+def weighted(statistic: Statistic, x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """A `statistic` of `x`, with the coordinates on which `x` and the `weights` agree."""
+    if not how.over:
+        x, how = x.expanded(DUMMY_DIM), replace(how, over=(DUMMY_DIM,))
+    # A statistic has several steps, and a later one would bring back what an earlier one dropped.
+    result = statistic(x, weights, how).relabel("drop_auxiliary")
+    return result.relabel("share", call("multiply", [x, weights]))
 
 
 def _reduce(variable: Variable, name: str, how: Aggregate) -> Variable:
-    return variable.aggregate(replace(how, functions=[{"name": name}]), in_dataset=False)
+    return variable.aggregate(replace(how, functions=[{"name": name}]))
 
 
 def weighted_sum(x: Variable, weights: Variable, how: Aggregate) -> Variable:
@@ -95,7 +99,7 @@ def _unweighted(x: Variable, weights: Variable, how: Aggregate) -> Aggregate | N
 
     It comes first, since it sums the stored values, and needs no product for each (journal 137).
     """
-    over = tuple(dim for dim in how.over if dim in x.form.dims and dim not in weights.form.dims)
+    over = tuple(dim for dim in how.over if dim in x.dims and dim not in weights.dims)
     return replace(how, over=over) if 0 < len(over) < len(how.over) else None
 
 
@@ -164,11 +168,10 @@ def linear_fit(y: Variable, labels: xr.DataArray, dim: str, skipna: bool | None)
     elif values.dtype.kind not in "iuf":
         raise RequestRefused(f"polyfit needs numbers or dates along {labels.name}")
     x = literal(xr.DataArray(np.asarray(values, "float64"), dims=dim))
-    x = replace(x, form=y.form.without({*y.form.dims, *y.form.scalars} - {dim}))
     min_count = "all" if is_false(skipna) else None
     slope, intercept = (
         reduce_pair(y, x, Aggregate([{"name": name}], (dim,), min_count=min_count))
         for name in ("slope", "intercept")
     )
     is_slope = literal(xr.DataArray([True, False], {"degree": [1, 0]}))
-    return call("where", [is_slope, slope, intercept])
+    return call("where", [is_slope, slope, intercept]).relabel("drop_auxiliary")

@@ -12,13 +12,11 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api.computation import Computation
-from gridshift.api.expressions import broadcast
+from gridshift.api.computation import template_of
 from gridshift.api.function_input import read_block
 from gridshift.api.logical_plan import Node
-from gridshift.api.operands import in_one_source
 from gridshift.api.reductions import is_false
-from gridshift.api.variable import Aggregate, Variable, as_operand
+from gridshift.api.variable import Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
 from gridshift.udf.function import Function, function, stored_type
@@ -40,23 +38,21 @@ def reduction(
         raise RequestRefused(f"reduce takes no {min(refused)} here\n  Name the dimensions in dim.")
 
     def replacement(variable: Variable, mean: Variable) -> Variable:
-        template = Computation({"reduced values": variable})._template()["reduced values"]
-        return _reduced(variable, template, mean, func, kwargs, passes_axis)
+        return _reduced(variable, mean, func, kwargs, passes_axis)
 
     return Aggregate([{"name": "mean"}], (), bare=is_false(keep_attrs), replacement=replacement)
 
 
 def _reduced(
     variable: Variable,
-    template: xr.DataArray,
     mean: Variable,
     func: Callable[..., Any],
     kwargs: Mapping[str, Any],
     passes_axis: bool,
 ) -> Variable:
-    """`func` of `variable`, which looks like `template`, over the same elements as its `mean`."""
-    udf, fields = function(func), mean.node.fields
-    sizes, over = _stored_sizes(variable, template), list(fields["over"])
+    """`func` of `variable`, over the same elements as its `mean`."""
+    udf, fields, template = function(func), mean.node.fields, template_of(variable)
+    sizes, over = dict(zip(variable.dims, template.shape, strict=True)), list(fields["over"])
     if not set(over) <= set(sizes):
         raise RequestRefused(f"cannot reduce over {over}: the array has {template.dims}")
     axes = tuple(list(sizes).index(dim) for dim in over)
@@ -86,18 +82,11 @@ def _reduced(
             dtypes = [stored_type(dtype, udf.name)]
             adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
-    if mean.form.bare:
-        output["attributes"] = {}
     planned = code(udf, adapter, [(variable, template)], sample, tried)
     call = {"over": over, "grouping": fields["grouping"], "code": planned}
     node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
-    return replace(mean, node=node, is_boolean=output["dtype"] == "bool")
-
-
-def _stored_sizes(variable: Variable, template: xr.DataArray) -> dict[str, int]:
-    """The lengths of the dimensions that xarray shows, in its order, by the engine's names."""
-    stored = {variable.form.shown(dim): dim for dim in variable.form.dims}
-    return {stored[str(shown)]: size for shown, size in template.sizes.items()}
+    reduced = replace(mean, node=node, is_boolean=output["dtype"] == "bool")
+    return reduced.relabel({"reorder": mean.dims}) if grouping else reduced
 
 
 def code(
@@ -110,8 +99,8 @@ def code(
     """The plan's `code` for `adapter`, which holds `udf`. Each argument has its template."""
     labels = {}
     for variable, template in arguments:
-        for dim in variable.form.dims:
-            index = template.indexes.get(variable.form.shown(dim))
+        for dim in variable.dims:
+            index = template.indexes.get(dim)
             if index is not None and (index.dtype.kind == "M" or len(index) <= _MAX_SENT_LABELS):
                 values = np.asarray(index)
                 labels[dim] = values.astype(str) if values.dtype.hasobject else values
@@ -125,18 +114,17 @@ def call(
     **fields: Any,
 ) -> list[Variable]:
     """The variables that one function makes. Each of `outputs` is as in the plan, with its dims."""
-    form, drop = broadcast(arguments)
     arguments = in_one_source(arguments)
-    fields |= {"drop": drop, "outputs": [output for output, _ in outputs]}
-    node = Node("function", fields, tuple(as_operand(own.node) for own in arguments))
+    fields["outputs"] = [output for output, _ in outputs]
+    node = Node("function", fields, tuple(argument.node for argument in arguments))
     return [
         Variable(
             arguments[0].source,
             node.then("pick", index=index),
             output["name"],
-            replace(form.without(fields["over"]), dims=tuple(dims)),
+            tuple(dims),
             output["dtype"] == "bool",
-        )
+        ).relabel({"reorder": dims})
         for index, (output, dims) in enumerate(outputs)
     ]
 

@@ -1,4 +1,8 @@
-"""One lazy variable: a node of the graph, and the form that xarray would give its values."""
+"""One lazy variable: a node of the graph, and the operators that can follow it.
+
+Only the names of its dimensions are known here, since they decide which operators a call needs.
+Its sizes, coordinates and attributes are the planner's (journal 1041).
+"""
 
 from __future__ import annotations
 
@@ -6,17 +10,19 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
-from gridshift.api.indexers import Nearest
 from gridshift.api.logical_plan import Node
 from gridshift.api.periods import Grouping
 from gridshift.api.registry import reductions
 from gridshift.errors import RequestRefused
-from gridshift.result.xarray_compat import Form
+from gridshift.stores import Address
+
+DUMMY_DIM = "one element"
+"""A dimension of length 1, for an operator that needs a dimension where there is none."""
 
 
 @dataclass(frozen=True)
 class Aggregate:
-    """The arguments of a reduction. Dimensions have the names that the engine knows."""
+    """The arguments of a reduction."""
 
     functions: Sequence[Mapping[str, Any]]
     over: tuple[str, ...]
@@ -26,44 +32,39 @@ class Aggregate:
     """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
     bare: bool = False
     """Whether `keep_attrs` was False."""
-    of_float32_labels: bool = False
-    """Whether it gives labels, as `idxmax` does, and those are float32."""
     replacement: Callable[[Variable, Variable], Variable] | None = None
     """For a user's function: makes its result of a variable and of that variable's mean."""
 
+    @property
+    def names(self) -> tuple[str, ...]:
+        """The name of each function."""
+        return tuple(function["name"] for function in self.functions)
+
     def gives_labels(self) -> bool:
-        specs = [reductions().get(function["name"]) for function in self.functions]
+        specs = map(reductions().get, self.names)
         return any(spec and spec.gives_label for spec in specs)
 
-    def new_coordinates(self) -> set[str]:
-        """The names of the coordinates that it makes: its keys, and the level of a quantile."""
-        keys = self.grouped.keys if self.grouped else []
-        return {*keys, *(own["name"] for own in self.functions if own["name"] == "quantile")}
-
-    def node(self, *inputs: Node) -> Node:
+    def node(self, *inputs: Node, in_dataset: bool = False) -> Node:
         grouping = self.grouped and {"dim": self.grouped.dim, **self.grouped.fields}
         fields = {"grouping": grouping, "over": self.over, "functions": self.functions}
         options = {"min_count": self.min_count, "quantile_dim": self.listed_q or None}
-        return Node("aggregate", fields | options, inputs, self.of_float32_labels)
+        like = None if self.functions[1:] else "dataset" if in_dataset else "data_array"
+        return Node("aggregate", {**fields, **options, "like": like}, inputs)
 
-
-def as_operand(node: Node) -> Node:
-    """`node`, for a map or an aggregate to read.
-
-    The stored count of a period without time steps is 0, where xarray has NaN. A sum of booleans
-    has NaN there too, so what is computed from that is as in xarray. Labels get their own type.
-    """
-    if node.op in ("select", "take", "rechunk"):
-        return replace(node, inputs=(as_operand(node.inputs[0]), *node.inputs[1:]))
-    if node.gives_float32_labels:
-        expr = [{"input": 0}, {"call": ["float32", [0]]}]
-        return Node("map", {"expr": expr, "keeps_quantity": True}, (node, node))
-    is_grouped = node.op == "aggregate" and node.fields.get("grouping")
-    if not is_grouped or node.fields["functions"][0]["name"] != "count":
-        return node
-    is_valid = [{"input": 0}, {"call": ["isnan", [0]]}, {"call": ["logical_not", [1]]}]
-    fields = {**node.fields, "functions": [{"name": "sum"}]}
-    return Node("aggregate", fields, (node.inputs[0].then("map", expr=is_valid),))
+    def dims_left_of(self, dims: Sequence[str], in_dataset: bool) -> tuple[str, ...]:
+        """The dimensions of the result, in the order that xarray gives them without flox."""
+        kept = [dim for dim in dims if dim not in self.over]
+        levels = ["quantile"] if self.listed_q else []
+        if self.grouped is None:
+            return (*levels, *kept)
+        groups = self.grouped.keys or [self.grouped.dim]
+        if groups[1:]:
+            return (*levels, *kept, *groups) if in_dataset else (*kept, *levels, *groups)
+        if in_dataset:
+            return (*groups, *levels, *kept)
+        grouped_dim = self.grouped.dim
+        in_place = (dim for dim in dims if dim in kept or dim == grouped_dim)
+        return (*(groups[0] if dim == grouped_dim else dim for dim in in_place), *levels)
 
 
 @dataclass(frozen=True, eq=False)
@@ -74,150 +75,130 @@ class Variable:
     node: Node
     name: str
     """The name that the engine gives the node's array."""
-    form: Form
+    dims: tuple[str, ...]
     is_boolean: bool = False
-
-    def has(self, dim: str) -> bool:
-        """Whether the node has `dim`, though xarray may show it only as a scalar coordinate."""
-        return dim in self.form.dims or dim in self.form.scalars
+    statistics: tuple[str, ...] = ()
+    """After `agg`, the reductions of which the node has one array each."""
 
     def select(
-        self, dim: str, selector: Mapping[str, Any], is_scalar: bool = False, drop: bool = False
+        self, dim: str, selector: Mapping[str, Any], squeeze: bool = False, drop: bool = False
     ) -> Variable:
-        """The elements that `selector` keeps along `dim`. If `is_scalar`, xarray loses `dim`."""
-        form = replace(self.form, selections=(*self.form.selections, (dim, repr(selector))))
-        if is_scalar:
-            form = replace(form.with_scalar(dim), dropped=form.dropped.union([dim] * drop))
-        return replace(self, node=self.node.then("select", dim=dim, by=selector), form=form)
+        """The elements that `selector` keeps along `dim`. With `squeeze`, the array loses `dim`."""
+        options = {"squeeze": squeeze or None, "drop": (squeeze and drop) or None}
+        node = self.node.then("select", dim=dim, by=selector, **options)
+        dims = tuple(kept for kept in self.dims if kept != dim) if squeeze else self.dims
+        return replace(self, node=node, dims=dims)
+
+    def relabel(self, change: Any, other: Variable | None = None) -> Variable:
+        """The same values, with a `change` of their schema that leaves `dims` as they are."""
+        variables = in_one_source([self, other]) if other else [self]
+        inputs = tuple(variable.node for variable in variables)
+        return replace(variables[0], node=Node("relabel", {"change": change}, inputs))
+
+    def transposed(self, dims: Sequence[str], with_coordinates: bool = False) -> Variable:
+        """The same values with their dimensions in the order of `dims`, which has them all."""
+        ordered = tuple(dim for dim in dims if dim in self.dims)
+        if with_coordinates:
+            return replace(self.relabel({"transpose": ordered}), dims=ordered)
+        if ordered == self.dims:
+            return self
+        return replace(self.relabel({"reorder": ordered}), dims=ordered)
+
+    def renamed(self, names: Mapping[str, str], change: str = "rename") -> Variable:
+        """The same values with other `names` of dimensions, and unless swapped of coordinates."""
+        dims = tuple(names.get(dim, dim) for dim in self.dims)
+        return replace(self.relabel({change: names}), dims=dims)
+
+    def squeezed(self, dims: Collection[str]) -> Variable:
+        """The same values without `dims`, which have the length 1. Their labels become scalars."""
+        if not (gone := [dim for dim in self.dims if dim in dims]):
+            return self
+        kept = tuple(dim for dim in self.dims if dim not in gone)
+        return replace(self.relabel({"squeeze": gone}), dims=kept)
+
+    def expanded(self, dim: str, size: int = 1) -> Variable:
+        """The same values, repeated along a new first dimension."""
+        return replace(self.relabel({"expand": {"dim": dim, "size": size}}), dims=(dim, *self.dims))
+
+    def with_coordinates(self, names: Collection[str], of: Variable) -> Variable:
+        """The same values with some coordinates `of` another array, which is not computed."""
+        return self.relabel({"assign": list(names)}, of) if names else self
 
     def without_coordinates(self, names: Collection[str]) -> Variable:
-        """The same values, without the coordinates of these `names`. Dimensions keep theirs."""
-        gone = frozenset(names).difference(map(self.form.shown, self.form.dims))
-        looked_up = frozenset(own for own in self.form.looked_up if own[1] not in gone)
-        form = replace(self.form, removed=self.form.removed | gone, looked_up=looked_up)
-        return replace(self, form=form.without_left_labels(gone))
+        return self.relabel({"drop": sorted(names)}) if names else self
+
+    def without_attributes(self) -> Variable:
+        return self.relabel("drop_attributes")
 
     def with_quantity(
-        self, like: Variable | None, attributes: Mapping[str, Any] | None = None, **fields: Any
+        self, like: Variable | None, attributes: Mapping[str, Any] | None = None
     ) -> Variable:
         """The same values with `attributes`, and with the units and the names of `like`.
 
-        An expression drops those. `fields` are further ones of the map.
+        An expression drops those.
         """
-        has_quantity = like is not None and not like.form.bare
-        inputs = (as_operand(self.node), *([like.node] if like and has_quantity else []))
-        fields |= {"attributes": attributes or None, "keeps_quantity": has_quantity or None}
-        return replace(self, node=Node("map", {"expr": [{"input": 0}], **fields}, inputs))
+        variables = in_one_source([self, like]) if like else [self]
+        fields = {"attributes": attributes or None, "keeps_quantity": bool(like) or None}
+        inputs = tuple(variable.node for variable in variables)
+        return replace(variables[0], node=Node("map", {"expr": [{"input": 0}], **fields}, inputs))
 
-    def without_scalars(self, dims: Collection[str]) -> Variable:
-        """The same values without those of `dims` of which one element was selected."""
-        if not (dropped := sorted(self.form.scalars.intersection(dims))):
-            return self
-        return replace(self.with_quantity(self, drop=[dropped]), form=self.form.without(dropped))
-
-    def check_labels(self, dim: str, at: Any) -> None:
-        """Refuses labels that the engine, which labels a year by its start, would misread."""
-        if self.form.shown(dim) != dim and isinstance(at, Nearest):
-            raise RequestRefused(
-                f"cannot select by label along {self.form.shown(dim)} after this grouping\n"
-                '  Select before it, use isel, or resample with "YS".'
-            )
-
-    def aggregate(self, how: Aggregate, in_dataset: bool) -> Variable:
+    def aggregate(self, how: Aggregate, in_dataset: bool = False) -> Variable:
         """The reduced variable. In a Dataset, xarray orders its dimensions otherwise."""
-        self._check_periods(how)
-        is_invariant = [function["name"] for function in how.functions] in (["sum"], ["quantile"])
-        if in_dataset and is_invariant and self.form.scalars.issuperset(how.over):
-            kept = self.without_scalars(how.over)  # xarray has no such dimension to reduce.
-            return kept if how.listed_q else kept._with_level(how.functions[0])
-        self = self.without_scalars(how.new_coordinates().difference(how.over))
-        shown_keys = {how.grouped.shown} if how.grouped and how.grouped.shown else set()
-        form = replace(
-            self.form.without(how.over).without_left_labels(how.new_coordinates() | shown_keys),
-            dims=_reduced_dims(self.form.dims, how, in_dataset),
-            bare=self.form.bare or how.bare,
-        )
-        if any(function["name"] == "quantile" for function in how.functions):
-            others = (own for own in form.looked_up if own[1] != "quantile")
-            form = replace(form, looked_up=frozenset(others), removed=form.removed - {"quantile"})
-        if how.grouped and not how.grouped.keys:
-            shown = how.grouped.shown or how.grouped.dim
-            form = replace(form, periods={**form.periods, how.grouped.dim: shown})
-        if len(set(map(form.shown, form.dims))) < len(form.dims):
+        if not how.over:
+            return self.expanded(DUMMY_DIM).aggregate(replace(how, over=(DUMMY_DIM,)), in_dataset)
+        dims = how.dims_left_of(self.dims, in_dataset)
+        if len(set(dims)) < len(dims):
             raise RequestRefused(
-                f"the result would have a dimension twice: {[*map(form.shown, form.dims)]}\n"
+                f"the result would have a dimension twice: {list(dims)}\n"
                 "  Give the key another name, or use resample."
             )
-        node, names = (
-            how.node(as_operand(self.node)),
-            [function["name"] for function in how.functions],
-        )
-        is_boolean = self.is_boolean and names in (["min"], ["max"])
+        node = how.node(self.node, in_dataset=in_dataset)
+        is_boolean = self.is_boolean and how.names in (("min",), ("max",))
         if is_boolean:  # An aggregate is stored as a number, and a map in its own type.
             node = node.then("map", expr=[{"input": 0}])
-        reduced = replace(self, node=node, form=form, is_boolean=is_boolean)
-        return how.replacement(self, reduced) if how.replacement else reduced
+        statistics = how.names if how.names[1:] else ()
+        reduced = replace(self, node=node, dims=dims, is_boolean=is_boolean, statistics=statistics)
+        reduced = how.replacement(self, reduced) if how.replacement else reduced
+        return reduced.without_attributes() if how.bare else reduced
 
-    def look_up(
-        self, dim: str, like: Variable, grouping: Grouping, level: tuple[str | None, float] | None
-    ) -> Variable:
-        """For each element of `like`, the element along `dim` that has the label of its group.
-
-        `level` is the dimension that the scalar coordinate `quantile` gets, if any, and its value.
-        """
-        if dim not in self.form.dims:
+    def look_up(self, grouped: Variable, grouping: Grouping, repeats_scalars: bool) -> Variable:
+        """For each element of `grouped`, this array's element that has the label of its group."""
+        (on,), (key,) = grouping.keys, grouping.fields["keys"]
+        if on not in self.dims:
             return self
-        self = self if level is None else self.without_scalars(["quantile"])
-        (key,), along, form = grouping.fields["keys"], grouping.dim, self.form.without([dim])
-        periods = {own: shown for own, shown in like.form.periods.items() if own == along}
-        added = [(along, key, None)] if isinstance(key, str) else []
-        form = replace(
-            form,
-            dims=tuple(along if own == dim else own for own in self.form.dims),
-            periods={**form.periods, **periods},
-            looked_up=form.looked_up.union(
-                added, [] if level is None else [(level[0], "quantile", level[1])]
-            ),
-        )
-        fields = {"on": dim, "dim": along, "key": key}
-        node = Node("lookup", fields, (as_operand(self.node), like.node))
-        return replace(self, node=node, form=form)
+        grouped, table = in_one_source([grouped, self])
+        fields = {"on": on, "dim": grouping.dim, "key": key, "repeats_scalars": repeats_scalars}
+        dims = tuple(grouping.dim if dim == on else dim for dim in self.dims)
+        return replace(table, node=Node("lookup", fields, (table.node, grouped.node)), dims=dims)
 
     def along(self, dim: str, function: str | Mapping[str, Any]) -> Variable:
         """`function`, as a plan spells it, of each series along `dim`."""
-        node = as_operand(self.node).then("series", dim=dim, function=function)
+        node = self.node.then("series", dim=dim, function=function)
         return replace(self, node=node, is_boolean=False)
 
-    def _with_level(self, function: Mapping[str, Any]) -> Variable:
-        """The same values, with the scalar coordinate that `function` gives, if a quantile."""
-        if function["name"] != "quantile":
-            return self
-        (level,), kept = function["parameters"]["q"], self.without_scalars(["quantile"])
-        looked_up = {own for own in kept.form.looked_up if own[1] != "quantile"}
-        looked_up.add((None, "quantile", level))
-        return replace(kept, form=replace(kept.form, looked_up=frozenset(looked_up)))
 
-    def _check_periods(self, how: Aggregate) -> None:
-        """Refuses what would depend on how the years of an earlier `groupby` are labelled."""
-        needs_labels = how.grouped or how.gives_labels()
-        for dim in how.over:
-            if self.form.shown(dim) != dim and needs_labels:
-                raise RequestRefused(
-                    f"this needs the labels of {self.form.shown(dim)}, which are not those that "
-                    'are stored\n  Resample with "YS" before it.'
-                )
+def in_one_source(variables: Sequence[Variable]) -> list[Variable]:
+    """The same variables, for a job whose own source is the first that any of them has."""
+    source = next((variable.source for variable in variables if variable.source), "")
+    source = Address.of(source, [variable.source for variable in variables])
+    return [
+        replace(variable, source=source)
+        if variable.source in (source, "")
+        else _in_source(variable, source)
+        for variable in variables
+    ]
 
 
-def _reduced_dims(dims: Sequence[str], how: Aggregate, in_dataset: bool) -> tuple[str, ...]:
-    """What `how` leaves of `dims`, in the order that xarray gives them without flox."""
-    kept = [dim for dim in dims if dim not in how.over]
-    levels = ["quantile"] if how.listed_q else []
-    if how.grouped is None:
-        return (*levels, *kept)
-    groups = how.grouped.keys or [how.grouped.dim]
-    if groups[1:]:
-        return (*levels, *kept, *groups) if in_dataset else (*kept, *levels, *groups)
-    if in_dataset:
-        return (*groups, *levels, *kept)
-    in_place = (groups[0] if dim == how.grouped.dim else dim for dim in dims)
-    return (*(dim for dim in in_place if dim in kept or dim in groups), *levels)
+def _in_source(variable: Variable, source: str) -> Variable:
+    rewritten: dict[Node, Node] = {}
+
+    def rewrite(node: Node) -> Node:
+        if node not in rewritten:
+            fields = node.fields
+            if node.op == "scan":
+                scanned = fields.get("source") or variable.source
+                fields = {**fields, "source": None if scanned == source else scanned}
+            rewritten[node] = replace(node, fields=fields, inputs=tuple(map(rewrite, node.inputs)))
+        return rewritten[node]
+
+    return replace(variable, source=source, node=rewrite(variable.node))

@@ -54,7 +54,9 @@ def _periods(daily: DataArray, options: Options) -> Periods:
 
 
 def _named(result: DataArray, name: str, units: str | None) -> DataArray:
-    return result.rename(name).assign_attrs({"units": units} if units else {})
+    """`result` as an expression, which is stored without the count of its last reduction."""
+    attributes = {"units": units} if units else {}
+    return result.rename(name)._each(lambda index: index.with_quantity(index, attributes))
 
 
 def _count(name: str, daily: DataArray, holds: DataArray, options: Options) -> DataArray:
@@ -288,7 +290,7 @@ def _above_wet_percentile(pr: DataArray, per: int, base: slice, options: Options
     wet = in_base.where(_is_wet(in_base))
     if (np.diff(positions) == 1).all():  # Another archive may have less than a year of this span.
         wet = Periods(in_base, "YS", skipna=False).checked(wet)
-    limit = wet.quantile(per / 100, "time", method="median_unbiased")
+    limit = wet.quantile(per / 100, "time", method="median_unbiased").drop_vars("quantile")
     return _total(f"r{per}ptot", pr, pr > limit, options)
 
 

@@ -42,7 +42,7 @@ class Periods:
         else:
             (digests,) = self.daily._describe().label_digests.values()
             digest = digests["time"]
-        return values._select("time", {"digest": digest}, is_scalar=False, drop=False)
+        return values._select("time", {"digest": digest})
 
     def group(self, values: DataArray) -> Resample:
         """Daily `values` by period."""

@@ -109,7 +109,7 @@ def blocks(
     func: Callable[..., Any],
     kwargs: Mapping[str, Any],
     inputs: Sequence[tuple[Any, Any, Any]],
-    shown: Mapping[str, str],
+    input_dims: Dims,
     sizes: Mapping[str, int],
     labels: Mapping[str, Any],
     outputs: Sequence[tuple[str | None, Dims]],
@@ -119,14 +119,14 @@ def blocks(
 
     Each of `inputs` is a value, or else a lazy object's coordinates, its variables, and what makes
     the object of a Dataset that has both.
-    `shown` has xarray's name for each of the engine's dimensions. It lacks those of which one
-    element was selected: another argument may have all of such a dimension. `sizes` has the lengths
+    `input_dims` are their dimensions. `region` may also have one of which a single element was
+    selected, and another argument may have all of that. `sizes` has the lengths
     of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
     `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
     """
     import xarray as xr
 
-    shown = {dim: shown.get(dim, f"selected/{dim}") for dim in region}
+    shown = {dim: dim if dim in input_dims else f"selected/{dim}" for dim in region}
     order, lazy, passed = list(shown.values()), iter(arguments), []
     cuts = dict(zip(order, region.values(), strict=True))
     for value, variables, finish in inputs:

@@ -114,7 +114,10 @@ def draw_archives(r, size):
     if "time" in archives["B"].dims and r.random() < 0.2:
         longer = draw_times(r, 2 * sizes["time"] + 70)
         archives["B"] = archives["B"].assign_coords(time=longer[: sizes["time"]])
-    if r.random() < 0.25:
+    for name in archives:
+        if r.random() < 0.3:
+            archives[name] = archives[name].assign_coords(height=r.choice([2.0, 2.0, 10.0]))
+    if r.random() < 0.5:
         cells = np.arange(sizes["lat"] * sizes["lon"]).reshape(sizes["lat"], -1) * 1.5
         others = {"area": (("lat", "lon"), cells), "run": ("time", np.arange(sizes["time"]) // 3)}
         archives["A"] = archives["A"].assign_coords(others)

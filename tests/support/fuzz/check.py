@@ -40,8 +40,10 @@ def picked(result, lazy):
 
 def by_compute(lazy, folder, options):
     result = lazy.compute(temp_store=folder, **options)
-    if dict(lazy.sizes) != dict(result.sizes) or set(lazy.dims) != set(result.dims):
+    order = tuple if isinstance(result, xr.DataArray) else set
+    if dict(lazy.sizes) != dict(result.sizes) or order(lazy.dims) != order(result.dims):
         raise Finding("schema", f"{lazy.dims} {dict(lazy.sizes)} became {dict(result.sizes)}")
+    compare_coordinates(lazy.coords, result.coords)
     return result
 
 
@@ -49,23 +51,8 @@ def by_zarr(lazy, folder, options):
     return picked(named(lazy).to_zarr(folder / "out", compact=True, **options), lazy).load()
 
 
-def as_shown(stored, lazy):
-    """The stored form of a result, with xarray's dimensions."""
-    if "year" in lazy.dims and "year" not in stored.dims:
-        stored = stored.assign_coords(time=stored.time.dt.year.data).rename(time="year")
-    stored = picked(stored, lazy)
-    if "quantile" in lazy.dims and "quantile" not in stored.dims:
-        stored = stored.expand_dims("quantile")
-
-    def squeezed(array, dims):
-        return array.squeeze([dim for dim in array.dims if dim not in dims], drop=True).load()
-
-    if isinstance(lazy, gridshift.DataArray):
-        return squeezed(stored, lazy.dims)
-    return xr.Dataset({name: squeezed(stored[name], lazy[name].dims) for name in lazy})
-
-
 def by_saved_plan(lazy, folder, options):
+    """The command line runs it, and xarray alone reads what is stored."""
     named(lazy).plan().save(folder / "plan.json")
     flags = [f"--{name}={value}" for name, value in options.items()]
     command = [BINARY, "run", lazy._source, folder / "out", f"--plan={folder}/plan.json", *flags]
@@ -74,7 +61,7 @@ def by_saved_plan(lazy, folder, options):
         return by_compute(lazy, folder, options)  # To learn why, as an exception.
     has_cftime = "cftime_fill_value" in (folder / "out/zarr.json").read_text()
     stored = (gridshift.open if has_cftime else xr.open_zarr)(folder / "out", chunks=None)
-    return as_shown(stored, lazy) if stored.data_vars else by_compute(lazy, folder, options)
+    return picked(stored, lazy).load() if stored.data_vars else by_compute(lazy, folder, options)
 
 
 def by_netcdf(lazy, folder, options):
@@ -100,17 +87,22 @@ def by_one_job(lazies, folder, options):
     return {name: picked(result[name].to_dataset(), lazy) for name, lazy in lazies.items()}
 
 
-ROUTES = [by_compute] * 4 + [by_one_job] * 3 + [by_zarr, by_saved_plan, by_netcdf]
+ROUTES = [by_compute] * 3 + [by_one_job] * 3 + [by_saved_plan] * 2 + [by_zarr, by_netcdf]
 
 
 class Finding(Exception):
     """A category, and what is wrong."""
 
 
-def same_labels(a, b):
-    """xarray's grouped arithmetic repeats a coordinate along the grouped dimension."""
-    a, b = a.variable.to_base_variable(), b.variable.to_base_variable()
-    return bool(((a == b) | (a.isnull() & b.isnull())).all())
+def compare_coordinates(got, expected):
+    if set(got) != set(expected):
+        raise Finding("coordinates", f"{sorted(got)}, expected {sorted(expected)}")
+    for name, labels in expected.variables.items():
+        ours, labels = got.variables[name].to_base_variable(), labels.to_base_variable()
+        if set(ours.dims) != set(labels.dims):
+            raise Finding("coordinates", f"{name} along {ours.dims}, expected {labels.dims}")
+        if not ((ours == labels) | (ours.isnull() & labels.isnull())).all():
+            raise Finding("labels", f"{name} {ours.values}, expected {labels.values}")
 
 
 def compare(got, value, program, is_ordered):
@@ -124,15 +116,8 @@ def compare(got, value, program, is_ordered):
         is_misordered, own = own.dims != expected.dims, own.transpose(*expected.dims)
         if own.shape != expected.shape:
             raise Finding("shape", f"{name} {dict(own.sizes)}, expected {dict(expected.sizes)}")
-        for coord in expected.coords:
-            is_checked = coord in own.coords and (is_ordered or coord in own.dims)
-            if is_checked and not same_labels(own[coord], expected[coord]):
-                raise Finding(
-                    "labels", f"{coord} {own[coord].values}, expected {expected[coord].values}"
-                )
-            if coord in expected.indexes and coord not in own.coords:
-                raise Finding("labels", f"{coord} has none")
-        compare_values(own.values, expected.values, value, ".count(" in text)
+        compare_coordinates(own.coords, expected.coords)
+        compare_values(own.values, expected.values, value)
         units = own.attrs.get("units")
         if (
             units not in (None, expected.attrs.get("units", units))
@@ -143,17 +128,18 @@ def compare(got, value, program, is_ordered):
         if own.dtype == bool and expected.dtype not in (bool, object):
             raise Finding("dtype", f"{own.dtype}, expected {expected.dtype}")
         if is_misordered and is_ordered:
-            raise Finding("order", f"{name} {got.dims}, expected {expected.dims}")
+            raise Finding(
+                "order", f"{name} {(got[name] if name else got).dims}, expected {expected.dims}"
+            )
 
 
-def compare_values(got, expected, value, has_counts):
+def compare_values(got, expected, value):
     if expected.dtype.kind in "Mm" or got.dtype.kind in "MmO":
         is_right = (got == expected) | (pd.isnull(got) & pd.isnull(expected))
     else:
         got, expected = got.astype(float), expected.astype(float)
         error = 0 if value.dyadic else 4e-3 if value.half else 3e-5 if value.single else 1e-9
         is_right = np.isclose(got, expected, error, error * value.scale, equal_nan=True)
-        is_right |= has_counts & (got == 0) & np.isnan(expected)  # A stored count of no steps.
     if not np.all(is_right):
         wrong = ~np.atleast_1d(is_right)
         got, expected = np.atleast_1d(got)[wrong][:4], np.atleast_1d(expected)[wrong][:4]
@@ -176,7 +162,8 @@ def check(program, paths, route, options, home, again=None):
     try:
         got = results(program, paths, route, options, home)
         for value in (own for own in program if own.name in got):
-            compare(got[value.name], value, program, route not in (by_saved_plan, by_netcdf))
+            # A NetCDF file has time first, as CDO needs it.
+            compare(got[value.name], value, program, is_ordered=route is not by_netcdf)
         if again:
             if bits(got) != bits(results(program, again[0], route, again[1], home)):
                 raise Finding("bits", f"other chunks and {again[1]} give other bits")

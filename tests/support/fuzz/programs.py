@@ -7,7 +7,7 @@ from numbers import Real
 import numpy as np
 import xarray as xr
 
-from support.fuzz import arithmetic, reductions  # noqa: F401  (They register their steps.)
+from support.fuzz import arithmetic, reductions, relabelling  # noqa: F401  (They add steps.)
 from support.fuzz.grammar import (
     ADDS,
     BLURS,

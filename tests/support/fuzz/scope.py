@@ -58,7 +58,7 @@ def trend(x, dim):
     if module is xr and np.isinf(x).any():  # NumPy would give NaN in all other cells too.
         return trend(x.where(~np.isinf(x).any(dim)), dim)
     line = module.polyval(x[dim], x.polyfit(dim, 1).polyfit_coefficients)
-    return line.where(x.count(dim) > 1) if module is xr else line
+    return line.where(x.count(dim).variable > 1) if module is xr else line
 
 
 def cov(a, b, dim, ddof):
@@ -73,6 +73,15 @@ def dot(a, b):
     """NumPy's integers would wrap around."""
     is_narrow = isinstance(a, xr.DataArray) and np.result_type(a, b).kind in "iu"
     return (a.astype(int) if is_narrow else a).dot(b)
+
+
+def filled(groups, table):
+    """`groups.fillna(table)`. xarray's key is a scalar if there happens to be only one group."""
+    result = groups.fillna(table)
+    if isinstance(groups, gridshift.GroupBy) or result[key := groups.groupers[0].name].ndim:
+        return result
+    dim = groups._group_dim
+    return result.assign_coords({key: result[key].variable.set_dims({dim: result.sizes[dim]})})
 
 
 def named(lazy):
@@ -98,5 +107,5 @@ def namespace(module, sources, options=None):
         return gridshift.source(result.x, temp_store=sources["home"])
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
-    names = {own.__name__: own for own in [*functions, chunk, sent, computed, stored]}
+    names = {own.__name__: own for own in [*functions, filled, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}

@@ -165,10 +165,10 @@ pub(crate) fn make_missing_durations_visible(attributes: &mut Attributes) {
         ["days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds"];
     let units = attributes.get("units").and_then(Value::as_str).unwrap_or_default();
     if DURATIONS.contains(&units)
-        && attributes.contains_key("_FillValue")
+        && attributes.get("_FillValue").is_some_and(Value::is_number)
         && !holds_times(attributes)
     {
-        attributes.insert("scale_factor".into(), 1.0.into());
+        attributes.entry("scale_factor").or_insert(1.0.into());
     }
 }
 
@@ -228,6 +228,9 @@ pub(crate) fn edited(source: &Attributes, added: Option<&str>) -> Attributes {
         Some(added) => {
             let added: Attributes = serde_json::from_str(added).unwrap_or_default();
             attributes.extend(added.into_iter().filter(|(key, _)| !is_for_decoding(key)));
+            if attributes.get("units") != source.get("units") {
+                make_missing_durations_visible(&mut attributes);
+            }
         }
         None => attributes.retain(|key, _| is_for_decoding(key)),
     }

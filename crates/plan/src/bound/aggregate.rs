@@ -62,7 +62,7 @@ pub(super) fn bind(
             continue;
         };
         let array = with_room_for_keys(graph, id, aggregate, array)?;
-        arrays.extend(reduce(graph, aggregate, &reductions, &array)?);
+        arrays.extend(reduce(graph, id, aggregate, &reductions, &array)?);
     }
     Ok([arrays, unchanged].concat())
 }
@@ -70,6 +70,7 @@ pub(super) fn bind(
 /// The result of each of the `reductions` of `array`.
 fn reduce(
     graph: &mut Graph,
+    id: OperatorId,
     aggregate: &Aggregate,
     reductions: &[Reduction],
     array: &Array,
@@ -83,6 +84,13 @@ fn reduce(
     let reducing = Reducing::new(graph, array, groups, new_dims, gives_labels)?;
     let (input, counting) =
         (&reducing.input, count_of(graph, &reducing, aggregate.min_count, true)?);
+    // xarray's count of a group without elements is NaN, and so is a sum of booleans here.
+    let is_count = matches!(reductions, [only] if only.name() == "count");
+    if is_count && aggregate.like.is_some() && graph.has_empty_group(&counting.roles) {
+        let is_valid = Expr::call("logical_not", &[Expr::call("isnan", &[Expr::input(0)])?])?;
+        let valid = map::combine(graph, id, vec![array.clone()], &[], &[is_valid])?;
+        return reduce(graph, id, aggregate, &[Reduction::of("sum")], &valid);
+    }
     let reduced = reducing.reduced(graph, &counting.roles)?;
     let count = Some(add_reduction(graph, input, counting.clone())?);
     let of_reduction = |reduction: &Reduction| {

@@ -383,8 +383,11 @@ fn times_of_day<'a>(steps: impl Iterator<Item = Step<'a>>) -> BTreeSet<i64> {
 
 /// Whether each value is still of the same place and time after `change`.
 fn keeps_cells(change: &Change) -> bool {
-    use Change::{Attributes, DropAttributes, DropAuxiliary, Share, Transpose};
-    matches!(change, Transpose(_) | Attributes(_) | DropAttributes | DropAuxiliary | Share)
+    use Change::{Attributes, DropAttributes, DropAuxiliary, Reorder, Share, Transpose};
+    matches!(
+        change,
+        Transpose(_) | Reorder(_) | Attributes(_) | DropAttributes | DropAuxiliary | Share
+    )
 }
 
 fn grouping_of(operator: &Operator) -> Option<&Grouping> {

@@ -44,7 +44,11 @@ pub(super) fn bind(
         match change {
             Change::Rename(names) => rename(graph, id, array, names, true)?,
             Change::Swap(names) => rename(graph, id, array, names, false)?,
-            Change::Transpose(order) => transpose(array, order),
+            Change::Transpose(order) => {
+                reorder(array, order);
+                array.schema_mut().transpose_coordinates();
+            }
+            Change::Reorder(order) => reorder(array, order),
             Change::Squeeze(dims) => dims.iter().try_for_each(|dim| squeeze(array, dim))?,
             Change::Expand { dim, size } => expand(graph, id, array, dim, *size)?,
             Change::Drop(names) => {
@@ -126,10 +130,9 @@ fn rename(
     Ok(())
 }
 
-fn transpose(array: &mut Array, order: &[String]) {
+fn reorder(array: &mut Array, order: &[String]) {
     let place = |dim: &str| order.iter().position(|named| named == dim);
     array.schema_mut().sort_dims(|dim| place(dim).or(place(OTHERS)).unwrap_or(order.len()));
-    array.schema_mut().transpose_coordinates();
 }
 
 fn squeeze(array: &mut Array, dim: &str) -> Result<(), InvalidRequest> {

@@ -24,6 +24,8 @@ pub enum Change {
     Swap(BTreeMap<String, String>),
     /// Puts the dimensions in this order. Those that are not named come last, or in the place of `...`.
     Transpose(Vec<String>),
+    /// Like `Transpose`, but coordinates of several dimensions keep their order.
+    Reorder(Vec<String>),
     /// Removes dimensions of length 1. Their labels stay as scalar coordinates.
     Squeeze(Vec<String>),
     /// Adds a first dimension, along which the values repeat. A label of that name that was selected

@@ -134,9 +134,6 @@ impl Coordinate {
             let new: Vec<_> = candidate.dims.iter().filter(|dim| !dims.contains(dim)).collect();
             dims.extend(new.into_iter().cloned());
         }
-        // The result has the dimensions of the first, unless that may turn out not to exist.
-        let is_certain = !matches!(*common.view.origin, CoordinateOrigin::Common(_));
-        let added = if is_certain { dims[common.dims.len()..].to_vec() } else { Vec::new() };
         common.broadcast(dims.clone(), &lengths);
         let mut views = vec![common.view.trimmed()];
         for candidate in candidates {
@@ -151,10 +148,6 @@ impl Coordinate {
         if views.len() > 1 {
             let shape = views[0].shape.clone();
             common.view = CoordinateView::whole(CoordinateOrigin::Common(views), shape);
-        }
-        for dim in &added {
-            common.pick(dim, &[(dim.clone(), (0..1).into())].into());
-            common.squeeze(dim);
         }
         (common.view.size() <= MAX_COMPARED_VIEWS).then_some(common)
     }

@@ -68,6 +68,9 @@ impl Schema {
 
     pub(crate) fn drop_coordinate(&mut self, name: &str) {
         self.coordinates.retain(|coordinate| coordinate.name != name);
+        for coordinate in &mut self.coordinates {
+            coordinate.bounds.retain(|bounds| bounds.name != name);
+        }
     }
 
     /// Takes from the array the coordinates that are no index and for which `goes` holds. A grid

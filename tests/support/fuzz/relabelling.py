@@ -1,0 +1,63 @@
+"""The steps that change dimensions and coordinates, and no value."""
+
+from support.fuzz.grammar import KEEPS, dim_of, gone, is_array, some_dims, step
+
+
+def auxiliary(v):
+    return [name for name in v.x.coords if name not in v.x.dims]
+
+
+@step(3)
+def transpose(r, v, _):
+    dims = r.sample(list(v.x.dims), len(v.x.dims))
+    order = r.choice([dims, dims, [], [dims[0], ...], [..., dims[0]]])
+    return f"{v}.transpose({repr(order)[1:-1].replace('Ellipsis', '...')})", KEEPS
+
+
+@step(2)
+def rename(r, v, _):
+    names = [*v.x.dims, *auxiliary(v), *([] if is_array(v) else v.x)]
+    old, other = r.choice(names), r.choice(names)
+    renamed = r.choice([{old: gone(r, v)}, {old: gone(r, v)}, {old: other, other: old}])
+    return f"{v}.rename({renamed})", KEEPS
+
+
+@step(2)
+def drop_coordinates(r, v, _):
+    names = r.choice([auxiliary(v), auxiliary(v), list(v.x.coords)])
+    return f"{v}.drop_vars({r.sample(names, r.randint(1, min(2, len(names))))})", KEEPS
+
+
+@step(3)
+def assign_coordinates(r, v, _):
+    name = r.choice([gone(r, v), "height", "area", *auxiliary(v)])
+    dims = r.choice([[], [dim_of(r, v)], some_dims(r, v)])
+    values = r.choice(
+        ["[2.0, 10.0]", "[7, 3, 5, 1, 9]", "['b', 'a', 'c']", "pd.date_range('2000', periods=9)"]
+    )
+    labels = f"np.resize({values}, {[v.x.sizes[dim] for dim in dims]})" if dims else f"{values}[0]"
+    return f"{v}.assign_coords({name}=({dims}, {labels}))", KEEPS
+
+
+@step(2)
+def squeeze(r, v, _):
+    dim = dim_of(r, v)
+    at = r.randrange(v.x.sizes[dim])
+    named = r.choice([repr(dim), "None"])
+    return f"{v}.isel({dim}=[{at}]).squeeze({named}, drop={r.random() < 0.3})", KEEPS
+
+
+@step(2)
+def expand_dims(r, v, _):
+    scalars = [name for name in auxiliary(v) if not v.x[name].ndim]
+    new = gone(r, v)
+    dims = r.choice([new, {new: 2}, {new: [5, 3]}, {new: ["m1", "m2"]}, *scalars * 3])
+    axis = r.choice([None, None, -1, 1]) if is_array(v) else None
+    return f"{v}.expand_dims({dims!r}, axis={axis})", KEEPS
+
+
+@step(2)
+def swap_dims(r, v, _):
+    dim = dim_of(r, v)
+    along = [name for name in auxiliary(v) if v.x[name].dims == (dim,)]
+    return f"{v}.swap_dims({dim}={r.choice([*along * 4, gone(r, v)])!r})", KEEPS
