@@ -86,10 +86,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [563](563-lists-of-longitudes-as-typed.md) Sound lists of longitudes were refused or gained labels (**partly superseded by [1144](1144-longitudes-of-another-convention-are-refused.md)**)
 - [564](564-labels-and-options.md) float32 labels from `idxmax`, an indexer's labels, and options that were not checked
 - [668](668-labels-that-operands-agree-on.md) Scalar labels on which operands agree were lost (**partly superseded by [672](672-an-agreed-label-is-not-stored.md)**)
-- [672](672-an-agreed-label-is-not-stored.md) A scalar label that was stored as a dimension clashed with other variables (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
-- [675](675-coordinates-that-xarray-drops.md) Results kept auxiliary coordinates that xarray drops (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
+- [672](672-an-agreed-label-is-not-stored.md) A scalar label that was stored as a dimension clashed with other variables (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md), [1041](1041-python-keeps-no-schema-of-its-own.md)**)
+- [675](675-coordinates-that-xarray-drops.md) Results kept auxiliary coordinates that xarray drops (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md), [1041](1041-python-keeps-no-schema-of-its-own.md)**)
 - [702](702-operands-at-two-levels.md) Arithmetic on two pressure levels was labelled with one of them
-- [703](703-labels-of-points.md) Selected points lacked their labels (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
+- [703](703-labels-of-points.md) Selected points lacked their labels (**superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md), [1041](1041-python-keeps-no-schema-of-its-own.md)**)
 - [704](704-the-order-of-dimensions.md) Dimensions came in another order than xarray's
 - [823](823-a-meridian-twice.md) A box of longitudes took both 0 and 360
 - [941](941-coordinates-in-conflict.md) A coordinate on which operands disagree was kept
@@ -157,6 +157,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [076](076-typed-failures.md) Errors are typed values from the node to Python
 - [145](145-lazy-schema.md) `shape`, `coords` and `attrs` of a lazy array, and `compute`
 - [167](167-everyday-use.md) Everyday xarray methods that were missing: `shift`, `roll`, `isin`, `dot` and others
+- [1040](1040-static-variables-order-and-read-only-coordinates.md) Static variables, the order of variables, and read-only coordinates in a lazy Dataset
+- [1041](1041-python-keeps-no-schema-of-its-own.md) Python keeps no schema of its own: `Form` is replaced by the planner's schema and `relabel`
 
 **Notes on bugs**
 
