@@ -43,8 +43,8 @@ pub async fn open_catalog(
     location: &Location,
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
-    let own = Box::pin(open_one(stores, location, query)).await?;
-    let mut joined = JoinedCatalog::new(own);
+    let mut joined = JoinedCatalog::default();
+    joined.add(None, Box::pin(open_one(stores, location, query)).await?);
     for (source, variables) in &query.other_sources {
         let other: Location = source.parse()?;
         let other = if location.is_confined() { other.confined() } else { other };
@@ -53,14 +53,14 @@ pub async fn open_catalog(
             source: Some(source.clone()),
             ..query.clone()
         };
-        joined.add(source, Box::pin(open_one(stores, &other, &query)).await?);
+        joined.add(Some(source), Box::pin(open_one(stores, &other, &query)).await?);
     }
     for literal in &query.literals {
-        joined.add(&literal.source(), Box::new(LiteralCatalog::new(literal, location)?));
+        joined.add(Some(&literal.source()), Box::new(LiteralCatalog::new(literal, location)?));
     }
     for labels in &query.label_operands {
         let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
-        joined.add(&labels.source(), Box::new(LiteralCatalog::new(&literal, location)?));
+        joined.add(Some(&labels.source()), Box::new(LiteralCatalog::new(&literal, location)?));
     }
     joined.schema().check_units(query)?;
     Ok(Box::new(joined))

@@ -25,7 +25,7 @@ mod time;
 pub use error::{InvalidRequest, list};
 pub use geometry::{AxisChunks, GroupKeys, IndexMap, IndexRun, Input, Region, Shard, Tile};
 pub use schema::{
-    Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule, SourceCoordinate,
+    Blocks, Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, RangeRule, SourceCoordinate,
     Variable,
 };
 pub use select::{Isel, LabelQuery, Sel};

@@ -93,6 +93,7 @@ impl RequestFlags {
                 like: None,
                 inputs,
                 grouping: self.by.clone(),
+                blocks: [].into(),
                 over: Some(self.over.clone()).filter(|over| !over.is_empty()),
                 functions: reductions.iter().map(FunctionCall::from).collect(),
                 min_count: self.min_count,
@@ -208,7 +209,10 @@ impl RequestFlags {
             }
             Operator::Aggregate(aggregate) => {
                 let mut keys = aggregate.grouping.iter().flat_map(|grouping| &grouping.keys);
-                if aggregate.quantile_dim || keys.any(|key| matches!(key, GroupKey::Given { .. })) {
+                if aggregate.quantile_dim
+                    || !aggregate.blocks.is_empty()
+                    || keys.any(|key| matches!(key, GroupKey::Given { .. }))
+                {
                     return None;
                 }
                 let reductions = aggregate.functions.iter().map(FunctionCall::resolve);

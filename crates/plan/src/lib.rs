@@ -26,9 +26,11 @@
 //! A [`SubShuffle`] is one slice of each axis. A [`PhysicalPlan`] keeps the axes and forms their
 //! product on demand, so its size is the sum of their lengths.
 //!
-//! **Invariant.** Every selected element lies in exactly one piece (an input chunk's overlap with
-//! a tile) of exactly one sub-shuffle, and the sub-shuffles depend only on the source's metadata
-//! and the logical plan. They decide the result's bytes, so no constant in this crate is tunable.
+//! **Invariant.** Each tile receives each element of its *footprint* exactly once, in one piece (an
+//! input chunk's overlap with that footprint). A footprint is the tile's *core* and any *halo* of
+//! neighbours. The cores cover the selection exactly once, and halos may overlap (journal 1061).
+//! The sub-shuffles depend only on the sources' metadata and the logical plan. They decide the
+//! result's bytes, so no constant in this crate is tunable.
 
 mod bound;
 mod flags;
@@ -49,12 +51,12 @@ pub use fold::Fold;
 pub use formula::Formula;
 pub use logical::{
     LogicalPlan,
-    literal::{Literal, LiteralValues, qualified_name},
+    literal::{Literal, LiteralValues, qualified_name, split_qualified_name},
     operator,
 };
 pub use options::{
-    AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, KeyLabels,
-    Layout, ValidRange,
+    AbsentChunks, BloscCompressor, Boundary, ChunkRule, ChunkSize, Coarsening, Codec, GroupKey,
+    Grouping, KeyLabels, Layout, ValidRange,
 };
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};

@@ -35,6 +35,8 @@ enum Draw {
     Gaps,
     /// Requests with rolling windows, whose tiles overlap.
     Windows,
+    /// Requests that reduce blocks along several axes.
+    Blocks,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
     /// One fault that never ends, of a node or a store.
@@ -63,6 +65,7 @@ fn main() -> ExitCode {
         Some(Draw::ManyFaults) => Scenario::draw_with_many_faults,
         Some(Draw::Gaps) => Scenario::draw_with_gaps,
         Some(Draw::Windows) => Scenario::draw_with_windows,
+        Some(Draw::Blocks) => Scenario::draw_with_blocks,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {

@@ -171,6 +171,15 @@ pub(crate) fn of_labels(catalog: &dyn Catalog, origin: &LabelOrigin) -> Attribut
             attributes.insert("units".into(), units.as_str().into());
             attributes
         }
+        LabelOrigin::Means(of) => {
+            let mut attributes = of_labels(catalog, of);
+            if let Some(units) = attributes.get_mut("units")
+                && units.as_str().is_some_and(super::labels::count_from_a_date)
+            {
+                *units = gridshift_grid::Times::UNITS_OF_MEANS.into();
+            }
+            attributes
+        }
         LabelOrigin::Given(attributes) => serde_json::from_str(attributes).unwrap_or_default(),
     }
 }

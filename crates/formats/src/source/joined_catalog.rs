@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use gridshift_grid::Region;
-use gridshift_plan::qualified_name;
+use gridshift_plan::{qualified_name, split_qualified_name};
 use gridshift_storage::Location;
 
 use crate::{
@@ -12,47 +12,45 @@ use crate::{
     cf::coordinates::coordinates_by_variable,
 };
 
-/// The job's own source, and others whose variables, labels and coordinates have a [`qualified_name`].
+/// The sources of a plan, whose variables, labels and coordinates each have a [`qualified_name`].
 /// It also tells the planner which coordinates each variable has.
+#[derive(Default)]
 pub(crate) struct JoinedCatalog {
-    own: Box<dyn Catalog>,
-    others: BTreeMap<String, Box<dyn Catalog>>,
+    /// Each source, by the name that its scans give it.
+    sources: BTreeMap<Option<String>, Box<dyn Catalog>>,
     schema: SourceSchema,
 }
 
 impl JoinedCatalog {
-    pub fn new(own: Box<dyn Catalog>) -> Self {
-        let mut schema = own.schema().clone();
-        schema.dataset.coordinates = coordinates_by_variable(&schema);
-        Self { schema, own, others: BTreeMap::new() }
-    }
-
-    pub fn add(&mut self, source: &str, catalog: Box<dyn Catalog>) {
+    pub fn add(&mut self, source: Option<&str>, catalog: Box<dyn Catalog>) {
         fn extend<T: Clone>(
             all: &mut BTreeMap<String, T>,
-            source: &str,
-            own: &BTreeMap<String, T>,
+            source: Option<&str>,
+            added: &BTreeMap<String, T>,
         ) {
             all.extend(
-                own.iter().map(|(name, it)| (qualified_name(Some(source), name), it.clone())),
+                added.iter().map(|(name, item)| (qualified_name(source, name), item.clone())),
             );
         }
-        let (all, own) = (&mut self.schema, catalog.schema());
-        extend(&mut all.dataset.variables, source, &own.dataset.variables);
-        extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(own));
-        extend(&mut all.dataset.labels, source, &own.dataset.labels);
-        extend(&mut all.dataset.duration_units, source, &own.dataset.duration_units);
-        extend(&mut all.variable_attributes, source, &own.variable_attributes);
-        extend(&mut all.coordinates, source, &own.coordinates);
-        self.others.insert(source.into(), catalog);
+        let (all, added) = (&mut self.schema, catalog.schema());
+        extend(&mut all.dataset.variables, source, &added.dataset.variables);
+        extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(added));
+        extend(&mut all.dataset.labels, source, &added.dataset.labels);
+        extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
+        extend(&mut all.variable_attributes, source, &added.variable_attributes);
+        extend(&mut all.coordinates, source, &added.coordinates);
+        if source.is_none() {
+            // These describe a source as a whole. A result has those of the job's own.
+            all.attributes.clone_from(&added.attributes);
+            (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
+        }
+        self.sources.insert(source.map(String::from), catalog);
     }
 
     /// The catalog that has `name`, and what it calls that.
     fn find<'a>(&self, name: &'a str) -> (&dyn Catalog, &'a str) {
-        let other =
-            name.rsplit_once('/').and_then(|(source, own)| Some((self.others.get(source)?, own)));
-        let (catalog, name) = other.unwrap_or((&self.own, name));
-        (&**catalog, name)
+        let (source, name) = split_qualified_name(name);
+        (&*self.sources[&source.map(String::from)], name)
     }
 }
 
@@ -78,7 +76,6 @@ impl Catalog for JoinedCatalog {
     }
 
     fn coordinate_objects(&self) -> Vec<Location> {
-        let all = self.others.values().chain([&self.own]);
-        all.flat_map(|catalog| catalog.coordinate_objects()).collect()
+        self.sources.values().flat_map(|catalog| catalog.coordinate_objects()).collect()
     }
 }

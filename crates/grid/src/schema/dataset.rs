@@ -25,17 +25,6 @@ impl Dataset {
             _ => None,
         }
     }
-
-    /// Whether the labels of `dim` are numbers, and the last is greater than the first.
-    pub fn ascends(&self, dim: &str) -> bool {
-        match self.labels.get(dim) {
-            Some(Labels::Floats { values, .. }) => values.first() < values.last(),
-            Some(Labels::Integers(values)) => {
-                values.count().checked_sub(1).is_some_and(|last| values.get(0) < values.get(last))
-            }
-            _ => false,
-        }
-    }
 }
 
 /// One array of a source.
@@ -93,6 +82,17 @@ impl Labels {
     /// These numbers as labels.
     pub fn of_floats(values: &[f64]) -> Self {
         Self::Floats { values: values.to_vec(), single_precision: false }
+    }
+
+    /// Whether the labels are numbers, and the last is greater than the first.
+    pub fn ascend(&self) -> bool {
+        match self {
+            Self::Floats { values, .. } => values.first() < values.last(),
+            Self::Integers(values) => {
+                values.count().checked_sub(1).is_some_and(|last| values.get(0) < values.get(last))
+            }
+            Self::Text(_) | Self::Times(_) => false,
+        }
     }
 
     /// The labels at these `indices`.

@@ -1,5 +1,6 @@
 //! The metadata of a source: its variables, their types, and the labels of their dimensions.
 
+mod blocks;
 mod dataset;
 mod encoding;
 mod integers;
@@ -7,6 +8,7 @@ mod numeric_labels;
 
 pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
+    blocks::Blocks,
     dataset::{Dataset, Labels, SourceCoordinate, Variable},
     encoding::{Dtype, Encoding, RangeRule},
     integers::Integers,

@@ -182,6 +182,25 @@ impl Times {
         Self { raw: TimeValues::new(self.raw.take(indices)), ..*self }
     }
 
+    /// The CF units in which the mean times of blocks are counted.
+    pub const UNITS_OF_MEANS: &str = "microseconds since 1970-01-01";
+
+    /// The mean of the times in each of `groups`, to the nearest microsecond. `None` if one is too far
+    /// from 1970 for [`Self::UNITS_OF_MEANS`].
+    pub(crate) fn means(
+        &self,
+        groups: impl Iterator<Item = impl Iterator<Item = u64>>,
+    ) -> Option<Self> {
+        let means = groups.map(|indices| {
+            let nanos = indices.map(|index| self.nanos_since_1970(index));
+            let (sum, divisor) =
+                nanos.fold((0, 0), |(sum, divisor), time| (sum + time, divisor + MICROSECOND));
+            i64::try_from((sum + divisor / 2).div_euclid(divisor)).ok()
+        });
+        let raw = TimeValues::new(RawTimes::Ints(means.collect::<Option<_>>()?));
+        Some(Self { raw, epoch: self.start_of(Period::Year, 1970), unit: MICROSECOND, ..*self })
+    }
+
     pub(crate) fn instant(&self, index: u64) -> CalendarNanos {
         self.epoch
             + match self.raw.get(index) {

@@ -10,6 +10,7 @@ use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
 use super::{
     array::{Array, check_dim},
+    blocks,
     graph::{
         AggregateNode, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
         Periods, Role, TileLengths, repeated,
@@ -81,7 +82,9 @@ fn reduce(
     let new_dims = reductions.iter().any(has_layers).then_some(QUANTILE).into_iter();
     let gives_labels = reductions.iter().any(|each| each.spec().result == ResultType::Coordinate);
     let groups = (aggregate.over.as_deref(), aggregate.grouping.as_ref());
-    let reducing = Reducing::new(graph, array, groups, new_dims, gives_labels)?;
+    let (array, blocks) = blocks::cut(graph, aggregate, array)?;
+    let mut reducing = Reducing::new(graph, &array, groups, new_dims, gives_labels)?;
+    (reducing.blocks, reducing.skips_nan) = (blocks, aggregate.min_count != MinCount::All);
     let (input, counting) =
         (&reducing.input, count_of(graph, &reducing, aggregate.min_count, true)?);
     // xarray's count of a group without elements is NaN, and so is a sum of booleans here.
@@ -142,6 +145,19 @@ fn with_room_for_keys(
 fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, InvalidRequest> {
     if aggregate.over.as_ref().is_some_and(Vec::is_empty) {
         return Err(invalid_operator(id, "`over` names no dimension; leave it out to reduce time"));
+    }
+    let has_blocks = |dim: &String| aggregate.blocks.contains_key(dim);
+    let by = aggregate.grouping.as_ref();
+    if !aggregate.blocks.keys().all(|dim| aggregate.over.iter().flatten().any(|over| over == dim)) {
+        return Err(invalid_operator(id, "`over` must name each dimension of `blocks`"));
+    }
+    if !aggregate.blocks.is_empty()
+        && by.is_some_and(|by| !by.keys.is_empty() || by.dim.as_ref().is_none_or(has_blocks))
+    {
+        return Err(invalid_operator(
+            id,
+            "`blocks` go only with periods of another, named dimension",
+        ));
     }
     let reductions: Vec<_> =
         aggregate.functions.iter().map(FunctionCall::resolve).collect::<Result<_, _>>()?;
@@ -233,6 +249,11 @@ pub(super) fn count_of(
     let (mut roles, mut input) = (vec![Role::Kept; axes.len()], array.node);
     for dim in named {
         roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] = Role::Collapsed;
+    }
+    for (axis, role) in axes.iter().zip(&mut roles) {
+        if let Some(&blocks) = array.shown_dim(&axis.dim).and_then(|dim| reducing.blocks.get(dim)) {
+            *role = Role::Intervals(blocks::axis(graph, axis, blocks)?);
+        }
     }
     let grouped_dim = grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
     let grouped_axis = || {

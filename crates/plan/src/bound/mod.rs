@@ -8,6 +8,7 @@
 
 pub(crate) mod aggregate;
 mod array;
+mod blocks;
 mod broadcast;
 pub(crate) mod digest;
 pub(crate) mod function;

@@ -20,7 +20,6 @@ use gridshift_grid::{
     AxisChunks, IndexMap, NumericLabels,
     index::{length, total},
 };
-use gridshift_reduce::SeriesFunction;
 
 use super::{
     graph::{
@@ -128,14 +127,11 @@ fn with_neighbours(
     mut positions: Vec<Range<u64>>,
 ) -> Vec<Range<u64>> {
     let Node { kind, axes, .. } = &graph.nodes[node];
-    if let NodeKind::Series { axis: along, function: SeriesFunction::Rolling(rolling), .. } = kind
+    if let NodeKind::Series { axis: along, function, .. } = kind
         && axes[*along].dim == axis.dim
+        && let Some(reach) = function.reach()
     {
-        let reach = rolling.window - 1;
-        for Range { start, end } in &mut positions {
-            *start = start.saturating_sub(reach);
-            *end = end.saturating_add(reach).min(axis.len());
-        }
+        positions = positions.iter().map(|run| reach.widen(run, &(0..axis.len()))).collect();
     }
     let positions = merged(positions);
     let (Some(periods), Some(span)) = (graph.periods_of(axis), span(&positions)) else {
@@ -169,7 +165,9 @@ fn worth_keeping(node: &Node, axis: &Axis, needed: Vec<Range<u64>>) -> Option<Ve
     let (count, span) = (total(needed.iter().map(length)), span(&needed)?);
     let takes_many_calls = needed.len() > MAX_FUNCTION_STRETCHES
         && matches!(&node.kind, NodeKind::Function { call, .. } if call.is_independent_along(&axis.dim));
-    let may_have_gaps = axis.range.end <= MAX_TILES_PER_AXIS && !takes_many_calls;
+    let may_have_gaps = axis.range.end <= MAX_TILES_PER_AXIS
+        && !takes_many_calls
+        && !matches!(axis.labels, AxisLabels::Blocks(_));
     let kept = if may_have_gaps && pays(count, length(&span)) { needed } else { vec![span] };
     pays(total(kept.iter().map(length)), axis.len()).then_some(kept)
 }
@@ -181,7 +179,7 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
     let place = node.axes.iter().position(|own| own.dim == axis.dim)?;
     node.axes[place] = match &mut node.kind {
         NodeKind::Series { input, axis: along, function }
-            if *along != place || matches!(function, SeriesFunction::Rolling(_)) =>
+            if *along != place || function.reach().is_some() =>
         {
             cut_input(graph, input, &axis.dim, kept)?
         }

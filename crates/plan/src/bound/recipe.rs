@@ -222,6 +222,10 @@ impl<'a> Hasher<'a> {
         let used: Vec<OperatorId> = match operator {
             Operator::Relabel(_) => inputs[1..].to_vec(),
             Operator::Take(take) if keeps_time && !is_time(&take.dim) => Vec::new(),
+            // Blocks count from an end of the selection.
+            Operator::Aggregate(aggregate) if aggregate.blocks.keys().any(is_time) => {
+                inputs.clone()
+            }
             Operator::Aggregate(_) if keeps_time && along_time.is_none() => Vec::new(),
             Operator::Series(series) if !is_time(&series.dim) => Vec::new(),
             // A window that is taken after a selection is short at the ends of that.

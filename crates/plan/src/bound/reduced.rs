@@ -6,6 +6,7 @@ use gridshift_grid::{DateComponent, InvalidRequest, Period};
 
 use super::{
     array::{Array, AxisLink},
+    blocks::BlocksByDim,
     graph::{Axis, AxisLabels, Graph, Role},
     keys::factorize,
     links,
@@ -23,6 +24,10 @@ pub(super) struct Reducing {
     pub input: Array,
     pub over: Option<Vec<String>>,
     pub grouping: Option<Grouping>,
+    /// The blocks of some dimensions of `input`, by the names that it shows.
+    pub blocks: BlocksByDim,
+    /// Whether the reduction skips NaN. As in xarray, the mean coordinates of blocks then do too.
+    pub skips_nan: bool,
     /// Whether `grouping` has yearly periods in place of the key `year`.
     has_years_as_periods: bool,
 }
@@ -66,19 +71,33 @@ impl Reducing {
         };
         let (over, grouping) =
             (over.map(|over| over.iter().map(node_dim).collect()), grouping.map(of_node));
-        Ok(Self { input, over, grouping, has_years_as_periods })
+        Ok(Self {
+            input,
+            over,
+            grouping,
+            blocks: BlocksByDim::new(),
+            skips_nan: true,
+            has_years_as_periods,
+        })
     }
 
     /// The input with the schema that is left by these `roles` of its node's axes. Coordinates along a
     /// reduced dimension go, and the groups stand in the place of the dimension that is grouped.
+    /// A dimension that has blocks stays, with their mean coordinates.
     pub fn reduced(&self, graph: &mut Graph, roles: &[Role]) -> Result<Reduced, InvalidRequest> {
         let input = &self.input;
         let (mut array, mut groups) = (input.clone(), Vec::new());
         let axes = graph.nodes[input.node].axes.clone();
+        array.schema_mut().coarsen(&self.blocks, self.skips_nan);
+        for (dim, link) in array.links_mut() {
+            link.relabelled.take_if(|_| self.blocks.contains_key(dim));
+        }
         let is_reduced = |dim: &String| {
-            axes.iter()
-                .zip(roles)
-                .any(|(axis, role)| Some(&axis.dim) == input.node_dim(dim) && !role.is_kept())
+            !self.blocks.contains_key(dim)
+                && axes
+                    .iter()
+                    .zip(roles)
+                    .any(|(axis, role)| Some(&axis.dim) == input.node_dim(dim) && !role.is_kept())
         };
         for dim in input.schema.dim_names().filter(|dim| is_reduced(dim)) {
             array.links_mut().remove(dim);
@@ -86,6 +105,9 @@ impl Reducing {
         }
         for (axis, role) in axes.iter().zip(roles) {
             let dim = input.shown_dim(&axis.dim).unwrap_or(&axis.dim);
+            if self.blocks.contains_key(dim) {
+                continue;
+            }
             let before = input.schema.dim_names().take_while(|other| *other != dim);
             let place = before.filter(|other| !is_reduced(other)).count();
             for made in graph.group_axes(role).to_vec() {

@@ -193,9 +193,9 @@ fn label_axis(graph: &mut Graph, Coordinate { name, view, .. }: &Coordinate) -> 
     }
     let (dim, count, labels) = match &*view.origin {
         CoordinateOrigin::Source(stored) => {
-            let (source, dim) = stored.rsplit_once('/').unzip();
+            let (source, dim) = crate::split_qualified_name(stored);
             let count = graph.dataset.labels.get(stored)?.count();
-            (dim.unwrap_or(stored), count, AxisLabels::Source(source.map(String::from)))
+            (dim, count, AxisLabels::Source(source.map(String::from)))
         }
         CoordinateOrigin::Periods { periods, grouped: LabelOrigin::Source(stored) } => {
             let dates = Labels::Times(graph.dataset.times(stored)?.of_periods(periods));

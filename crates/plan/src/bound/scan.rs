@@ -10,7 +10,7 @@ use super::{
 use crate::{
     logical::{
         invalid_operator,
-        literal::qualified_name,
+        literal::{qualified_name, split_qualified_name},
         operator::{OperatorId, Scan},
     },
     schema::{Schema, attributes::Derivation, coordinate::Coordinate},
@@ -55,7 +55,7 @@ pub(super) fn bind(
         });
         let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
-        let own_name = name.rsplit('/').next().unwrap_or(name);
+        let (_, own_name) = split_qualified_name(name);
         let derivation = graph.derive(Derivation::Variable(name.clone()));
         Ok(Array::new(own_name, node, schema_of(dataset, source, name)?, derivation))
     };

@@ -61,7 +61,7 @@ pub(super) fn bind(
 
 /// Keeps only these `positions` along the dimension `dim` of `array`. `done` has what earlier calls have
 /// rewritten, for each name of a node's axis.
-fn keep_range(
+pub(super) fn keep_range(
     graph: &mut Graph,
     done: &mut BTreeMap<String, Narrowed>,
     array: &mut Array,

@@ -63,3 +63,8 @@ impl Literal {
 pub fn qualified_name(source: Option<&str>, name: &str) -> String {
     source.map_or_else(|| name.into(), |source| format!("{source}/{name}"))
 }
+
+/// The source and the name that a [`qualified_name`] is made of.
+pub fn split_qualified_name(qualified: &str) -> (Option<&str>, &str) {
+    qualified.rsplit_once('/').map_or((None, qualified), |(source, name)| (Some(source), name))
+}

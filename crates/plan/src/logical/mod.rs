@@ -194,6 +194,9 @@ impl LogicalPlan {
     pub fn labelled_dims(&self) -> Option<Vec<&str>> {
         let mut dims = Vec::new();
         for operator in &self.operators {
+            if let Operator::Aggregate(Aggregate { blocks, .. }) = operator {
+                dims.extend(blocks.keys().map(String::as_str));
+            }
             match operator {
                 Operator::Relabel(Relabel {
                     change: Change::Rename(_) | Change::Swap(_), ..

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     KeyLabels,
-    options::{AbsentChunks, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
+    options::{AbsentChunks, ChunkSize, Coarsening, Codec, GroupKey, Grouping, Layout, ValidRange},
 };
 
 /// An operator's index in its plan.
@@ -298,6 +298,9 @@ pub struct Aggregate {
     /// The periods that are reduced one by one. If `None`, the whole selection is one group.
     #[serde(default)]
     pub grouping: Option<Grouping>,
+    /// The dimensions among `over` that are reduced block by block.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub blocks: BTreeMap<String, Coarsening>,
     /// The dimensions to reduce, at least one. If `None`, each array's time axis.
     #[serde(default)]
     pub over: Option<Vec<String>>,

@@ -207,6 +207,7 @@ impl<'a> Placements<'a> {
         {
             let axis = &self.graph.nodes[*input].axes[at];
             if shuffle.series_axis.is_none()
+                && shuffle.roles.iter().all(|role| role.intervals().is_none())
                 && groupings.last().is_some_and(|inner| inner.as_ref() == Some(axis))
                 && self.joins(periods.as_ref(), axis)
             {

@@ -1,6 +1,7 @@
 //! The values that flags and operators share.
 
 mod chunks;
+mod coarsening;
 mod codec;
 mod grouping;
 mod key_labels;
@@ -9,6 +10,7 @@ use gridshift_grid::keyword_enum;
 
 pub use self::{
     chunks::{ChunkRule, ChunkSize},
+    coarsening::{Boundary, Coarsening},
     codec::{BloscCompressor, Codec},
     grouping::{GroupKey, Grouping},
     key_labels::KeyLabels,

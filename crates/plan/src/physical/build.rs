@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{AxisChunks, Frequency, InvalidRequest, Period, Region, index::product};
+use gridshift_grid::{
+    AxisChunks, Frequency, InvalidRequest, Labels, Period, Region, index::product,
+};
 use gridshift_reduce::Expr;
 
 use super::{
@@ -51,7 +53,7 @@ pub(super) struct StageBuilder<'a> {
     write: &'a Write,
     written: &'a [Written],
     /// Whether the result may have a Zarr group for each period: it is made only of rechunks that
-    /// lie in the root, and whose times are the source's. Only those labels are cut for each group.
+    /// lie in the root, and whose times are a source's. Only those labels are cut for each group.
     may_split: bool,
     pub stages: Vec<Stage>,
     /// The stage and the output that store each intermediate node.
@@ -70,12 +72,10 @@ impl<'a> StageBuilder<'a> {
             .iter()
             .filter(|stage| stage.targets.iter().any(|target| target.written.is_some()));
         let has_source_times = |stage: &LoweredStage| {
-            stage.outer.is_none_or(|at| stage.axes[at].labels == AxisLabels::Source(None))
+            stage.outer.is_none_or(|at| matches!(stage.axes[at].labels, AxisLabels::Source(_)))
         };
         let mut axes = written.iter().flat_map(|array| &graph.nodes[array.node].axes);
-        let is_box = axes.all(|axis| {
-            !matches!(axis.labels, AxisLabels::Taken(_)) && graph.source_of(axis).is_none()
-        });
+        let is_box = axes.all(|axis| !matches!(axis.labels, AxisLabels::Taken(_)));
         let may_split = writers
             .all(|stage| stage.roles.iter().all(Role::is_kept) && has_source_times(stage))
             && is_box
@@ -105,16 +105,17 @@ impl<'a> StageBuilder<'a> {
 
         let variable =
             lowered.targets.iter().find_map(|target| Some(&self.written[target.written?].variable));
-        let ascends = |axis: &Axis| {
-            axis.labels == AxisLabels::Source(None) && self.graph.dataset.ascends(&axis.dim)
-        };
+        let ascends = |axis: &Axis| self.graph.labels(axis).is_some_and(Labels::ascend);
         let mut stage = Stage {
             name: variable.cloned().unwrap_or_else(|| format!("stage {}", self.stages.len())),
             dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
             output_dims: groupings.output_dims(),
             selection: Region(lowered.axes.iter().map(|axis| axis.range.clone()).collect()),
             pipeline,
-            roles: requests.iter().map(|request| request.role).collect(),
+            roles: requests
+                .iter()
+                .map(|request| request.groups.as_ref().map_or(request.role, |_| AxisRole::Grouped))
+                .collect(),
             outputs: Vec::new(),
             codec: self.codec(lowered, &axes),
             ascending: lowered.axes.iter().map(ascends).collect(),
@@ -242,14 +243,17 @@ impl<'a> StageBuilder<'a> {
             let (mut size, mut groups_per_tile) = (None, None);
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
             match lowered.chunks.get(&axis.dim) {
-                // The length counts the periods of a result, and not the elements that are read.
+                // The length counts the groups of a result, and not the elements that are read.
                 Some((ChunkSize::Length(len), counted)) if *counted != axis.labels => {
                     let resampling = |labels: &AxisLabels| {
                         let &AxisLabels::Periods(id) = labels else { return None };
                         Some(self.graph.periods[id].resampling)
                     };
                     let is_by = by.is_some_and(|by| resampling(&by.labels) == resampling(counted));
-                    groups_per_tile = is_by.then_some(*len);
+                    let blocks = lowered.roles[at].intervals();
+                    let is_of_blocks = blocks.is_some_and(|blocks| blocks.labels == *counted);
+                    groups_per_tile =
+                        (is_by && lowered.outer == Some(at) || is_of_blocks).then_some(*len);
                 }
                 Some((asked, _)) => size = Some(*asked),
                 None if !has_periods || halo.is_some() => {}
@@ -288,7 +292,7 @@ impl<'a> StageBuilder<'a> {
                 },
             }
         };
-        lowered.axes.iter().enumerate().map(request).collect()
+        lowered.axes.iter().enumerate().map(request).map(AxisRequest::in_blocks).collect()
     }
 
     /// Cuts each axis into tiles, slices and shards.
@@ -373,7 +377,7 @@ impl<'a> StageBuilder<'a> {
         let cut = |&at: &usize| {
             let may_cut = lowered.outer == Some(at) || reads_source;
             let axis = AxisPlan::cut(
-                requests[at].selection.clone(),
+                lowered.axes[at].range.clone(),
                 grid[at].clone(),
                 tilings[at].clone(),
                 requests[at].halo.unwrap_or_default(),
@@ -402,7 +406,9 @@ impl<'a> StageBuilder<'a> {
                 let has_groups = lowered.keys().is_some()
                     || lowered.groupings.get(grouping).is_some_and(|own| own.periods.is_some());
                 let is_grouped = has_groups && (at == time || stage.roles[at] == AxisRole::Grouped);
-                is_grouped || lowered.roles[at].is_kept() && own_axis(at).is_some()
+                is_grouped
+                    || lowered.roles[at].intervals().is_some()
+                    || lowered.roles[at].is_kept() && own_axis(at).is_some()
             };
             let axes: Vec<_> = (0..stage.dims.len()).filter(has_axis).collect();
             let origin =

@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 use gridshift_grid::{InvalidRequest, index::total};
 
 use super::stage::Stage;
-use crate::{logical::literal::Literal, pipeline::Origin};
+use crate::{
+    logical::literal::{Literal, split_qualified_name},
+    pipeline::Origin,
+};
 
 /// The most sub-shuffles whose inputs one later sub-shuffle rechecks.
 const MAX_RECHECKED_SUB_SHUFFLES: u64 = 512;
@@ -55,8 +58,9 @@ fn sharing_stages(stages: &[Stage], index: usize, same: fn(&str, &str) -> bool) 
 /// Whether two [qualified names](crate::logical::qualified_name) may stand for the same chunks. Those
 /// of two sources may: globs overlap, and links and references lead anywhere.
 fn may_be_the_same(one: &str, other: &str) -> bool {
-    let sources = [one, other].map(|name| name.rsplit_once('/').map_or("", |(source, _)| source));
-    one == other || sources[0] != sources[1] && !sources.into_iter().any(Literal::is_source)
+    let sources = [one, other].map(|name| split_qualified_name(name).0);
+    one == other
+        || sources[0] != sources[1] && !sources.into_iter().flatten().any(Literal::is_source)
 }
 
 /// The stage `index`, and all that it depends on.

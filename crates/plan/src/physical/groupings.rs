@@ -4,7 +4,7 @@ use gridshift_grid::{AxisChunks, index::length};
 
 use super::tiling::{Groups, Tiling, regular_if_possible};
 use crate::{
-    bound::graph::{Axis, Graph, KeyedGroups, Periods},
+    bound::graph::{Axis, BlockedAxis, Graph, KeyedGroups, Periods},
     lower::{Grouping, LoweredStage, mean_seconds},
     sub_shuffle::TimeGrouping,
 };
@@ -48,6 +48,10 @@ impl<'a> Groupings<'a> {
         if let Some((keyed, place)) = self.key_of(at) {
             return Some(Groups::Key(keyed, place));
         }
+        if let Some(axis) = self.stage.roles[at].intervals() {
+            let BlockedAxis { extents, blocks, .. } = self.graph.blocks_of(axis)?;
+            return Some(Groups::Blocks(extents.window(&axis.range), blocks.length));
+        }
         let longest = self.longest().filter(|_| self.stage.outer == Some(at))?;
         let elements = self.descend((0..=longest.len()).collect(), self.chain.len());
         Some(Groups::Periods(self.periods(longest).resampling, between(&elements)))
@@ -59,7 +63,7 @@ impl<'a> Groupings<'a> {
         self.stage.axes.iter().enumerate().map(own).map(|axis| axis.dim.clone()).collect()
     }
 
-    /// The period or the keys of each grouping, in words.
+    /// The period, the keys or the blocks of each grouping, in words.
     pub fn descriptions(&self) -> Vec<Option<String>> {
         let keys = self.stage.keys().map(|(_, id)| {
             let KeyedGroups { axes, window, .. } = &self.graph.keyed[id];
@@ -68,7 +72,14 @@ impl<'a> Groupings<'a> {
             names.join(",") + &window.unwrap_or_default()
         });
         let period = |axis: &Axis| self.periods(axis).resampling.frequency.to_string();
-        let describe = |own: &Grouping| own.periods.as_ref().map(period).or_else(|| keys.clone());
+        let blocks = self.stage.roles.iter().filter_map(|role| {
+            let BlockedAxis { from, blocks, .. } = self.graph.blocks_of(role.intervals()?)?;
+            Some(format!("{}={}", from.dim, blocks.length))
+        });
+        let describe = |grouping: &Grouping| {
+            let outer = grouping.periods.as_ref().map(period).or_else(|| keys.clone());
+            outer.into_iter().chain(blocks.clone()).reduce(|all, next| format!("{all},{next}"))
+        };
         self.stage.groupings.iter().map(describe).collect()
     }
 

@@ -41,7 +41,7 @@ pub use self::{
 };
 use crate::{
     bound,
-    logical::LogicalPlan,
+    logical::{LogicalPlan, literal::split_qualified_name},
     lower::lower,
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
     schema::{Schema, attributes::Derivation},
@@ -196,10 +196,18 @@ impl PhysicalPlan {
     }
 
     /// The pipeline of `sub_shuffle`, without what only the stage's other sub-shuffles need.
+    ///
+    /// Its variables do not name their sources, since the arrays of a task do. So a task has the same
+    /// cache key whichever of its sources is the job's own.
     pub fn pipeline_of(&self, sub_shuffle: &SubShuffle) -> Pipeline {
-        self.stage_of(sub_shuffle)
-            .pipeline
-            .within(&sub_shuffle.region(), &sub_shuffle.input_region())
+        let whole = &self.stage_of(sub_shuffle).pipeline;
+        let mut pipeline = whole.within(&sub_shuffle.region(), &sub_shuffle.input_region());
+        for input in pipeline.inputs_mut() {
+            if let Origin::Source { variable } = &mut input.origin {
+                *variable = split_qualified_name(variable).1.into();
+            }
+        }
+        pipeline
     }
 
     /// The sub-shuffles that must be committed before the one with this `index` can start.

@@ -76,6 +76,9 @@ pub(super) enum Groups<'a> {
     Periods(Resampling, AxisChunks),
     /// The groups of one key, by its place among the keys.
     Key(&'a KeyedGroups, usize),
+    /// The elements of each block, and the length of a whole one. The axis is tiled as if it were a
+    /// kept axis of blocks, so its request counts those.
+    Blocks(AxisChunks, u64),
 }
 
 /// What a stage asks of one axis.
@@ -86,7 +89,7 @@ pub(super) struct AxisRequest<'a> {
     /// The groups of the axis, if its role is to be grouped.
     pub groups: Option<Groups<'a>>,
     pub size: Option<ChunkSize>,
-    /// The length of a tile in those periods, if it is asked for in place of `size`.
+    /// The length of a tile in those periods or blocks, if it is asked for in place of `size`.
     pub groups_per_tile: Option<u64>,
     /// The dates of the axis, if it is the time axis and has them.
     pub times: Option<&'a Times>,
@@ -124,6 +127,12 @@ pub(super) fn tile(
 ) -> Result<Vec<Tiling>, InvalidRequest> {
     let mut tilings: Vec<_> =
         requests.iter().map(|request| request.tile(rules)).collect::<Result<_, _>>()?;
+    let block_length = |request: &AxisRequest| match request.groups {
+        Some(Groups::Blocks(_, length)) => length,
+        _ => 1,
+    };
+    let element_bytes = product(requests.iter().map(block_length).chain([rules.element_bytes]));
+    let rules = &TileRules { element_bytes, ..*rules };
     if rules.computes {
         let inner_cells =
             inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
@@ -139,7 +148,11 @@ pub(super) fn tile(
         let (bytes, cells) = (rules.element_bytes, MIN_MAPPED_TILE_CELLS);
         lengthen_series(requests, &mut tilings, bytes, cells, MAX_SERIES_TILES);
     }
-    for (request, tiling) in requests.iter().zip(&tilings) {
+    for (request, tiling) in requests.iter().zip(&mut tilings) {
+        if let Some(Groups::Blocks(extents, _)) = &request.groups {
+            let per_tile = tiling.tiles.longest();
+            *tiling = Tiling::reduced(AxisGroups { extents: extents.clone(), per_tile });
+        }
         check_count(request.dim, "tiles", tiling.tiles.count())?;
     }
     Ok(tilings)
@@ -242,6 +255,18 @@ impl AxisRequest<'_> {
     /// Whether the selection is shorter than an input chunk, and no tile length is asked for.
     fn is_cropped(&self) -> bool {
         self.size.is_none() && length(&self.selection) < self.stored_length
+    }
+
+    /// The same request in blocks, if the axis has any.
+    pub fn in_blocks(self) -> Self {
+        let Some(Groups::Blocks(extents, length)) = &self.groups else { return self };
+        let size = match self.size {
+            Some(ChunkSize::Length(len)) => Some(ChunkSize::Length((len / length).max(1))),
+            Some(ChunkSize::All) => Some(ChunkSize::All),
+            Some(ChunkSize::Period(_)) | None => self.groups_per_tile.map(ChunkSize::Length),
+        };
+        let (selection, stored_length) = (0..extents.count(), self.stored_length.div_ceil(*length));
+        Self { selection, role: AxisRole::Kept, size, stored_length, ..self }
     }
 
     /// Whether the planner may choose the length of the tiles.

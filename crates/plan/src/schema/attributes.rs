@@ -78,6 +78,8 @@ pub enum LabelOrigin {
         /// The CF units of the periods.
         units: String,
     },
+    /// The labels are the means of blocks of other labels.
+    Means(Box<LabelOrigin>),
     /// The plan, which has these attributes as a JSON object.
     Given(String),
 }

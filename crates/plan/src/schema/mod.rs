@@ -20,7 +20,7 @@ pub(crate) mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::IndexMap;
+use gridshift_grid::{Blocks, IndexMap};
 use serde::{Deserialize, Serialize};
 
 use self::coordinate::Coordinate;
@@ -120,6 +120,26 @@ impl Schema {
         self.dims.insert(place, (along.into(), len));
         self.each_coordinate(|coordinate| coordinate.pick(along, positions));
         self.drop_false_indexes();
+    }
+
+    /// Makes one element of each of the `blocks` of some dimensions. Each coordinate along those becomes
+    /// its mean in each block, and loses its bounds.
+    pub(crate) fn coarsen(&mut self, blocks: &BTreeMap<String, Blocks>, skips_nan: bool) {
+        for (dim, len) in &mut self.dims {
+            *len = blocks.get(dim).map_or(*len, |blocks| blocks.count());
+        }
+        let is_coarsened =
+            |coordinate: &Coordinate| blocks.keys().any(|dim| coordinate.has_dim(dim));
+        for coordinate in &mut self.coordinates {
+            coordinate.bounds.retain(|bounds| !is_coarsened(bounds));
+            if is_coarsened(coordinate) {
+                let along = |(dim, &elements): (&String, &u64)| {
+                    blocks.get(dim).copied().unwrap_or(Blocks { elements, length: 1, padding: 0 })
+                };
+                let axes = coordinate.dims.iter().zip(&coordinate.view.shape).map(along);
+                coordinate.view = coordinate.view.block_means(axes.collect(), skips_nan);
+            }
+        }
     }
 
     /// Removes `dim`, which has one element. The coordinates along it alone become scalars, or else go

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{IndexMap, PeriodLabels};
+use gridshift_grid::{Blocks, IndexMap, PeriodLabels};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::LabelOrigin;
@@ -26,6 +26,15 @@ pub enum CoordinateOrigin {
         values: KeyLabels,
         /// The attributes, as a JSON object. CF `units` and `calendar` make the values dates.
         attributes: String,
+    },
+    /// The mean of each block of a view. Text has none, so there is then no coordinate.
+    Means {
+        /// The view.
+        of: CoordinateView,
+        /// The blocks along each of its axes.
+        axes: Vec<Blocks>,
+        /// Whether NaN is left out of a mean.
+        skips_nan: bool,
     },
     /// The values that all these views have, which are of one shape. If they differ, there is no
     /// coordinate. Only the writer can tell, since that takes reading them.
@@ -68,6 +77,12 @@ impl CoordinateView {
         Self { origin: Arc::new(origin), shape, axes }
     }
 
+    /// The mean of each block, for these blocks along each of the view's `axes`.
+    pub(super) fn block_means(&self, axes: Vec<Blocks>, skips_nan: bool) -> Self {
+        let shape = axes.iter().map(|blocks| blocks.count()).collect();
+        Self::whole(CoordinateOrigin::Means { of: self.trimmed(), axes, skips_nan }, shape)
+    }
+
     /// Keeps these `positions` of the view's axis `at`.
     pub(super) fn pick(&mut self, at: usize, positions: &IndexMap) {
         self.shape[at] = positions.len();
@@ -96,6 +111,7 @@ impl CoordinateView {
     pub(super) fn size(&self) -> usize {
         match &*self.origin {
             CoordinateOrigin::Common(views) => 1 + views.iter().map(Self::size).sum::<usize>(),
+            CoordinateOrigin::Means { of, .. } => of.size(),
             _ => 1,
         }
     }
@@ -108,7 +124,9 @@ impl CoordinateView {
         };
         let kept = first.span();
         let origin = match &*self.origin {
-            CoordinateOrigin::Source(_) | CoordinateOrigin::Common(_) => return self.clone(),
+            CoordinateOrigin::Source(_)
+            | CoordinateOrigin::Means { .. }
+            | CoordinateOrigin::Common(_) => return self.clone(),
             CoordinateOrigin::Periods { periods, grouped } => CoordinateOrigin::Periods {
                 periods: periods.window(&kept),
                 grouped: grouped.clone(),
@@ -133,6 +151,7 @@ impl CoordinateOrigin {
                 LabelOrigin::Periods { grouped: Box::new(grouped.clone()), units: periods.units() }
             }
             Self::Given { attributes, .. } => LabelOrigin::Given(attributes.clone()),
+            Self::Means { of, .. } => LabelOrigin::Means(Box::new(of.origin.label_origin())),
             Self::Common(views) => views[0].origin.label_origin(),
         }
     }

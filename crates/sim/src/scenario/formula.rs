@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::scenario::{
     precision::{self, NumpyType, reduce},
     random::pick,
-    windows::Rolling,
+    windows::{Coarsening, Rolling},
 };
 
 /// A computation on the hours of one variable, from the start of 2019.
@@ -34,6 +34,8 @@ pub enum Formula {
     Filled(Box<Self>),
     /// A reduction of the window around each time step of the operand.
     Rolled(Rolling, Box<Self>),
+    /// A reduction of blocks of the operand, along all its axes.
+    Coarsened(Coarsening, Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
     /// A climatology of the operand. It has a row for each group.
@@ -107,6 +109,7 @@ impl Formula {
             | Self::Taken(_, operand)
             | Self::Filled(operand)
             | Self::Rolled(_, operand)
+            | Self::Coarsened(_, operand)
             | Self::Grouped(_, operand)
             | Self::Anomaly(_, operand) => operand.operands(),
         }
@@ -185,6 +188,20 @@ impl Formula {
                 Self::OverTime(name, Some(pick(rng, [Period::Day, Period::Month])), rolled.into())
             }
             None => rolled,
+        }
+    }
+
+    /// Blocks of hours or of days, on a grid with so many `columns`. Days may be reduced further.
+    pub fn draw_with_blocks(rng: &mut impl Rng, hours: u64, columns: u64) -> Self {
+        let steps = pick(rng, [Steps::Hourly, Steps::Hourly, Steps::By(Period::Day)]);
+        let depth = pick(rng, [1, 1, 2]);
+        let operand = Self::with_steps(rng, hours, steps, depth);
+        let blocks = Coarsening::draw(rng, steps == Steps::Hourly, columns);
+        let coarsened = Self::Coarsened(blocks, operand.into());
+        match rng.random_range(0..3) {
+            0 if blocks.is_by_day => Self::OverTime("max", Some(Period::Month), coarsened.into()),
+            1 => Self::Steps(0..1, coarsened.into()),
+            _ => coarsened,
         }
     }
 
@@ -283,6 +300,7 @@ impl Formula {
             Self::Filled(operand) => {
                 json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
             }
+            Self::Coarsened(blocks, operand) => blocks.operator(add(operand), &call(blocks.name)),
             Self::Rolled(rolling, operand) => {
                 let input = add(operand);
                 rolling.operator(operators, input)
@@ -302,6 +320,7 @@ impl Formula {
             Self::Steps(_, operand) | Self::Taken(_, operand) => operand.numpy_type(),
             Self::OverTime(name, _, operand)
             | Self::OverSpace(name, operand)
+            | Self::Coarsened(Coarsening { name, .. }, operand)
             | Self::Rolled(Rolling { name, .. }, operand)
             | Self::Grouped(Climatology { name, .. }, operand) => {
                 operand.numpy_type().reduced(name)
@@ -385,6 +404,11 @@ impl Formula {
                     }
                 }
                 Values { hours, rows }
+            }
+            Self::Coarsened(blocks, operand) => {
+                let rows = blocks.evaluate(&operand.evaluate(input).rows);
+                let days = (0..rows.len() as u64).map(|day| 24 * day);
+                Values { hours: blocks.is_by_day.then(|| days.collect()), rows }
             }
             Self::Rolled(rolling, operand) => {
                 let Values { hours, rows } = operand.evaluate(input);

@@ -281,6 +281,15 @@ impl Scenario {
         })
     }
 
+    /// Like [`Self::draw_with_formulas`], but each request reduces blocks along several axes.
+    pub fn draw_with_blocks(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            let (hours, columns) = (workload.hours, workload.grid.1);
+            workload.formulas = vec![formula::Formula::draw_with_blocks(rng, hours, columns)];
+        })
+    }
+
     /// The random scenario of `seed`, with requests from `draw`, and nodes that fit those.
     fn draw_with_requests(seed: u64, draw: fn(&mut Workload, &mut Xoshiro256PlusPlus)) -> Self {
         let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));

@@ -56,14 +56,16 @@ fn random_selections_with_gaps_keep_every_promise() {
 }
 
 #[test]
-fn random_windows_keep_every_promise() {
+fn random_windows_and_blocks_keep_every_promise() {
     let patterns = [
         pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
         pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
     ];
-    let sweep = sweep(0..120, Scenario::draw_with_windows, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    for draw in [Scenario::draw_with_windows, Scenario::draw_with_blocks] {
+        let sweep = sweep(0..120, draw, &patterns);
+        assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+        assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    }
 }
 
 /// The oracle knows the result of the input before the change and after it, and of no mixture.
@@ -134,10 +136,13 @@ fn plans_with_different_answers_never_share_a_hash() {
 
     let mut by_hash = BTreeMap::<_, Vec<_>>::new();
     let drawn =
-        (1..=3).cycle().take(3000).chain([0; 500]).chain([4; 300]).map(|depth| match depth {
-            4 => Formula::draw_with_windows(rng, HOURS),
-            0 => Formula::draw_grouped(rng, HOURS),
-            _ => Formula::draw(rng, HOURS, depth),
+        (1..=3).cycle().take(3000).chain([0; 500]).chain([4; 300]).chain([5; 300]).map(|depth| {
+            match depth {
+                4 => Formula::draw_with_windows(rng, HOURS),
+                5 => Formula::draw_with_blocks(rng, HOURS, 2),
+                0 => Formula::draw_grouped(rng, HOURS),
+                _ => Formula::draw(rng, HOURS, depth),
+            }
         });
     // Each of these selections has several spellings, and neighbours that differ by one step.
     let sliced =

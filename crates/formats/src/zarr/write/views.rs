@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, future::BoxFuture};
 use gridshift_grid::{
-    Dtype, Encoding, InvalidRequest, Labels, Region,
+    Blocks, Dtype, Encoding, InvalidRequest, Labels, Region,
     index::{product, unravel},
 };
 use gridshift_plan::{CoordinateOrigin, CoordinateView, KeyLabels, OriginAxis};
@@ -43,6 +43,15 @@ pub(super) fn read<'a>(
                 of_list(&KeyLabels::Integers(periods.labels.clone()), &attributes)
             }
             CoordinateOrigin::Given { values, .. } => of_list(values, &attributes),
+            CoordinateOrigin::Means { of, axes, skips_nan } => {
+                let all = read(catalog, name, of).await?;
+                let Some(means) =
+                    all.and_then(|all| block_means(all, axes, *skips_nan, attributes))
+                else {
+                    return Ok(None);
+                };
+                means
+            }
             CoordinateOrigin::Common(views) => match common(catalog, name, views).await? {
                 Some(common) => common,
                 None => return Ok(None),
@@ -54,6 +63,35 @@ pub(super) fn read<'a>(
         gather(held, &region, &view.shape, &view.axes).map(Some).map_err(failed(name))
     };
     read.boxed()
+}
+
+/// The mean of each block of `array`, with these `attributes`. `None` unless it has numbers or dates.
+fn block_means(
+    array: CoordinateArray,
+    axes: &[Blocks],
+    skips_nan: bool,
+    mut attributes: Attributes,
+) -> Option<CoordinateArray> {
+    let labels = labels::of_values(array.values, array.encoding.as_ref(), &array.attributes);
+    let means = match labels.ok()??.block_means(axes, skips_nan)? {
+        Labels::Times(times) => {
+            // Not every program reads microseconds, so seconds are stored if they will do.
+            let is_in_seconds = times.resolution_nanos() >= 1_000_000_000;
+            if is_in_seconds {
+                attributes.insert("units".into(), "seconds since 1970-01-01".into());
+            }
+            let unit = if is_in_seconds { 1_000_000_000 } else { 1000 };
+            let count = |index| (times.nanos_since_1970(index) / unit) as i64;
+            KeyLabels::Integers((0..times.count()).map(count).collect())
+        }
+        Labels::Floats { values, single_precision: true } => {
+            KeyLabels::Floats32(values.into_iter().map(|value| value as f32).collect())
+        }
+        Labels::Floats { values, .. } => KeyLabels::Floats(values),
+        Labels::Integers(_) | Labels::Text(_) => unreachable!("a mean is a float or a date"),
+    };
+    let shape = axes.iter().map(|blocks| blocks.count()).collect();
+    Some(CoordinateArray { shape, ..of_list(&means, &attributes) })
 }
 
 /// The first of `views`, if all that exist have the same values.

@@ -29,6 +29,8 @@ pub(crate) enum AxisLabels {
     Taken(usize),
     /// The periods in this entry of `Graph::periods`.
     Periods(usize),
+    /// The blocks in this entry of `Graph::blocks`.
+    Blocks(usize),
     /// The groups in this entry of `Graph::key_labels`.
     Keys(usize),
     /// The labels are these quantile levels.

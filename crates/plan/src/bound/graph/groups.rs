@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{AxisChunks, GroupKeys, IndexMap, Labels, PeriodLabels, Resampling};
+use gridshift_grid::{AxisChunks, Blocks, GroupKeys, IndexMap, Labels, PeriodLabels, Resampling};
 use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub(crate) enum Role {
     Kept,
     /// The axis is reduced to one value, and the result does not have it.
     Collapsed,
-    /// Each element of this axis of the result is made of some consecutive elements.
+    /// Each element of this axis of the result is made of some consecutive elements: a period or a block.
     Intervals(Axis),
     /// The axis is grouped by the keys in this entry of `Graph::keyed`.
     Keys(usize),
@@ -58,6 +58,17 @@ pub(crate) struct Periods {
     pub extents: AxisChunks,
     /// Whether these are only some of `stored`. Only a `Part` has such, so they are never written.
     pub has_gaps: bool,
+}
+
+/// The blocks into which an aggregate groups an axis.
+pub(crate) struct BlockedAxis {
+    /// The axis that is grouped.
+    pub from: Axis,
+    pub blocks: Blocks,
+    /// The mean of each block's labels, if the grouped axis has any.
+    pub labels: Option<Labels>,
+    /// How many elements of the grouped axis each block holds.
+    pub extents: AxisChunks,
 }
 
 /// The groups of an aggregate that has keys. They are numbered in C order of their labels.

@@ -18,7 +18,7 @@ use serde::Serialize;
 pub use self::groups::AxisRole;
 pub(crate) use self::{
     axis::{Axis, AxisLabels},
-    groups::{KeyedGroups, Periods, Role, Section},
+    groups::{BlockedAxis, KeyedGroups, Periods, Role, Section},
 };
 use crate::{
     logical::literal::qualified_name,
@@ -163,6 +163,7 @@ pub(crate) struct Graph<'a> {
     pub has_narrow_extremes: bool,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
+    pub blocks: Vec<BlockedAxis>,
     pub keyed: Vec<KeyedGroups>,
     /// Distinct lists of labels, each as a result stores it and as selections read it.
     pub key_labels: Vec<(KeyLabels, Labels)>,
@@ -176,7 +177,7 @@ pub(crate) struct Graph<'a> {
     pub parts: BTreeMap<NodeId, Part>,
     pub(super) take_ids: BTreeMap<String, usize>,
     node_ids: BTreeMap<String, NodeId>,
-    /// The index in `periods` or `keyed` of each way to group an axis.
+    /// The index in `periods`, `blocks` or `keyed` of each way to group an axis.
     pub(super) group_ids: BTreeMap<String, usize>,
 }
 
@@ -187,6 +188,7 @@ impl<'a> Graph<'a> {
             has_narrow_extremes: false,
             nodes: Vec::new(),
             periods: Vec::new(),
+            blocks: Vec::new(),
             keyed: Vec::new(),
             key_labels: Vec::new(),
             given: Vec::new(),
@@ -279,7 +281,13 @@ impl<'a> Graph<'a> {
 
     /// How many elements of the grouped axis lie in each interval that `axis` counts, if it counts any.
     pub fn extents_of(&self, axis: &Axis) -> Option<&AxisChunks> {
-        self.periods_of(axis).map(|periods| &periods.extents)
+        let of_blocks = self.blocks_of(axis).map(|blocks| &blocks.extents);
+        of_blocks.or(self.periods_of(axis).map(|periods| &periods.extents))
+    }
+
+    /// The blocks that `axis` counts, if it counts any.
+    pub fn blocks_of(&self, axis: &Axis) -> Option<&BlockedAxis> {
+        if let AxisLabels::Blocks(id) = axis.labels { Some(&self.blocks[id]) } else { None }
     }
 
     /// The axes of a result that stand for the groups of an axis with this `role`.
@@ -317,6 +325,7 @@ impl<'a> Graph<'a> {
             }
             AxisLabels::Taken(id) => self.takes[*id].labels.as_ref(),
             AxisLabels::Periods(id) => Some(&self.periods[*id].labels),
+            AxisLabels::Blocks(id) => self.blocks[*id].labels.as_ref(),
             AxisLabels::Keys(id) => Some(&self.key_labels[*id].1),
             AxisLabels::Given(id) => self.given[*id].as_ref(),
             AxisLabels::Quantiles(_) => None,
@@ -330,6 +339,7 @@ impl<'a> Graph<'a> {
                 self.dataset.duration_units.get(&qualified_name(source.as_deref(), &axis.dim))
             }
             AxisLabels::Taken(id) => self.duration_units(self.takes[*id].labelled_by(&axis.dim)?),
+            AxisLabels::Blocks(id) => self.duration_units(&self.blocks[*id].from),
             _ => None,
         }
     }
@@ -342,6 +352,7 @@ impl<'a> Graph<'a> {
                 let taken = &self.takes[*id];
                 self.source_of(taken.labelled_by(&axis.dim).unwrap_or(&taken.from[0].0))
             }
+            AxisLabels::Blocks(id) => self.source_of(&self.blocks[*id].from),
             AxisLabels::Periods(id) => self.source_of(&self.periods[*id].from),
             _ => None,
         }
