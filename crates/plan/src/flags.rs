@@ -145,7 +145,7 @@ impl RequestFlags {
             ));
         }
         let inputs = vec![values, weights.add_to(operators, &scan)];
-        let weight = Expr::call("float64", &[Expr::input(1)])?;
+        let weight = Expr::call("float64", &[Expr::call("checked_weight", &[Expr::input(1)])?])?;
         let product = weighted(Expr::input(0), &weight)?;
         let first = operators.len();
         let product = Map::new([&inputs[..], &[values]].concat(), product);

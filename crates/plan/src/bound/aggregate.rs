@@ -4,7 +4,7 @@ use std::{ops::Range, rc::Rc};
 
 use gridshift_failure::{Flag, Message, message};
 use gridshift_grid::{
-    AxisChunks, Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
+    Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
 };
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
@@ -17,6 +17,7 @@ use super::{
     },
     keys, map,
     reduced::{Reducing, label_origin},
+    runs,
 };
 use crate::{
     logical::{
@@ -98,7 +99,7 @@ fn reduce(
     let count = Some(add_reduction(graph, input, counting.clone())?);
     let of_reduction = |reduction: &Reduction| {
         let has_layers = has_layers(reduction);
-        let labelled = bind_labels(graph, reduction.clone(), &counting)?;
+        let labelled = bind_labels(graph, reduction.clone(), input, &counting)?;
         let node = AggregateNode { reduction: labelled, has_layers, ..counting.clone() };
         let (node, derivation) = add_reduction(graph, input, node)?;
         let result =
@@ -359,6 +360,7 @@ pub(crate) fn check_count(dim: &str, what: &str, count: u64) -> Result<(), Inval
 fn bind_labels(
     graph: &Graph,
     reduction: Reduction,
+    array: &Array,
     counting: &AggregateNode,
 ) -> Result<Reduction, InvalidRequest> {
     let (spec, axes) = (reduction.spec(), &graph.nodes[counting.input].axes);
@@ -374,13 +376,7 @@ fn bind_labels(
         return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
     };
     if spec.result != ResultType::Coordinate {
-        if counting.roles[only].keys().is_some() {
-            return refuse("a group of a groupby is not one stretch".into(), "use resample");
-        }
-        let extents = counting.roles[only].intervals().and_then(|axis| graph.extents_of(axis));
-        let longest = extents.map_or(axes[only].len(), AxisChunks::longest);
-        check_count(&axes[only].dim, "elements in a run", longest)?;
-        return Ok(reduction.with_longest_group(longest));
+        return runs::bind(graph, reduction, array, (&axes[only], &counting.roles[only]));
     }
     let Axis { dim, range, .. } = &axes[only];
     match graph.labels(&axes[only]).and_then(|labels| NumericLabels::new(labels, range)) {

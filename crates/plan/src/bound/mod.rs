@@ -22,6 +22,7 @@ mod picks;
 pub(crate) mod recipe;
 mod reduced;
 mod relabel;
+mod runs;
 pub(crate) mod scan;
 mod select;
 mod series;

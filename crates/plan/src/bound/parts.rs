@@ -187,10 +187,12 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
             let (before, own) = (aggregate.input, &mut **aggregate);
             let (cut, _) = cut_reduction(graph, &mut own.input, &mut own.roles, axis, kept)?;
             if let Some(at) = own.roles.iter().position(|role| !role.is_kept())
-                && let Some(dtype) = own.reduction.labels().map(NumericLabels::dtype)
+                && (own.reduction.labels().is_some() || !own.reduction.gaps().is_empty())
                 && let reduced = &graph.nodes[own.input].axes[at]
                 && reduced.labels != graph.nodes[before].axes[at].labels
             {
+                // Labels can be numbered anew, and the gaps that end runs cannot.
+                let dtype = own.reduction.labels()?.dtype();
                 let labels = NumericLabels::new(graph.labels(reduced)?, &reduced.range);
                 let labels = labels.filter(|labels| labels.dtype() == dtype)?;
                 own.reduction = own.reduction.clone().with_labels(at, labels);

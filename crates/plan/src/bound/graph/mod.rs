@@ -140,7 +140,7 @@ pub(crate) struct Taken {
 impl Taken {
     /// The axis whose labels it has as the dimension `dim`. Points keep those of the dimension whose
     /// name they have.
-    fn labelled_by(&self, dim: &str) -> Option<&Axis> {
+    pub fn labelled_by(&self, dim: &str) -> Option<&Axis> {
         let mut from = self.from.iter().map(|(axis, _)| axis);
         self.named_by.as_ref().or_else(|| from.find(|axis| axis.dim == dim))
     }
