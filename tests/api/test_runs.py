@@ -89,7 +89,8 @@ def test_missing_days_end_runs_as_missing_values_do(new_both, grouped, after):
     is_kept = (random.random(DAYS.size) < 0.9) | DAYS.is_month_end
     whole = archive(DAYS, 1.0 * (random.random((DAYS.size, 3)) < 0.9))
     both = new_both(
-        gaps=whole.isel(time=is_kept).chunk(time=70), masked=whole.where(xr.DataArray(is_kept, dims="time"))
+        gaps=whole.isel(time=is_kept).chunk(time=70),
+        masked=whole.where(xr.DataArray(is_kept, dims="time")),
     )
     for call in [
         "longest_run('time')",

@@ -59,10 +59,32 @@ def test_weights_need_no_name(both):
     both.assert_same("ds.gappy.weighted(xr.DataArray([1, 2, 3], dims='lon')).mean(skipna=False)")
 
 
-@pytest.mark.parametrize("how", ["mean", "sum"])
-def test_a_missing_weight_is_zero_even_without_skipna(both, how):
-    code = f"ds.x.weighted({{}}).{how}(skipna=False)"
-    both.assert_same(code.format("ds.gappy"), code.format("ds.gappy.fillna(0)"))
+@pytest.mark.parametrize(
+    "call",
+    ["mean()", "sum()", "mean(skipna=False)", "sum('lat')", "var()", "std()", "sum_of_weights()"],
+)
+@pytest.mark.parametrize(
+    "weights", ["ds.gappy", "ds.gappy.max('lat', skipna=False)", "in_mm.x.where(ds.lon != 1)"]
+)
+def test_a_missing_weight_fails_the_job(both, weights, call):
+    with pytest.raises(gridshift.JobFailed, match=r"fillna\(0\)"):
+        both.ours(f"ds[['x', 'gappy']].weighted({weights}).{call}")
+    both.assert_same(f"ds[['x', 'gappy']].weighted({weights}.fillna(0)).{call}")
+
+
+def test_a_missing_weight_outside_the_selection_does_no_harm(both):
+    both.assert_same("(part := ds.isel(lon=[0, 2])).x.weighted(part.gappy).mean()")
+    both.assert_same("(part := ds.isel(lat=slice(1, 2))).x.weighted(part.gappy).mean()")
+
+
+@pytest.mark.parametrize(("how", "expected"), [("mean", 87 / 19), ("sum", 87)])
+def test_the_command_line_fails_at_a_missing_weight(both, cluster, tmp_path, how, expected):
+    flags = ["--var=x", "--over=lat,lon", f"--reduce={how}", "--cluster", cluster.location]
+    failed = command("run", both.paths["ds"], tmp_path / "a", "--weights=gappy", *flags, status=1)
+    assert "where(isnan(W), 0, W)" in str(failed)
+    filled = "--weights=where(isnan(gappy), 0, gappy)"
+    command("run", both.paths["ds"], tmp_path / "b", filled, *flags)
+    assert gridshift.open(tmp_path / "b").x == expected
 
 
 @pytest.mark.parametrize("call", ["weighted(ds.lat).mean('lat')", "diff('lon')"])

@@ -91,53 +91,67 @@ def test_sums_that_are_equal_in_float32_tie_with_their_quantile(rain, code):
     rain.assert_same(f"({code}).sum('time')")
 
 
-def test_sums_that_are_equal_in_float32_tie_with_their_computed_quantile(rain):
-    rain.assert_same("(sums >= computed(sums.quantile(0.9, 'time'))).sum('time')")
+def assert_tie_fails(both, code):
+    with pytest.raises(gridshift.JobFailed, match=r'astype\("float32"\)'):
+        both.ours(code)
 
 
 @pytest.mark.parametrize(
     "code",
     [
-        "sums > computed(sums.quantile(0.6, 'time'))",
+        "sums >= computed(sums.quantile(0.9, 'time'))",
+        "np.less(computed(sums.quantile(0.6, 'time')).drop_attrs(), sums)",
         "sums >= computed(sums.quantile(0.5))",
-        "(m := ds.pr.rolling(time=2).sum()) >= computed(m.quantile(0.9, 'time'))",
-        "(m := ds.pr.rolling(time=2).sum()) > computed(m.median('time'))",
+        "sums >= computed(sums.quantile(0.5)).values[()]",
         "(m := sums.rolling(time=2).min()) >= computed(m.quantile(0.9, 'time'))",
         "sums.groupby('time.year') > computed(sums.groupby('time.year').quantile(0.5))",
-        "(m := ds.pr.astype(float).cumsum('time')) >= computed(m.quantile(1, 'time'))",
         "sums > xr.DataArray(np.full(6, 0.6), dims='lat')",
     ],
 )
-def test_only_a_statistic_of_an_earlier_job_is_rounded_to_meet_sums(rain, code):
+@pytest.mark.parametrize("sums", ["resample(time='2D').sum()", "rolling(time=2).sum()"])
+def test_a_tie_that_a_computed_threshold_does_not_decide_fails_the_job(rain, sums, code):
+    rain.run(f"sums = ds.pr.{sums}")
+    assert_tie_fails(rain, f"({code}).sum('time')")
+    rain.run("sums = sums.astype('float32')")
     rain.assert_same(f"({code}).sum('time')")
 
 
 @pytest.mark.parametrize(
-    "values",
-    ["ds.x.rolling(time=2, min_periods=1).min()", "ds.x.resample(time='D').mean()"],
+    "step", ["", ".where(ds.lat > 0)", ".assign_attrs(cell_methods='')", ".fillna(9)"]
 )
-def test_a_computed_quantile_of_stored_values_keeps_all_its_bits(new_both, values):
-    both = new_both(ds=daily(x=np.float32([[1], [1 + 2**-23]])))
-    both.assert_same(f"{values} >= computed(ds.x.quantile(0.25, 'time'))")
-
-
-def test_a_quantile_that_version_0_6_stored_is_still_known_by_its_cell_methods(rain, cluster):
-    quantile = rain.lazy["sums"].quantile(0.9, "time").compute(cluster=cluster.location)
-    earlier = quantile.cell_methods.replace("point (comment: quantile, ", "quantile (comment: ")
-    assert earlier.endswith("time: quantile (comment: linear method)")
-    rain.lazy["q"] = quantile.assign_attrs(cell_methods=earlier)
-    rain.eager["q"] = rain.eager["sums"].quantile(0.9, "time")
-    rain.assert_same("(sums >= q).sum('time')")
-
-
-@pytest.mark.parametrize("step", ["", ".where(ds.lat > 0)", ".assign_attrs(units='mm')"])
-def test_sums_that_are_equal_in_float32_tie_with_their_stored_quantile(
-    rain, cluster, tmp_path, step
-):
+def test_a_tie_with_a_stored_quantile_fails_the_job(rain, cluster, tmp_path, step):
     rain.lazy["sums"].quantile(0.9, "time").to_zarr(tmp_path / "q", cluster=cluster.location)
     rain.lazy["q"] = gridshift.source(tmp_path / "q").pr
     rain.eager["q"] = rain.eager["sums"].quantile(0.9, "time")
-    rain.assert_same(f"(sums >= q{step}).sum('time')")
+    assert_tie_fails(rain, f"(sums >= q{step}).sum('time')")
+    rain.assert_same(f"(sums >= q{step}.astype('float32')).sum('time')")
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "(m := ds.pr.astype(float).cumsum('time')) >= computed(m.quantile(1, 'time'))",
+        "sums >= xr.DataArray([0, 0.5, 1, 1.5, 0.55, 0.65], dims='lat')",
+        "sums > computed(sums.astype('float32').max('time') - 1)",
+        "sums > 0.6",
+    ],
+)
+def test_a_threshold_that_decides_every_sum_needs_no_cast(rain, code):
+    rain.assert_same(f"({code}).sum('time')")
+
+
+def test_a_computed_mean_is_compared_with_all_its_bits(new_both):
+    both = new_both(ds=daily(x=np.float32([[1], [0], [1], [2**-23]])))
+    both.run("sums = ds.x.resample(time='2D').sum()")
+    assert both.ours("sums >= computed(sums.mean('time'))").values.tolist() == [[False], [True]]
+
+
+def test_a_computed_quantile_of_stored_values_keeps_all_its_bits(new_both):
+    both = new_both(ds=daily(x=np.float32([[1], [1 + 2**-23]])))
+    both.run("q = computed(ds.x.quantile(0.25, 'time'))")
+    both.assert_same("ds.x.rolling(time=2, min_periods=1).min() >= q")
+    assert_tie_fails(both, "ds.x.resample(time='D').mean() >= q")
+    both.assert_same("ds.x.resample(time='D').mean().astype('float32') >= q")
 
 
 def test_monthly_sums_above_their_quantile_are_counted_as_if_numpy_added_exactly(new_both):
@@ -150,7 +164,7 @@ def test_monthly_sums_above_their_quantile_are_counted_as_if_numpy_added_exactly
 
 
 def test_a_computed_quantile_does_not_tell_whether_its_sums_tied(new_both):
-    """Why the next test fails: these thresholds differ in xarray, and are the same here."""
+    """Why the next job must fail: these thresholds differ in xarray, and are the same here."""
     apart, tied = np.float32([[1], [0], [1], [2**-23]]), np.float32([[1], [2**-25]] * 2)
     both = new_both(apart=daily(x=apart), tied=daily(x=tied))
     codes = [f"{name}.x.resample(time='2D').sum().quantile(0.25, 'time')" for name in both.paths]
@@ -158,11 +172,11 @@ def test_a_computed_quantile_does_not_tell_whether_its_sums_tied(new_both):
     assert [eval(f"1 >= {code}", both.eager).item() for code in codes] == [False, True]
 
 
-@pytest.mark.xfail(reason="the computed quantile is rounded to one of them", raises=AssertionError)
 def test_a_computed_quantile_lies_between_two_sums_that_are_neighbours_in_float32(new_both):
     both = new_both(ds=daily(x=np.float32([[1], [0], [1], [2**-23]])))
     both.run("sums = ds.x.resample(time='2D').sum()")
-    both.assert_same("sums >= computed(sums.quantile(0.25, 'time'))")
+    assert_tie_fails(both, "sums >= computed(sums.quantile(0.25, 'time'))")
+    both.assert_same("(s := sums.astype('float32')) >= computed(s.quantile(0.25, 'time'))")
 
 
 @pytest.fixture

@@ -36,6 +36,7 @@ from gridshift.api import (
     user_functions,
 )
 from gridshift.api.computation import Computation, template_of
+from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import as_names
 from gridshift.api.logical_plan import with_all_inputs
@@ -73,12 +74,11 @@ class Lazy(Shorthands, AlongSeries):
             raise RequestRefused("the weights must be a DataArray that has a dimension")
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
-        lazy = as_lazy(weights, beside=[self])
+        factors = as_lazy(weights, beside=[self])._operand("")
+        if isinstance(weights, DataArray):
+            factors = call("checked_weight", [factors])
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
-            # Where missing values are skipped, a product with a missing weight is skipped too.
-            must_fill = is_false(skipna) and isinstance(weights, DataArray)
-            factors = (lazy.fillna(0) if must_fill else lazy)._operand("")
             known = {*self.dims, *factors.dims}
             named = None if dim is None or dim is ... else self._reduced_dims(dim)
 

@@ -6,7 +6,7 @@ import contextlib
 import functools
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -46,8 +46,8 @@ _KEEP_TYPES = _names("min max quantile positive multiply absolute maximum minimu
 _PASS_VALUES_ON = _names(
     "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill"
 )
-_QUANTILE = re.compile(r": (quantile\b|median)")
-_RANK_OF_SUMS = re.compile(r": (sum|mean|median).*: (quantile\b|median|maximum|minimum)")
+_ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
+"""The `cell_methods` of a mean or a sum."""
 
 
 def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = None) -> Variable:
@@ -70,6 +70,9 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
         inputs.index(place) if place in inputs else _append_scalar(expr, operand)
         for place, operand in enumerate(operands)
     ]
+    if function in COMPARISONS and (_may_split_ties(*operands) or _may_split_ties(*operands[::-1])):
+        expr.append({"call": ["checked_tie", arguments]})
+        arguments = [len(expr) - 1, arguments[1]]
     expr.append({"call": [function, arguments]})
 
     first, values = in_source[places[0]], operands[1:] if function == "where" else operands
@@ -160,10 +163,7 @@ def _origins_of_type(node: Node) -> set[Node]:
         if own.op in _MOVES or (own.op == "aggregate" and function in _KEEP_TYPES):
             pending.append(own.inputs[0])
         elif own.op == "map" and function in _KEEP_TYPES:
-            *_, last = expr = own.fields["expr"]
-            values = [expr[at] for at in last["call"][1]] if "call" in last else [last]
-            values = values[function == "where" :]
-            pending += (own.inputs[value["input"]] for value in values if "input" in value)
+            pending += _value_inputs(own)
     return seen
 
 
@@ -175,43 +175,36 @@ def _with_equal_ties(operands: Sequence[Any]) -> Sequence[Any]:
     """
     for step in (1, -1):
         sums, limit = operands[::step]
-        if not (isinstance(sums, Variable) and (adders := _adders(sums.node))):
+        if not (isinstance(sums, Variable) and isinstance(limit, Variable) and _adds(sums.node)):
             continue
-        rounded = replace(sums, node=_rounded(sums.node))
-        if isinstance(limit, Variable) and (quantile := _quantile_of_rounded(limit.node)):
-            return [rounded, replace(limit, node=quantile)][::step]
-        # One that was computed first has only its bits, and is itself rounded (journal 701).
-        # Its `cell_methods` say whether it is one of sums, but they name no series.
-        how = _cell_methods(limit)
-        is_of_sums = _RANK_OF_SUMS.search(how) or ("series" in adders and _QUANTILE.search(how))
-        if is_of_sums and corner_of(rounded).dtype == "float32":
-            is_lazy = isinstance(limit, Variable)
-            return [sums, call("float32", [limit]) if is_lazy else limit.astype("f4")][::step]
+        if quantile := _quantile_of_rounded(limit.node):
+            return [replace(sums, node=_rounded(sums.node)), replace(limit, node=quantile)][::step]
     return operands
 
 
-def _cell_methods(operand: Any) -> str:
-    """How the values of `operand` were computed, if an earlier job or another program did that."""
-    if not isinstance(operand, Variable):
-        return str(getattr(operand, "attrs", {}).get("cell_methods", ""))
-    node = operand.node
-    while (place := _passed_input(node)) is not None:
-        node = node.inputs[place]
-    if node.op != "scan":
-        return node.cell_methods
-    (name,) = node.fields["variables"]
-    return _cell_methods(corner_of(Variable(operand.source, node, name, ())))
+def _may_split_ties(sums: Any, limit: Any) -> bool:
+    """Whether `sums` meet a `limit` of which only the bits are known, as of a stored quantile.
+
+    A stored mean is exempt: xarray's own has a rounding error, so it has no ties (journal 1182).
+    """
+    if not (isinstance(sums, Variable) and _adds(sums.node)):
+        return False
+    if isinstance(limit, Variable):
+        origins = _value_origins(limit.node)
+        stored = (origin for origin in origins if origin.op in ("scan", "literal"))
+        methods = (_cell_methods(limit.source, origin) for origin in stored)
+        return not all(map(_ENDS_IN_A_SUM.search, methods))
+    is_float64 = getattr(limit, "dtype", None) == "float64"
+    how = getattr(limit, "attrs", {}).get("cell_methods", "")
+    return is_float64 and not _ENDS_IN_A_SUM.search(str(how))
 
 
-def _passed_input(node: Node) -> int | None:
-    """The input whose values `node` only moves, masks or gives other attributes, if any."""
-    if node.op in _MOVES:
-        return 0
-    if node.op != "map" or _function(node) not in ("positive", "mask"):
-        return None
-    *_, last = expr = node.fields["expr"]
-    place: int | None = (expr[last["call"][1][0]] if "call" in last else last).get("input")
-    return place
+def _cell_methods(source: str, origin: Node) -> str:
+    """That attribute of a scan or a literal."""
+    if origin.op == "literal":
+        return origin.cell_methods
+    (name,) = origin.fields["variables"]
+    return str(corner_of(Variable(source, origin, name, ())).attrs.get("cell_methods", ""))
 
 
 def _quantile_of_rounded(node: Node) -> Node | None:
@@ -234,21 +227,37 @@ def _quantile_of_rounded(node: Node) -> Node | None:
 def _rounded(node: Node) -> Node:
     """`node` in NumPy's type, to which any arithmetic rounds."""
     expr = [{"input": 0}, {"constant": "1"}, {"call": ["multiply", [0, 1]]}]
-    return node.then("map", expr=expr) if _adders(node) else node
+    return node.then("map", expr=expr) if _adds(node) else node
 
 
-def _adders(node: Node) -> set[str]:
-    """The operators whose sums or means `node` may pass on as they are, with all their bits."""
-    pending, seen, found = [node], {node}, set()
+def _adds(node: Node) -> bool:
+    """Whether `node` may pass on sums or means as they are, with all their bits."""
+    return any(
+        origin.op == "series" or _function(origin) in ("sum", "mean", "median")
+        for origin in _value_origins(node)
+    )
+
+
+def _value_origins(node: Node) -> Iterator[Node]:
+    """The nodes whose values reach `node` unchanged, but for their sign."""
+    pending, seen = [node], set()
     while pending:
-        own = pending.pop()
-        if own.op in _MOVES or _function(own) in _PASS_VALUES_ON:
-            inputs = set(own.inputs[:1] if own.op in _MOVES else own.inputs)
-            pending += inputs - seen
-            seen |= inputs
-        elif own.op == "series" or _function(own) in ("sum", "mean", "median"):
-            found.add(own.op)
-    return found
+        if (current := pending.pop()) in seen:
+            continue
+        seen.add(current)
+        function = _function(current)
+        if current.op not in _MOVES and function not in _PASS_VALUES_ON:
+            yield current
+        else:
+            pending += _value_inputs(current) if current.op == "map" else current.inputs[:1]
+
+
+def _value_inputs(node: Node) -> list[Node]:
+    """The inputs of a map that are arguments of its last function, but for a condition."""
+    *_, last = expr = node.fields["expr"]
+    arguments = [expr[at] for at in last["call"][1]] if "call" in last else [last]
+    values = {"where": arguments[1:], "mask": arguments[:1]}.get(_function(node) or "", arguments)
+    return [node.inputs[value["input"]] for value in values if "input" in value]
 
 
 def _function(node: Node) -> str | None:

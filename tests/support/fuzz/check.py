@@ -176,6 +176,8 @@ def check(program, paths, route, options, home, again=None):
         is_internal = getattr(getattr(error, "failure", None), "kind", "") == "internal"
         if isinstance(error, gridshift.RequestRefused) and not is_internal and "panic" not in line:
             return "refused", line
+        if 'astype("float32")' in str(error):  # A tie that a stored threshold does not decide.
+            return "refused", line
         return ("overflow" if "integer" in line and not is_internal else "failed"), str(error)
     except Exception:
         return "traceback", "".join(traceback.format_exc().splitlines(True)[-7:])

@@ -7,6 +7,7 @@ import pandas as pd
 import xarray as xr
 
 import gridshift
+from support.fuzz.grammar import COMPONENTS
 from support.fuzz.indices import index, of_each_series, run_lengths
 
 
@@ -27,13 +28,34 @@ def rolled(block, dim):
     return block.astype(float).roll({dim: 1})
 
 
-def runs(x, name, dim):
-    """Gridshift's run lengths, which xarray lacks."""
+def gaps(x, dim, whole):
+    """The positions before which steps of `whole` are missing. It takes only clear cases."""
+    if dim not in x.indexes or dim not in ("time", *COMPONENTS) or x.sizes[dim] < 2:
+        return []
+    labels = x.indexes[dim]
+    if labels.dtype.kind not in "iuf" and not hasattr(labels, "year"):
+        return []
+    distances, own = (np.diff(array.indexes[dim].values) for array in (whole, x))
+    if not (step := min(distances, key=abs)):
+        raise ValueError("a label repeats")
+    steps, own = (np.array(each / step, float) for each in (distances, own))
+    is_unclear = (steps < 0) | ((steps > 1.15) & (steps < 2))
+    if is_unclear.any() or np.mean(steps < 2) <= 0.5:
+        raise ValueError("the step is not clear")
+    after = np.flatnonzero(own >= 2) + 1
+    if hasattr(labels, "year") and np.isin(labels[after].dayofyear, [1, 2, 61, 62]).any():
+        raise ValueError("a leap day may be no gap")
+    return after
+
+
+def runs(x, name, dim, whole=None):
+    """Gridshift's run lengths, which xarray lacks. `x` may be one period of a `whole`."""
     if not isinstance(x, xr.DataArray):
         return getattr(x, name)(dim)
+    ends = gaps(x, dim, x if whole is None else whole)
 
     def of(series):
-        lengths = run_lengths(series)
+        lengths = run_lengths(np.insert(series, ends, False))
         return {"longest_run": max([0, *lengths]), "count_runs": len(lengths)}.get(
             name, sum(lengths)
         )
@@ -47,7 +69,7 @@ def each(groups, name):
         return getattr(groups, name)("time")
     if name.startswith("idx"):
         return groups.map(lambda it: getattr(it, name)("time").rename(it.name))
-    return groups.map(lambda it: runs(it, name, "time"))
+    return groups.map(lambda it: runs(it, name, "time", groups._obj))
 
 
 def trend(x, dim):
