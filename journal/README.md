@@ -49,10 +49,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [130](130-groups-by-keys.md) Climatologies, `groupby`, rolling windows of groups, and any frequency
 - [131](131-anomalies.md) Anomalies: readers keep the climatology in memory
 - [135](135-selections-with-gaps.md) Selections with gaps: lists, masks and points (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
-- [136](136-operands.md) Operands from xarray objects and from other sources (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
+- [136](136-operands.md) Operands from xarray objects and from other sources (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md), [1062](1062-equal-sources.md)**)
 - [165](165-what-positions-meant.md) A plan that selects by position also pins the labels
 - [700](700-parts-of-a-result.md) Pushing selections down, so that only the wanted part of a result is computed
 - [1020](1020-one-schema-for-each-array-in-the-planner.md) One schema for each array in the planner: dimensions, their order, and coordinates
+- [1060](1060-a-role-for-each-axis-and-coarsen.md) Grouping any axis: a role for each axis, and `coarsen`
+- [1061](1061-tile-footprints-and-rolling-with-a-halo.md) Tile footprints, and rolling windows with a halo
+- [1062](1062-equal-sources.md) Equal sources in the planner, the catalog and the cache
 
 **Notes on bugs**
 
@@ -113,10 +116,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [133](133-windows-by-insertion.md) Day-of-year percentiles: short windows are selected by insertion
 - [137](137-weights-and-runs.md) Weighted means in one read, and lengths of spells
 - [138](138-the-bootstrap.md) The bootstrap of TX90p
-- [161](161-a-bootstrap-that-stores-no-days.md) A faster bootstrap of TX90p that stores no daily values
+- [161](161-a-bootstrap-that-stores-no-days.md) A faster bootstrap of TX90p that stores no daily values (**partly superseded by [1061](1061-tile-footprints-and-rolling-with-a-halo.md)**)
 - [262](262-one-precision-for-each-value.md) Expressions of float32 are computed in float32, as in NumPy
-- [940](940-no-rule-for-a-computed-quantile.md) Why a stored quantile of float32 sums cannot always compare as in xarray
+- [940](940-no-rule-for-a-computed-quantile.md) Why a stored quantile of float32 sums cannot always compare as in xarray (**superseded by [1182](1182-float32-sums-against-a-stored-threshold.md)**)
 - [1123](1123-units-metadata-and-cell-methods.md) `units_metadata`, and the cell method of a quantile
+- [1180](1180-runs-across-gaps-in-time.md) Spells (`longest_run`, `count_runs`) end at gaps in time
+- [1181](1181-missing-weights-fail-the-job.md) Missing weights fail a weighted statistic
+- [1182](1182-float32-sums-against-a-stored-threshold.md) Comparing float32 sums with a stored threshold fails at an undecided tie
 
 **Notes on bugs**
 
@@ -124,7 +130,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [261](261-constants-in-a-formula.md) Arithmetic on the constants of `--expr` had the wrong type
 - [267](267-missing-durations.md) Missing integers with units of hours or days were not masked
 - [271](271-missing-booleans.md) The maximum of booleans in an empty period read as True
-- [272](272-weighted-rows.md) Infinities and missing weights in weighted statistics
+- [272](272-weighted-rows.md) Infinities and missing weights in weighted statistics (**partly superseded by [1181](1181-missing-weights-fail-the-job.md)**)
 - [275](275-options-that-are-false.md) `skipna=0` skipped missing values
 - [278](278-inverting-unsigned-integers.md) `~` on unsigned integers failed
 - [280](280-smaller-differences-from-xarray.md) Small differences from xarray, and the random programs that found them
@@ -141,8 +147,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [670](670-monthly-sums-above-their-quantile.md) How often counts of monthly sums above their quantile differ from xarray's
 - [671](671-nan-among-objects.md) Differences from xarray that come from NaN in object arrays
 - [673](673-a-slope-beside-an-infinity.md) `differentiate` beside an infinity gave NaN
-- [701](701-a-quantile-that-was-computed-first.md) Comparing float32 sums with their quantile that was computed first (**partly superseded by [840](840-whose-quantile-is-rounded.md)**)
-- [840](840-whose-quantile-is-rounded.md) A computed quantile was rounded to float32 where no sum was involved
+- [701](701-a-quantile-that-was-computed-first.md) Comparing float32 sums with their quantile that was computed first (**superseded by [1182](1182-float32-sums-against-a-stored-threshold.md)**)
+- [840](840-whose-quantile-is-rounded.md) A computed quantile was rounded to float32 where no sum was involved (**superseded by [1182](1182-float32-sums-against-a-stored-threshold.md)**)
 - [982](982-days-that-equal-their-percentile.md) Days that equal their percentile: `tx90p` beside xclim
 - [985](985-the-days-of-an-index.md) A saved plan of an index counted hours or partial years (**partly superseded by [992](992-an-index-on-other-whole-years.md)**)
 - [987](987-a-missing-date-in-a-second-job.md) A second job counted missing cftime dates
