@@ -126,6 +126,21 @@ def test_a_stale_valid_range_erases_no_value_and_masks_none(tmp_path, cluster):
     assert list(xr.load_dataset(tmp_path / "out.nc")["air"].source_valid_range) == [150, 400]
 
 
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}])
+def test_a_job_on_a_copy_still_asks_about_the_range_that_was_renamed(tmp_path, cluster, packing):
+    stored = np.array([14, 560, 600], "i2" if packing else "f4")
+    attrs = packing | {"valid_range": np.float32([150.25, 700.25])}
+    xr.Dataset({"air": ("step", stored, attrs)}).to_netcdf(tmp_path / "in.nc")
+    cluster.run(tmp_path / "in.nc", copy := tmp_path / "out.nc", "--chunks=step=all")
+    least = ("--reduce=min", "--over=step")
+
+    assert "--valid-range apply" in cluster.run(copy, tmp_path / "a", *least, status=1)["error"]
+    cluster.run(copy, tmp_path / "b", *least, "--valid-range=apply")
+    air = gridshift.open(tmp_path / "b")["air"]
+    assert air == 560 * packing.get("scale_factor", 1)
+    assert "source_valid_range" not in air.attrs
+
+
 @pytest.mark.parametrize(("first", "option"), [(200, "error"), (7, "apply")])
 def test_a_valid_range_that_holds_or_is_applied_is_kept(tmp_path, cluster, first, option):
     source = series_with_a_range(tmp_path, [first, 280])

@@ -56,8 +56,8 @@ def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]
             keys = " and ".join(numbers.bounds)
             warnings.append(
                 f"{name} has values outside its {keys}. They are kept, and the range has the "
-                "prefix source_, so no reader masks them. If they are no data, give "
-                '--valid-range apply, or in Python valid_range="apply".'
+                "prefix source_, so netCDF4 and CDO do not mask them. If they are no data, "
+                'give --valid-range apply, or in Python valid_range="apply".'
             )
     return dataset, warnings
 
@@ -97,8 +97,8 @@ class _Numbers:
         ends = [end for own in self.bounds.values() for end in own]
         is_packed = not self.is_float and self._attrs.keys() & _PACKING
         if is_packed and any(isinstance(end, float) and math.isfinite(end) for end in ends):
-            # Such a range masks nothing. This is the name that NCEP's later files give it.
-            self._attrs |= {f"unpacked_{key}": own for key, own in self.bounds.items()}
+            # Readers disagree about its units, so only Gridshift is to find it (journal 1202).
+            self._attrs |= {f"source_{key}": own for key, own in self.bounds.items()}
             self.bounds = {}
         self.bounds = {key: list(map(self._bound, own)) for key, own in self.bounds.items() if own}
 

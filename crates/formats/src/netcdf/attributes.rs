@@ -75,6 +75,12 @@ pub(super) fn encoding(
         let default = StoredNumber::of(dtype, default_fill(dtype)).float();
         attributes.insert("_FillValue".into(), default.into());
     }
+    // A NetCDF result hides from other readers a range that would mask its values (journal 1202).
+    for key in ["valid_range", "valid_min", "valid_max"] {
+        if let Some(bounds) = attributes.remove(&format!("source_{key}")) {
+            attributes.entry(key).or_insert(bounds);
+        }
+    }
     let mut encoding = decode::encoding(dtype, fill, false, attributes)?;
     valid_range::add(&mut encoding, attributes);
     if [encoding.scale, encoding.offset].iter().flatten().any(|number| !number.is_finite()) {
