@@ -177,3 +177,21 @@ def test_a_file_system_without_locks_is_named_as_the_cause(save, out, monkeypatc
     with pytest.raises(gridshift.RequestRefused, match="cannot lock files"):
         save("2019")
     assert os.listdir(out) == []
+
+
+def test_a_file_that_is_replaced_just_after_the_last_look_is_put_back(tmp_path, monkeypatch):
+    file, new, theirs = (tmp_path / name for name in ("file", "new", "theirs"))
+    for path in (file, new, theirs):
+        path.write_text(path.name)
+    version_of, expected = files.version_of, files.version_of(file)
+
+    def overtaken(path):
+        found = version_of(path)
+        if theirs.exists():
+            theirs.replace(file)
+        return found
+
+    monkeypatch.setattr(files, "version_of", overtaken)
+    with pytest.raises(FileExistsError):
+        files.publish(new, file, expected)
+    assert file.read_text() == "theirs"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import fcntl
 import os
 import stat
@@ -12,6 +13,7 @@ from pathlib import Path
 from gridshift.errors import DestinationInUse, RequestRefused
 
 _ACCESS_ACL = "system.posix_acl_access"
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 Version = tuple[int, int, int] | None
 """The inode, the size and the modification time of a file, or None if there is no such file."""
 
@@ -35,7 +37,19 @@ def publish(new: Path, file: Path, expected: Version) -> None:
             file.touch(exist_ok=False)
     elif version_of(file) not in (expected, None):
         raise FileExistsError(file)
-    os.replace(new, file)
+    elif _exchange(new, file):
+        # Another program may have written since that look. Its file is then put back.
+        if version_of(new) != expected:
+            os.replace(new, file)
+            raise FileExistsError(file)
+        return None
+    return os.replace(new, file)
+
+
+def _exchange(first: Path, second: Path) -> bool:
+    """Swaps two files atomically, if both are there and the file system can. NFS cannot."""
+    rename = getattr(ctypes.CDLL(None), "renameat2", lambda *_: -1)
+    return not rename(_AT_FDCWD, bytes(first), _AT_FDCWD, bytes(second), _RENAME_EXCHANGE)
 
 
 @contextlib.contextmanager
