@@ -241,6 +241,31 @@ def test_a_changed_global_is_refused_although_no_compared_block_shows_it(project
     assert "There model." in answer
 
 
+COMMON_EDITS = {
+    "constant": ("np.euler_gamma = 3", "np.euler_gamma"),
+    "own function": ("np.median = lambda values: 3", "np.median([1, 1, 7])"),
+    "other function": ("np.median = np.mean", "np.median([1, 1, 7])"),
+    "attribute": ("stats.gamma.badvalue = 3.0", "scipy.stats.gamma.cdf(1, -1)"),
+    "method": ("type(stats.gumbel_r)._ppf = lambda self, q: 3", "scipy.stats.gumbel_r.ppf(0.9)"),
+    "imported inside": ("constants.g = 3", "inside()"),
+}
+
+
+@pytest.mark.parametrize("case", COMMON_EDITS)
+def test_an_edit_of_a_common_package_is_refused_unless_setup_makes_it(project, case):
+    if not SCIENCE.exists():
+        pytest.skip("run `make .tools/science/.synced`")
+    edit, use = COMMON_EDITS[case]
+    script = (
+        "import numpy as np, scipy\nfrom scipy import constants, stats\n"
+        "def inside():\n    from scipy.constants import g\n    return g\n"
+        f"def setup():\n    from scipy import constants, stats\n    {edit}\n"
+        f"def f(): return {use}\nsetup()\n"
+    )
+    assert "has another value" in project.run(script, python=SCIENCE)
+    assert project.run(f"{script}options = dict(setup=setup)", python=SCIENCE) == "3.0"
+
+
 def test_a_variable_that_a_package_reads_as_it_is_imported_is_refused_unless_sent(project):
     model = "import os\nSCALE = int(os.environ.get('SCALE', 2))\ndef scale(): return SCALE"
     script = "os.environ['SCALE'] = '3'\nimport model\ndef f(): return model.scale()\n"

@@ -21,6 +21,7 @@ from tempfile import TemporaryFile
 from typing import Any
 
 from gridshift.udf import trial
+from gridshift.udf.edits import editable_places
 from gridshift.udf.pickling import Pickled
 from gridshift.udf.preparation import INHERITED_VARIABLES
 from gridshift.udf.trial import Block, Observed, Sample
@@ -42,10 +43,11 @@ def blocks(sample: Sample, real: Block | None) -> list[Block]:
 
 def differences(pickled: Pickled, blocks: Sequence[Block]) -> list[int | str]:
     """The blocks, and the packages' globals, that are always one way here and another on a node."""
+    places = editable_places(pickled.required_packages)
     # If the function crashes or hangs, the globals can still be compared.
     for called_on in (blocks, []) if blocks else ([],):
         with contextlib.suppress(OSError, EOFError, pickle.PickleError, subprocess.SubprocessError):
-            return _compare((pickled.text, called_on, pickled.compared_packages))
+            return _compare((pickled.text, called_on, pickled.compared_packages, places))
     return []
 
 

@@ -88,9 +88,8 @@ class Function:
             memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
             bytes_per_element = _BYTES_PER_ELEMENT
         pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
-        if pickled.compared_packages:
-            blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
-            self._check_behaves_alike(pickled, blocks)
+        blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
+        self._check_behaves_alike(pickled, blocks)
         given = adapter, self.setup, self.environment
         return {
             "name": self.name,

@@ -49,6 +49,8 @@ class Pickled(NamedTuple):
     """Those that the nodes import afresh, and whose settings are not sent."""
     compared_packages: list[str]
     """Those and the others whose globals must be the same on the nodes."""
+    required_packages: set[str]
+    """All that the nodes may import for it."""
 
 
 def dumps(
@@ -97,7 +99,7 @@ def _dumps(
     outer = pickle.dumps((sys.version_info[:2], pickler.source_lines, inner.getvalue()))
     loaded = (name for name in packages.WITH_CONSTANTS if name in sys.modules)
     compared = [*unfamiliar, *(name for name in loaded if name.partition(".")[0] in imported)]
-    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar, compared)
+    return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar, compared, required)
 
 
 def fingerprint(value: Any) -> str:

@@ -9,6 +9,9 @@ from __future__ import annotations
 import base64
 import contextlib
 import fcntl
+import functools
+import importlib
+import inspect
 import math
 import os
 import pickle
@@ -39,6 +42,8 @@ _MAX_STATE_ITEMS = 1000
 
 Block = tuple[Sequence[np.ndarray], Mapping[str, slice]]
 """The arguments and the region with which an adapter is called."""
+Place = tuple[str, ...]
+"""A module, one of its globals, and perhaps an attribute of that."""
 Observed = dict[int | str, list[Any]]
 """By a block's number, the values of each call, or None for one that raised. By the name of a
 package's global, its text before and after the calls."""
@@ -140,11 +145,16 @@ def _mixes_cells(adapter: Any, block: Block, dim: str) -> bool:
 
 
 def observe(
-    pickled: str, blocks: Sequence[Block], packages: Collection[str], repeats: int
+    pickled: str,
+    blocks: Sequence[Block],
+    packages: Collection[str],
+    places: Collection[Place],
+    repeats: int,
 ) -> Observed:
-    """Calls an adapter so many times on each block, and notes the globals of `packages`."""
+    """Calls an adapter so many times on each block, and notes `packages`' globals and `places`."""
     adapter = _load(pickled)
-    observed: Observed = {name: [text] for name, text in _globals_of(packages).items()}
+    texts = _texts_at(places) | _globals_of(packages)
+    observed: Observed = {name: [text] for name, text in texts.items()}
     deadline = time.monotonic() + _OBSERVING_S * repeats
     for number, block in enumerate(blocks):
         if time.monotonic() < deadline:
@@ -174,6 +184,19 @@ def _values(adapter: Any, block: Block) -> np.ndarray | None:
         return np.concatenate([np.ravel(result).astype("f8") for result in adapter(*_copy(block))])
     except Exception:
         return None
+
+
+def _texts_at(places: Collection[Place]) -> dict[str, str]:
+    """The text of what is at each place. It imports their modules, as the function itself may."""
+    texts = {}
+    for module, *names in places:
+        with contextlib.suppress(Exception):  # What a node lacks cannot give another number.
+            value = functools.reduce(inspect.getattr_static, names, importlib.import_module(module))
+            value = getattr(value, "__func__", value)
+            code = value.__code__.co_qualname if type(value) is FunctionType else None
+            text = _text(value, "", 0) or code or getattr(value, "__name__", type(value).__name__)
+            texts[".".join([module, *names])] = text
+    return texts
 
 
 def _globals_of(packages: Collection[str]) -> dict[str, str]:

@@ -1,0 +1,71 @@
+"""Finds the places in common packages that a user may have edited (journal 1201).
+
+Those packages keep many registries and caches, so only what they never change by themselves is
+compared with a fresh process: public numbers, and functions that stand in the place of others.
+"""
+
+from __future__ import annotations
+
+import functools
+import sys
+from collections.abc import Collection, Iterator
+from pathlib import Path
+from types import FunctionType, MethodType
+from typing import Any
+
+import numpy as np
+
+from gridshift.udf.packages import is_installed_at
+from gridshift.udf.trial import Place
+
+_NUMERICAL_PACKAGES = ("cftime", "numpy", "pandas", "scipy", "sklearn", "xarray", "xclim")
+
+
+def editable_places(packages: Collection[str]) -> list[Place]:
+    """The places to compare in the loaded modules of the numerical ones among `packages`."""
+    wanted, seen = {*packages} & {*_NUMERICAL_PACKAGES}, set()
+    places: list[Place] = []
+    for module_name, module in sorted(sys.modules.copy().items()):
+        if (package := module_name.partition(".")[0]) not in wanted:
+            continue
+        for name, value in _members(module):
+            is_alias = callable(value) and _name_of(value) not in (name, None)
+            is_public = "._" not in f"{module_name}.{name}"
+            if _is_editable(name, value) or (is_alias and is_public):
+                places.append((module_name, name))
+            owner = value if issubclass(type(value), type) else type(value)
+            if id(value) not in seen and str(owner.__module__).partition(".")[0] == package:
+                seen.add(id(value))
+                edited = (member for member in _members(value) if _is_editable(*member))
+                places += [(module_name, name, attribute) for attribute, _ in edited]
+    return places
+
+
+def _members(holder: object) -> Iterator[tuple[str, Any]]:
+    try:
+        return iter(vars(holder).copy().items())
+    except TypeError:
+        return iter(())
+
+
+def _name_of(value: Any) -> str | None:
+    is_function = type(value) in (FunctionType, np.ufunc, type(np.median))
+    return value.__name__ if is_function else None
+
+
+def _is_editable(name: str, value: Any) -> bool:
+    if type(value) is MethodType:
+        value = value.__func__
+    if type(value) is FunctionType:
+        return _is_users_own(value.__code__.co_filename)
+    is_number = type(value) in (int, float, complex, np.ndarray) or issubclass(
+        type(value), np.number
+    )
+    is_partial = type(value) is functools.partial
+    return (is_number or is_partial) and not str(name).startswith("_")
+
+
+@functools.cache
+def _is_users_own(file: str) -> bool:
+    """Code without a file counts too, since a notebook's has none."""
+    return not (Path(file).is_file() and is_installed_at(Path(file)))
