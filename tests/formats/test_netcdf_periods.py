@@ -350,3 +350,47 @@ def test_a_file_of_0_6_0_is_written_again_only_with_its_values(add, tmp_path):
         add(days_above(280), "2019")
     add(maxima, "2019")
     add(maxima, "2020")
+
+
+OTHER_VALUES = "other values of a baseline or a mask, such as p_2020.nc"
+BASELINES = {
+    "mean": anomalies("2019"),
+    "by month": lambda t2m, year: (
+        year.groupby("time.month") - t2m.sel(time="2019").groupby("time.month").mean()
+    ),
+    "one step": lambda t2m, year: year - t2m.isel(time=0),
+    "percentile": in_year(warm_days("xclim")),
+}
+
+
+@pytest.mark.parametrize("name", BASELINES)
+def test_a_base_period_that_was_corrected_adds_no_period(add, source, tmp_path, name):
+    add(BASELINES[name], "2020")
+    corrected = weather(1096)
+    corrected["t2m"][:365] += 1
+    replace_source(source, corrected)
+    with pytest.raises(gridshift.DestinationInUse, match=OTHER_VALUES):
+        add(BASELINES[name], "2021")
+    assert not (tmp_path / "out/p_2021.nc").exists()
+
+    # A correction of the new year alone leaves the baseline as it was.
+    corrected = weather(1096)
+    corrected["t2m"][731:] += 1
+    replace_source(source, corrected)
+    add(BASELINES[name], "2021")
+    assert sorted(tmp_path.glob("out/p_*")) == [tmp_path / f"out/p_202{n}.nc" for n in (0, 1)]
+
+
+@pytest.mark.parametrize("name", ["threshold.zarr", "threshold.nc"])
+def test_a_stored_threshold_continues_a_series_only_with_its_values(add, tmp_path, name):
+    def add_with(quantile, year, **options):
+        threshold = weather(1096).t2m.quantile(quantile, "time").drop_vars("quantile").to_dataset()
+        (threshold.to_netcdf if name.endswith("nc") else threshold.to_zarr)(path, mode="w")
+        add(days_above(gridshift.source(path).t2m), year, **options)
+
+    path = tmp_path / name
+    add_with(0.9, "2020")
+    with pytest.raises(gridshift.DestinationInUse, match=OTHER_VALUES) as refusal:
+        add_with(0.95, "2021")
+    add_with(0.9, "2021")
+    add_with(0.95, "2019", series=str(refusal.value).split("'")[-2])

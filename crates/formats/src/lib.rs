@@ -17,6 +17,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod baselines;
 mod cf;
 mod codec;
 mod error;
@@ -42,6 +43,7 @@ mod view;
 mod virtual_zarr;
 mod zarr;
 
+pub use baselines::{computed_baselines, stored_baselines};
 pub use cf::attributes::OWN_LABEL;
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};

@@ -88,10 +88,13 @@ class NetCdfExport:
     def write(self) -> list[str]:
         """Copies the committed result into its files, removes `staging`, and lists the files."""
         parts, folder = self._parts(dataset := self._open(self.staging)), self._hidden("files")
-        kept = f"The new result is kept in {self.staging}, and the same request resumes from it."
-        # If the source has grown since the job was planned, its baseline is not known.
-        recipes = origin_of(self._source, self._plan, dataset, self._series).recipes
-        self._origin = self._origin._replace(recipes=sorted({*recipes} & {*self._origin.recipes}))
+        kept = f"The new result is kept in {self.staging} until the next request for this name."
+        before = self._origin
+        now = origin_of(self._source, self._plan, dataset, self._series, self.staging)
+        # If the source has changed since the job was planned, its baseline is not known.
+        is_known = before.baselines.items() <= now.baselines.items()
+        recipes = {*now.recipes} & {*before.recipes} if is_known else ()
+        self._origin = now._replace(recipes=sorted(recipes))
         try:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(0o700)
@@ -243,9 +246,11 @@ class NetCdfExport:
             advice += "give each the same --series NAME, or in Python series="
             if names := theirs.names():
                 advice += f". This one is named {escape(repr(names[0]))}"
+            problem = "are not known to be computed in the same way from the same source"
+            if None in (self._series, theirs.series) and self._origin.has_the_recipe_of(theirs):
+                problem = "were computed with other values of a baseline or a mask"
             raise DestinationInUse(
-                f"{self._path} has periods that are not known to be computed in the same way from "
-                f"the same source, such as {file.name}\n  {advice}."
+                f"{self._path} has periods that {problem}, such as {file.name}\n  {advice}."
             )
 
     def _hidden(self, purpose: str) -> Path:

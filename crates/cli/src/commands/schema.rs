@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use gridshift_formats::{ResultSink, ZarrSink, local_files, open_catalog};
+use gridshift_formats::{
+    ResultSink, ZarrSink, computed_baselines, local_files, open_catalog, stored_baselines,
+};
 use gridshift_plan::{PhysicalPlan, label_digests, recipes};
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
@@ -25,7 +27,7 @@ pub struct SchemaCommand {
     /// List the local files that the request reads, and nothing else
     #[arg(long)]
     files: bool,
-    /// List the recipes by which a series of NetCDF files is continued, and nothing else
+    /// List the recipes and baselines by which a series of NetCDF files is continued, and nothing else
     #[arg(long, conflicts_with = "files")]
     recipes: bool,
     #[command(flatten)]
@@ -48,12 +50,16 @@ impl SchemaCommand {
             return Ok(ExitState::Done);
         }
         let catalog = open_catalog(&OsStores, &self.source, &(&request).into()).await?;
+        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
         if self.recipes {
             let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
-            output.answer(&json!({ "recipes": found }), Vec::from_iter(found.clone()).join("\n"));
+            let computed = computed_baselines(&plan);
+            let read = move || stored_baselines(&OsStores, &*catalog, &plan);
+            let stored = tokio::task::spawn_blocking(read).await??;
+            let answer = json!({ "recipes": found, "stored": stored, "computed": computed });
+            output.answer(&answer, Vec::from_iter(found).join("\n"));
             return Ok(ExitState::Done);
         }
-        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
         let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())
             .map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes)))
             .collect();

@@ -1,0 +1,94 @@
+//! What a plan shares with the plans for other periods: stored arrays such as a mask, and statistics
+//! such as a base period's mean. Results form a series only if those have the same values (journal 1200).
+//!
+//! Each is named by a hash of what is read or computed. Equal names must have equal values.
+
+use std::collections::BTreeMap;
+
+use gridshift_grid::{Input, Region, Variable};
+use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan};
+use gridshift_storage::StoreProvider;
+use serde::Serialize;
+use serde_json::json;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::{Catalog, Result, Source, read_chunks};
+
+/// By name, a hash of the values of each input of `plan` that does not run along time. Blocks while
+/// it reads them.
+pub fn stored_baselines(
+    stores: &dyn StoreProvider,
+    catalog: &dyn Catalog,
+    plan: &PhysicalPlan,
+) -> Result<BTreeMap<String, String>> {
+    let (dataset, mut digests) = (catalog.dataset(), BTreeMap::new());
+    for stage in plan.stages() {
+        for input in stage.pipeline.inputs() {
+            let Origin::Source { variable: name } = &input.origin else { continue };
+            let variable = &dataset.variables[name];
+            let mut axes = variable.dims.iter().zip(&input.axes);
+            if axes.any(|(dim, axis)| axis.along.is_some() && dataset.times(dim).is_some()) {
+                continue;
+            }
+            let chunks = chunks_in(variable, &stage.region_read(input));
+            let regions: Vec<_> = chunks.iter().map(|chunk| &chunk.region).collect();
+            // The job itself reports an absent chunk.
+            let source = catalog.array(name).open(stores, AbsentChunks::Fill)?;
+            digests.insert(hash(&(name, regions)), digest(&*source, variable, &chunks)?);
+        }
+    }
+    Ok(digests)
+}
+
+/// By name, the index of each sub-shuffle of `plan` that makes an intermediate result of the source.
+/// Its manifest will have the checksums of its values.
+pub fn computed_baselines(plan: &PhysicalPlan) -> BTreeMap<String, u64> {
+    let named = |index| {
+        let sub_shuffle = plan.sub_shuffle(index);
+        let (stage, mut pipeline) = (plan.stage_of(&sub_shuffle), plan.pipeline_of(&sub_shuffle));
+        if pipeline.is_dependent() || stage.outputs.iter().all(|output| output.result.is_some()) {
+            return None;
+        }
+        if let Some(function) = &mut pipeline.program.function {
+            function.code = function.code.identity();
+        }
+        let place = (&sub_shuffle.label, sub_shuffle.region(), sub_shuffle.geometry_hash());
+        Some((hash(&(pipeline, place, &stage.outputs, stage.codec)), index))
+    };
+    (0..plan.sub_shuffles()).filter_map(named).collect()
+}
+
+/// The stored chunks of `variable` that overlap `region`.
+fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
+    let mut chunks = vec![Input { index: Vec::new(), region: Region(Vec::new()) }];
+    for (cuts, wanted) in variable.chunks.iter().zip(&region.0) {
+        let overlaps =
+            |&at: &u64| cuts.range(at).start < wanted.end && wanted.start < cuts.range(at).end;
+        let numbers: Vec<_> = (0..cuts.count()).filter(overlaps).collect();
+        let extended = |chunk: &Input, at: u64| Input {
+            index: [&chunk.index[..], &[at]].concat(),
+            region: Region([&chunk.region.0[..], &[cuts.range(at)]].concat()),
+        };
+        let pairs = chunks.iter().flat_map(|chunk| numbers.iter().map(move |&at| (chunk, at)));
+        chunks = pairs.map(|(chunk, at)| extended(chunk, at)).collect();
+    }
+    chunks
+}
+
+fn digest(source: &dyn Source, variable: &Variable, chunks: &[Input]) -> Result<String> {
+    let mut digest = Xxh3::new();
+    digest.update(hash(&variable.encoding).as_bytes());
+    for chunk in chunks {
+        let len = chunk.region.elements() as usize * variable.encoding.dtype.bytes() as usize;
+        // Readers write whole elements, so the buffer is aligned for the widest.
+        let mut words = vec![0_u64; len.div_ceil(8)];
+        let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
+        read_chunks(source, std::slice::from_ref(chunk), bytes, len)?;
+        digest.update(bytes);
+    }
+    Ok(format!("{:016x}", digest.digest()))
+}
+
+fn hash(value: &impl Serialize) -> String {
+    format!("{:016x}", xxh3_64(json!(value).to_string().as_bytes()))
+}
