@@ -104,8 +104,10 @@ fn stored_bounds(encoding: &Encoding, attributes: &Attributes) -> Result<Bounds,
     let given = given_bounds(attributes)?;
     let is_float = |bound: &_| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
     let is_packed = !encoding.dtype.is_float() && encoding.scale.or(encoding.offset).is_some();
-    let [least, greatest] = if is_packed && given.iter().flatten().any(is_float) {
-        packed(encoding, given.map(|bound| bound.map(StoredNumber::float)))
+    let numbers = given.map(|bound| bound.map(StoredNumber::float));
+    let is_in_floats = is_packed && given.iter().flatten().any(is_float);
+    let [least, greatest] = if is_in_floats && !may_be_stored_numbers(encoding, numbers) {
+        packed(encoding, numbers)
     } else {
         let [least, greatest] =
             given.map(|bound| bound.map_or(Ok(None), |bound| stored_bound(encoding, bound)));
@@ -138,8 +140,24 @@ fn given_bounds(attributes: &Attributes) -> Result<[Option<StoredNumber>; 2], St
     }
 }
 
-/// The integers to which a writer would pack the values `bounds`. As in netCDF-Java, a range in floats
-/// on packed integers, which NCEP and ROMS write, bounds the unpacked values.
+/// Whether a range in floats on packed integers is read as CF and netCDF4 read it (journal 1202).
+///
+/// NCEP and ROMS mean unpacked values by it. That reading is taken only where a mistake would not pass
+/// in silence: netCDF4 ignores the range, or no stored number is valid in both readings.
+fn may_be_stored_numbers(encoding: &Encoding, bounds: Bounds) -> bool {
+    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
+    let are_storable = |bounds: Bounds| {
+        let mut ends = bounds.into_iter().flatten().filter(|end| end.is_finite());
+        ends.all(|end| StoredNumber::Float(end).cast(viewed).equals(StoredNumber::Float(end)))
+    };
+    let other = packed(encoding, bounds);
+    let is_below =
+        |[_, end]: Bounds, [start, _]: Bounds| end.zip(start).is_some_and(|(a, b)| a < b);
+    let are_disjoint = is_below(bounds, other) || is_below(other, bounds);
+    are_storable(bounds) && !(are_disjoint && are_storable(other))
+}
+
+/// The integers to which a writer would pack the values `bounds`.
 fn packed(encoding: &Encoding, bounds: Bounds) -> Bounds {
     let (scale, offset) = (encoding.scale.unwrap_or(1.0), encoding.offset.unwrap_or(0.0));
     let pack = |value: f64| ((value - offset) / scale).round();
