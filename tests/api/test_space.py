@@ -221,6 +221,9 @@ def test_longitudes_of_another_convention_are_refused_with_their_spelling(
     at = float(ends) if method else slice(*map(float, ends.split("..")))
     with pytest.raises(gridshift.RequestRefused, match="the grid's longitudes run from"):
         gridshift.source(path).x.sel(lon=at, method=method or None).compute()
+    for several in ([grid[1], at], xr.DataArray([at, grid[1]], dims="station")) if method else ():
+        with pytest.raises(gridshift.RequestRefused, match="not the nearest place"):
+            gridshift.source(path).x.sel(lon=several, method=method)
 
 
 @pytest.mark.parametrize(

@@ -75,6 +75,11 @@ class Selections(InPlace, Elementwise):
         for dim in [dim for dim in chosen if dim not in by_xarray]:
             at = Nearest(chosen[dim]) if method else chosen[dim]
             self = self._select(dim, label_selector(at), self._is_one_label(dim, at), drop)
+        for dim, at in by_xarray.items() if is_plain and method else ():
+            if (labels := np.asarray(at)).size and labels.dtype.kind in "iuf":
+                # The engine refuses a longitude whose nearest label is not the nearest place.
+                for end in (np.nanmin(labels), np.nanmax(labels)):
+                    self._is_one_label(dim, Nearest(end.item()))
         if by_xarray:
             return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), by_xarray, drop)
         return self
