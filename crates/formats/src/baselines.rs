@@ -79,7 +79,7 @@ fn digest(source: &dyn Source, variable: &Variable, chunks: &[Input]) -> Result<
     let mut digest = Xxh3::new();
     digest.update(hash(&variable.encoding).as_bytes());
     for chunk in chunks {
-        let len = chunk.region.elements() as usize * variable.encoding.dtype.bytes() as usize;
+        let len = chunk.region.elements() as usize * variable.encoding.dtype.bytes();
         // Readers write whole elements, so the buffer is aligned for the widest.
         let mut words = vec![0_u64; len.div_ceil(8)];
         let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
