@@ -206,7 +206,7 @@ def test_a_correction_before_a_lost_shard_is_read_again(new_cluster, tmp_path):
             time.sleep(0.01)
         return values.max(axis)
 
-    held = python_api.function(once_allowed, memory="192MiB", dtype="f8")
+    held = python_api.function(once_allowed, memory="192MiB", dtype="f8", per_cell=True)
     year = python_api.source(source).t2m.sel(time="2022").resample(time="YS")
     job = year.reduce(held).chunk(lon=3).submit(tmp_path / "out", cluster=cluster.location)
     wait_until(lambda: cluster.events("recent_inputs_checked"), "the leader's second look")

@@ -35,7 +35,7 @@ def source(tmp_path_factory):
 def yearly(source, func, lat=4, memory="200MiB", **limits):
     """`func` of each year, in four tiles unless `lat` says otherwise. There is no trial."""
     tiles = gs.source(source)["t2m"].chunk(lat=lat, lon=5).resample(time="YS")
-    return tiles.reduce(gs.function(func, memory=memory, dtype="f4", **limits))
+    return tiles.reduce(gs.function(func, memory=memory, dtype="f4", per_cell=True, **limits))
 
 
 def check(result):
@@ -292,7 +292,7 @@ def test_a_small_input_keeps_every_thread_of_every_node_busy(new_cluster, tmp_pa
     cluster = new_cluster(3, "--memory=1GiB")
     t2m = gs.source("synth://?years=2019..2019&grid=60x60")["t2m"].isel(time=slice(30))
 
-    request = t2m.reduce(gs.function(peak, memory="200MiB", dtype="f4"), "time")
+    request = t2m.reduce(gs.function(peak, memory="200MiB", dtype="f4", per_cell=True), "time")
     request.to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
 
 
@@ -304,7 +304,7 @@ def test_held_blocks_are_spilled_to_make_room_for_children(new_cluster, tmp_path
     cluster = new_cluster(1, "--memory=1GiB", "--threads=1")
     t2m = gs.source("synth://?years=2019..2019&grid=160x200")["t2m"]
 
-    request = t2m.reduce(gs.function(peak, memory="150MiB", dtype="f4"), "time")
+    request = t2m.reduce(gs.function(peak, memory="150MiB", dtype="f4", per_cell=True), "time")
     job = request.submit(tmp_path / "out.zarr", cluster=cluster.location)
     job.result()
     assert cluster.status(job.id)["bytes_spilled"] > 0

@@ -111,7 +111,7 @@ def times_mask(folder, **options):
     def masked(values, axis):
         return values.max(axis) * np.load(*glob.glob(os.path.join(folder, "*.npy")))
 
-    limited = gridshift.function(masked, memory="100MiB", dtype="float32", **options)
+    limited = gridshift.function(masked, memory="100MiB", dtype="float32", per_cell=True, **options)
     return synthetic().resample(time="YS").reduce(limited)
 
 
@@ -137,7 +137,7 @@ def test_without_a_version_a_half_finished_result_is_not_resumed(way, cluster, t
             raise ValueError("2019 is published")
         return values.max(axis) * 0 + number
 
-    limited = gridshift.function(level, memory="100MiB", dtype="float32")
+    limited = gridshift.function(level, memory="100MiB", dtype="float32", per_cell=True)
     lazy = synthetic().resample(time="YS").reduce(limited)
 
     def write():
@@ -164,7 +164,9 @@ def test_a_running_job_is_joined_only_with_a_version(version, cluster, tmp_path)
             time.sleep(0.02)
         return values.max(axis)
 
-    limited = gridshift.function(waiting, version=version, memory="100MiB", dtype="float32")
+    limited = gridshift.function(
+        waiting, version=version, memory="100MiB", dtype="float32", per_cell=True
+    )
     lazy, dest = synthetic().reduce(limited, "time"), tmp_path / "out.zarr"
     first = lazy.submit(dest, cluster=cluster.location)
     if version:
@@ -197,7 +199,7 @@ def test_a_job_without_a_version_outlives_its_coordinator(new_cluster, tmp_path)
         return values.max(axis)
 
     cluster = new_cluster(1)
-    limited = gridshift.function(waiting, memory="100MiB", dtype="float32")
+    limited = gridshift.function(waiting, memory="100MiB", dtype="float32", per_cell=True)
     job = synthetic().reduce(limited, "time").submit(tmp_path / "out", cluster=cluster.location)
     wait_until((tmp_path / "called").exists, "the function to start")
     cluster.nodes[0].kill()

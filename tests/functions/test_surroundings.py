@@ -121,6 +121,7 @@ def test_apply_ufunc_cuts_a_large_array_only_if_that_is_known_to_be_right():
         lambda values, axis: np.cumsum(values.max(axis), axis=0),
     ],
 )
-def test_a_reduction_that_uses_other_cells_is_refused(func):
+@pytest.mark.parametrize("options", [{}, NO_TRIAL])
+def test_a_reduction_that_uses_other_cells_is_refused(func, options):
     with pytest.raises(gridshift.RequestRefused, match="values of other cells"):
-        gridshift.source(T2M).reduce(func, "time")
+        gridshift.source(T2M).reduce(gridshift.function(func, **options), "time")

@@ -64,23 +64,23 @@ def _reduced(
     dtype, tried = udf.dtype, None
     lengths = {dim: size if dim in over else 1 for dim, size in sizes.items()}
     extents = {dim: size for dim, size in sizes.items() if dim not in over}
-    cell_dims = [dim for dim, size in extents.items() if size > 1]
+    cell_dims = [dim for dim, size in extents.items() if size > 1 and not udf.per_cell]
     if grouping := fields["grouping"]:
         extents[grouping["dim"]] = sizes[grouping["dim"]]
         lengths[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
     sample = Sample([template.dtype.name], lengths, extents)
     if dtype is None or udf.memory_bytes is None:
         tried = udf.try_on_sample(adapter, sample, cell_dims)
-        if tried.mixed_dims:
-            raise RequestRefused(
-                f"the result of {udf.name} for a cell depends on the values of other cells along "
-                f"{tried.mixed_dims}, of which reduce may give it any part\n"
-                "  Use apply_ufunc or map_blocks, which give it whole arrays."
-            )
-        if dtype is None:
-            dtype = tried.results[0][0] if tried.results else np.float64
-            dtypes = [stored_type(dtype, udf.name)]
-            adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
+    if mixed_dims := tried.mixed_dims if tried else udf.mixed_dims(adapter, sample, cell_dims):
+        raise RequestRefused(
+            f"the result of {udf.name} for a cell depends on the values of other cells along "
+            f"{mixed_dims}, of which reduce may give it any part\n"
+            "  Use apply_ufunc or map_blocks, which give it whole arrays."
+        )
+    if dtype is None:
+        dtype = tried.results[0][0] if tried and tried.results else np.float64
+        dtypes = [stored_type(dtype, udf.name)]
+        adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     planned = code(udf, adapter, [(variable, template)], sample, tried)
     call = {"over": over, "grouping": fields["grouping"], "code": planned}

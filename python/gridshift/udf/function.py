@@ -23,6 +23,7 @@ _SPARE_BYTES = 64 << 20
 """What is added to a trial's memory, for the allocator and for libraries that load later."""
 _BYTES_PER_ELEMENT = 48
 """The memory for each element of a block: six temporary arrays of float64."""
+_PROBE_TIMEOUT_S = 60
 _SHOWN_LINES = 20
 _SHOWN_GLOBALS = 5
 
@@ -38,6 +39,7 @@ class Function:
     memory_bytes: int | None = None
     timeout_s: float = 3600
     dtype: DTypeLike | None = None
+    per_cell: bool = False
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         return self.func(*args, **kwargs)
@@ -67,8 +69,18 @@ class Function:
             return tried
         raise RequestRefused(
             f"a trial of the function {self.name} on a random sample {problem}\n"
-            "  There is no trial if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
+            "  A trial may fail if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
+
+    def mixed_dims(
+        self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str]
+    ) -> list[str]:
+        """The `mixed_dims` of a trial that is needed for nothing else, and so may fail."""
+        limited = replace(self, timeout_s=min(self.timeout_s, _PROBE_TIMEOUT_S))
+        try:
+            return limited.try_on_sample(adapter, sample, cell_dims).mixed_dims if cell_dims else []
+        except RequestRefused:
+            return []
 
     def code(
         self,
@@ -132,6 +144,7 @@ def function(
     memory: int | str | None = None,
     timeout: float | None = None,
     dtype: DTypeLike | None = None,
+    per_cell: bool | None = None,
 ) -> Function:
     """`func` with options of its own, for `reduce`, `apply_ufunc` and `map_blocks`.
 
@@ -153,6 +166,9 @@ def function(
         The seconds that it may take for one tile. An hour by default.
     dtype
         The type of its results. By default, the type that it returns in the trial.
+    per_cell
+        True says that it treats each cell by itself, so `reduce` does not test that. With `memory`
+        and `dtype` there is then no trial.
     """
     for given in (func, func if setup is None else setup):
         if not callable(given):
@@ -168,6 +184,7 @@ def function(
         "memory_bytes": memory and _bytes(memory),
         "timeout_s": timeout,
         "dtype": dtype,
+        "per_cell": per_cell,
     }
     changes: dict[str, Any] = {name: it for name, it in options.items() if it is not None}
     return replace(func if isinstance(func, Function) else Function(func), **changes)

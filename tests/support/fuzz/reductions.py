@@ -104,7 +104,8 @@ def call_a_function(r, v, values):
             lambda: f"{groups()}.reduce(sent(last_minus_first))",
             lambda: (
                 f"M.apply_ufunc(sent(reversed_plus), {v}, {other}, "
-                f"input_core_dims=[[{dim!r}]] * 2, output_core_dims=[[{dim!r}]])"
+                f"input_core_dims=[[{dim!r}]] * 2, output_core_dims=[[{dim!r}]], "
+                f"dask={r.choice(['forbidden', 'parallelized', 'parallelized'])!r})"
             ),
             lambda: (
                 f"chunk({v}, { ({own: 2 for own in v.x.dims[:2]} | {dim: -1}) })"
