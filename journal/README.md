@@ -197,8 +197,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [142](142-the-same-function.md) A fingerprint tells whether a function is the same (**superseded by [1100](1100-a-functions-version-is-declared.md)**)
 - [721](721-settings-of-installed-packages.md) Sending the settings of installed packages to the nodes (**superseded by [1101](1101-settings-and-environment-of-a-function.md)**)
 - [1100](1100-a-functions-version-is-declared.md) A function's earlier result is current only under the same `version=`
-- [1101](1101-settings-and-environment-of-a-function.md) A function's settings and environment variables: a fresh process, `setup=`, and refusals
-- [1102](1102-apply-ufunc-gets-whole-arrays.md) `apply_ufunc` gets whole arrays unless the user allows cutting
+- [1101](1101-settings-and-environment-of-a-function.md) A function's settings and environment variables: a fresh process, `setup=`, and refusals (**partly superseded by [1201](1201-edits-of-common-packages.md)**)
+- [1102](1102-apply-ufunc-gets-whole-arrays.md) `apply_ufunc` gets whole arrays unless the user allows cutting (**partly superseded by [1201](1201-edits-of-common-packages.md)**)
+- [1201](1201-edits-of-common-packages.md) A function is refused if NumPy or SciPy was edited in the user's Python
 
 **Measurements and checks**
 
@@ -244,8 +245,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [071](071-conventions-before-peers.md) Masks follow the CF conventions where xarray does not (**partly superseded by [1120](1120-valid-range-masks-good-data.md)**)
 - [072](072-libraries-or-our-own.md) Which libraries we use for LZ4, hashes and Blosc, and what we write ourselves
 - [073](073-unknown-codecs.md) Which codecs are left to zarrs
-- [1120](1120-valid-range-masks-good-data.md) `valid_range`: values outside it fail a job unless the user chooses
+- [1120](1120-valid-range-masks-good-data.md) `valid_range`: values outside it fail a job unless the user chooses (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
 - [1122](1122-lost-zarr-label-reads-as-zero.md) When an absent chunk of Zarr labels may be read as 0
+- [1202](1202-valid-range-in-floats-and-in-copies.md) A `valid_range` in floats on packed integers, and the range of a NetCDF copy
 
 **Notes on bugs**
 
@@ -586,9 +588,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Decisions**
 
 - [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
-- [1080](1080-recipe-of-a-netcdf-series.md) The planner's recipe, or `series=`, decides which NetCDF files form a series
-- [1081](1081-replacing-a-netcdf-file-loses-no-step.md) Replacing a NetCDF file loses no step, unless the user asked for that file
-- [1082](1082-valid-range-in-a-netcdf-result.md) A valid range erases no value of a NetCDF result
+- [1080](1080-recipe-of-a-netcdf-series.md) The planner's recipe, or `series=`, decides which NetCDF files form a series (**partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)**)
+- [1081](1081-replacing-a-netcdf-file-loses-no-step.md) Replacing a NetCDF file loses no step, unless the user asked for that file (**partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)**)
+- [1082](1082-valid-range-in-a-netcdf-result.md) A valid range erases no value of a NetCDF result (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
+- [1200](1200-baseline-values-in-a-netcdf-series.md) A corrected baseline or threshold no longer joins a series of NetCDF files
 
 **Notes on bugs**
 
