@@ -134,7 +134,7 @@ def put(store, url, key, content, tmp_path):
 
 
 def contents(store, url, tmp_path):
-    folder = store.path(url) if url.startswith("s3:") else store.download(url, tmp_path / "copy")
+    folder = store.download(url, tmp_path / "copy")
     return {os.path.relpath(file, folder): file.read_bytes() for file in files(folder)}
 
 

@@ -149,26 +149,13 @@ def store(request):
 
 
 def copy_of(store, url, tmp_path):
-    if url.startswith("s3:"):
-        return store.path(url)
     return store.download(url, Path(tempfile.mkdtemp(dir=tmp_path)))
-
-
-def kill_at(gate, *command):
-    """Kills the command once the gate holds one of its requests."""
-    with subprocess.Popen(
-        [BINARY, *command], env=os.environ | gate.node_env(), process_group=0
-    ) as killed:
-        try:
-            gate.wait_for_sender()
-        finally:
-            os.killpg(killed.pid, signal.SIGKILL)
 
 
 def test_the_same_command_finishes_a_delete_that_was_killed(store, source, tmp_path):
     gridshift("run", source, url := f"{store.bucket()}/out.zarr", *OLD, env=store.env)
     with Gate(store, rb"DELETE \S*t2m(/|%2F)c") as gate:
-        kill_at(gate, "delete", url)
+        gate.kill_sender("delete", url)
         assert not gridshift("delete", url, env=store.env)["other_files_kept"]
         assert not files(copy_of(store, url, tmp_path))
         gridshift("run", source, url, *OLD, env=store.env)
@@ -186,7 +173,7 @@ def test_a_killed_publisher_closes_no_dest_and_its_requests_write_nothing(
 ):
     run = ("run", source, url := f"{store.bucket()}/out.zarr")
     with Gate(store, COMPLETION) as gate:
-        kill_at(gate, *run, *ONE_YEAR)
+        gate.kill_sender(*run, *ONE_YEAR)
         if "resumes" in then:
             gridshift(*run, *ONE_YEAR, env=store.env)
             assert_holds(copy_of(store, url, tmp_path), ONE_YEAR)
@@ -399,7 +386,7 @@ def test_a_delete_by_name_that_may_still_arrive_leaves_dest_closed(s3, source, p
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
         if is_killed:
-            kill_at(gate, "delete", url)
+            gate.kill_sender("delete", url)
         else:
             deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
             gate.wait_for_sender()
@@ -426,7 +413,7 @@ def test_an_overwrite_passes_over_a_hidden_folder_that_is_closed(s3, source):
     bucket = s3.bucket()
     gridshift("run", source, hidden := f"{bucket}/.out.zarr.gridshift-new", *OLD, env=s3.env)
     with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
-        kill_at(gate, "delete", hidden)
+        gate.kill_sender("delete", hidden)
     outcome = gridshift("run", source, url := f"{bucket}/out.zarr", *NEW, "--overwrite", env=s3.env)
     assert any("--force" in warning for warning in outcome["warnings"])
     assert_holds(s3.path(url), NEW)

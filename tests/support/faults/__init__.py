@@ -17,10 +17,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from support.binary import BINARY
 from support.watch import wait_until
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
-# The body by which a store's own error differs from a gateway's.
+# The body of a store's own error.
 STORES_ERROR = b"<Error><Code>InternalError</Code></Error>"
 
 
@@ -218,6 +219,15 @@ class Gate(contextlib.AbstractContextManager):
     def wait_for_sender(self) -> int:
         """Waits for a request to be held, and returns the index of its sender, counting from 0."""
         return wait_until(lambda: self._senders, "the request")[0]
+
+    def kill_sender(self, *command):
+        """Runs Gridshift with these arguments, and kills it once one of its requests is held."""
+        environment = os.environ | self.node_env()
+        with subprocess.Popen([BINARY, *command], env=environment, process_group=0) as sender:
+            try:
+                self.wait_for_sender()
+            finally:
+                os.killpg(sender.pid, signal.SIGKILL)
 
     def admit_the_others(self):
         self._others_admitted.set()

@@ -87,6 +87,10 @@ class S3Server(contextlib.AbstractContextManager):
         """Where the server keeps the objects under this URL."""
         return self.folder / url.removeprefix("s3://")
 
+    def download(self, url: str, _: Path) -> Path:
+        """As for the other servers, but the objects are in a folder already."""
+        return self.path(url)
+
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()

@@ -6,7 +6,8 @@ use anyhow::{Result, bail};
 use clap::Args;
 use gridshift_formats::metadata_format;
 use gridshift_storage::{
-    Deletion, Destination, Error, Location, OsStores, Reader, StoreProvider, WebInputs,
+    Deletion, Destination, Error, Location, OsStores, Reader, RecordBudget, StoreProvider,
+    WebInputs,
 };
 use serde_json::json;
 
@@ -14,6 +15,9 @@ use crate::{
     options::ClientArgs,
     output::{ExitState, Output, UsageError},
 };
+
+/// The most bytes of a result that a command holds at once, to compare their checksums.
+const CHECKSUM_BUDGET_BYTES: u32 = 512 << 20;
 
 #[derive(Args)]
 pub struct DeleteCommand {
@@ -70,7 +74,7 @@ async fn confined(dest: &Location) -> Result<Destination> {
 
 /// The DEST at `location`, as this process reaches it.
 pub fn destination(location: &Location) -> Result<Destination> {
-    Ok(OsStores.destination(location)?)
+    Ok(OsStores.destination(location)?.copying_within(RecordBudget::new(CHECKSUM_BUDGET_BYTES)))
 }
 
 #[derive(Args)]
