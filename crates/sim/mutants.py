@@ -345,7 +345,9 @@ def build(texts: dict[Path, str]) -> str:
         text=True,
     )
     artifacts = (json.loads(line) for line in built.splitlines())
-    return next(each["executable"] for each in artifacts if each.get("executable"))
+    return next(
+        each["executable"] for each in artifacts if each.get("target", {}).get("name") == "sim"
+    )
 
 
 def tests_of(binary: str, mutant: str) -> list[str]:
