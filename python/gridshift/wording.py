@@ -21,6 +21,7 @@ OPTION_WORDS = {
     "valid_range_apply": 'valid_range="apply" to gridshift.source',
     "valid_range_ignore": 'valid_range="ignore"',
     "extra_bytes_padding": 'extra_bytes="padding" to gridshift.source',
+    "old_result_checked": 'old_result="checked" to gridshift.source',
 }
 """The options of a request, by the keys that messages have for them (crates/failure)."""
 
@@ -52,6 +53,7 @@ _REWORDINGS: list[tuple[str, str | Callable[[re.Match[str]], str]]] = [
     (r"choose START below STOP within 0:(\d+)", r"choose indices from 0 to just below \1"),
     (r"^unexpected argument '--(\S+)' found", r"there is no option `\1`"),
     (r"'--([a-z-]+) <\w+>'", r"--\1"),
+    (r"\n  As a command: .*", ""),
     (r"(?<!\S)--overwrite\b", 'mode="w"'),
     (rf"(?<!\S)--({_KEYWORDS})\b(?: (\d\w+))?", _keyword),
     (r"(?<!\S)--chunks\b", "chunks"),

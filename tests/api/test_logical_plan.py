@@ -42,7 +42,7 @@ def test_flags_a_saved_plan_python_and_a_graph_are_one_request(cluster, tmp_path
     scan, select, aggregate, write = json.loads(saved.read_text())["operators"]
     apart = [aggregate | {"functions": [function]} for function in aggregate["functions"]]
     operators = [scan, select, *apart, write | {"outputs": [{"input": 2}, {"input": 3}]}]
-    graph.write_text(json.dumps({"version": 2, "operators": operators}))
+    graph.write_text(json.dumps({"version": 3, "operators": operators}))
 
     def result(dest):
         return tree_hashes(dest, lambda key: key.parts[0] != "__gridshift")
@@ -70,7 +70,7 @@ def test_the_stages_are_the_same_in_text_in_json_and_in_python():
     [
         ('{"version": 7}', "version 7"),
         (
-            '{"version": 2, "operators": [{"op": "write", "outputs": [{"input": 0}]}]}',
+            '{"version": 3, "operators": [{"op": "write", "outputs": [{"input": 0}]}]}',
             "not an earlier",
         ),
         ("--reduce mean", "not JSON"),

@@ -191,7 +191,7 @@ def test_a_series_is_written_beside_its_periods(cluster, tmp_path):
         maxima | {"grouping": {"period": "year"}},
         {"op": "write", "outputs": outputs},
     ]
-    (tmp_path / "plan").write_text(json.dumps({"version": 2, "operators": operators}))
+    (tmp_path / "plan").write_text(json.dumps({"version": 3, "operators": operators}))
     where = [tmp_path / "in", tmp_path / "out", "--cluster", cluster.location]
     command("run", *where, "--plan", tmp_path / "plan")
     days = source.x.rolling(time=5, center=True).sum()

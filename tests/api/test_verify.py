@@ -6,8 +6,6 @@ import warnings
 
 import numpy as np
 import pytest
-import xarray as xr
-import xxhash
 import zarr
 
 import gridshift as api
@@ -165,7 +163,7 @@ def test_a_coordinate_that_is_no_longer_written_is_not_said_to_have_changed(tmp_
     objects = json.loads(contents.read_text())["record"]["objects"]
     forge(contents, objects=objects | {"area/c.0": objects["lat/c.0"]})
 
-    assert "only an earlier version" in cluster.run(source, dest, *MEDIAN, status=2)["error"]
+    assert "has lost that" in cluster.run(source, dest, *MEDIAN, status=2)["error"]
     cluster.run(source, dest, *MEDIAN, "--overwrite")
 
 
@@ -182,16 +180,6 @@ def test_a_dest_in_another_format_is_refused_before_it_is_parsed(tmp_path, clust
     dest = tmp_path / "out"
     cluster.run(SOURCE, dest, *MEDIAN)
     claim = dest / "__gridshift/claim.json"
-    stored = json.loads(claim.read_text())
-
-    assert not gridshift("verify", dest)["warnings"]
-    record = stored["record"] | {"result_format": 4}
-    checksum = xxhash.xxh3_64_intdigest(json.dumps(record).encode())
-    claim.write_text(json.dumps(stored | {"checksum": checksum, "record": record}))
-    assert "result format 4" in cluster.run(SOURCE, dest, *MEDIAN, status=2)["error"]
-    assert "missing values as data" in gridshift("verify", dest)["warnings"][0]
-    with pytest.warns(UserWarning, match="0.2.0 or older"):
-        xr.open_dataset(dest, engine="gridshift")
 
     claim.write_text(json.dumps({"format": 999, "fields": "of the future"}))
     assert "record format 999" in cluster.run(SOURCE, dest, *MEDIAN, status=2)["error"]

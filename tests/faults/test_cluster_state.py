@@ -6,6 +6,7 @@ import signal
 import threading
 
 import pytest
+import xxhash
 
 from support import chunk_hashes, files, folder_bytes, gridshift, wait_until
 from support.clients.wire import OK, PROBE, PROTOCOL, UNIMPLEMENTED, Channel
@@ -39,8 +40,14 @@ def run_tiny_job(cluster, name="tiny"):
     cluster.run(TINY[0], cluster.home / name, *TINY[1:])
 
 
-def edit(path, change):
-    path.write_text(json.dumps(change(json.loads(path.read_text()))))
+def enveloped(record: dict, **envelope) -> str:
+    checksum = xxhash.xxh3_64_intdigest(json.dumps(record).encode())
+    return json.dumps(envelope | {"checksum": checksum, "record": record})
+
+
+def edit(path, fields: dict, **envelope):
+    stored = json.loads(path.read_text())
+    path.write_text(enveloped(stored.pop("record") | fields, **stored | envelope))
 
 
 def newest_lease(cluster):
@@ -54,12 +61,13 @@ def is_reported(cluster, key) -> bool:
 
 @contextlib.contextmanager
 def renewed_by_another_version(lease):
-    """Does to the lease what a coordinator of version 0.1.0 would."""
+    """Does to the lease what a coordinator of a future version would."""
     stop, record = threading.Event(), {"term": 1, "nodes": 1, "state": "held"}
     record["holder"] = {"id": "0000000000000001", "address": "127.0.0.1:1"}
 
     def renew(renewals):
-        lease.with_suffix(".new").write_text(json.dumps(record | {"renewals": renewals}))
+        renewed = enveloped(record | {"renewals": renewals}, format=999, release="99.0.0")
+        lease.with_suffix(".new").write_text(renewed)
         lease.with_suffix(".new").rename(lease)
 
     def keep_renewing(renewals=0):
@@ -158,7 +166,7 @@ def test_no_result_is_deleted_while_a_job_that_may_read_it_is_being_recovered(
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
 def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
     cluster, job = stranded
-    edit(newest_lease(cluster), lambda it: it.get("record", it) | {"state": "shut_down"})
+    edit(newest_lease(cluster), {"state": "shut_down"})
     arguments = {
         "run": (TINY[0], cluster.home / "tiny", "--cluster", cluster.location),
         "wait": (cluster.location, job),
@@ -206,30 +214,19 @@ def test_a_damaged_policy_stops_users_and_not_the_operator(new_cluster, tmp_path
     run_tiny_job(shared.cluster)
 
 
-def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
-    cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda it: it["record"] | {"blueprint": "ff"})
-    edit(newest_lease(cluster), lambda lease: lease["record"] | {"protocol": 1})
-    cluster.add(1, QUICK)
-    assert cluster.wait(job)["state"] == "committed"
-    cluster.run(source, tmp_path / "afresh", *YEARLY)
-    assert chunk_hashes(tmp_path / "out") == chunk_hashes(tmp_path / "afresh")
-
-
 @pytest.mark.parametrize(
-    ("change", "reason"),
-    [
-        (lambda record: record | {"request_hash": "0" * 32}, "does not fit DEST"),
-        (lambda record: record | {"submission": record["submission"] | {"request": 7}}, "format 1"),
-    ],
+    ("fields", "envelope", "reason"),
+    [({"blueprint": "ff"}, {}, "plan cannot be read"), ({}, {"format": 999}, "format 999")],
 )
-def test_a_job_that_cannot_outlive_an_upgrade_says_why(stranded, change, reason):
+def test_a_job_of_another_version_is_fenced_and_says_why(stranded, fields, envelope, reason):
     cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda it: change(it["record"]))
+    edit(cluster.location / "jobs" / job, fields, **envelope)
+    edit(newest_lease(cluster), {"protocol": 1})
     cluster.add(1, QUICK)
     ending = cluster.wait(job, status=1)
     assert reason in ending["error"]
     assert ending["sub_shuffles_committed"] == 1
+    assert list(cluster.home.parent.glob("out/__gridshift/*/generations/0.closed"))
 
 
 def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_cluster):
@@ -240,7 +237,7 @@ def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_clust
         for command in (node, ("status", cluster.location)):
             error = gridshift(*command, status=2, timeout_s=60)["error"]
             assert "another version" in error
-            assert "0.1.0" in error
+            assert "99.0.0" in error
         assert newest_lease(cluster) == lease
 
 

@@ -52,7 +52,7 @@ class Interrupted:
         self.input = xr.Dataset({"u": (dims, values[0]), "v": (dims, values[1])}, {"time": time})
         self.input.chunk(time=73).to_zarr(self.source, zarr_format=3)
         self.plan = folder / "plan.json"
-        self.plan.write_text(json.dumps({"version": 2, "operators": OPERATORS}))
+        self.plan.write_text(json.dumps({"version": 3, "operators": OPERATORS}))
 
         chunk = self.source / "v/c/9/0/0"
         chunk.rename(folder / "aside")
@@ -94,7 +94,7 @@ def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
 def test_a_token_holders_job_leaves_no_folder_of_intermediate_files(new_cluster, tmp_path):
     shared, plan = MultiUserCluster(new_cluster(1), tmp_path), tmp_path / "plan.json"
     operators = [it | {"variables": ["t2m"]} if "variables" in it else it for it in OPERATORS]
-    plan.write_text(json.dumps({"version": 2, "operators": operators}))
+    plan.write_text(json.dumps({"version": 3, "operators": operators}))
     shared.run("ada", shared.era, dest := shared.ada / "out", "--plan", plan)
     assert not list(dest.rglob("intermediate"))
 

@@ -1,50 +1,40 @@
-"""What a released version left: open jobs are refused, and results can be verified and deleted.
+"""What this version does with the cluster, open jobs, caches and files that a release has left.
 
-Each archive in `releases/` is a bucket as that version's killed node left it. To add one:
+`releases/VERSION.tar.xz` has a bucket and a machine's disk, as that release's killed nodes left
+them. The token and the key in it belong to that cluster alone. To add one:
 
-    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests:OLD_PACKAGE python tests/faults/test_upgrade.py
+    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests OLD_PYTHON tests/faults/test_upgrade.py
+
+Finished results of every format are in `tests/results/test_old_results.py`.
 """
 
-import contextlib
 import json
+import shlex
 import shutil
 import subprocess
 import tarfile
 import tempfile
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
-import zarr
 
-from support import BINARY, Cluster, files, gridshift, tree_hashes, wait_until
-from support.data.archives import chunk_path, weather, write
+import gridshift as gs
+from support import BINARY, Cluster, chunk_hashes, files, gridshift, tree_hashes, wait_until
+from support.data.archives import weather, write
 from support.faults import Gate
-from support.servers.clouds import WebServer, files_in
 from support.servers.s3 import S3Server
 
 RELEASES = Path(__file__).with_name("releases")
 BUCKET = "s3://upgrade"
-SOURCE = "synth://?years=2000..2001&grid=2x3&seed=7"
-REQUESTS = {
-    "p90": ("--sel=time=2000-12-20..2001-01-10", "--by=year", "--reduce=quantile:0.9"),
-    "means": ("--by=year", "--reduce=mean", "--reduce=var", "--no-reuse"),
-    "stages": (f"--plan={RELEASES}/anomalies.json", "--no-reuse"),
-}
-CORRECTED = {
-    "percent": ("--expr=100 * (t2m > 295)", "--by=year", "--reduce=mean"),
-    "arccosh": ("--expr=arccosh(-30 * t2m)", "--by=year", "--reduce=count"),
-}
-"""Requests that 0.5.0 answered wrongly. Their archives are in `releases/corrected`."""
 STORE = f"{BUCKET}/in"
-WARM = {
-    "percent": (STORE, *CORRECTED["percent"], "--sel=lat=80"),
-    "netcdf": (f"{BUCKET}/files/in.nc", *CORRECTED["percent"]),
-    "statistics": (STORE, "--by=year", "--reduce=quantile:0.9", "--sel=lat=-80"),
-}
-"""Requests that all caches hold, the first two wrongly. Their archive is in `releases/warm`."""
-WEB_STORE = "http://archive.invalid/in"
+VALUES = weather(730, (3, 1), "2021-01-01").round()
+SOURCE = "synth://?years=2000..2001&grid=2x3&seed=7"
+P90 = ("--by=year", "--reduce=quantile:0.9")
+PERCENT = ("--expr=100 * (t2m > 295)", "--by=year", "--reduce=mean")
+OPEN_JOBS = {"p90": P90, "percent": PERCENT}
 CACHING = ("--cache=1GiB", "--local-cache=64MiB", "--settle-time=0s")
 
 
@@ -54,146 +44,132 @@ def new_server(home: Path) -> S3Server:
     return server
 
 
-def upload_store(s3: S3Server, folder: Path):
-    """Two years, with a chunk for each row and 5 days. One of the middle row's is absent."""
-    write(weather(730, (3, 1), "2021-01-01").round(), folder, {"time": 5, "lat": 1})
-    (folder / "t2m/c/1/1/0").unlink()
-    s3.upload(folder, STORE)
-
-
-def record(home: Path, requests: dict, folder: Path):
-    """Kills a node when each job has committed its first sub-shuffle, and can commit no other."""
-    with (
-        new_server(home) as s3,
-        Gate(s3, rb"PUT \S*/slots/[1-9]") as gate,
-        Cluster(home / "old", location=f"{BUCKET}/cluster", env=s3.env) as cluster,
-    ):
-        for name, request in requests.items():
-            cluster.add(1, "--cache=1GiB", env=gate.node_env())
-            job = cluster.submit(SOURCE, f"{BUCKET}/{name}", *request)
-            wait_until(lambda job=job: cluster.status(job)["sub_shuffles_committed"], "a commit")
-        cluster.kill()
-        pack(s3, folder)
-
-
-def record_warm(home: Path, folder: Path):
-    """Fills every cache. The node's disk is kept as `machine`, with a NetCDF result of 2000."""
-    with new_server(home) as s3:
-        upload_store(s3, home / "in")
-        (home / "files").mkdir()
-        weather(730, (3, 1), "2021-01-01").round().to_netcdf(home / "files/in.nc")
-        s3.upload(home / "files", f"{BUCKET}/files")
+def record(home: Path):
+    """Fills every cache. Then kills the nodes when each job has committed one sub-shuffle."""
+    with new_server(home / "s3") as s3, Gate(s3, rb"PUT \S*/slots/[1-9]") as gate:
+        s3.upload(source := write(VALUES, home / "in", {"time": 100}), STORE)
         env = s3.env | {"XDG_CACHE_HOME": str(machine := home / "machine")}
-        with Cluster(machine, location=f"{BUCKET}/cluster", env=env) as cluster:
+        with Cluster(machine, env=env) as cluster:
             cluster.add(1, *CACHING)
-            gridshift("allow", cluster.location, f"--read={BUCKET}/files", env=env)
+            token = gridshift("token", "create", cluster.location, "ada")["token"]
+            (machine / "token").write_text(token)
+            gridshift("allow", cluster.location, f"--read={STORE}", env=env)
+            gridshift("allow", cluster.location, "--user=ada", f"--write={BUCKET}/ada", env=env)
             gridshift("precompute", cluster.location, STORE, "--var=t2m", "--by=year", env=env)
-            for name, (source, *request) in [*WARM.items()] * 2:
-                cluster.run(source, tempfile.mkdtemp(name, dir=home), *request)
-        (machine / "node-0.log").unlink()
-        gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *CORRECTED["percent"])
-        s3.upload(machine, f"{BUCKET}/machine")
-        pack(s3, folder)
+            for request in [*OPEN_JOBS.values()] * 2:
+                ended = cluster.run(STORE, tempfile.mkdtemp(dir=home), *request)["job"]
+            (machine / "ended-job").write_text(ended)
+            cluster.kill()
+        with Cluster(machine, env=env) as cluster:
+            for name, request in OPEN_JOBS.items():
+                cluster.add(1, *CACHING, env=gate.node_env())
+                job = cluster.submit(SOURCE, f"{BUCKET}/{name}", *request)
+                wait_until(
+                    lambda job=job: cluster.status(job)["sub_shuffles_committed"], "a commit"
+                )
+        for name, request in OPEN_JOBS.items():
+            gridshift("plan", source, *request, f"--save={machine}/{name}.json")
+        lazy = gs.source(source).t2m
+        lazy.resample(time="YS").quantile(0.9).plan().save(machine / "python-p90.json")
+        lazy.weighted(lazy).mean("lat").plan().save(machine / "python-weighted.json")
+        gridshift("run", SOURCE, machine / "p_{year}.nc", "--sel=time=2000", *PERCENT)
+        pack({"bucket": s3.path(BUCKET), "machine": machine})
 
 
-@contextlib.contextmanager
-def without_etags(folder: Path):
-    """The environment in which `folder` is on the web, with one old date for all its files."""
-
-    def answer(request):
-        status, headers, body = files_in(folder)(request)
-        headers.pop("ETag", None)
-        return status, headers | {"Last-Modified": "Fri, 01 Jan 2021 00:00:00 GMT"}, body
-
-    with WebServer(answer) as proxy:
-        yield {"http_proxy": proxy.origin, "HTTP_PROXY": proxy.origin, "NO_PROXY": "127.0.0.1"}
-
-
-def record_web(home: Path, folder: Path):
-    zarr.consolidate_metadata(write(weather(2, (1, 1)), home / "in", {"time": 1}, compressors=None))
-    with new_server(home / "s3") as s3, without_etags(home) as env:
-        gridshift("run", WEB_STORE, home / "out", "--reduce=min", env=env)
-        for name in ("in", "out"):
-            s3.upload(home / name, f"{BUCKET}/{name}")
-        pack(s3, folder)
-
-
-def pack(s3: S3Server, folder: Path):
+def pack(folders: dict[str, Path]):
     version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
-    folder.mkdir(exist_ok=True)
-    with tarfile.open(folder / f"{version}.tar.xz", "w:xz") as archive:
-        for file in sorted(files(s3.path(BUCKET))):
-            if file.suffix != ".pem" and ".sgwtmp" not in file.parts:
-                archive.add(file, file.relative_to(s3.path(BUCKET)))
+    with tarfile.open(RELEASES / f"{version}.tar.xz", "w:xz") as archive:
+        for name, folder in folders.items():
+            for file in sorted(files(folder)):
+                if file.suffix != ".log" and ".sgwtmp" not in file.parts:
+                    archive.add(file, name / file.relative_to(folder))
 
 
-def result_bytes(dest: Path) -> dict[str, str]:
-    return tree_hashes(dest, lambda key: "c" in key.parts and key.parts[0] != "__gridshift")
+@pytest.fixture(params=sorted(RELEASES.iterdir()), ids=lambda path: path.name)
+def machine(request, tmp_path) -> Path:
+    shutil.unpack_archive(request.param, tmp_path, filter="data")
+    return tmp_path / "machine"
 
 
-@contextlib.contextmanager
-def serving(left: Path):
-    with new_server(left.with_name("s3")) as s3:
-        for folder in left.iterdir():
+@dataclass
+class Upgraded:
+    s3: S3Server
+    cluster: Cluster
+    jobs: dict[str, str]
+    """The ids of the jobs that were open, by the names of their DESTs."""
+
+
+@pytest.fixture
+def upgraded(machine, tmp_path):
+    """A new node on the old CLUSTER folder, scratch folder and bucket."""
+    jobs = {}
+    for file in (machine / "cluster/jobs").iterdir():
+        dest = json.loads(file.read_text())["record"]["submission"]["dest"]
+        jobs[dest.rpartition("/")[2]] = file.name
+    with new_server(tmp_path / "s3") as s3:
+        for folder in (tmp_path / "bucket").iterdir():
             s3.upload(folder, f"{BUCKET}/{folder.name}")
-        yield s3
+        with Cluster(machine, env=s3.env | {"XDG_CACHE_HOME": str(machine)}) as cluster:
+            cluster.add(1, *CACHING)
+            yield Upgraded(s3, cluster, jobs)
 
 
-@contextlib.contextmanager
-def upgraded(archive: Path, new_cluster, left: Path):
-    """A server with the bucket of `archive`, new nodes on it, and each job's id by its DEST."""
-    shutil.unpack_archive(archive, left, filter="data")
-    with serving(left) as s3:
-        cluster = new_cluster(2, "--cache=1GiB", location=f"{BUCKET}/cluster", env=s3.env)
-        jobs = {}
-        for file in (left / "cluster/jobs").iterdir():
-            dest = json.loads(file.read_text())["record"]["submission"]["dest"]
-            jobs[dest.rpartition("/")[2]] = file.name
-        yield s3, cluster, jobs
+@pytest.mark.parametrize("name", OPEN_JOBS)
+def test_an_open_job_is_fenced_and_says_how_to_restart_it(upgraded, name, tmp_path):
+    cluster, env = upgraded.cluster, upgraded.s3.env
+    dest, folder = f"{BUCKET}/{name}", upgraded.s3.path(f"{BUCKET}/{name}")
+    committed = tree_hashes(tmp_path / "bucket" / name, lambda key: key.match("slots/*"))
+
+    ending = cluster.wait(upgraded.jobs[name], status=1)
+
+    assert (ending["failure"]["kind"], ending["sub_shuffles_committed"]) == ("incompatible", 1)
+    assert "submit it again with --overwrite" in ending["error"]
+    assert list(folder.glob("__gridshift/*/generations/0.closed"))
+    assert committed.items() <= tree_hashes(folder, lambda key: key.match("slots/*")).items()
+    assert gridshift("verify", dest, env=env, status=1)["missing"] == ["2001"]
+    assert "--overwrite" in cluster.run(SOURCE, dest, *OPEN_JOBS[name], status=2)["error"]
+
+    if name == "p90":
+        command = shlex.split(ending["error"].partition("As a command: gridshift ")[2])
+        restarted = gridshift(*command, env=env)
+    else:
+        restarted = cluster.run(SOURCE, dest, *OPEN_JOBS[name], "--overwrite")
+    assert restarted["sub_shuffles_reused"] == 0
+    gridshift("run", SOURCE, tmp_path / "fresh", *OPEN_JOBS[name])
+    assert chunk_hashes(folder) == chunk_hashes(tmp_path / "fresh")
+    assert not cluster.status()["faults"]
 
 
-@pytest.mark.parametrize("archive", sorted(RELEASES.glob("*.tar.xz")), ids=lambda path: path.name)
-def test_an_open_job_of_a_released_version_fails_and_says_how_to_restart_it(
-    archive, new_cluster, tmp_path
-):
-    with upgraded(archive, new_cluster, left := tmp_path / "left") as (s3, cluster, jobs):
-        assert jobs.keys() == REQUESTS.keys()
+def test_tokens_grants_declarations_and_endings_are_kept(upgraded, machine):
+    cluster = upgraded.cluster
+    ada = upgraded.s3.env | {"GRIDSHIFT_TOKEN": (machine / "token").read_text()}
 
-        for name, request in REQUESTS.items():
-            assert list((left / name).glob("__gridshift/*/slots/0.0"))
-            assert cluster.wait(jobs[name], status=1)["failure"]["kind"] == "incompatible"
-            refusal = cluster.run(SOURCE, f"{BUCKET}/{name}", *request, status=2)
-            assert "--overwrite" in refusal["error"]
-            cluster.run(SOURCE, f"{BUCKET}/{name}", *request, "--overwrite")
-            gridshift("verify", f"{BUCKET}/{name}", env=s3.env)
-            gridshift("run", SOURCE, tmp_path / name, *request)
-            assert result_bytes(s3.path(f"{BUCKET}/{name}")) == result_bytes(tmp_path / name)
-            assert gridshift("delete", f"{BUCKET}/{name}", env=s3.env)["deleted"]
-            assert not files(s3.path(f"{BUCKET}/{name}"))
+    def run(dest, status):
+        command = ("run", STORE, dest, "--cluster", cluster.location, *P90)
+        return gridshift(*command, env=ada, status=status)
+
+    outcome = run(f"{BUCKET}/ada/out", status=0)
+    assert outcome["user"] == "ada"
+    assert outcome["sub_shuffles_from_statistics"] == outcome["sub_shuffles_committed"] > 0
+    run(f"{BUCKET}/elsewhere", status=2)
+    assert cluster.wait((machine / "ended-job").read_text())["state"] == "committed"
 
 
-def test_nothing_that_was_computed_by_a_wrong_rule_is_kept(new_cluster, tmp_path):
-    archive = RELEASES / "corrected/0.5.0.tar.xz"
-    with upgraded(archive, new_cluster, left := tmp_path / "left") as (s3, cluster, jobs):
-        assert files(left / "cluster/cache")
-        for name, request in CORRECTED.items():
-            dest = f"{BUCKET}/{name}"
-            assert cluster.wait(jobs[name], status=1)["failure"]["kind"] == "incompatible"
-            assert (
-                "0.5.0 or older" in gridshift("verify", dest, env=s3.env, status=1)["warnings"][0]
-            )
-            assert "--overwrite" in cluster.run(SOURCE, dest, *request, status=2)["error"]
+@pytest.mark.parametrize("name", OPEN_JOBS)
+def test_no_cache_serves_what_a_release_has_put_there(upgraded, name, tmp_path):
+    outcome = upgraded.cluster.run(STORE, tmp_path / "warm", *OPEN_JOBS[name])
 
-            assert cluster.run(SOURCE, dest, *request, "--overwrite")["sub_shuffles_reused"] == 0
-            gridshift("run", SOURCE, tmp_path / name, *request)
-            assert result_bytes(s3.path(dest)) == result_bytes(tmp_path / name)
+    cold = gridshift("run", STORE, tmp_path / "cold", *OPEN_JOBS[name], env=upgraded.s3.env)
+    assert chunk_hashes(tmp_path / "warm") == chunk_hashes(tmp_path / "cold")
+    assert outcome["input_chunks"] >= cold["input_chunks"]
+    assert outcome["local_cache_hits"] == 0
 
 
 @pytest.mark.parametrize("name", ["out.zarr", "out.nc", f"{BUCKET}/out.zarr"])
-def test_what_an_earlier_version_has_staged_wrongly_is_computed_again(tmp_path, name):
-    """The hidden folder of an overwrite or a NetCDF file has one year of a corrected request."""
-    shutil.unpack_archive(RELEASES / "corrected/0.5.0.tar.xz", tmp_path / "left", filter="data")
-    request, staged = (*CORRECTED["percent"], "--overwrite"), tmp_path / "left/percent"
+@pytest.mark.usefixtures("machine")
+def test_what_a_release_has_staged_is_computed_again(tmp_path, name):
+    """The hidden folder of an overwrite or a NetCDF file has one year of the request."""
+    request, staged = (*PERCENT, "--overwrite"), tmp_path / "bucket/percent"
     with new_server(tmp_path / "s3") as s3:
         if name.startswith(BUCKET):
             s3.upload(staged, f"{BUCKET}/.out.zarr.gridshift-new")
@@ -209,62 +185,43 @@ def test_what_an_earlier_version_has_staged_wrongly_is_computed_again(tmp_path, 
     assert not files(path.with_name(f".{path.name}.gridshift-new"))
 
 
-def test_no_cache_serves_what_a_released_version_has_put_there(tmp_path):
-    shutil.unpack_archive(RELEASES / "warm/0.5.0.tar.xz", left := tmp_path / "left", filter="data")
-    machine = (left / "machine").rename(tmp_path / "machine")
-    assert files(machine / "scratch")
-    assert files(machine / "gridshift")
-    with serving(left) as s3:
-        env = s3.env | {"XDG_CACHE_HOME": str(machine)}
-        with Cluster(machine, location=f"{BUCKET}/cluster", env=env) as cluster:
-            cluster.add(1, *CACHING)
-            assert f"{BUCKET}/files" in str(gridshift("allow", cluster.location, env=env))
-            for name, (source, *request) in WARM.items():
-                outcome = cluster.run(source, tmp_path / name, *request)
-                cold = gridshift("run", source, tmp_path / f"cold-{name}", *request, env=s3.env)
-                assert result_bytes(tmp_path / name) == result_bytes(tmp_path / f"cold-{name}")
-                assert outcome["input_chunks"] >= cold["input_chunks"]
-                assert outcome["local_cache_hits"] == 0
-            assert outcome["sub_shuffles_from_statistics"] == 2, "they are still declared"
+def test_old_netcdf_files_are_not_kept_by_a_rerun_or_mixed_with_new_ones(machine):
+    run, old = ("run", SOURCE, machine / "p_{year}.nc", *PERCENT), machine / "p_2000.nc"
+    before = old.read_bytes()
+
+    assert "p_2000.nc" in gridshift(*run, "--sel=time=2001", "--overwrite", status=2)["error"]
+    corrected = (*run[:3], "--expr=100 * (t2m > 0)", *PERCENT[1:], "--sel=time=2000")
+    assert "--overwrite" in gridshift(*corrected, status=2)["error"]
+    assert old.read_bytes() == before
+
+    assert gridshift(*run, "--sel=time=2000")["input_chunks"] == 366 * 24
+    gridshift("run", old, machine / "copy")
 
 
-def test_netcdf_files_of_an_earlier_version_are_replaced_but_not_mixed_with_new_ones(tmp_path):
-    shutil.unpack_archive(RELEASES / "warm/0.5.0.tar.xz", tmp_path, filter="data")
-    run = ("run", SOURCE, tmp_path / "machine/p_{year}.nc", *CORRECTED["percent"], "--overwrite")
+def test_an_old_netcdf_file_is_a_source_only_once_it_is_checked(machine, tmp_path):
+    old = machine / "p_2000.nc"
+    for source in (old, machine / "p_*.nc"):
+        assert "wrong-answers.md" in gridshift("run", source, tmp_path / "out", status=2)["error"]
+    with pytest.raises(gs.RequestRefused, match=r"wrong-answers\.md"):
+        gs.source(loaded := xr.load_dataset(old).t2m)
 
-    assert "such as p_2000.nc" in gridshift(*run, "--sel=time=2001", status=2)["error"]
-    for years in ("2000..2001", "2001"):
-        gridshift(*run, f"--sel=time={years}")
-
-
-def test_a_result_is_not_kept_if_its_version_could_miss_a_change_of_the_source(tmp_path):
-    """The chunk is corrected within the second of its date, as far as the server shows."""
-    shutil.unpack_archive(RELEASES / "web/0.5.0.tar.xz", tmp_path, filter="data")
-    chunk_path(tmp_path / "in", 0).write_bytes(np.float32(-5).tobytes())
-    command = ("run", WEB_STORE, tmp_path / "out", "--reduce=min")
-    with without_etags(tmp_path) as env:
-        assert "--overwrite" in gridshift(*command, env=env, status=2)["error"]
-        gridshift(*command, "--overwrite", env=env)
-        gridshift(*command, env=env)
-    assert xr.open_zarr(tmp_path / "out").t2m.values.item() == -5
+    gridshift("run", old, tmp_path / "out", "--old-result=checked")
+    assert gs.open(tmp_path / "out").t2m.equals(loaded)
 
 
-def test_a_result_with_a_valid_range_is_still_whole_and_can_be_deleted(tmp_path):
-    """The archive has a source with that attribute, and the rechunk that 0.5.0 made of it."""
-    shutil.unpack_archive(RELEASES / "ranges/0.5.0.tar.xz", tmp_path / "left", filter="data")
-    with new_server(tmp_path / "s3") as s3:
-        for name in ("in", "out"):
-            s3.upload(tmp_path / "left" / name, f"{BUCKET}/{name}")
-        gridshift("verify", f"{BUCKET}/out", env=s3.env)
-        gridshift("delete", f"{BUCKET}/out", env=s3.env)
-        assert not files(s3.path(f"{BUCKET}/out"))
-    gridshift("delete", tmp_path / "left/out")
-    assert not (tmp_path / "left/out").exists()
+@pytest.mark.parametrize("name", ["p90", "python-p90"])
+def test_a_saved_plan_that_only_selects_and_reduces_runs(machine, name, tmp_path):
+    gridshift("run", tmp_path / "bucket/in", tmp_path / "out", f"--plan={machine}/{name}.json")
+    expected = VALUES.t2m.astype("f8").resample(time="YS").quantile(0.9)
+    np.testing.assert_array_equal(gs.open(tmp_path / "out").t2m.squeeze(), expected.squeeze())
+
+
+@pytest.mark.parametrize("name", ["percent", "python-weighted"])
+def test_any_other_saved_plan_is_refused(machine, name, tmp_path):
+    command = ("run", tmp_path / "bucket/in", tmp_path / "out", f"--plan={machine}/{name}.json")
+    assert "Save it again" in gridshift(*command, status=2)["error"]
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder:
-        record(Path(folder), REQUESTS, RELEASES)
-    for name, record_one in [("warm", record_warm), ("web", record_web)]:
-        with tempfile.TemporaryDirectory() as folder:
-            record_one(Path(folder), RELEASES / name)
+    with tempfile.TemporaryDirectory() as scratch:
+        record(Path(scratch))

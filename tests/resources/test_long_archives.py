@@ -53,7 +53,7 @@ def test_a_task_that_is_larger_than_any_message_runs(tmp_path, new_cluster):
         {"op": "aggregate", "inputs": [26], "over": ["time"], "functions": [{"name": "max"}]},
         {"op": "write", "outputs": [{"input": 27}]},
     ]
-    (plan := tmp_path / "plan.json").write_text(json.dumps({"version": 2, "operators": operators}))
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"version": 3, "operators": operators}))
     cluster = new_cluster(1, "--memory=16GiB")
 
     job = cluster.submit(source, tmp_path / "out", f"--plan={plan}")

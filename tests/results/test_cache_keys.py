@@ -77,7 +77,7 @@ def test_a_later_source_can_be_rechunked_into_a_group_for_each_period(caching, t
         {"op": "rechunk", "input": 0, "chunks": {"time": "month"}},
         {"op": "write", "outputs": [{"input": 1}]},
     ]
-    (tmp_path / "plan").write_text(json.dumps({"version": 2, "operators": operators}))
+    (tmp_path / "plan").write_text(json.dumps({"version": 3, "operators": operators}))
     places = ["synth://?years=2019&grid=2x2", tmp_path / "out", "--cluster", caching.location]
     command("run", *places, "--plan", tmp_path / "plan")
     assert len(xr.open_datatree(tmp_path / "out", engine="zarr").children) == 3
@@ -98,7 +98,7 @@ def test_groups_that_were_chosen_to_collide_with_the_months(caching, tmp_path):
         {"op": "aggregate", "inputs": [0], "grouping": grouping, "functions": [{"name": "mean"}]},
         {"op": "write", "outputs": [{"input": 1}]},
     ]
-    (tmp_path / "plan.json").write_text(json.dumps({"version": 2, "operators": operators}))
+    (tmp_path / "plan.json").write_text(json.dumps({"version": 3, "operators": operators}))
     source = write(data, tmp_path / "in", {})
 
     caching.run(source, tmp_path / "forged", "--plan", tmp_path / "plan.json")

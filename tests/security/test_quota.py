@@ -59,7 +59,7 @@ def test_a_request_counts_against_the_quota_though_its_plan_is_small(tmp_path, n
             {"op": "write", "outputs": [{"input": 3}]},
         ]
         (plan := tmp_path / "plan.json").write_text(
-            json.dumps({"version": 2, "operators": operators})
+            json.dumps({"version": 3, "operators": operators})
         )
         source = synthetic("1980..2024", "100000x1")
         return shared.run(

@@ -350,7 +350,7 @@ def test_the_other_sources_of_a_plan_are_bound_by_the_policy_too(shared):
             {"op": "write", "outputs": [{"input": 2}]},
         ]
         plan = shared.home / "plan.json"
-        plan.write_text(json.dumps({"version": 2, "operators": operators}))
+        plan.write_text(json.dumps({"version": 3, "operators": operators}))
         return shared.run("ada", shared.era, shared.ada / "out", f"--plan={plan}", status=status)
 
     (shared.ada / "door").symlink_to(shared.secret)

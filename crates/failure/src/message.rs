@@ -25,6 +25,7 @@ pub enum Flag {
     ValidRangeApply,
     ValidRangeIgnore,
     ExtraBytesPadding,
+    OldResultChecked,
 }
 
 impl Flag {
@@ -50,6 +51,7 @@ impl Flag {
             Self::ValidRangeApply => "--valid-range apply",
             Self::ValidRangeIgnore => "--valid-range ignore",
             Self::ExtraBytesPadding => "--extra-bytes padding",
+            Self::OldResultChecked => "--old-result checked",
         }
     }
 }

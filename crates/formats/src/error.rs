@@ -57,6 +57,7 @@ impl Error {
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
                         | SourceError::ExtraBytes { .. }
+                        | SourceError::OldResult(_)
                 )
             }
             Self::Refused(_) => true,
@@ -130,6 +131,10 @@ pub enum SourceError {
         /// What the bytes are, and what they could have been.
         problem: String,
     },
+
+    /// A result of a release with known wrong answers, which the user has not said is checked.
+    #[error("{}", Failure::from(self))]
+    OldResult(Location),
 
     /// Files that do not make one array together, or a glob that cannot be used.
     #[error("{problem}\n  Name only files that belong together, by a glob or a list.")]
@@ -299,6 +304,15 @@ impl From<&Error> for Failure {
     }
 }
 
+fn old_result_refused(result: &Location) -> Failure {
+    let text = format!(
+        "{result} is a result of Gridshift 0.6.0 or older, which gave wrong answers to some requests\n  \
+         Compute it again. If nothing in docs/wrong-answers.md applies to it, pass "
+    );
+    let message = message![text, Flag::OldResultChecked, "."];
+    Failure::new(FailureKind::UnsupportedSource, message).about(result)
+}
+
 impl From<&SourceError> for Failure {
     fn from(error: &SourceError) -> Self {
         use FailureKind::{CorruptInput, MissingInput, SourceChanged, UnsupportedSource};
@@ -328,6 +342,7 @@ impl From<&SourceError> for Failure {
                 let message = message![text, Flag::ExtraBytesPadding, "."];
                 Self::new(UnsupportedSource, message).about(file)
             }
+            SourceError::OldResult(result) => old_result_refused(result),
             SourceError::Malformed { object, problem } => {
                 let text = format!(
                     "the metadata {object} is malformed: {problem}\n  \

@@ -11,8 +11,8 @@ use crate::{
     logical::{
         LogicalPlan,
         operator::{
-            Aggregate, ExtraBytes, FunctionCall, Map, Operator, OperatorId, Rechunk, Scan, Select,
-            Selection, Selector, Write, WriteOutput,
+            Aggregate, ExtraBytes, FunctionCall, Map, OldResult, Operator, OperatorId, Rechunk,
+            Scan, Select, Selection, Selector, Write, WriteOutput,
         },
     },
     options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
@@ -52,6 +52,8 @@ pub struct RequestFlags {
     pub valid_range: ValidRange,
     /// What bytes mean that a file does not account for.
     pub extra_bytes: ExtraBytes,
+    /// `--old-result`.
+    pub old_result: OldResult,
     /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
     /// How result chunks are compressed.
@@ -119,6 +121,7 @@ impl RequestFlags {
             absent_chunks: self.absent_chunks,
             valid_range: self.valid_range,
             extra_bytes: self.extra_bytes,
+            old_result: self.old_result,
             ..Scan::default()
         };
         match &self.expr {
@@ -155,8 +158,8 @@ impl RequestFlags {
     }
 
     /// The flags that write `plan`, if there are any. Selections are sorted by dimension, and
-    /// `absent_chunks` and `extra_bytes` are left out.
-    pub(crate) fn spelling(plan: &LogicalPlan) -> Option<Self> {
+    /// `absent_chunks`, `extra_bytes` and `old_result` are left out.
+    pub fn spelling(plan: &LogicalPlan) -> Option<Self> {
         let write = plan.write();
         let mut chains = write.outputs.iter().map(|output| {
             let is_plain = output.name.is_none() && output.group.is_none();
@@ -331,20 +334,6 @@ fn check_method_of_median(method: QuantileMethod) -> Result<(), InvalidRequest> 
     Err(InvalidRequest::option("--method", problem, advice))
 }
 
-/// Refuses a `plan` that Gridshift 0.5.0 made of a median and a method which it would ignore. An open
-/// job or a saved plan has the method only as a note for its history.
-pub(crate) fn check_noted_method(plan: &LogicalPlan) -> Result<(), InvalidRequest> {
-    let takes_median = |operator: &Operator| {
-        matches!(operator, Operator::Aggregate(Aggregate { functions, .. })
-            if functions.iter().any(|function| function.name == "median"))
-    };
-    let note = plan.write().history_note.as_deref();
-    let method = note.and_then(|note| note.strip_prefix("--method ")?.parse().ok());
-    method
-        .filter(|_| plan.operators().iter().any(takes_median))
-        .map_or(Ok(()), check_method_of_median)
-}
-
 /// `value` times `weight`. An infinite weight stands in for a NaN, which a reduction would skip.
 fn weighted(value: Expr, weight: &Expr) -> Result<Expr, InvalidRequest> {
     let product = Expr::call("multiply", &[value, weight.clone()])?;
@@ -383,6 +372,7 @@ impl fmt::Display for RequestFlags {
             each("absent-chunks", changed(self.absent_chunks)),
             each("valid-range", changed(self.valid_range)),
             each("extra-bytes", changed(self.extra_bytes)),
+            each("old-result", changed(self.old_result)),
             each("layout", changed(self.layout)),
             each("codec", changed(self.codec)),
             Vec::from_iter(self.compact.then(|| "--compact".into())),
@@ -392,7 +382,7 @@ impl fmt::Display for RequestFlags {
 }
 
 /// Quotes `word` for a POSIX shell, if it needs that.
-fn quoted(word: String) -> String {
+pub fn quoted(word: String) -> String {
     if word.chars().all(|c| c.is_alphanumeric() || "=.,:_-+/".contains(c)) {
         return word;
     }

@@ -46,7 +46,7 @@ mod sub_shuffle;
 mod view;
 
 pub use bound::{digest::label_digests, graph::AxisRole, recipe::recipes, write::ResultArray};
-pub use flags::RequestFlags;
+pub use flags::{RequestFlags, quoted};
 pub use fold::Fold;
 pub use formula::Formula;
 pub use logical::{

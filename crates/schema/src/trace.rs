@@ -15,7 +15,7 @@ use serde::de::{
 /// logical plan, a reduction and a path.
 const SAMPLES: &[&str] = &[
     "0000000000000001",
-    r#"{"version":2,"operators":[{"op":"scan"},{"op":"write","outputs":[{"input":0}]}]}"#,
+    r#"{"version":3,"operators":[{"op":"scan"},{"op":"write","outputs":[{"input":0}]}]}"#,
     "mean",
     "/data",
 ];

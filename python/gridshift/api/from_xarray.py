@@ -19,6 +19,7 @@ import zarr
 from zarr.storage import FsspecStore, LocalStore
 
 from gridshift import stores
+from gridshift.api import old_results
 from gridshift.api.computation import VALID_RANGE
 from gridshift.api.open_files import is_still_at
 from gridshift.api.operands import check_are_plain, scalar
@@ -68,6 +69,8 @@ def from_xarray(
                 raise NotFromFiles(f"its variable {key} is not the coordinate of its files")
         origins = {key: replace(own, files=()) for key, own in origins.items()}
     except (NotFromFiles, GridshiftError) as reason:
+        if old_results.ADVICE in str(reason):  # A copy would hide what the engine has found.
+            raise
         lazy_bytes = sum(it.nbytes for it in data.variables.values() if not it._in_memory)
         if lazy_bytes > _MAX_COMPUTED_BYTES:
             raise RequestRefused(

@@ -14,7 +14,7 @@ import numpy as np
 
 from gridshift.errors import RequestRefused
 
-VERSION = 2
+VERSION = 3
 """The version of the format that this module writes."""
 NOTE = "_note"
 """The key of a node's field that only Python reads, and that is left out of the plan."""

@@ -13,6 +13,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.logical_plan import Node
+from gridshift.api.old_results import check_is_not_old
 from gridshift.api.origins import Origin
 from gridshift.api.variable import DUMMY_DIM, Variable
 from gridshift.errors import RequestRefused
@@ -26,8 +27,10 @@ _TYPES = frozenset(
 ) | {"float16", "float32", "float64"}
 
 
-def literal(array: xr.DataArray) -> Variable:
+def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
     """`array` as a variable that belongs to no source. The plan holds it, with its labels."""
+    if not may_be_old_result:
+        check_is_not_old(array)
     described = f"the xarray operand {array.name!r}" if array.name else "an xarray operand"
     if array.dtype.name not in _TYPES or not array.size:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
@@ -43,7 +46,8 @@ def literal(array: xr.DataArray) -> Variable:
 def scalar(array: xr.DataArray) -> Variable:
     """`array`, which has no dimensions, as a variable that has its attributes."""
     attributes = {key: it for key, it in array.attrs.items() if isinstance(it, str)}
-    return literal(array.reset_coords(drop=True)).with_quantity(None, attributes)
+    variable = literal(array.reset_coords(drop=True), may_be_old_result=True)  # `source` checks.
+    return variable.with_quantity(None, attributes)
 
 
 def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:

@@ -19,6 +19,7 @@ from gridshift import engine, icechunk_stores
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.logical_plan import Node, Opened
+from gridshift.api.old_results import check_is_not_old
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -31,6 +32,7 @@ class _SourceOptions(TypedDict, total=False):
     absent_chunks: Literal["error", "fill"]
     valid_range: Literal["error", "apply", "ignore"]
     extra_bytes: Literal["error", "padding"]
+    old_result: Literal["error", "checked"]
     storage_options: StorageOptions
     temp_store: Location | None
 
@@ -46,6 +48,7 @@ def source(
     absent_chunks: Literal["error", "fill"] = "error",
     valid_range: Literal["error", "apply", "ignore"] = "error",
     extra_bytes: Literal["error", "padding"] = "error",
+    old_result: Literal["error", "checked"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
 ) -> Dataset | DataArray:
@@ -71,6 +74,9 @@ def source(
     extra_bytes
         Whether bytes that could hold a lost GRIB message or NetCDF record are refused, or are
         padding.
+    old_result
+        Whether a result of Gridshift 0.6.0 or older is refused, or you have checked that none of
+        the wrong answers of those versions applies to it.
     storage_options
         `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
         that this call's job starts get the latter: those of a running cluster have their own.
@@ -81,13 +87,19 @@ def source(
         raise RequestRefused(f'valid_range is "error", "apply" or "ignore", not {valid_range!r}')
     if extra_bytes not in ("error", "padding"):
         raise RequestRefused(f'extra_bytes is "error" or "padding", not {extra_bytes!r}')
+    if old_result not in ("error", "checked"):
+        raise RequestRefused(f'old_result is "error" or "checked", not {old_result!r}')
     if isinstance(location, xr.Dataset | xr.DataArray):
+        if old_result == "error":
+            check_is_not_old(location)
         if valid_range == "apply":
             raise RequestRefused(
                 "an xarray object gives the values that it shows, whatever its valid range\n"
                 "  Mask them with where(), or pass the path of its files."
             )
-        of_files = partial(source, absent_chunks=absent_chunks, extra_bytes=extra_bytes)
+        of_files = partial(
+            source, absent_chunks=absent_chunks, extra_bytes=extra_bytes, old_result=old_result
+        )
         return from_xarray(location, of_files, temp_store)  # type: ignore[no-any-return]
     if icechunk_stores.is_icechunk(location):
         location = icechunk_stores.address(location)
@@ -117,6 +129,7 @@ def source(
         "absent_chunks": absent_chunks,
         "valid_range": None if valid_range == "error" else valid_range,
         "extra_bytes": extra_bytes if padding else None,
+        "old_result": None if old_result == "error" else old_result,
     }
     opened = Opened(address, described["variables"], described["left_out"])
     scan = Node("scan", fields, opened=opened)

@@ -57,6 +57,17 @@ def origin_of(path: Path) -> Origin:
         return UNKNOWN
 
 
+def is_old(path: Path) -> bool:
+    """Whether Gridshift 0.6.0 or an older version wrote `path`."""
+    try:
+        with path.open("rb") as file:
+            file.seek(-_TRAILER.size, os.SEEK_END)
+            magic, has_origin, _, _ = _TRAILER.unpack(file.read(_TRAILER.size))
+    except OSError:
+        return False
+    return bool(magic == _MAGIC and has_origin != _HAS_ORIGIN)
+
+
 def _checksum(file: BinaryIO, length: int) -> int:
     """The CRC-32 of the first `length` bytes, after which it leaves the file's position."""
     checksum = file.seek(0)

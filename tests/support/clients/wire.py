@@ -136,7 +136,7 @@ def logical_plan(chunks, reduce) -> str:
     if reduce:
         operators.append({"op": "aggregate", "inputs": [len(operators) - 1], "functions": reduce})
     operators.append({"op": "write", "outputs": [{"input": len(operators) - 1}]})
-    return json.dumps({"version": 2, "operators": operators})
+    return json.dumps({"version": 3, "operators": operators})
 
 
 def submission(source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None) -> bytes:

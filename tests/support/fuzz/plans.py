@@ -69,7 +69,7 @@ class Plan:
             if "inputs" in operator:
                 operator["inputs"] = [places[number] for number in operator["inputs"]]
         write = {"op": "write", "outputs": [{"input": places[output], "name": "x"}], **write}
-        return json.dumps({"version": 2, "operators": [*operators, write]})
+        return json.dumps({"version": 3, "operators": [*operators, write]})
 
 
 class Steps:

@@ -11,7 +11,8 @@ use clap::Args;
 use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
-    ValidRange, operator::ExtraBytes,
+    ValidRange,
+    operator::{ExtraBytes, OldResult},
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
@@ -106,6 +107,10 @@ struct FlagArgs {
     /// Whether bytes that could hold a lost GRIB message or NetCDF record are refused, or are padding
     #[arg(long, value_name = "error|padding", default_value_t)]
     extra_bytes: ExtraBytes,
+    /// Whether a SOURCE that Gridshift 0.6.0 or older wrote is refused, or you have checked it against
+    /// docs/wrong-answers.md
+    #[arg(long, value_name = "error|checked", default_value_t)]
+    old_result: OldResult,
     /// For a rechunk into periods of unequal length: a Zarr group for each, which every reader
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
@@ -169,6 +174,7 @@ impl From<FlagArgs> for RequestFlags {
             absent_chunks: args.absent_chunks,
             valid_range: args.valid_range,
             extra_bytes: args.extra_bytes,
+            old_result: args.old_result,
             layout: args.layout,
             codec: args.codec,
             compact: args.compact,

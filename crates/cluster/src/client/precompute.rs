@@ -1,7 +1,7 @@
 //! The client's side of precomputed statistics.
 
 use gridshift_formats::{CatalogQuery, open_catalog};
-use gridshift_plan::{LogicalPlan, RequestFlags, ValidRange};
+use gridshift_plan::{LogicalPlan, RequestFlags, ValidRange, operator::OldResult};
 use gridshift_reduce::Reduction;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_scheduler::JobPlan;
@@ -58,6 +58,8 @@ impl Client {
             by: declarations.first().map(|declaration| declaration.period.into()),
             reduce: vec![Reduction::of("count")],
             valid_range,
+            // The statistics are served only to requests that say so themselves.
+            old_result: OldResult::Checked,
             ..RequestFlags::default()
         };
         Ok(flags.to_plan().map_err(gridshift_formats::Error::from)?)

@@ -32,6 +32,7 @@ pub(crate) struct DeclarationList {
 
 impl VersionedRecord for DeclarationList {
     const FORMAT: u32 = DECLARATIONS_FORMAT;
+    const MIN_FORMAT: u32 = 1;
 }
 
 impl DeclarationList {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::UnusableLease;
 use crate::{
     Error,
-    meta_store::{MetaStore, UNVERSIONED_RELEASE, VersionedRecord},
+    meta_store::{MetaStore, VersionedRecord},
     protocol::versions::{LEASE_FORMAT, PROTOCOL_VERSION, RELEASE},
 };
 
@@ -33,41 +33,24 @@ pub(crate) struct Lease {
     pub nodes: usize,
     /// The capacities of the largest nodes seen recently. A successor waits for those too, before it
     /// decides that a job fits no node.
-    #[serde(default)]
     pub largest_nodes: Vec<Capacity>,
     /// The holder's own capacity, which a successor so knows even if no renewal was written.
-    #[serde(default)]
     pub(super) holder_capacity: Option<Capacity>,
     pub state: LeaseState,
     /// The node that the holder has resigned in favour of. Others give it a head start.
-    #[serde(default)]
     pub successor: Option<NodeId>,
     /// The users for whose jobs the last holders have handed over, and the requests, as `USER/ID`.
-    #[serde(default)]
     pub(super) handed_over_for: Vec<String>,
     /// The addresses of a few other nodes, for clients that cannot reach the holder. All take turns.
-    #[serde(default)]
     pub relays: Vec<Arc<str>>,
     /// The version of the protocol that the holder speaks.
-    #[serde(default = "unversioned_protocol")]
     pub(super) protocol: u32,
     /// The holder's release, for error messages.
-    #[serde(default = "unversioned_release")]
     pub(super) release: String,
-}
-
-fn unversioned_protocol() -> u32 {
-    1
-}
-
-fn unversioned_release() -> String {
-    UNVERSIONED_RELEASE.to_owned()
 }
 
 impl VersionedRecord for Lease {
     const FORMAT: u32 = LEASE_FORMAT;
-    const NOTICE_TO_UNVERSIONED: Option<&str> =
-        Some("THIS CLUSTER NEEDS GRIDSHIFT 0.2.0 OR NEWER. Upgrade this program.");
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -247,7 +247,7 @@ mod tests {
 
     #[test]
     fn a_job_needs_its_other_sources_too() {
-        let request = r#"{"version": 2, "operators": [
+        let request = r#"{"version": 3, "operators": [
             {"op": "scan", "variables": ["t2m"], "source": "/second"},
             {"op": "write", "outputs": [{"input": 0}]}]}"#;
         let submission = Submission {

@@ -32,7 +32,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-pub(crate) use self::envelope::{UNVERSIONED_RELEASE, UnreadableRecord, VersionedRecord};
+pub(crate) use self::envelope::{UnreadableRecord, VersionedRecord};
 use crate::Error;
 
 /// The deadline for copying a record. A bucket's client has none for a copy.

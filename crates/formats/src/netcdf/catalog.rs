@@ -56,6 +56,10 @@ impl NetCdfCatalog {
         if !query.has_padding() {
             files.iter().try_for_each(check_has_no_extra_bytes)?;
         }
+        let old = files.iter().find(|file| file.is_old_result);
+        if let Some(file) = old.filter(|_| query.refuses_old_results()) {
+            return Err(SourceError::OldResult(file.address.clone()).into());
+        }
         let attributes = std::mem::take(&mut files[0].attributes);
         let mut schema = SourceSchema { attributes, ..SourceSchema::default() };
         schema.note_order(files.iter().flat_map(|file| &file.variable_order));

@@ -37,6 +37,8 @@ pub(super) struct NetCdfFile {
     pub in_groups: BTreeSet<(String, usize)>,
     /// How many bytes follow all that the header describes, if they could hold a record.
     pub extra_bytes: Option<u64>,
+    /// Whether a release of Gridshift with known wrong answers wrote the file.
+    pub is_old_result: bool,
 }
 
 /// Why a data variable cannot be read.

@@ -33,6 +33,8 @@ const IN_MEMORY_BLOCK_BYTES: u64 = 64 << 10;
 /// What the last [`RESULT_TRAILER_BYTES`] of a result begin with (`python/gridshift/netcdf/trailer.py`).
 const RESULT_MAGIC: &[u8] = b"gridshift result";
 const RESULT_TRAILER_BYTES: u64 = 52;
+/// What follows [`RESULT_MAGIC`] since Gridshift 0.7.0.
+const RESULT_HAS_ORIGIN: &[u8] = b"gridshift origin as JSON";
 
 /// The root group of a file.
 pub(super) struct Header {
@@ -43,6 +45,8 @@ pub(super) struct Header {
     pub in_groups: BTreeSet<(String, usize)>,
     /// How many bytes follow all that the header describes, if they could hold a record.
     pub extra_bytes: Option<u64>,
+    /// Whether a release of Gridshift with known wrong answers wrote the file.
+    pub is_old_result: bool,
 }
 
 /// The values of a variable, or where they lie.
@@ -147,6 +151,7 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
         variables,
         in_groups: BTreeSet::new(),
         extra_bytes,
+        is_old_result: false,
     })
 }
 
@@ -160,19 +165,22 @@ fn uncounted_bytes(variables: &[NcVariable], record_bytes: u64, file_bytes: u64)
     (extra_bytes >= record_bytes.max(1)).then_some(extra_bytes)
 }
 
-/// The bytes past the `end` that an HDF5 file states, unless they are the library's padding or the
-/// trailer of a result. A killed writer leaves there what it has appended, and a compressed record can
-/// have any length.
+/// The bytes past the `end` that an HDF5 file states, unless they are the library's padding. A killed
+/// writer leaves there what it has appended, and a compressed record can have any length.
 fn bytes_past_the_end(file: &DynStorage, end: u64) -> Option<u64> {
     let extra_bytes = file.len().checked_sub(end).filter(|bytes| *bytes > 0)?;
     let is_padding = extra_bytes <= IN_MEMORY_BLOCK_BYTES
         && file.len().is_multiple_of(IN_MEMORY_BLOCK_BYTES)
         && (file.read_range(end, extra_bytes as usize))
             .is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0));
-    let is_trailer = extra_bytes >= RESULT_TRAILER_BYTES
-        && (file.read_range(file.len() - RESULT_TRAILER_BYTES, RESULT_MAGIC.len()))
-            .is_ok_and(|bytes| bytes.starts_with(RESULT_MAGIC));
-    (!is_padding && !is_trailer).then_some(extra_bytes)
+    (!is_padding).then_some(extra_bytes)
+}
+
+/// What follows the magic in the trailer of a result, if one lies past the `end` of an HDF5 file.
+fn result_trailer(file: &DynStorage, end: u64) -> Option<Vec<u8>> {
+    let start = file.len().checked_sub(RESULT_TRAILER_BYTES).filter(|start| *start >= end)?;
+    let trailer = file.read_range(start, RESULT_TRAILER_BYTES as usize).ok()?;
+    trailer.strip_prefix(RESULT_MAGIC).map(Vec::from)
 }
 
 fn hdf5(storage: &DynStorage) -> Result<Header, String> {
@@ -189,8 +197,10 @@ fn hdf5(storage: &DynStorage) -> Result<Header, String> {
     let group = hdf5::root_group(&file, &datasets)?;
     let mut dims = group.variables.iter().flat_map(|variable| &variable.dimensions);
     let has_records = dims.any(|dim| dim.is_unlimited);
-    let extra_bytes =
-        has_records.then(|| bytes_past_the_end(storage, superblock.eof_address)).flatten();
+    let trailer = result_trailer(storage, superblock.eof_address);
+    let extra_bytes = (has_records && trailer.is_none())
+        .then(|| bytes_past_the_end(storage, superblock.eof_address))
+        .flatten();
     let describe = |mut variable: NcVariable| {
         let dataset = datasets.iter().find(|dataset| dataset.address() == variable.data_offset);
         let dataset = dataset.ok_or_else(|| damaged("a variable has no dataset"))?;
@@ -215,6 +225,7 @@ fn hdf5(storage: &DynStorage) -> Result<Header, String> {
         variables,
         in_groups: hdf5::names_in(groups),
         extra_bytes,
+        is_old_result: trailer.is_some_and(|rest| !rest.starts_with(RESULT_HAS_ORIGIN)),
     })
 }
 

@@ -69,7 +69,7 @@ impl Indexer for NetCdfIndexer {
 
     fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<NetCdfFile> {
         let ([attributes, unread], members) = index.parts.split_first_chunk()?;
-        let (in_groups, extra_bytes) = unread.decode()?;
+        let (in_groups, extra_bytes, is_old_result) = unread.decode()?;
         let mut file = NetCdfFile {
             key: key.into(),
             address: objects.address(key),
@@ -84,6 +84,7 @@ impl Indexer for NetCdfIndexer {
             coordinates: BTreeMap::new(),
             in_groups,
             extra_bytes,
+            is_old_result,
         };
         for [member, attributes] in members.as_chunks().0 {
             let hashes = (member.hash, attributes.hash);
@@ -147,8 +148,10 @@ async fn read_index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
     let referenced: BTreeSet<String> =
         all.iter().chain([&global]).flat_map(decode::coordinate_names).map(String::from).collect();
     inherit_date_units(&header, &mut all);
-    let mut parts =
-        vec![encode_attributes(&global), Part::of(&(&header.in_groups, header.extra_bytes))];
+    let mut parts = vec![
+        encode_attributes(&global),
+        Part::of(&(&header.in_groups, header.extra_bytes, header.is_old_result)),
+    ];
     for ((variable, contents), mut attributes) in header.variables.into_iter().zip(all) {
         let name = &variable.name;
         let is_text_of_dimension = variable.dtype == NcType::Char

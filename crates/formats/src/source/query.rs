@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_plan::{
     AbsentChunks, Literal, LogicalPlan,
-    operator::{CoordinateLabels, ExtraBytes, Operator, Scan},
+    operator::{CoordinateLabels, ExtraBytes, OldResult, Operator, Scan},
 };
 use gridshift_storage::ReadAccess;
 
@@ -30,6 +30,8 @@ pub struct CatalogQuery {
     pub fills_absent_chunks: bool,
     /// The sources whose extra bytes the request calls padding. `None` is the job's own.
     pub padded_sources: BTreeSet<Option<String>>,
+    /// The sources that the request reads without calling them checked. `None` is the job's own.
+    pub unchecked_sources: BTreeSet<Option<String>>,
     /// The other sources that are needed, each with its variables.
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The qualified names of the variables that must have certain units, each with those.
@@ -82,6 +84,11 @@ impl CatalogQuery {
         self.padded_sources.contains(&self.source)
     }
 
+    /// Whether the source is refused if it is a result of a release with known wrong answers.
+    pub fn refuses_old_results(&self) -> bool {
+        self.unchecked_sources.contains(&self.source)
+    }
+
     /// Whether it is an error if the labels of `dim` are dates that cannot be decoded.
     pub fn needs_dates(&self, dim: &str) -> bool {
         self.needs_all_dates || self.date_dims.contains(dim)
@@ -102,12 +109,13 @@ impl From<&LogicalPlan> for CatalogQuery {
             Operator::Labels(labels) => Some(labels.clone()),
             _ => None,
         });
-        let padded_sources = plan.operators().iter().filter_map(|operator| match operator {
-            Operator::Scan(scan) if scan.extra_bytes == ExtraBytes::Padding => {
-                Some(scan.source.clone())
-            }
-            _ => None,
-        });
+        let sources_where = |holds: fn(&Scan) -> bool| {
+            let sources = plan.operators().iter().filter_map(|operator| match operator {
+                Operator::Scan(scan) if holds(scan) => Some(scan.source.clone()),
+                _ => None,
+            });
+            sources.collect()
+        };
         let fills = |operator: &Operator| matches!(operator, Operator::Scan(scan) if scan.absent_chunks == AbsentChunks::Fill);
         // Dates that cannot be decoded must not pass for no labels, which match those of any operand.
         let mut date_dims = plan.labelled_dims().filter(|_| plan.other_sources().is_empty());
@@ -122,7 +130,8 @@ impl From<&LogicalPlan> for CatalogQuery {
             computed_scans: computed_scans(plan),
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
-            padded_sources: padded_sources.collect(),
+            padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
+            unchecked_sources: sources_where(|scan| scan.old_result == OldResult::Error),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
             required_units: plan.required_units(),

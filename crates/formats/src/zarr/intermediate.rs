@@ -263,15 +263,10 @@ impl IntermediateSource {
         input: &Input,
         into: &mut [u8],
     ) -> Result<FetchedChunk> {
-        // If Gridshift 0.5.0 began the job, it published the file outside the claim's folder.
-        let old_key = self.array.key(input);
         let (key, mut backoff) = (self.key_in_dest(input), Backoff::for_transfers());
         loop {
             let read = async {
-                let mut body = objects.get(&key, ByteSpan::Whole).await?;
-                if body.is_none() {
-                    body = objects.get(&old_key, ByteSpan::Whole).await?;
-                }
+                let body = objects.get(&key, ByteSpan::Whole).await?;
                 let body = body.ok_or_else(|| self.lost(input, "it is missing"))?;
                 let len = usize::try_from(body.len).unwrap_or(usize::MAX);
                 let into = into.get_mut(..len).ok_or_else(|| self.lost(input, "it is too long"))?;

@@ -63,7 +63,6 @@ fn bind_operators<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
 ) -> Result<(Graph<'a>, Vec<Vec<Array>>), InvalidRequest> {
-    crate::flags::check_noted_method(plan)?;
     let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
     graph.has_narrow_extremes = plan.has_narrow_extremes();
     for (id, operator) in plan.operators().iter().enumerate() {

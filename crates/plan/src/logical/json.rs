@@ -11,6 +11,9 @@ use serde_json::{Value, value::RawValue};
 
 use super::{LogicalPlan, check_operator_count, invalid_operator, operator::Operator};
 
+/// The version that Gridshift 0.6.0 and older saved.
+const OLD_VERSION: u64 = 2;
+
 /// The part of the format that every version has.
 #[derive(Deserialize)]
 struct PlanHeader {
@@ -35,7 +38,8 @@ impl LogicalPlan {
         // The version comes first, because another version may have any shape.
         let PlanHeader { version } = serde_json::from_str(text)
             .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))?;
-        if version != Some(Self::VERSION.into()) {
+        let is_old = version == Some(OLD_VERSION);
+        if version != Some(Self::VERSION.into()) && !is_old {
             let found =
                 version.map_or("no version number".into(), |number| format!("version {number}"));
             let problem =
@@ -47,7 +51,11 @@ impl LogicalPlan {
         check_operator_count(operators.len(), 0)?;
         // `serde_json` refuses nesting deeper than 128 levels, so the stack is bounded too.
         let parse = |(id, raw): (_, &RawValue)| {
-            serde_json::from_str(raw.get()).map_err(|error| invalid_operator(id, error))
+            let operator = serde_json::from_str(raw.get()).map_err(|error| error.to_string());
+            if is_old && !operator.as_ref().is_ok_and(is_plain) {
+                return Err(old_plan_refused());
+            }
+            operator.map_err(|error| invalid_operator(id, error))
         };
         Self::new(operators.into_iter().enumerate().map(parse).collect::<Result<_, _>>()?)
     }
@@ -79,6 +87,23 @@ impl LogicalPlan {
     fn document(&self) -> PlanDocument<&[Operator]> {
         PlanDocument { version: Self::VERSION, operators: &self.operators }
     }
+}
+
+/// Whether `operator` only repeats what a user wrote. Old releases composed the others from formulas,
+/// weights and functions, and did some of that wrongly (journal 1190).
+fn is_plain(operator: &Operator) -> bool {
+    use Operator::{Aggregate, Rechunk, Scan, Select, Write};
+    matches!(operator, Scan(_) | Select(_) | Rechunk(_) | Aggregate(_))
+        || matches!(operator, Write(write) if write.history_note.is_none())
+}
+
+fn old_plan_refused() -> InvalidRequest {
+    InvalidRequest::Plan(format!(
+        "it has version {OLD_VERSION}, and Gridshift 0.6.0 and older saved some such plans wrongly \
+         (docs/wrong-answers.md)\n  Save it again with this release. If you wrote it by hand, change \
+         its version to {}.",
+        LogicalPlan::VERSION
+    ))
 }
 
 /// Prints the plan as compact JSON.

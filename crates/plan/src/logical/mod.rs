@@ -30,7 +30,7 @@ use crate::options::ChunkSize;
 /// ```
 /// use gridshift_plan::LogicalPlan;
 ///
-/// let plan = LogicalPlan::from_json(r#"{"version": 2, "operators": [
+/// let plan = LogicalPlan::from_json(r#"{"version": 3, "operators": [
 ///     {"op": "scan", "variables": ["t2m"]},
 ///     {"op": "aggregate", "inputs": [0], "grouping": {"period": "year"},
 ///      "functions": [{"name": "quantile", "parameters": {"q": [0.9]}}]},
@@ -45,10 +45,9 @@ pub struct LogicalPlan {
 }
 
 impl LogicalPlan {
-    /// The version of the JSON format. A plan with another version is refused, so raise it only
-    /// when a saved plan would change its meaning. New operators and optional fields do not need
-    /// that.
-    pub const VERSION: u32 = 2;
+    /// The version of the JSON format. Raise it only when saved plans would change their meaning, or
+    /// may hold a wrong answer. New operators and optional fields do not need that.
+    pub const VERSION: u32 = 3;
     /// The longest JSON text that is parsed. It has room for a literal of a global field at a quarter
     /// of a degree.
     pub const MAX_JSON_BYTES: usize = 6 << 20;

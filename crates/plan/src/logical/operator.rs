@@ -92,6 +92,9 @@ pub struct Scan {
     /// What bytes mean that a file does not account for.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub extra_bytes: ExtraBytes,
+    /// Whether the source may be a result of a release with known wrong answers.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub old_result: OldResult,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).
@@ -113,6 +116,17 @@ keyword_enum! {
         #[default]
         Error = "error",
         Padding = "padding",
+    }
+}
+
+keyword_enum! {
+    /// Whether a source that Gridshift 0.6.0 or older wrote is refused, or the user has checked it for
+    /// the wrong answers of those releases (journal 1190).
+    #[derive(Default)]
+    OldResult as "way to treat an old result" {
+        #[default]
+        Error = "error",
+        Checked = "checked",
     }
 }
 

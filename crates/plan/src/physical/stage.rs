@@ -58,19 +58,6 @@ impl Stage {
         input.stored_region(&self.pipeline.source_region(&self.selection))
     }
 
-    /// Whether it only rechunks a box of its inputs, or reduces it by periods. It may compare them
-    /// first.
-    pub fn is_plain(&self) -> bool {
-        let Self { pipeline, dims, output_dims, .. } = self;
-        let program = &pipeline.program;
-        (program.function.is_none() && program.tile_ops.is_empty())
-            && program.branches.iter().all(|branch| branch.window.is_none())
-            && pipeline.fold().is_none()
-            && pipeline.map().iter().all(gridshift_reduce::Expr::only_compares)
-            && pipeline.inputs().iter().all(|input| input.view.is_none())
-            && dims == output_dims
-    }
-
     /// The variables of the source that it reads.
     pub(super) fn variables(&self) -> impl Iterator<Item = &String> {
         self.pipeline.inputs().iter().filter_map(|input| match &input.origin {

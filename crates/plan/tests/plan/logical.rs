@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::sources::{archive, labelled, plan, request, source, times};
 
 /// Users keep such files. If this has to change, raise `LogicalPlan::VERSION`.
-const SAVED: &str = r#"{"version":2,"operators":[
+const SAVED: &str = r#"{"version":3,"operators":[
   {"op":"scan","variables":["t2m"],"absent_chunks":"fill"},
   {"op":"select","input":0,"dim":"time","by":{"between":["2019",null]}},
   {"op":"select","input":1,"dim":"level","by":{"label":"850"}},
@@ -21,7 +21,7 @@ const SAVED: &str = r#"{"version":2,"operators":[
 "#;
 
 fn document(operators: impl serde::Serialize) -> String {
-    json!({"version": 2, "operators": operators}).to_string()
+    json!({"version": 3, "operators": operators}).to_string()
 }
 
 fn physical(text: &str) -> Result<PhysicalPlan, InvalidRequest> {
@@ -140,9 +140,9 @@ fn a_malformed_graph_is_refused() {
 
 #[test]
 fn what_this_version_does_not_know_is_refused_and_never_ignored() {
-    assert_refused(r#"{"version": 1, "nodes": {}}"#, "version 1, and this release reads version 2");
+    assert_refused(r#"{"version": 1, "nodes": {}}"#, "version 1, and this release reads version 3");
     assert_refused(r#"{"vars": ["t2m"]}"#, "no version number");
-    assert_refused(r#"{"version": 2, "operators": [], "hint": 1}"#, "unknown field `hint`");
+    assert_refused(r#"{"version": 3, "operators": [], "hint": 1}"#, "unknown field `hint`");
     let with_function = |call| json!({"op": "aggregate", "inputs": [0], "functions": [call]});
     for (operator, expected) in [
         (json!({"op": "join", "input": 0}), "operator 1: unknown variant `join`"),
@@ -176,7 +176,7 @@ fn a_huge_plan_is_refused_at_its_limits() {
     assert_refused(&" ".repeat(LogicalPlan::MAX_JSON_BYTES + 1), "longer than");
     let nested = "[".repeat(100_000) + &"]".repeat(100_000);
     let deep =
-        format!(r#"{{"version": 2, "operators": [{{"op": "scan", "variables": {nested}}}]}}"#);
+        format!(r#"{{"version": 3, "operators": [{{"op": "scan", "variables": {nested}}}]}}"#);
     assert_refused(&deep, "recursion limit");
 
     let chain = |len: usize| {

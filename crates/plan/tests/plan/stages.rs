@@ -40,7 +40,7 @@ fn planned(
 ) -> Result<PhysicalPlan, InvalidRequest> {
     let outputs: Vec<_> = outputs.iter().map(|input| json!({"input": input})).collect();
     let operators = [operators, &[json!({"op": "write", "outputs": outputs})]].concat();
-    let text = json!({"version": 2, "operators": operators}).to_string();
+    let text = json!({"version": 3, "operators": operators}).to_string();
     PhysicalPlan::new(dataset, &LogicalPlan::from_json(&text)?)
 }
 

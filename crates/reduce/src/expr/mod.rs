@@ -70,16 +70,6 @@ impl Expr {
         vec![Node::Constant(text.into())].try_into()
     }
 
-    /// Whether it does no arithmetic: it only passes its inputs on, or compares them.
-    pub fn only_compares(&self) -> bool {
-        const COMPARISONS: [&str; 4] = ["greater", "greater_equal", "less", "less_equal"];
-        self.0.iter().all(|node| match node {
-            Node::Input(_) => true,
-            Node::Constant(_) => false,
-            Node::Call(name, _) => COMPARISONS.contains(&name.as_str()),
-        })
-    }
-
     /// The function `name` of these `arguments`.
     pub fn call(name: &str, arguments: &[Self]) -> Result<Self, InvalidRequest> {
         let call = Node::Call(name.into(), (0..arguments.len()).collect());

@@ -8,29 +8,11 @@ use crate::{JobState, JobStatus};
 
 /// How a job is meant to end. It is stored in `closing/JOB`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredReason", into = "StoredReason")]
 pub struct EndReason {
     /// The final state.
     pub state: JobState,
     /// Why the job ends early, if it does.
     pub failure: Option<Failure>,
-}
-
-/// Formats 1 and 2 have only the first two fields, of which the second is a failure's message.
-#[derive(Serialize, Deserialize)]
-struct StoredReason(JobState, Option<String>, #[serde(default)] Option<Failure>);
-
-impl From<StoredReason> for EndReason {
-    fn from(StoredReason(state, message, failure): StoredReason) -> Self {
-        let untyped = message.map(|message| Failure::new(FailureKind::Other, message));
-        Self { state, failure: failure.or(untyped) }
-    }
-}
-
-impl From<EndReason> for StoredReason {
-    fn from(reason: EndReason) -> Self {
-        Self(reason.state, None, reason.failure)
-    }
 }
 
 impl EndReason {
@@ -117,18 +99,5 @@ impl FenceResult {
         };
         let status = JobStatus { sub_shuffles_committed: count, ..blank };
         reason.after_fence(self, false).complete(&committed, status)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_reason_is_read_in_every_format() {
-        let old: EndReason = serde_json::from_str(r#"["failed", "why"]"#).unwrap();
-        assert_eq!(old, EndReason::failed(Failure::new(FailureKind::Other, "why")));
-        let new = EndReason::failed(Failure::new(FailureKind::MissingInput, "why").about("c/1"));
-        assert_eq!(serde_json::from_value::<EndReason>(serde_json::json!(new)).unwrap(), new);
     }
 }

@@ -178,11 +178,6 @@ impl JobPlan {
         postcard::to_extend(&(&self.physical, &self.arrays), version).expect("plans are plain data")
     }
 
-    /// Whether `bytes` begin with the version of the format that [`Self::decode`] reads.
-    pub fn has_current_format(bytes: &[u8]) -> bool {
-        bytes.starts_with(&PLAN_FORMAT.to_le_bytes())
-    }
-
     /// The least memory that a plan takes which [`Self::encode`] made into these `bytes`.
     pub fn min_memory_bytes(bytes: &[u8]) -> u64 {
         JOB_BYTES

@@ -23,23 +23,17 @@ pub struct JobRecord {
     /// keeps this order.
     pub arrival: (u64, u64),
     /// The job's place among equal jobs. `None` while it is behind too many of its own user's.
-    #[serde(default)]
     pub place: Option<Place>,
     /// DEST with its links resolved, by which an identical request finds this job.
-    #[serde(default)]
     pub real_dest: Option<Location>,
     /// The submissions that want this job.
-    #[serde(default)]
     pub subscribers: Subscribers,
     /// What the job's failures have cost so far.
-    #[serde(default)]
     pub retries: RetryBudget,
     /// The term of the coordinator under which the job runs, and whose crash it would be charged
     /// for. `None` if it has only waited since the last failover, or is isolated from that coordinator.
-    #[serde(default)]
     pub running_in_term: Option<u64>,
     /// The work that no manifest records.
-    #[serde(default)]
     pub spending: Spending,
 }
 

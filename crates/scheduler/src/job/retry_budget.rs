@@ -78,7 +78,7 @@ pub struct RetryBudget {
     #[serde(with = "as_pairs")]
     own: BTreeMap<u64, u32>,
     /// The same for leaders and gangs that gave up, which `own` leaves out.
-    #[serde(default, with = "as_pairs")]
+    #[serde(with = "as_pairs")]
     given_up: BTreeMap<u64, u32>,
 }
 

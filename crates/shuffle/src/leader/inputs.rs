@@ -178,40 +178,19 @@ impl<'a> Inputs<'a> {
         let (versions, label) = (manifest.versions, &self.task.sub_shuffle.label);
         let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
         let inputs = self.task.pipeline.inputs().iter().zip(&self.task.arrays);
-        let stored = inputs.filter(|(input, array)| {
+        let mut stored = inputs.filter(|(input, array)| {
             matches!(input.origin, Origin::Source { .. }) && !array.is_constant()
         });
-        let absent_chunks: Vec<_> = stored.map(|(input, _)| input.absent_chunks).collect();
-        // Only the versions of stored chunks can be taken as 0.5.0 took them. No others can change.
-        if versions.is_old() && absent_chunks.is_empty() {
-            return Ok(());
-        }
+        let may_not_fill = stored.any(|(input, _)| input.absent_chunks == AbsentChunks::Error);
         let now = self.versions_as_in(&versions).await?;
         if !versions.matches(&now) && !Box::pin(self.were_only_appended_to(manifest)).await? {
             let since = format!("{label} was committed");
             return Err(self.changed(versions.only_change(&now), &since, advice));
         }
-        if versions.is_old() && self.has_unreliable_times(&now).await? {
-            let message = format!(
-                "an earlier version of Gridshift committed {label} from chunks whose changes it could \
-                 miss: on tmpfs, on overlayfs, or on a web server without ETags of their bytes\n  {advice}"
-            );
-            return Err(Outcome::Failed(Failure::new(FailureKind::SourceChanged, message)));
-        }
-        // An old manifest does not say whether its job could fill.
-        let may_have_filled = manifest.may_have_filled || versions.is_old();
-        if may_have_filled && absent_chunks.contains(&AbsentChunks::Error) {
+        if manifest.may_have_filled && may_not_fill {
             self.check_present().await?;
         }
         Ok(())
-    }
-
-    /// Whether one of the inputs' `versions` rests on a time that may hide a change (journal 963).
-    async fn has_unreliable_times(&self, versions: &[Version]) -> Result<bool> {
-        let since = RecentSince::of_unreliable_times(self.source.lists_versions());
-        let marking = Self { source: self.worker.open_source(self.task, since)?, ..*self };
-        let marked = marking.listed().await?;
-        Ok(marked.iter().zip(versions).any(|(marked, own)| marked.is_recent() && !own.is_recent()))
     }
 
     /// Fails if an input chunk is absent that the task may not fill. A version does not tell: the

@@ -40,10 +40,14 @@ const CONTENTS_TOLERANCE_BYTES: u64 = 64;
 /// not reused. A DEST in another format is not resumed.
 pub const RESULT_FORMAT: u32 = 7;
 
+/// A result of an earlier format may hold one of the wrong answers in `docs/wrong-answers.md`.
+const MIN_TRUSTED_FORMAT: u32 = 7;
+
 /// A job's right to write to a DEST: its fencing token.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+#[serde(default)] // To fence a job whose record an older release wrote.
 pub struct Claim {
     /// The id of the first job that claimed DEST. It tells this DEST from an earlier one that was
     /// deleted.
@@ -110,6 +114,11 @@ impl Claim {
 }
 
 impl ClaimRecord {
+    /// Whether a release with known wrong answers began the result.
+    pub fn is_old(&self) -> bool {
+        self.result_format < MIN_TRUSTED_FORMAT
+    }
+
     /// Whether this is the claim `id`, and its result is not being deleted.
     pub fn is_live(&self, id: u64) -> bool {
         self.id == id && !self.is_deleted

@@ -238,7 +238,6 @@ impl Deleter<'_> {
                 self.delete_bookkeeping(&staging).await?;
             }
             self.delete_files(id).await?;
-            self.delete_bookkeeping(&layout::intermediates(id)).await?;
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
@@ -263,7 +262,7 @@ impl Deleter<'_> {
         let contents = self.dest.contents_to_delete(id, self.options).await?;
         let recorded = Documents::new(&contents, self.options.format);
         let (documents, coordinates): (Vec<_>, _) =
-            recorded.all().partition(|(_, expected)| matches!(expected, Expected::Document { .. }));
+            recorded.all().partition(|(_, expected)| !matches!(expected, Expected::File { .. }));
         // Without the root's document, no reader opens a group that has lost some of its arrays.
         let (root, documents): (Vec<_>, _) =
             documents.into_iter().partition(|(key, _)| !key.contains('/'));

@@ -102,6 +102,7 @@ impl<'a> Documents<'a> {
                 Expected::File { len, checksum, identity: None }
             }
             ExpectedObject::Document { len, .. } => Expected::Document { len, documents: self },
+            ExpectedObject::Unrecorded => Expected::Anything,
         })
     }
 

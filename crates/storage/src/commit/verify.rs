@@ -21,17 +21,10 @@ const CHECKED_BYTES: u32 = 512 << 20;
 /// The most labels or keys that one line of a printed report names.
 const MAX_LISTED: usize = 10;
 
-/// Results of an earlier format may have counted missing values as data (journal 071).
-const FIRST_FORMAT_WITH_CF_MASKS: u32 = 5;
-const OLD_MASKS_WARNING: &str = "Gridshift 0.2.0 or older wrote this result, and may have reduced \
-    missing values as data: a float32 mask such as 1e20, a mask given as text, or values outside a \
-    valid range. If the source has those, run the request again into a new DEST. See \
-    docs/wrong-answers.md.";
-
-/// Results of an earlier format may hold one of the wrong answers of 0.5.0 (journal 492).
-const FIRST_FORMAT_AFTER_0_5: u32 = 6;
-const OLD_RULES_WARNING: &str = "Gridshift 0.5.0 or older began this result, and gave wrong answers \
-    to some requests. See in docs/wrong-answers.md whether to run this one again, into a new DEST.";
+const OLD_RESULT_WARNING: &str = "Gridshift 0.6.0 or older began this result, and gave wrong answers \
+    to some requests. See in docs/wrong-answers.md whether to run this one again, with --overwrite.";
+const UNRECORDED_WARNING: &str = "Gridshift 0.1.0 recorded no checksums of this result's metadata \
+    and coordinates, so only their presence was checked.";
 
 /// What [`Destination::verify`] found.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -109,6 +102,11 @@ struct ManifestCheck {
 }
 
 impl Destination {
+    /// Whether DEST holds a result that a release with known wrong answers began.
+    pub async fn is_old(&self) -> Result<bool> {
+        Ok(self.claim_record().await?.is_some_and(|record| record.is_old()))
+    }
+
     /// Compares DEST with its records: all metadata, the presence and length of every chunk, and if
     /// `deep` their checksums too.
     pub async fn verify(&self, deep: bool, format: &dyn MetadataFormat) -> Result<VerifyReport> {
@@ -164,12 +162,11 @@ impl Destination {
             sub_shuffles.iter().filter(|s| !s.committed).map(|s| s.label.clone()).collect();
         let complete = missing.is_empty() && problems.is_empty();
         let warnings = [
-            (FIRST_FORMAT_WITH_CF_MASKS, OLD_MASKS_WARNING),
-            (FIRST_FORMAT_AFTER_0_5, OLD_RULES_WARNING),
+            (claim_record.is_old(), OLD_RESULT_WARNING),
+            (claim_record.result_format == 1, UNRECORDED_WARNING),
         ];
         let warnings =
-            warnings.into_iter().filter(|(fixed, _)| claim_record.result_format < *fixed);
-        let warnings = warnings.map(|(_, warning)| warning).collect();
+            warnings.iter().filter_map(|&(applies, text)| applies.then_some(text)).collect();
         let description = claim_record.description;
         Ok(VerifyReport {
             complete,

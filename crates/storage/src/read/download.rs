@@ -15,7 +15,7 @@ use object_store::{
 };
 use tokio::time::Instant;
 
-use super::{ByteSpan, version::VersionHash};
+use super::ByteSpan;
 use crate::{
     FetchLimits, Location, RecentSince, Sha256, Version, WatchedRequest,
     remote::{BucketTraffic, RequestPermit, Trickle},
@@ -112,20 +112,14 @@ impl RemoteReader {
     /// counts whole seconds, and is 0 if the server sends none. A web server's `ETag` is no safer than
     /// that time, since nginx and others make it of the time and the size (journal 788).
     pub fn version_of(&self, object: &ObjectMeta) -> Version {
-        let hash = self.recent_since.hash;
-        let (tagged, second) = (version_of_tag(object, hash), object.last_modified.timestamp());
+        let (tagged, second) = (version_of_tag(object), object.last_modified.timestamp());
         let end_ns = match tagged {
             Some(version) if self.location.can_list() || second == 0 => return version,
-            Some(version)
-                if self.recent_since.asks_for_unreliable_times() && has_digest(object) =>
-            {
-                return version;
-            }
             None if second == 0 => i64::MAX,
             _ => second.saturating_add(1).saturating_mul(1_000_000_000),
         };
         let version = tagged.unwrap_or_else(|| {
-            hash.version(format!("{} {}", object.size, object.last_modified).as_bytes())
+            Version::of(format!("{} {}", object.size, object.last_modified).as_bytes())
         });
         if self.recent_since.includes_time(end_ns) { version.recent() } else { version }
     }
@@ -273,16 +267,9 @@ fn io_failure(error: io::Error) -> DownloadError {
 
 /// The version that an object's `ETag` gives. Quotes are dropped, because some stores put them in a
 /// header and not in a listing.
-pub(super) fn version_of_tag(object: &ObjectMeta, hash: VersionHash) -> Option<Version> {
+pub(super) fn version_of_tag(object: &ObjectMeta) -> Option<Version> {
     let tag = object.e_tag.as_ref()?.trim_matches('"');
-    (!tag.is_empty()).then(|| hash.version(tag.as_bytes()))
-}
-
-/// Whether the `ETag` of `object` looks like a hash of its bytes, as a bucket's does when it is read
-/// as a web server. One that is made of a time and a size is shorter (journal 795).
-fn has_digest(object: &ObjectMeta) -> bool {
-    let mut runs = object.e_tag.iter().flat_map(|tag| tag.split(|c: char| !c.is_ascii_hexdigit()));
-    runs.any(|run| run.len() >= 32)
+    (!tag.is_empty()).then(|| Version::of(tag.as_bytes()))
 }
 
 #[cfg(test)]
@@ -336,20 +323,6 @@ mod tests {
         remote.store.put(&"chunk".into(), bytes(1).into()).await.unwrap();
         let outcome = remote.receive(download, &mut vec![0; LEN]).await;
         assert!(matches!(outcome, Err(DownloadError::Changed)));
-    }
-
-    #[tokio::test]
-    async fn what_an_old_version_read_from_the_web_is_trusted_only_by_a_digest() {
-        let location = "https://example.org/era".parse().unwrap();
-        let recent_since = RecentSince::of_unreliable_times(true);
-        let web = RemoteReader { location, recent_since, ..remote().await };
-        let mut object = web.store.head(&"chunk".into()).await.unwrap();
-        for (tag, is_trusted) in
-            [("5fee6600-1a2b", false), ("9e107d9d372bb6826bd81d3542a419d6-2", true)]
-        {
-            object.e_tag = Some(format!("\"{tag}\""));
-            assert_eq!(web.version_of(&object).is_recent(), !is_trusted, "{tag}");
-        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -21,14 +21,13 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path as Key};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use self::{
     bulk_stat::bulk_stat,
     download::{Download, DownloadError, RemoteReader, version_of_tag},
     recent::UnsettledDevices,
-    version::VersionHash,
 };
 use crate::{
     Error, FetchLimits, Location, RecentSince, Result, Version, WatchedRequest,
@@ -93,7 +92,7 @@ impl FileReader {
     fn version(&self, key: &str, file: &Metadata) -> io::Result<Version> {
         let (size, inode) = (file.size() as i64, file.ino() as i64);
         let stamp = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
-        let version = self.recent_since.hash.version(stamp.map(i64::to_le_bytes).as_flattened());
+        let version = Version::of(stamp.map(i64::to_le_bytes).as_flattened());
         let is_recent = self.recent_since.includes(file)
             || self.recent_since.includes_time(i64::MAX)
                 && self.unsettled.hold(file, || self.open(key))?;
@@ -324,15 +323,11 @@ impl ObjectReader {
 
     /// The versions of those `keys` that a few listings show.
     async fn bulk_stat(&self, keys: &[String]) -> Vec<Option<Version>> {
-        let ReadBackend::Store(RemoteReader { store, recent_since, .. }) = &self.backend else {
+        let ReadBackend::Store(RemoteReader { store, .. }) = &self.backend else {
             return vec![None; keys.len()];
         };
         let keys: Vec<_> = keys.iter().map(|key| Key::parse(key).unwrap_or_default()).collect();
-        let version: fn(&ObjectMeta) -> _ = match recent_since.hash {
-            VersionHash::Sha256 => |object| version_of_tag(object, VersionHash::Sha256),
-            VersionHash::Xxh3 => |object| version_of_tag(object, VersionHash::Xxh3),
-        };
-        bulk_stat(&**store, &keys, version).await
+        bulk_stat(&**store, &keys, version_of_tag).await
     }
 
     fn if_present<T>(&self, key: &str, outcome: object_store::Result<T>) -> Result<Option<T>> {
@@ -406,9 +401,8 @@ impl ObjectBody<'_> {
                     if !self.version.is_recent() {
                         return Ok(self.version);
                     }
-                    let hash = files.recent_since.hash;
-                    let content = recent::content_hash(hash.hasher(), &file, hashed, offset, into)?;
-                    Ok(hash.with_content(self.version, content))
+                    let content = recent::content_hash(&file, hashed, offset, into)?;
+                    Ok(self.version.with_content(content))
                 });
                 let now = file.metadata().and_then(|file| files.version(self.key, &file));
                 request.end(outcome.is_ok());

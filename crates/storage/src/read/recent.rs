@@ -17,7 +17,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::version::{Hasher, VersionHash};
+use crate::Sha256;
 
 /// How long a kernel is taken to leave a page dirty at most. Linux's default is 35 s, but machines
 /// are often tuned to many minutes.
@@ -41,37 +41,22 @@ pub struct RecentSince {
     /// Files with an earlier change time are at rest by now. It is later than `since_ns` while an
     /// earlier attempt's result is being checked.
     settled_ns: i64,
-    /// It is another only while one node checks what an old version has committed.
-    #[serde(skip)]
-    pub(super) hash: VersionHash,
 }
 
 impl RecentSince {
     /// No file is recent.
-    pub const NEVER: Self =
-        Self { since_ns: i64::MAX, settled_ns: i64::MAX, hash: VersionHash::Sha256 };
-
-    /// Those inputs are recent whose time may hide a change, however old it is: if they `are_remote`,
-    /// objects on a web server or without an `ETag`, and otherwise files on `tmpfs` and `overlayfs`.
-    pub fn of_unreliable_times(are_remote: bool) -> Self {
-        Self { since_ns: if are_remote { i64::MIN } else { i64::MAX - 1 }, ..Self::NEVER }
-    }
-
-    /// Whether this is [`Self::of_unreliable_times`] for remote inputs.
-    pub(super) fn asks_for_unreliable_times(self) -> bool {
-        self.since_ns == i64::MIN
-    }
+    pub const NEVER: Self = Self { since_ns: i64::MAX, settled_ns: i64::MAX };
 
     /// Files are recent unless they have by now been unchanged for `settle_time`.
     pub fn ago(settle_time: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let since_ns = i64::try_from(now.saturating_sub(settle_time).as_nanos()).unwrap_or(0);
-        Self { since_ns, settled_ns: since_ns, ..Self::NEVER }
+        Self { since_ns, settled_ns: since_ns }
     }
 
     /// For reading the same files as recent again, in a `later` attempt.
-    pub(super) fn checked_in(self, later: Self, hash: VersionHash) -> Self {
-        Self { settled_ns: later.settled_ns, hash, ..self }
+    pub(super) fn checked_in(self, later: Self) -> Self {
+        Self { settled_ns: later.settled_ns, ..self }
     }
 
     pub(super) fn includes(self, file: &Metadata) -> bool {
@@ -149,19 +134,19 @@ pub(super) fn write_back(file: &File) {
 /// The hash of the bytes `range` of `file`. Those from `offset` on have been `read` already, and are
 /// not read again: the hash must be of the very bytes that are used.
 pub(super) fn content_hash(
-    mut hash: Hasher,
     file: &File,
     range: Range<u64>,
     offset: u64,
     read: &[u8],
 ) -> io::Result<u64> {
+    let mut hash = Sha256::default();
     hash_range(file, range.start..offset, &mut hash)?;
     hash.update(read);
     hash_range(file, offset + read.len() as u64..range.end, &mut hash)?;
-    Ok(hash.finish_short())
+    Ok(hash.finish() as u64)
 }
 
-fn hash_range(file: &File, range: Range<u64>, hash: &mut Hasher) -> io::Result<()> {
+fn hash_range(file: &File, range: Range<u64>, hash: &mut Sha256) -> io::Result<()> {
     let mut buffer = vec![0; (range.end - range.start).min(HASH_BUFFER_BYTES) as usize];
     for start in range.clone().step_by(HASH_BUFFER_BYTES as usize) {
         let piece = &mut buffer[..(range.end - start).min(HASH_BUFFER_BYTES) as usize];
@@ -181,7 +166,7 @@ mod tests {
         let file = tempfile::tempfile().unwrap();
         let in_a_minute = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_mins(1);
         let since_ns = in_a_minute.as_nanos() as i64;
-        let since = RecentSince { since_ns, settled_ns: since_ns, ..RecentSince::NEVER };
+        let since = RecentSince { since_ns, settled_ns: since_ns };
         assert!(!since.includes(&file.metadata().unwrap()));
         file.set_len(1 << 30).unwrap();
         assert!(since.includes(&file.metadata().unwrap()));

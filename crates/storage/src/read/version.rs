@@ -1,19 +1,18 @@
 //! Telling whether an input chunk is still the one that was read.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{RecentSince, Sha256};
 
 /// The bit that is set in the version of a recent file.
 const RECENT: u64 = 1 << 63;
-/// Raise this with any change to how versions are made. Up to Gridshift 0.5.0 it was 0, for XXH3.
-const VERSION_FORMAT: u8 = 1;
 
 /// One state of an input chunk: a hash of its `ETag`, or of its size and change time.
 ///
 /// That is not enough for a [recent](Self::is_recent) file. When one is read, its version also takes
 /// in a hash of its stored bytes.
+///
+/// Manifests store versions. If they are made differently, raise [`RESULT_FORMAT`](crate::RESULT_FORMAT).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
@@ -23,7 +22,7 @@ impl Version {
 
     /// The version of a chunk that the store describes by `identity`. Never [`Self::ABSENT`].
     pub fn of(identity: &[u8]) -> Self {
-        VersionHash::Sha256.version(identity)
+        Self((Sha256::of(identity) as u64 >> 1).max(1))
     }
 
     /// Whether the chunk is in a file that changed too recently for its timestamp to be trusted.
@@ -40,82 +39,16 @@ impl Version {
     /// The version of a recent file that was listed as `self`, and whose bytes have this `hash`.
     #[must_use]
     pub fn with_content(self, hash: u64) -> Self {
-        VersionHash::Sha256.with_content(self, hash)
+        Self::of([self.0, hash].map(u64::to_le_bytes).as_flattened()).recent()
     }
 
     /// A hash of many versions, in their order.
     pub fn digest(versions: &[Self]) -> u128 {
-        VersionHash::Sha256.digest(versions)
-    }
-}
-
-/// The hash that versions are made with.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum VersionHash {
-    #[default]
-    Sha256,
-    /// Only for comparing a source with what Gridshift 0.5.0 has committed from it (journal 520).
-    Xxh3,
-}
-
-impl VersionHash {
-    /// See [`Version::of`].
-    pub fn version(self, identity: &[u8]) -> Version {
-        let hash = match self {
-            Self::Sha256 => Sha256::of(identity) as u64,
-            Self::Xxh3 => xxh3_64(identity),
-        };
-        Version((hash >> 1).max(1))
-    }
-
-    /// See [`Version::with_content`].
-    pub fn with_content(self, listed: Version, hash: u64) -> Version {
-        self.version([listed.0, hash].map(u64::to_le_bytes).as_flattened()).recent()
-    }
-
-    fn digest(self, versions: &[Version]) -> u128 {
-        let mut hasher = self.hasher();
+        let mut hasher = Sha256::default();
         for version in versions {
             hasher.update(&version.0.to_le_bytes());
         }
         hasher.finish()
-    }
-
-    pub fn hasher(self) -> Hasher {
-        match self {
-            Self::Sha256 => Hasher::Sha256(Box::default()),
-            Self::Xxh3 => Hasher::Xxh3(Box::default()),
-        }
-    }
-}
-
-/// The state of a [`VersionHash`] of many pieces.
-pub(super) enum Hasher {
-    Sha256(Box<Sha256>),
-    Xxh3(Box<Xxh3Default>),
-}
-
-impl Hasher {
-    pub fn update(&mut self, bytes: &[u8]) {
-        match self {
-            Self::Sha256(state) => state.update(bytes),
-            Self::Xxh3(state) => state.update(bytes),
-        }
-    }
-
-    fn finish(self) -> u128 {
-        match self {
-            Self::Sha256(state) => state.finish(),
-            Self::Xxh3(state) => state.digest128(),
-        }
-    }
-
-    /// The hash in 64 bits.
-    pub fn finish_short(self) -> u64 {
-        match self {
-            Self::Sha256(state) => state.finish() as u64,
-            Self::Xxh3(state) => state.digest(),
-        }
     }
 }
 
@@ -130,9 +63,6 @@ pub struct VersionDigest {
     /// Set if some inputs were recent files. Only versions that are taken in the same way can match.
     #[serde(default)]
     pub recent: Option<RecentInputs>,
-    /// The [`VERSION_FORMAT`] of the versions.
-    #[serde(default)]
-    format: u8,
     /// Set if some inputs were partly filled, so that an append may have rewritten them since.
     #[serde(default)]
     pub partly_filled: Option<PartlyFilled>,
@@ -162,7 +92,7 @@ impl VersionDigest {
         let count = versions.iter().filter(|version| version.is_recent()).count() as u32;
         let recent = (count > 0).then_some(RecentInputs { since, count });
         let (hash, sums) = (Version::digest(versions), Self::sums(versions));
-        Self { hash, sums, recent, format: VERSION_FORMAT, partly_filled: None }
+        Self { hash, sums, recent, partly_filled: None }
     }
 
     /// The same digest, with what is known of its `partly_filled` inputs.
@@ -171,24 +101,15 @@ impl VersionDigest {
         Self { partly_filled, ..self }
     }
 
-    /// Whether Gridshift 0.5.0 or an older version made it.
-    pub fn is_old(&self) -> bool {
-        self.format == 0
-    }
-
-    fn version_hash(&self) -> VersionHash {
-        if self.is_old() { VersionHash::Xxh3 } else { VersionHash::Sha256 }
-    }
-
     /// How a `later` attempt must take versions that are to match these.
     pub fn checked_in(&self, later: RecentSince) -> RecentSince {
         let since = self.recent.map_or(RecentSince::NEVER, |recent| recent.since);
-        since.checked_in(later, self.version_hash())
+        since.checked_in(later)
     }
 
     /// Whether this is the digest of `versions`.
     pub fn matches(&self, versions: &[Version]) -> bool {
-        self.hash == self.version_hash().digest(versions)
+        self.hash == Version::digest(versions)
     }
 
     fn sums(versions: &[Version]) -> (u64, u64) {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{EndReason, JobPlan, JobRecord, RetryBudget, Spending, Subscribers};
+use gridshift_plan::{LogicalPlan, RequestFlags, quoted};
+use gridshift_scheduler::{EndReason, JobPlan, JobRecord};
 use gridshift_storage::{Claim, Location, StoreProvider, panics};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -33,7 +35,6 @@ pub(crate) struct StoredJob {
 
 impl VersionedRecord for StoredJob {
     const FORMAT: u32 = JOB_FORMAT;
-    const MIN_FORMAT: u32 = 4;
 }
 
 /// What it takes to fence a job. `claims/JOB` repeats it, in case `jobs/JOB` is damaged, and
@@ -55,6 +56,7 @@ impl ClaimedDest {
 
 impl VersionedRecord for ClaimedDest {
     const FORMAT: u32 = CLAIM_FORMAT;
+    const MIN_FORMAT: u32 = 1;
 }
 
 impl VersionedRecord for EndReason {
@@ -63,6 +65,7 @@ impl VersionedRecord for EndReason {
 
 impl VersionedRecord for JobStatus {
     const FORMAT: u32 = ENDING_FORMAT;
+    const MIN_FORMAT: u32 = 1;
 
     fn problem(&self) -> Option<&'static str> {
         (!self.state.has_ended()).then_some("it names no ending")
@@ -70,27 +73,19 @@ impl VersionedRecord for JobStatus {
 }
 
 /// The fields that a job's record has in every format, past and future. They are enough to fence
-/// the job's DEST, and to plan it again if its request can still be read.
+/// the job's DEST, and to say how to restart it.
 #[derive(Deserialize)]
 pub(crate) struct StableFields {
     pub user: String,
     pub submission: StableSubmission,
-    request_hash: String,
     pub claim: Option<Claim>,
-    #[serde(default)]
-    arrival: (u64, u64),
-    #[serde(default)]
-    real_dest: Option<Location>,
-    #[serde(default)]
-    subscribers: Subscribers,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct StableSubmission {
     source: Location,
     pub dest: Location,
-    #[serde(flatten)]
-    rest: serde_json::Map<String, serde_json::Value>,
+    request: Box<RawValue>,
 }
 
 impl StableFields {
@@ -100,28 +95,19 @@ impl StableFields {
         serde_json::from_str(record.get()).ok()
     }
 
-    /// A record in this release's format, if this release understands all of the submission.
-    pub fn to_record(&self, id: JobId) -> Option<JobRecord> {
-        let stored = serde_json::json!(self.submission);
-        let submission = Submission::deserialize(&stored).ok()?;
-        let claim = self.claim.filter(|_| !submission.sink);
-        let understood = serde_json::json!(submission);
-        self.submission.rest.keys().all(|option| understood.get(option).is_some()).then(|| {
-            JobRecord {
-                id,
-                user: self.user.clone(),
-                submission,
-                request_hash: self.request_hash.clone(),
-                claim,
-                arrival: self.arrival,
-                place: None,
-                real_dest: self.real_dest.clone(),
-                subscribers: self.subscribers.clone(),
-                retries: RetryBudget::default(),
-                running_in_term: None,
-                spending: Spending::default(),
-            }
-        })
+    /// Says how to start the job afresh in `cluster`: by its command, if options can spell that.
+    pub fn restart_advice(&self, cluster: &Location) -> String {
+        let StableSubmission { source, dest, request } = &self.submission;
+        // A client gives an overwrite, a NetCDF result or a temporary one a hidden DEST.
+        let is_named = dest.split_name().is_some_and(|(_, name)| !name.contains(".gridshift-"));
+        let plan = LogicalPlan::from_json(request.get()).ok().filter(|_| is_named);
+        let command = plan.as_ref().and_then(RequestFlags::spelling).map(|flags| {
+            let [source, dest, cluster] = [source, dest, cluster].map(|at| quoted(at.to_string()));
+            format!(
+                "\n  As a command: gridshift run {source} {dest} {flags} --cluster {cluster} --overwrite"
+            )
+        });
+        format!("To restart it, submit it again with --overwrite.{}", command.unwrap_or_default())
     }
 
     pub fn blank_status(&self, id: JobId) -> JobStatus {

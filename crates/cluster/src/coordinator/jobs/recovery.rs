@@ -1,8 +1,6 @@
 //! Recovers the jobs that an earlier coordinator did not end (journals 026 and 047).
 //!
-//! A job that another release recorded is planned again from its request. It goes on only if the
-//! new plan has the hash under which DEST was claimed, so that what is committed still fits
-//! (journal 046).
+//! A job that another release recorded is fenced and failed, and says how to restart it (journal 1191).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +12,7 @@ use futures::{FutureExt, StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Capacity;
-use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord};
-use gridshift_storage::ReadAccess;
+use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobRecord};
 use gridshift_storage::panics;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,17 +21,16 @@ use tokio::{
 };
 
 use super::{
-    Finalizer, JobDirectory, PlannedJob, Planner,
+    Finalizer, JobDirectory, Planner,
     records::{self, ClaimedDest, StableFields, StoredJob},
     unloaded::{LOAD_POLL_INTERVAL, UnloadedJob},
 };
 use crate::{
-    Caller, Error, JobId, JobStatus, Policy,
+    Error, JobId, JobStatus,
     auth::OPERATOR,
     coordinator::{context::CoordinatorContext, jobs::records::decode_plan},
     election::Lease,
     meta_store::UnreadableRecord,
-    protocol::versions::RELEASE,
 };
 
 /// How many job records a new coordinator reads at once.
@@ -252,7 +248,10 @@ impl JobRecovery {
         let store = &self.context.store;
         let stored = match records::read_open_job(store, id).await?.transpose() {
             Ok(stored) => stored,
-            Err(problem) => Box::pin(self.convert_or_fail(id, problem)).await,
+            Err(problem) => {
+                Box::pin(self.fail_unreadable(id, problem)).await;
+                None
+            }
         };
         let Some(StoredJob { mut record, age, plan }) = stored else { return Ok(None) };
         let bytes = records::min_plan_bytes(&plan, &record.submission);
@@ -263,10 +262,8 @@ impl JobRecovery {
         self.charge_for_failover(&mut record).await?;
         let plan = if record.retries.is_far_overspent() {
             Err(Error::failed(FailureKind::NodesLost, COORDINATORS_LOST))
-        } else if JobPlan::has_current_format(&plan) {
-            decode_plan(&plan, &record.submission, self.context.scope.host().stores())
         } else {
-            self.plan_again(&record).await
+            decode_plan(&plan, &record.submission, self.context.scope.host().stores())
         };
         let mut job = match plan {
             Ok(plan) => Job::new(now, age + since_saved, record, plan.into()),
@@ -320,80 +317,31 @@ impl JobRecovery {
         self.finalizer.record_ending(status).await;
     }
 
-    /// Converts a record of another format into one without a plan. If that cannot be done, or the
-    /// record is damaged, keeps a copy of it and fails the job. A file stays where it is if nothing
-    /// shows that it is a record.
-    async fn convert_or_fail(&self, id: JobId, problem: UnreadableRecord) -> Option<StoredJob> {
-        let stable = StableFields::of(&problem);
-        if let Some(record) = stable.as_ref().and_then(|stable| stable.to_record(id)) {
-            return Some(StoredJob { record, age: Duration::ZERO, plan: Vec::new() });
-        }
+    /// Fences and fails a job whose record has another format or is damaged. A damaged record is set
+    /// aside, but a file stays where it is if nothing shows that it is a record.
+    async fn fail_unreadable(&self, id: JobId, problem: UnreadableRecord) {
         let (store, key) = (&self.context.store, records::job_key(id));
-        let reason = EndReason::failed(Failure::new(
-            FailureKind::Incompatible,
-            format!("the job's record cannot be used: {problem}"),
-        ));
-        let status = if let Some(stable) = stable {
+        let failed = |advice: &str| {
+            let message = format!("the job's record cannot be used: {problem}{advice}");
+            EndReason::failed(Failure::new(FailureKind::Incompatible, message))
+        };
+        if let Some(stable) = StableFields::of(&problem) {
+            let reason = failed(&format!("\n  {}", stable.restart_advice(&store.location)));
             let (user, dest) = (&stable.user, &stable.submission.dest);
             let fence = self.finalizer.fence(id, user, dest, stable.claim).await;
-            fence.status_without_plan(reason, stable.blank_status(id))
-        } else {
-            match self.fence_unread(id, reason).await {
-                Ok(status) => status,
-                Err(status) => {
-                    store.report_left(&key, &problem);
-                    self.finalizer.announce_ending(*status).await;
-                    return None;
-                }
+            let status = fence.status_without_plan(reason, stable.blank_status(id));
+            return self.finalizer.record_ending(status).await;
+        }
+        match self.fence_unread(id, failed("")).await {
+            Ok(status) => {
+                store.keep_damaged_copy(&key, &problem).await;
+                self.finalizer.record_ending(status).await;
             }
-        };
-        store.keep_damaged_copy(&key, &problem).await;
-        self.finalizer.record_ending(status).await;
-        None
-    }
-
-    /// Makes a plan in place of one that another release made.
-    async fn plan_again(&self, record: &JobRecord) -> Result<JobPlan, Error> {
-        let planning = async {
-            let JobRecord { id, user, submission, claim, .. } = record;
-            let is_user = submission.dest.is_confined();
-            let caller = if is_user { Caller::User(user.clone()) } else { Caller::Operator };
-            let (store, mut access) = (&self.context.store, ReadAccess::Anywhere);
-            if is_user {
-                let policy = Policy::load(&*store.objects, &store.location).await?;
-                access = policy.read_access(&caller, self.context.scope.host().stores()).await?;
+            Err(status) => {
+                store.report_left(&key, &problem);
+                self.finalizer.announce_ending(*status).await;
             }
-            let PlannedJob { plan, metadata, request_hash, .. } =
-                self.planner.plan(&self.context, *id, (&caller, access), submission, &[]).await?;
-            let dest = self.context.destination(&submission.dest)?;
-            let format = gridshift_formats::metadata_format();
-            // Claiming again checks DEST's coordinates against the source's, and changes nothing.
-            if let Some(claim) = *claim
-                && (format!("{request_hash:032x}") != record.request_hash
-                    || !dest.is_open_to(claim).await?
-                    || !dest.claim(request_hash, &metadata, id.0, format).await?.is_same_as(claim))
-            {
-                let advice = "Run the same command again, with a new DEST if this one is refused.";
-                return Err(Error::failed(
-                    FailureKind::Incompatible,
-                    format!(
-                        "the new plan does not fit DEST, or its answer has been corrected\n  {advice}"
-                    ),
-                ));
-            }
-            tracing::info!(job = %id, "a job of another release was planned again");
-            decode_plan(&plan, submission, self.context.scope.host().stores())
-        };
-        let doing = || "planning the job again".into();
-        Box::pin(panics::as_error(planning, doing)).await.map_err(|error| {
-            Error::failed(
-                FailureKind::Incompatible,
-                format!(
-                    "another version of gridshift planned this job, and gridshift {RELEASE} cannot \
-                 go on with it: {error}"
-                ),
-            )
-        })
+        }
     }
 }
 

@@ -26,6 +26,7 @@ use super::{
     coordinate_digests::{CoordinateDigests, LabelArray, read_region},
     fingerprint::ArrayFingerprint,
     metadata::{self, ArrayDescription},
+    old_result,
 };
 use crate::{
     Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceArray,
@@ -80,7 +81,11 @@ impl ZarrCatalog {
     ) -> Result<Self> {
         let store = WatchedStore { store: stores.store(location)?, location: location.clone() };
         // Versions come from the same kind of reader as on the nodes, so that they can be compared.
-        Self::read(Arc::new(store), stores.reader(location)?, query).await
+        let catalog = Self::read(Arc::new(store), stores.reader(location)?, query).await?;
+        if query.refuses_old_results() {
+            Box::pin(old_result::check(stores, location, &query.access)).await?;
+        }
+        Ok(catalog)
     }
 
     /// Like [`Self::open`], given the source's store and a reader of the same objects.

@@ -15,6 +15,7 @@ mod fingerprint;
 #[cfg(test)]
 mod fuzz;
 mod metadata;
+mod old_result;
 
 pub use self::descriptor::ZarrArray;
 pub(crate) use self::{catalog::ZarrCatalog, chunks::ZarrChunks};

@@ -190,7 +190,7 @@ async fn an_integer_result_is_masked_only_if_a_cell_may_have_none() {
     for (min_count, mask) in
         [("0", None), ("1", Some(json!(i64::MIN))), ("all", Some(json!(i64::MIN)))]
     {
-        let request = json!({"version": 2, "operators": [
+        let request = json!({"version": 3, "operators": [
             {"op": "scan"},
             {"op": "map", "inputs": [0], "expr": [{"input": 0}, {"constant": "273"}, {"call": ["less", [0, 1]]}]},
             {"op": "aggregate", "inputs": [1], "functions": [{"name": "sum"}], "min_count": min_count},

@@ -55,6 +55,8 @@ pub(crate) enum ExpectedObject {
     /// A document with this [`MetadataFormat::digest`]. It was `len` bytes long when it was
     /// written.
     Document { len: u64, digest: u64 },
+    /// Gridshift 0.1.0 recorded only the key.
+    Unrecorded,
 }
 
 impl ExpectedObject {
@@ -67,8 +69,10 @@ impl ExpectedObject {
     }
 
     pub fn hash(self) -> u64 {
-        let (Self::Bytes { checksum: hash, .. } | Self::Document { digest: hash, .. }) = self;
-        hash
+        match self {
+            Self::Bytes { checksum: hash, .. } | Self::Document { digest: hash, .. } => hash,
+            Self::Unrecorded => 0,
+        }
     }
 }
 

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::first_format;
+
 /// The parser's error is cut to this length, because it may quote the record.
 const MAX_PROBLEM_CHARS: usize = 200;
 
@@ -38,10 +40,10 @@ pub(crate) fn is_record(bytes: &[u8]) -> bool {
     StoredRecord::deserialize(&mut serde_json::Deserializer::from_slice(bytes)).is_ok()
 }
 
-/// Says how `bytes` differ in version, if they are a record that another version of Gridshift wrote.
+/// Says how `bytes` differ in version, if they are a record in a format that is not read.
 pub(crate) fn other_format(bytes: &[u8]) -> Option<String> {
     let RecordHeader { format } = serde_json::from_slice(bytes).ok()?;
-    (format != FORMAT)
+    (format != FORMAT && format != first_format::FORMAT)
         .then(|| format!("it has record format {format}, and this one reads {FORMAT}"))
 }
 
@@ -52,9 +54,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
         return Err(format!("another version of Gridshift wrote it: {difference}"));
     }
     let problem = |error| format!("{:.MAX_PROBLEM_CHARS$}", serde_json::Error::to_string(&error));
-    let StoredRecord { checksum, record, .. } = serde_json::from_slice(bytes).map_err(problem)?;
+    let StoredRecord { format, checksum, record } =
+        serde_json::from_slice(bytes).map_err(problem)?;
     if checksum != xxh3_64(record.get().as_bytes()) {
         return Err("its checksum does not match".to_owned());
     }
-    serde_json::from_str(record.get()).map_err(problem)
+    let converted = (format == first_format::FORMAT).then(|| first_format::converted(record.get()));
+    serde_json::from_str(converted.flatten().as_deref().unwrap_or(record.get())).map_err(problem)
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod contents;
 pub(crate) mod envelope;
+mod first_format;
 pub(crate) mod layout;
 pub(crate) mod limits;
 pub(crate) mod manifest;

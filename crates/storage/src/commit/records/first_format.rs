@@ -1,0 +1,60 @@
+//! Reads the records of Gridshift 0.1.0, so that its results can be verified and deleted (journal 1191).
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{contents::ExpectedObject, limits::MAX_KEY_BYTES};
+use crate::{Counts, Manifest, ManifestLimits, Staged};
+
+/// The version of these records.
+pub(super) const FORMAT: u32 = 1;
+/// That release recorded no limits. This allows the longest manifest that it read, of 1 GiB.
+const MAX_FILES: u64 = 1 << 20;
+
+#[derive(Deserialize)]
+struct FirstClaim {
+    id: u64,
+    description: String,
+}
+
+#[derive(Deserialize)]
+struct FirstContents {
+    labels: Vec<String>,
+    /// The keys of the documents and coordinates.
+    metadata: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct FirstManifest {
+    sub_shuffle: u64,
+    label: String,
+    counts: Counts,
+    files: Vec<Staged>,
+}
+
+/// The JSON of `record` in today's format, with what verifying and deleting need. `None` if that kind
+/// of record has not changed.
+pub(super) fn converted(record: &str) -> Option<String> {
+    let converted = if let Ok(FirstClaim { id, description }) = serde_json::from_str(record) {
+        json!({"id": id, "result_format": 1, "request_hash": 0, "description": description})
+    } else if let Ok(FirstContents { labels, metadata }) = serde_json::from_str(record) {
+        let limits = ManifestLimits {
+            sub_shuffles: labels.len() as u64,
+            max_files: MAX_FILES,
+            max_periods: 0,
+            max_label_bytes: MAX_KEY_BYTES as u64,
+            max_key_bytes: MAX_KEY_BYTES as u64,
+        };
+        let objects: BTreeMap<_, _> =
+            metadata.into_iter().map(|key| (key, ExpectedObject::Unrecorded)).collect();
+        json!({"labels": labels, "objects": objects, "limits": limits})
+    } else {
+        let FirstManifest { sub_shuffle, label, counts, files } =
+            serde_json::from_str(record).ok()?;
+        let manifest = Manifest { sub_shuffle, label, counts, files, ..Manifest::default() };
+        return serde_json::to_string(&manifest).ok();
+    };
+    Some(converted.to_string())
+}
