@@ -22,7 +22,10 @@ reduce it over no axis, so `ds.std("time").mask` is 0. After `resample` or `grou
 The command line copies it unchanged, whatever the reduction: a land mask of zeros helps nobody, and no xarray code is being imitated there.
 
 To repeat a variable, Python needs the groups. Grouping one series of a neighbour would read all of that neighbour's chunks again in an archive of one map
-for each chunk. So it groups a literal of ones that has the labels of time, and pins those labels.
+for each chunk. The first version grouped a literal of ones that had the labels of time. That put each year's labels in the plan, so a loop that wrote `NAME_{year}.nc`
+was refused as two series. The groups now come from a neighbour's *result*, which the job computes anyway. The literal is used only if a group is empty.
+
+A reader shows variables in the order of the consolidated metadata, which is by name. So that `lsm` does not displace `t2m` as the first, a copy is listed after the reductions.
 
 ## The order of variables
 

@@ -167,4 +167,15 @@ def test_a_stored_reduction_has_the_static_variables_in_its_root(both, cluster, 
 def test_the_command_line_keeps_static_variables(both, cluster, tmp_path, flags, code):
     cluster.run(both.paths["ds"], tmp_path / "out", *flags.split())
     expected = eval(code, both.eager)
-    xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out")[list(expected)], expected)
+    stored = xr.open_zarr(tmp_path / "out")
+    xr.testing.assert_allclose(stored[list(expected)], expected)
+    if flags == "--reduce mean":
+        assert list(stored) == ["t", "t_count", "zonal", "zonal_count", "Basin", "mask"]
+
+
+def test_a_loop_over_years_writes_one_series_with_static_variables(both, cluster, tmp_path):
+    for year in ("2000", "2001"):
+        means = both.lazy["ds"].sel(time=year).resample(time="YS").mean()
+        means.to_netcdf(tmp_path / "out_{year}.nc", cluster=cluster.location)
+    written = xr.open_mfdataset(str(tmp_path / "out_*.nc"))[list(DS)]
+    xr.testing.assert_allclose(written, DS.resample(time="YS").mean())

@@ -104,8 +104,7 @@ class Groupable(Relabelling, Reductions):
         if self._all_have(how.over) or not set(how.over) <= set(self.dims):
             reduced = self._each(lambda variable: variable.aggregate(how, in_dataset))
         else:
-            grouped = self._pinned([how.grouped.dim] if how.grouped else [])
-            variables = static_variables.reduce(grouped._variables, how, grouped._template)
+            variables = static_variables.reduce(self._variables, how, self._template)
             reduced = self._changed(lambda name, _: variables[name])
             reduced._shares_coordinates &= "quantile" not in how.names
         if in_dataset and how.bare:

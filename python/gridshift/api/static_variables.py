@@ -5,7 +5,7 @@ As in xarray, each variable is reduced along those that it has, and repeated for
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -37,11 +37,10 @@ def reduce(
         return reduced
     static = [name for name, variable in variables.items() if how.grouped.dim not in variable.dims]
     if static:
-        labelled = next(variable for name, variable in reduced.items() if name not in static)
-        groups = _groups(how.grouped, template())
+        grouped = [variable for name, variable in reduced.items() if name not in static]
+        is_group, has_gaps = _groups(grouped, how.grouped, template())
         for name in static:
-            repeated = _repeated(reduced[name], groups)
-            repeated = repeated.with_coordinates(groups.dims, of=labelled)
+            repeated = _repeated(reduced[name], is_group, has_gaps)
             reduced[name] = repeated.without_attributes() if how.bare else repeated
     return reduced
 
@@ -59,19 +58,32 @@ def _reduced(variable: Variable, how: Aggregate, template: Callable[[], xr.Datas
     return variable.without_attributes() if how.bare else variable
 
 
-def _groups(grouping: Grouping, template: xr.Dataset) -> Variable:
-    """1 for each group that `grouping` makes of `template`, and NaN for an empty one."""
-    dim = grouping.dim
+def _groups(
+    grouped: Sequence[Variable], grouping: Grouping, template: xr.Dataset
+) -> tuple[Variable, bool]:
+    """Whether each group of the `grouped` results has elements, and whether any group has none."""
+    dim, dims = grouping.dim, grouping.keys or [grouping.dim]
     labels = {dim: template.coords.variables[dim]} if dim in template.coords else {}
-    ones = xr.DataArray(np.ones(template.sizes[dim], "int8"), labels, dim)
-    return literal(ones).aggregate(Aggregate([{"name": "max"}], (dim,), grouping), in_dataset=True)
+    ones = literal(xr.DataArray(np.ones(template.sizes[dim], "int8"), labels, dim))
+    ones = ones.aggregate(Aggregate([{"name": "max"}], (dim,), grouping), in_dataset=True)
+    smallest = min(grouped, key=lambda variable: len(variable.dims))
+    has_gaps = (
+        template_of(replace(ones, source=smallest.source).with_quantity(None)).dtype.kind == "f"
+    )
+    if has_gaps or template_of(smallest).dtype.kind not in "biuf":
+        return call("equal", [ones, 1]), has_gaps
+    # Labels in the plan would tie it to the selected times, and to the source's present length.
+    is_missing = call("isnan", [smallest])
+    if others := tuple(other for other in smallest.dims if other not in dims):
+        is_missing = is_missing.aggregate(Aggregate([{"name": "max"}], others))
+    return call("logical_or", [is_missing, True]).relabel("drop_auxiliary"), False
 
 
-def _repeated(static: Variable, groups: Variable) -> Variable:
-    """`static` for each of the `groups`, which lead unless they have several keys."""
-    static = static.without_coordinates(groups.dims)
-    is_group, order = call("equal", [groups, 1]), [0, 1] if groups.dims[1:] else [1, 0]
-    if template_of(replace(groups, source=static.source).with_quantity(None)).dtype.kind == "f":
+def _repeated(static: Variable, is_group: Variable, has_gaps: bool) -> Variable:
+    """`static` for each group. The groups lead, unless they have several keys."""
+    static = static.without_coordinates(is_group.dims)
+    order = [0, 1] if is_group.dims[1:] else [1, 0]
+    if has_gaps:
         repeated = call("mask", [static, is_group], order)
     else:
         repeated = call("where", [is_group, static, static], [*order[::-1], 2])

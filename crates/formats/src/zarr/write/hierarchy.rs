@@ -17,6 +17,8 @@ pub(crate) struct Hierarchy {
     /// Each array's metadata, by group and then by name.
     arrays: BTreeMap<String, BTreeMap<String, Value>>,
     chunks: Vec<(String, Bytes)>,
+    /// The paths of the arrays that the root lists after all others.
+    listed_last: BTreeSet<String>,
 }
 
 impl Hierarchy {
@@ -43,6 +45,11 @@ impl Hierarchy {
                 "ask for these variables in separate requests",
             )),
         }
+    }
+
+    /// Makes readers of the root show this array after the others, which they show by name.
+    pub fn list_last(&mut self, group: &str, name: &str) {
+        self.listed_last.insert(key_in(group, name));
     }
 
     /// Refuses a group whose name an array of the root has too.
@@ -105,10 +112,12 @@ impl Hierarchy {
         // Each group is consolidated too, so that its folder opens as a store of its own.
         for (group, attributes) in self.groups {
             let arrays = self.arrays.remove(&group).unwrap_or_default();
-            objects.push(document(&group, &group_metadata(&attributes, &arrays)));
-            below_root.insert(group, group_metadata(&attributes, &BTreeMap::new()));
+            objects.push(document(&group, &group_metadata(&attributes, arrays)));
+            below_root.insert(group, group_metadata(&attributes, []));
         }
-        objects.push(document("", &group_metadata(&root, &below_root)));
+        let mut listed = Vec::from_iter(below_root);
+        listed.sort_by_key(|(path, _)| self.listed_last.contains(path));
+        objects.push(document("", &group_metadata(&root, listed)));
         objects
     }
 
@@ -138,7 +147,11 @@ fn document(node: &str, metadata: &Value) -> (String, Bytes) {
     (key_in(node, DOCUMENT_NAME), to_text(metadata).into())
 }
 
-fn group_metadata(attributes: &Attributes, below: &BTreeMap<String, Value>) -> Value {
+fn group_metadata(
+    attributes: &Attributes,
+    below: impl IntoIterator<Item = (String, Value)>,
+) -> Value {
+    let below = serde_json::Map::from_iter(below);
     json!({
         "zarr_format": 3,
         "node_type": "group",

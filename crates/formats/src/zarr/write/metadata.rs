@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_grid::InvalidRequest;
-use gridshift_plan::{Origin, PhysicalPlan, PipelineInput, Reader, ResultArray};
+use gridshift_plan::{Derivation, Origin, PhysicalPlan, PipelineInput, Reader, ResultArray};
 
 use super::{
     SPLIT_ATTRIBUTE,
@@ -59,7 +59,15 @@ pub(super) async fn objects(
             hierarchy.add_coordinate(&group, &coordinate.name, encoded)?;
         }
         split.extend(window.map(|(dim, _)| dim.as_str()));
+        let derivation = |result: &ResultArray| &plan.derivations()[result.derivation];
+        let is_reduced = arrays
+            .iter()
+            .any(|(result, _)| matches!(derivation(result), Derivation::Reduce { .. }));
         for ((result, array), attributes) in arrays.iter().zip(&of_arrays) {
+            // A reduction stays the first data variable, beside a static one that was only copied.
+            if is_reduced && matches!(derivation(result), Derivation::Variable(_)) {
+                hierarchy.list_last(&group, &array.name);
+            }
             let is_other = |name: &str| {
                 data_names.contains(name)
                     || result.coordinates.iter().all(|attached| attached != name)
