@@ -15,6 +15,7 @@ runs. No array data passes through Python until a result is read.
 
 from gridshift import climate
 from gridshift.api.apply_ufunc import apply_ufunc
+from gridshift.api.coarsen import Coarsen
 from gridshift.api.computation import Computation, Options
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
@@ -54,6 +55,7 @@ __all__ = [
     "Client",
     "ClusterBusy",
     "ClusterTooSmall",
+    "Coarsen",
     "Computation",
     "CorruptInput",
     "DataArray",

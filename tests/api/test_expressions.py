@@ -157,7 +157,7 @@ def test_reductions_are_computed_in_float64(compare, code):
     ("code", "words"),
     [
         ("bool(ds.a > 0)", "neither true nor false"),
-        ("ds.a.coarsen(time=3)", "coarsen is not supported"),
+        ("ds.a.rolling_exp(time=3)", "rolling_exp is not supported"),
         ("ds.a.rolling(time=3).median()", "median is not supported"),
         ("ds.a.rolling(time=3, lat=2)", "one dimension"),
         ("ds.a.rolling(time=0)", "positive integer"),

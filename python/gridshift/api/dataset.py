@@ -35,6 +35,7 @@ from gridshift.api import (
     statistics,
     user_functions,
 )
+from gridshift.api.coarsen import Coarsenable
 from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
@@ -52,7 +53,7 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
 
-class Lazy(Shorthands, AlongSeries):
+class Lazy(Shorthands, AlongSeries, Coarsenable):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     def __getattr__(self, name: str) -> Any:

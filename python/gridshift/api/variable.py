@@ -27,6 +27,8 @@ class Aggregate:
     functions: Sequence[Mapping[str, Any]]
     over: tuple[str, ...]
     grouped: Grouping | None = None
+    blocks: Mapping[str, Any] | None = None
+    """After `coarsen`, the blocks of each dimension in `over`, as a plan spells them."""
     min_count: int | str | None = None
     listed_q: bool = False
     """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
@@ -49,11 +51,11 @@ class Aggregate:
         fields = {"grouping": grouping, "over": self.over, "functions": self.functions}
         options = {"min_count": self.min_count, "quantile_dim": self.listed_q or None}
         like = None if self.functions[1:] else "dataset" if in_dataset else "data_array"
-        return Node("aggregate", {**fields, **options, "like": like}, inputs)
+        return Node("aggregate", {**fields, **options, "like": like, "blocks": self.blocks}, inputs)
 
     def dims_left_of(self, dims: Sequence[str], in_dataset: bool) -> tuple[str, ...]:
         """The dimensions of the result, in the order that xarray gives them without flox."""
-        kept = [dim for dim in dims if dim not in self.over]
+        kept = [dim for dim in dims if dim not in self.over or self.blocks]
         levels = ["quantile"] if self.listed_q else []
         if self.grouped is None:
             return (*levels, *kept)

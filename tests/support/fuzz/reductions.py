@@ -136,6 +136,19 @@ def along_a_series(r, v, _):
     return f"{tiled}.{call}", kind
 
 
+@step(4)
+def coarsen(r, v, _):
+    dims = r.sample(list(v.x.dims), r.randint(1, min(3, len(v.x.dims))))
+    lengths = {dim: r.choice([1, 2, 2, 3, 4, 5, 8, 10, 24]) for dim in dims}
+    lengths = {dim: min(length, v.x.sizes[dim]) for dim, length in lengths.items()}
+    is_exact = all(v.x.sizes[dim] % length == 0 for dim, length in lengths.items())
+    boundary = r.choice(["trim", "pad"] + ["exact"] * is_exact)
+    call, kind = reduction(r, v, None)
+    if boundary == "pad" and any(own.dtype.kind != "f" for own in arrays(v.x).values()):
+        boundary = "trim"  # xarray's padding makes floats of integers, and objects of booleans.
+    return f"{v}.coarsen({lengths}, {boundary!r}, {r.choice(['left', 'right'])!r}){call}", kind
+
+
 @step(2)
 def label_of_extreme(r, v, _):
     name = r.choice(["idxmax", "idxmin"])

@@ -1,0 +1,98 @@
+"""`coarsen`: blocks of consecutive elements along some dimensions, which wait for a reduction."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any, ClassVar
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.grouping import Groupable
+from gridshift.api.reductions import Dims, Reductions
+from gridshift.api.variable import Aggregate, Variable
+from gridshift.errors import RequestRefused
+
+
+class Coarsenable(Groupable):
+    """The method that cuts a lazy array into blocks."""
+
+    def coarsen(
+        self,
+        dim: Mapping[str, int] | None = None,
+        boundary: str | Mapping[str, str] = "exact",
+        side: str | Mapping[str, str] = "left",
+        coord_func: str = "mean",
+        **by_name: int,
+    ) -> Coarsen:
+        """Blocks of so many elements along some dimensions, as in `coarsen(lat=4, lon=4).mean()`.
+
+        If a dimension is no multiple of its blocks, `boundary` "trim" drops the elements that are
+        left over, and "pad" makes them a shorter block. Whole blocks count from `side`.
+        Coordinates become the mean of each block.
+        """
+        lengths = {**(dim or {}), **by_name}
+        if not lengths or not lengths.keys() <= set(self.dims):
+            raise RequestRefused(f"coarsen takes some of {self.dims}, not {tuple(lengths)}")
+        if coord_func != "mean":
+            raise RequestRefused(
+                "coarsen gives each block the mean of its coordinates\n"
+                "  Leave out coord_func, and use assign_coords on the result."
+            )
+        blocks = {}
+        for name, length in lengths.items():
+            if not isinstance(length, int | np.integer) or length < 1:
+                raise RequestRefused(f"coarsen: {name} must be a positive integer, not {length!r}")
+            blocks[name] = {
+                "length": int(length),
+                "boundary": _choice("boundary", boundary, name, ("exact", "trim", "pad")),
+                "side": _choice("side", side, name, ("left", "right")),
+            }
+        return Coarsen(self, blocks)
+
+
+def _choice(option: str, given: Any, dim: str, known: tuple[str, ...]) -> str:
+    """The value of an `option` for `dim`, which is `given` for all dimensions or for each."""
+    chosen = given.get(dim) if isinstance(given, Mapping) else given
+    if chosen not in known:
+        raise RequestRefused(f"coarsen: the {option} of {dim} must be one of {known}: {chosen!r}")
+    return str(chosen)
+
+
+@dataclass(frozen=True, eq=False)
+class Coarsen(Reductions):
+    """An array cut into blocks, which a reduction turns into one value each."""
+
+    _in_xarray: ClassVar[type] = type(xr.DataArray([0], dims="x").coarsen(x=1))
+    _array: Groupable = field(repr=False)
+    _blocks: Mapping[str, Mapping[str, Any]]
+
+    def any(self) -> Any:
+        """Whether any element of each block is true."""
+        if any(blocks["boundary"] == "pad" for blocks in self._blocks.values()):
+            raise RequestRefused(
+                'xarray takes the padding for true, so any() refuses boundary="pad"\n'
+                "  Use astype(bool) before coarsen, and max(), which skips the padding."
+            )
+        return replace(self, _array=self._array.astype(bool)).max()
+
+    def all(self) -> Any:
+        """Whether all elements of each block are true."""
+        return replace(self, _array=self._array.astype(bool)).min()
+
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        if dim is not None or how.functions[1:]:
+            raise RequestRefused("after coarsen comes one reduction, which takes no dimension")
+
+        def reduce(variable: Variable) -> Variable:
+            blocks = {name: self._blocks[name] for name in variable.dims if name in self._blocks}
+            if not blocks:
+                return variable.without_attributes() if how.bare else variable
+            return variable.aggregate(replace(how, over=tuple(blocks), blocks=blocks))
+
+        reduced = self._array._each(reduce)
+        if how.bare:
+            reduced._attributes = {}
+        return reduced
