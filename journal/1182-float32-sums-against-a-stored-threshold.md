@@ -39,6 +39,6 @@ That is the price. The error names three casts, of which two keep the stored thr
 for an array of zeros, and `sums == sums.max()`. Other cells nearly always fail such a job: of the 96 comparisons of 150 series above, one ended with another count than xarray's.
 That is within what NumPy's own last bit does to any longer sum.
 
-**A wrong guess.** I expected that a window of a whole step, in place of "rounds to the same float32", would empty that column. It did not change it, and is kept because it can be proved enough for all other thresholds of a sum's magnitude.
+**A wrong guess.** I expected that a window of a whole step, in place of "rounds to the same float32", would empty that column. It did not. It is kept because rounding moves a sum and a quantile of similar sums by half a step each.
 
 **The tests.** `test_a_tie_that_a_computed_threshold_does_not_decide_fails_the_job` and its neighbours in `tests/api/test_types.py`.
