@@ -46,10 +46,10 @@ def test_a_task_that_is_larger_than_any_message_runs(tmp_path, new_cluster):
         {"op": "scan", "variables": ["t2m"]},
         {"op": "literal", "dims": ["k", "lon"], "shape": rows.shape, "values": values},
         *(
-            {"op": "select", "input": 1, "dim": "k", "by": {"indices": [k, k + 1]}}
+            {"op": "select", "input": 1, "dim": "k", "by": {"indices": [k, k + 1]}, "squeeze": True}
             for k in range(24)
         ),
-        {"op": "map", "inputs": [0, *range(2, 26)], "expr": total, "drop": [[]] + [["k"]] * 24},
+        {"op": "map", "inputs": [0, *range(2, 26)], "expr": total},
         {"op": "aggregate", "inputs": [26], "over": ["time"], "functions": [{"name": "max"}]},
         {"op": "write", "outputs": [{"input": 27}]},
     ]

@@ -139,6 +139,7 @@ def plans() -> list[str]:
         (days > 290).resample(time="YS").longest_run("time"),
         days.rolling(time=3).mean().cumsum("time"),
         t2m.polyfit("time", 1),
+        t2m.isel(lat=1).expand_dims("lat").rename(lon="x").T.assign_coords(height=2.0),
         t2m.resample(time="YS").reduce(np.ptp),
         gridshift.DataTree.from_dict({"a": days.to_dataset(), "b": months.std().to_dataset()}),
     ]

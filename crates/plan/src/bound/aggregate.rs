@@ -39,7 +39,7 @@ pub(super) fn bind(
         only.to_vec()
     } else {
         let arguments: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-        let pair = map::combine(graph, id, map::operands_of(id, inputs, &[])?, &[], &arguments)?;
+        let pair = map::combine(graph, id, map::operands_of(id, inputs)?, &[], &arguments)?;
         // A weighted mean is the quantity that its weighted values are declared to be.
         if reductions.iter().all(|reduction| reduction.name() == "ratio_of_sums")
             && let Derivation::Map { quantity_of: of_values, .. } =

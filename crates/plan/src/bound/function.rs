@@ -99,7 +99,7 @@ fn reducing(
     inputs: &[&[Array]],
 ) -> Result<Reducing, InvalidRequest> {
     let Function { over, whole, grouping, outputs, .. } = function;
-    let mut input = arguments(graph, id, function, inputs)?;
+    let mut input = arguments(graph, id, inputs)?;
     over.iter().chain(whole).try_for_each(|dim| check_dim(slice::from_ref(&input), dim))?;
     if grouping.as_ref().is_some_and(|by| by.keys.len() > 1 || by.neighbours().is_some()) {
         return Err(InvalidRequest::Plan(
@@ -118,17 +118,15 @@ fn reducing(
 fn arguments(
     graph: &mut Graph,
     id: OperatorId,
-    function: &Function,
     inputs: &[&[Array]],
 ) -> Result<Array, InvalidRequest> {
     if let [[only]] = inputs
-        && function.drop.iter().all(Vec::is_empty)
         && needs_no_decoding(&graph.nodes[only.node].encoding)
     {
         return Ok(only.clone());
     }
     let exprs: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-    map::combine(graph, id, map::operands_of(id, inputs, &function.drop)?, &[], &exprs)
+    map::combine(graph, id, map::operands_of(id, inputs)?, &[], &exprs)
 }
 
 fn needs_no_decoding(encoding: &Encoding) -> bool {

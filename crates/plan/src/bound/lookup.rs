@@ -35,15 +35,7 @@ pub(super) fn bind(
     }
     let (groups, each) = axis(array, on).zip(axis(like, dim)).expect("both have been checked");
 
-    // The years of an earlier grouping are labelled by dates.
-    let known: Vec<_> = match graph.labels(&groups) {
-        Some(Labels::Times(_)) => {
-            let (labels, codes) = factorize(graph, &groups, key)?;
-            let labels = labels.to_labels();
-            codes.into_iter().map(|code| labels.show(code)).collect()
-        }
-        labels => labels.map(|labels| shown(labels, &groups)).unwrap_or_default(),
-    };
+    let known = graph.labels(&groups).map(|labels| shown(labels, &groups)).unwrap_or_default();
     let places: BTreeMap<_, u64> = known.iter().zip(0..).collect();
     if places.len() as u64 != groups.len() {
         return Err(refuse(format!("has no distinct labels along `{on}`"), "give it such labels"));
@@ -58,15 +50,9 @@ pub(super) fn bind(
     let places: Vec<_> = (0..labels.count()).map(place).collect::<Result<_, _>>()?;
     let positions = codes.into_iter().map(|code| places[code as usize]).collect();
     let mut table = array.clone();
-    table
-        .schema_mut()
-        .detach(|scalar| repeats_scalars.is_none() && scalar.name == crate::schema::QUANTILE);
     let along_groups = (on.clone(), groups.len());
     for scalar in &mut table.schema_mut().coordinates {
-        if *repeats_scalars == Some(true)
-            && scalar.dims.is_empty()
-            && scalar.is_attached
-            && !scalar.is_referenced
+        if *repeats_scalars && scalar.dims.is_empty() && scalar.is_attached && !scalar.is_referenced
         {
             scalar.bounds.clear();
             scalar.broadcast(vec![on.clone()], slice::from_ref(&along_groups));

@@ -32,11 +32,8 @@ pub(super) fn bind(
         Some(([last], operands)) => (operands, Some(last.derivation)),
         _ => return Err(invalid_operator(id, "its last input must have one array")),
     };
-    if !map.drop.is_empty() && map.drop.len() != inputs.len() {
-        return Err(invalid_operator(id, "`drop` must have a list for each input"));
-    }
     map.name.iter().try_for_each(|name| check_name(id, name))?;
-    let operands = operands_of(id, inputs, &map.drop)?;
+    let operands = operands_of(id, inputs)?;
     let in_order = map.order.iter().filter_map(|&number| operands.get(number));
     let order: Vec<_> = in_order.flat_map(|array| array.schema.dim_names()).cloned().collect();
     let mut array = combine(graph, id, operands, &map.by_position, slice::from_ref(&map.expr))?;
@@ -52,28 +49,15 @@ pub(super) fn bind(
     Ok(array)
 }
 
-/// The one array of each of `inputs`, without the dimensions in `drop`.
+/// The one array of each of `inputs`.
 pub(super) fn operands_of(
     id: OperatorId,
     inputs: &[&[Array]],
-    drop: &[Vec<String>],
 ) -> Result<Vec<Array>, InvalidRequest> {
     let only = |input: &&[Array]| if let [only] = input { Some(only.clone()) } else { None };
     let arrays: Option<Vec<_>> = inputs.iter().map(only).collect();
-    let mut arrays = (arrays.filter(|arrays| !arrays.is_empty()))
-        .ok_or_else(|| invalid_operator(id, "it needs inputs that have one array each"))?;
-    for (array, dims) in arrays.iter_mut().zip(drop) {
-        for dim in dims {
-            if array.schema.len_of(dim) != Some(1) {
-                let problem = format!("has no dimension `{dim}` of length 1 to drop");
-                let advice = "select the same labels of all operands";
-                return Err(InvalidRequest::variable(&array.name(), problem, advice));
-            }
-            array.schema_mut().drop_coordinates_along(dim);
-            array.squeeze(dim, true);
-        }
-    }
-    Ok(arrays)
+    (arrays.filter(|arrays| !arrays.is_empty()))
+        .ok_or_else(|| invalid_operator(id, "it needs inputs that have one array each"))
 }
 
 /// A map that only decodes `array`, and keeps its attributes. Like any map, it is refused for dates and

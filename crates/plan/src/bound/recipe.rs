@@ -148,9 +148,7 @@ impl<'a> Hasher<'a> {
         match operator {
             Operator::Select(select) => self.is_time(&select.dim),
             Operator::Take(take) => {
-                take.inputs.len() == 1
-                    && self.is_time(&take.dim)
-                    && take.positions.keys().eq([&take.dim])
+                self.is_time(&take.dim) && take.positions.keys().eq([&take.dim])
             }
             _ => false,
         }
@@ -239,18 +237,11 @@ impl<'a> Hasher<'a> {
             | Operator::Pick(_)
             | Operator::Lookup(_) => Vec::new(),
             Operator::Map(map) if !map.by_position.iter().any(is_time) => {
-                let drops_time = |number| {
-                    map.drop.get(number).is_some_and(|dims: &Vec<_>| dims.iter().any(is_time))
-                };
                 let hides_time = |at: OperatorId| {
                     self.yielded[at][0].shown_dim(self.time).is_none()
                         && !self.steps_of(at).is_empty()
                 };
-                let operands = inputs.iter().enumerate();
-                operands
-                    .filter(|&(number, &at)| drops_time(number) || hides_time(at))
-                    .map(|(_, &at)| at)
-                    .collect()
+                inputs.iter().copied().filter(|&at| hides_time(at)).collect()
             }
             _ => inputs.clone(),
         };

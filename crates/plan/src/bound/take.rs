@@ -14,20 +14,16 @@ use crate::logical::{
     operator::{OperatorId, Take},
 };
 
-/// The taken part of each array of the first of `inputs`. The second, if any, labels the points.
+/// The taken part of each array of the one input.
 pub(super) fn bind(
     graph: &mut Graph,
     id: OperatorId,
     operator: &Take,
     inputs: &[&[Array]],
 ) -> Result<Vec<Array>, InvalidRequest> {
-    let &Take { inputs: _, ref dim, ref positions, keeps_coordinates } = operator;
+    let Take { inputs: _, dim, positions } = operator;
     let refuse = |problem: &str| Err(invalid_operator(id, problem));
-    let (input, labels) = match inputs {
-        [input] => (input, None),
-        [input, [labels]] => (input, Some(labels)),
-        _ => return refuse("it needs one input, and may have one array that labels the points"),
-    };
+    let [input] = inputs else { return refuse("it needs one input") };
     let mut listed = BTreeMap::new();
     for (from, runs) in positions {
         check_dim(input, from)?;
@@ -38,29 +34,13 @@ pub(super) fn bind(
     }
     let mut lengths = listed.values().map(IndexMap::len);
     let Some(len) = lengths.next() else { return refuse("it names no positions") };
-    if lengths.chain(labels.and_then(|labels| labels.schema.len_of(dim))).any(|other| other != len)
-    {
-        return refuse("its lists of positions and labels differ in length");
+    if lengths.any(|other| other != len) {
+        return refuse("its lists of positions differ in length");
     }
     if !positions.contains_key(dim) && check_dim(input, dim).is_ok() {
         return refuse(&format!("its input has a dimension `{dim}` already"));
     }
-    let take = |array: &Array| {
-        let mut array = array.clone();
-        if labels.is_some() && !keeps_coordinates {
-            array.schema_mut().drop_coordinates_along(dim);
-        }
-        let mut taken = take(graph, &array, dim, &listed, labels)?;
-        let of_points = labels.iter().flat_map(|labels| &labels.schema.coordinates);
-        for coordinate in of_points.filter(|coordinate| coordinate.dims.iter().all(|of| of == dim))
-        {
-            if taken.schema.has_dim(dim) && taken.schema.coordinate(&coordinate.name).is_none() {
-                taken.schema_mut().assign(coordinate.clone());
-            }
-        }
-        Ok(taken)
-    };
-    input.iter().map(take).collect()
+    input.iter().map(|array| take(graph, array, dim, &listed, None)).collect()
 }
 
 /// The elements of `array` at these `positions`, along `dim`. If `labels` has an index along `dim`, the

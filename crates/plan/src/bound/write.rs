@@ -95,8 +95,7 @@ pub(super) fn bind(
             let group = wanted.group.clone().unwrap_or_default();
             let count = array.count.filter(|_| !write.compact);
             let mut array = Array { variable, count, ..array.clone() };
-            let dropped = &wanted.drop_coordinates;
-            array.schema_mut().detach(|known| !known.is_attached || dropped.contains(&known.name));
+            array.schema_mut().detach(|coordinate| !coordinate.is_attached);
             Placed { group, output, array }
         }));
     }

@@ -1,7 +1,7 @@
 //! The operators of a [`LogicalPlan`](super::LogicalPlan). Their fields are its JSON format, which
 //! `docs/reference.md` describes. An unknown field is refused, never ignored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel, keyword_enum};
 use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
@@ -154,16 +154,12 @@ impl CoordinateLabels {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Take {
-    /// What to select from. A second input is one array, whose labels along `dim` name the points.
+    /// What to select from: one operator.
     pub inputs: Vec<OperatorId>,
     /// The dimension that the kept elements lie along: one of those in `positions`, or a new one.
     pub dim: String,
     /// For each dimension, its positions as runs. A run is a start, a step and a count.
     pub positions: BTreeMap<String, Vec<[i64; 3]>>,
-    /// Whether the second input's labels are added to the other coordinates of `dim`, which must have
-    /// no labels yet. Otherwise they replace those.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub keeps_coordinates: bool,
 }
 
 /// Takes the element of an array that has the label of each element's group, as xarray does for
@@ -180,9 +176,8 @@ pub struct Lookup {
     /// The key of the groups.
     pub key: GroupKey,
     /// Whether the first input's scalar coordinates are repeated along `dim`, as by xarray's operators.
-    /// If `None` they are not, and the level of a quantile is dropped.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub repeats_scalars: Option<bool>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeats_scalars: bool,
 }
 
 /// Keeps a range of one dimension, or a list of ranges, as xarray's `sel` or `isel` does.
@@ -275,9 +270,6 @@ pub struct Map {
     /// The name of the result. If `None`, that of the first operand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// For each operand, dimensions of length 1 that it loses before it is broadcast.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub drop: Vec<Vec<String>>,
     /// Dimensions along which the operands need only be equally long. The result has the labels of
     /// the first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -297,8 +289,8 @@ pub struct Map {
 impl Map {
     /// The map `expr` of `inputs`, without any of the options.
     pub(crate) fn new(inputs: Vec<OperatorId>, expr: Expr) -> Self {
-        let (drop, by_position, order, attributes, keeps_quantity) = Default::default();
-        Self { inputs, expr, name: None, drop, by_position, order, attributes, keeps_quantity }
+        let (by_position, order, attributes, keeps_quantity) = Default::default();
+        Self { inputs, expr, name: None, by_position, order, attributes, keeps_quantity }
     }
 }
 
@@ -387,9 +379,6 @@ pub struct Series {
 pub struct Function {
     /// The arguments, which are broadcast as a [`Map`]'s operands are. Each must yield one array.
     pub inputs: Vec<OperatorId>,
-    /// For each argument, dimensions of length 1 that it loses before it is broadcast.
-    #[serde(default)]
-    pub drop: Vec<Vec<String>>,
     /// The core dimensions that the function reduces.
     #[serde(default)]
     pub over: Vec<String>,
@@ -486,8 +475,4 @@ pub struct WriteOutput {
     /// dimension there. Each of them then gets a group that is named after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,
-    /// Coordinates that the arrays do not have. A dimension keeps its labels, and a group keeps what
-    /// any of its outputs has.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub drop_coordinates: BTreeSet<String>,
 }

@@ -129,10 +129,18 @@ fn a_step_that_is_spelled_twice_or_selected_from_is_computed_once() {
 
 #[test]
 fn a_selection_of_a_result_reads_only_the_input_of_its_periods() {
-    let mut difference = map("subtract", [2, 3]);
-    difference["drop"] = json!([["time"], ["time"]]);
-    let operators =
-        [scan("u"), by(0, "mean", "month"), select(1, "2023-02"), select(1, "2021-01"), difference];
+    let month = |label| {
+        let mut one = select(1, label);
+        one["squeeze"] = json!(true);
+        one
+    };
+    let operators = [
+        scan("u"),
+        by(0, "mean", "month"),
+        month("2023-02"),
+        month("2021-01"),
+        map("subtract", [2, 3]),
+    ];
     let plan = planned(&winds(), &operators, &[4]).unwrap();
     assert_eq!((plan.stages().len(), plan.input_chunks()), (3, 28 + 31 + 2));
 }
@@ -200,9 +208,8 @@ fn operands_with_other_labels_are_refused_even_if_they_are_as_long() {
         assert_refused(&winds(), &[scan("u"), first, second, map("add", [1, 2])], expected);
     }
     assert_refused(&winds(), &[json!({"op": "scan"}), map("add", [0, 0])], "one array each");
-    let mut dropping = map("add", [0, 0]);
-    dropping["drop"] = json!([["lat"], []]);
-    assert_refused(&winds(), &[scan("u"), dropping], "`lat` of length 1");
+    let squeeze = json!({"op": "relabel", "inputs": [0], "change": {"squeeze": ["lat"]}});
+    assert_refused(&winds(), &[scan("u"), squeeze], "40 elements along `lat`");
 }
 
 #[test]
