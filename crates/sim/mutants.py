@@ -145,7 +145,7 @@ MUTANTS = {
     ),
     "former-coordinator-takes-a-generation": Mutant(
         ("recovery", "takeover"),
-        [("storage/src/commit/claim.rs", "may_take_over().await?;", "if !ON { OLD }")],
+        [("storage/src/commit/generation.rs", "may_take_over().await?;", "if !ON { OLD }")],
     ),
     "yields-for-ever": Mutant(
         ("recovery", "yielding"),

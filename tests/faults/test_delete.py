@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -13,7 +14,7 @@ import xarray as xr
 import gridshift as package
 from support import BINARY, files, gridshift, tree_hashes
 from support.data.archives import chunk_path, synthetic, weather, write
-from support.faults import BadDisk, Gate, Held
+from support.faults import BadDisk, Gate, Held, Proxy, last_reply
 
 MONTHLY = ("--by=month", "--reduce=max")
 
@@ -118,6 +119,24 @@ def test_a_new_coordinator_finishes_a_deletion_in_a_bucket(s3, new_cluster, sour
         assert_no_reader_sees_holes(dest, whole)
         coordinator.kill()
         assert deleting.result()["deleted"]
+    assert not files(dest)
+
+
+@pytest.mark.parametrize("status", [403, 404, 501])
+def test_nothing_is_deleted_if_uploads_cannot_be_listed_unless_by_force(s3, source, status):
+    def inspect(data: bytes) -> bytes | None:
+        return last_reply(status) if re.match(rb"GET \S*uploads=", data) else None
+
+    dest = s3.path(url := f"{s3.bucket()}/out.zarr")
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
+        env = s3.env_through(proxy.server_address[1])
+        gridshift("run", source, url, *MONTHLY, env=env)
+        before = tree_hashes(dest.parent)
+        for command in [("delete", url), ("run", source, url, "--reduce=max", "--overwrite")]:
+            refusal = gridshift(*command, env=env, status=2)
+            assert "s3:ListBucketMultipartUploads" in refusal["error"]
+        assert tree_hashes(dest.parent) == before
+        gridshift("delete", "--force", url, env=env)
     assert not files(dest)
 
 

@@ -1,4 +1,4 @@
-//! The start of a job: claiming DEST, taking a generation, and writing the result's metadata.
+//! The start of a job: claiming DEST, and writing the result's metadata.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -9,17 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BOOKKEEPING, Destination, ManifestLimits, MetadataFormat, ProblemKind,
-    client::{each, listing::ListedChild},
+    client::listing::ListedChild,
     ownership::{Documents, Found},
     records::{
         contents::{RecordedContents, ResultContents},
         envelope, layout,
-        limits::{MAX_GENERATIONS, MAX_KEY_BYTES},
+        limits::MAX_KEY_BYTES,
     },
 };
 use crate::{
     Error, Fence, Result,
-    commit::client::CONCURRENT_COMMIT_REQUESTS,
     error::StoreErrorKind,
     fs::{OpenRoot, Trash, if_found},
 };
@@ -28,9 +27,6 @@ use crate::{
 const MAX_DESCRIPTION_CHARS: usize = 2048;
 /// The largest claim record that is read. It has room for the longest description.
 pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
-
-/// The largest generation record that is read. A true one holds only a job's id.
-const MAX_GENERATION_BYTES: u64 = 256;
 
 /// How much longer another job's record of the same contents may be, for each object that it lists.
 /// The record holds the objects' lengths, which change with the source's attributes.
@@ -297,24 +293,6 @@ impl Destination {
         Ok(self.claim_record().await?.is_some_and(|record| record.is_live(id)))
     }
 
-    /// The live claim under which `job` has run in DEST, if there is one. Only clients may call this.
-    pub async fn claim_of(&self, job: u64) -> Result<Option<u64>> {
-        let claim = self.claim_record().await?.filter(|claim| !claim.is_deleted);
-        let Some(ClaimRecord { id, .. }) = claim else { return Ok(None) };
-        for generation in 0..u32::MAX {
-            match self
-                .client
-                .read(&layout::generation(id, generation), MAX_GENERATION_BYTES)
-                .await?
-            {
-                Some(held) if held == envelope::encode(&job) => return Ok(Some(id)),
-                Some(_) => {}
-                None => break,
-            }
-        }
-        Ok(None)
-    }
-
     pub(super) fn fenced(&self, fence: Fence) -> Error {
         Error::Fenced { dest: self.location().clone(), fence }
     }
@@ -475,51 +453,5 @@ impl Destination {
             "holds a result with {shown}, which --overwrite would replace: the source has lost \
              that coordinate"
         )))
-    }
-
-    /// The generation that `job` already has, or else the first free one.
-    async fn take_generation<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
-        &self,
-        id: u64,
-        job: u64,
-        resumed: bool,
-        may_take_over: impl Fn() -> Answer,
-    ) -> Result<u32, E> {
-        let (ours, folder) = (envelope::encode(&job), layout::generations(id));
-        let end = if self.location().is_confined() { MAX_GENERATIONS } else { u32::MAX };
-        let mut first = 0;
-        if resumed {
-            let is_generation = |child| matches!(child, ListedChild::Object { key, .. } if key.extension().is_none());
-            let listing =
-                self.client.list(&folder, end.into(), |name| is_generation(name).then_some(()));
-            let taken: Vec<u32> = (0..).take(listing.await?.len()).collect();
-            let (ours, read) = (&ours, |&generation: &u32| async move {
-                self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
-            });
-            let is_ours = |generation| read(generation).map_ok(|job| job.as_ref() == Some(ours));
-            let taken = each(&taken, CONCURRENT_COMMIT_REQUESTS, is_ours).await?;
-            first = taken.len() as u32;
-            if let Some(generation) = taken.iter().rposition(|&is_ours| is_ours) {
-                // A submission that was taken back may come again, if its client heard no answer.
-                let generation = generation as u32;
-                let claim = Claim { id, generation, ..Claim::default() };
-                if generation + 1 < first || self.keep(claim).await? {
-                    first = generation;
-                }
-            }
-        }
-        for generation in first..end {
-            if generation > 0 {
-                may_take_over().await?;
-            }
-            let key = layout::generation(id, generation);
-            if self.client.create(&key, ours.clone(), MAX_GENERATION_BYTES).await? == ours {
-                return Ok(generation);
-            }
-        }
-        Err(self
-            .client
-            .damaged(&folder, format!("it records {end} jobs, and can take no more"))
-            .into())
     }
 }

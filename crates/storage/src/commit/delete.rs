@@ -98,7 +98,10 @@ impl Destination {
     /// The caller vouches that no earlier delete can still arrive. Only clients may call this.
     pub async fn delete_by_force(&self, format: &dyn MetadataFormat) -> Result<Deletion> {
         let options = DeleteOptions { is_forced: true, ..DeleteOptions::new(u64::MAX, format) };
-        let deletion = self.delete_with(self.claim_record().await?, options).await?;
+        let mut dest = self.clone();
+        dest.client.bucket.ignores_uploads =
+            matches!(self.check_can_revoke_uploads().await, Err(Error::BadLocation { .. }));
+        let deletion = dest.delete_with(self.claim_record().await?, options).await?;
         if !self.client.is_file_system() {
             self.client.remove_tree(&layout::pending_records()).await?;
         }
@@ -138,6 +141,7 @@ impl Destination {
     ) -> Result<()> {
         let id = claim.as_ref().map(|claim| claim.id);
         if let Some(id) = id.filter(|_| !options.is_forced) {
+            self.check_can_revoke_uploads().await?;
             self.check_documents_can_go(id, options).await?;
         }
         if let Some(live) = claim.filter(|claim| !claim.is_deleted) {

@@ -32,6 +32,7 @@ mod claim;
 pub(crate) mod client;
 mod close;
 mod delete;
+mod generation;
 mod metadata;
 mod metadata_format;
 mod ownership;
@@ -96,7 +97,7 @@ impl Destination {
     pub fn writing_with(mut self, writes: Arc<dyn ConditionalWrites>) -> Self {
         let prefix = self.location().in_bucket().map_or("", |(_, prefix)| prefix);
         let prefix = Path::parse(prefix).unwrap_or_else(|_| prefix.into());
-        self.client.bucket = Bucket { writes, prefix };
+        self.client.bucket = Bucket { writes, prefix, ignores_uploads: false };
         self
     }
 

@@ -221,6 +221,24 @@ impl Destination {
         Ok(outcome?.is_some())
     }
 
+    /// Refuses a DEST whose open uploads cannot be listed, since a deletion could not revoke them.
+    pub async fn check_can_revoke_uploads(&self) -> Result<()> {
+        match self.client.open_uploads(&layout::claim()).await {
+            Err(error @ Error::Store { .. }) if !error.is_transient() => {
+                let dest = self.location();
+                let problem = format!(
+                    "a result there can only be deleted or overwritten if its uploads can be listed, \
+                     and nothing was changed ({})\n  On S3, allow s3:ListBucketMultipartUploads and \
+                     s3:AbortMultipartUpload. If no job has written there for 15 minutes, \
+                     `gridshift delete --force {dest}` does without them.",
+                    error.to_string().lines().next().unwrap_or_default()
+                );
+                Err(Error::BadLocation { location: dest.to_string(), problem })
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Whether the bucket shows that a delete spares an object of another version.
     pub(super) async fn deletes_by_version(&self) -> Result<bool> {
         let (client, key) = (&self.client, probe_key());

@@ -69,7 +69,9 @@ impl Overwrite {
         } else {
             // The nodes may have credentials that this process lacks.
             OsStores.check_writable(&this.staging).await?;
-            destination(&this.dest)?.check_is_not_closed().await?;
+            let old = destination(&this.dest)?;
+            old.check_can_revoke_uploads().await?;
+            old.check_is_not_closed().await?;
             this.pass_over_closed_staging().await?;
         }
         check_is_only_a_result(&this.dest).await?;

@@ -63,7 +63,7 @@ impl DestClient {
         let copying = RecordBudget::new(multipart::PART_BYTES as u32);
         let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
         let writes = Arc::new(PlainWrites(Arc::clone(&store)));
-        let bucket = Bucket { writes, prefix: Path::default() };
+        let bucket = Bucket { writes, prefix: Path::default(), ignores_uploads: false };
         let extensions = Extensions::default();
         Self { store, location, reading, copying, max_server_copy_bytes, bucket, extensions }
     }

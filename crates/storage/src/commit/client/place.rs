@@ -29,6 +29,8 @@ pub(crate) struct Bucket {
     pub writes: Arc<dyn ConditionalWrites>,
     /// Where DEST lies among the keys of `writes`.
     pub prefix: Path,
+    /// Set for a forced deletion that may not list uploads, and so revokes none.
+    pub ignores_uploads: bool,
 }
 
 impl Bucket {
@@ -217,6 +219,9 @@ impl DestClient {
 
     /// The ids of all open uploads to `key`.
     pub async fn open_uploads(&self, key: &Path) -> Result<Vec<String>> {
+        if self.bucket.ignores_uploads {
+            return Ok(Vec::new());
+        }
         let full_key = self.bucket.key(key);
         self.retry("list the uploads to", key, 0, || self.bucket.writes.open_uploads(&full_key))
             .await
