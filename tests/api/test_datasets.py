@@ -179,3 +179,12 @@ def test_a_loop_over_years_writes_one_series_with_static_variables(both, cluster
         means.to_netcdf(tmp_path / "out_{year}.nc", cluster=cluster.location)
     written = xr.open_mfdataset(str(tmp_path / "out_*.nc"))[list(DS)]
     xr.testing.assert_allclose(written, DS.resample(time="YS").mean())
+
+
+def test_a_variable_without_dimensions_is_named_where_it_is_left_out(cluster, tmp_path):
+    DS.assign(P0=1000.0).to_netcdf(source := tmp_path / "in.nc")
+    assert "leaving out P0" in cluster.run(source, tmp_path / "out", "--chunks=time=7").stderr
+    with pytest.warns(UserWarning, match="leaving out P0"):
+        ds = gridshift.source(source)
+    with pytest.raises(gridshift.RequestRefused, match="P0 cannot be read"):
+        ds["P0"]

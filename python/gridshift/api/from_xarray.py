@@ -78,7 +78,7 @@ def from_xarray(
                 f"{str(reason).splitlines()[0]}\n"
                 "  Pass it as it was opened, and change it afterwards. Or load it, or store it."
             ) from None
-        lazy = source(_copy(data, temp_store))
+        lazy = source(_copy(data.drop_vars(numbers), temp_store))
     noted = {
         key: replace(own, node=origins[key].noted_on(own.node)) if key in origins else own
         for key in data.variables

@@ -115,7 +115,9 @@ def source(
     described = engine.call("describe", address, "--no-dates", *padding)
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
-    for name, reason in described["left_out"].items():
+    scalars = [name for name, variable in described["variables"].items() if not variable["dims"]]
+    left_out = described["left_out"] | dict.fromkeys(scalars, "it has no dimension")
+    for name, reason in left_out.items():
         warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
     dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}
     if not dims and (reasons := list(described["left_out"].values())):
@@ -131,7 +133,7 @@ def source(
         "extra_bytes": extra_bytes if padding else None,
         "old_result": None if old_result == "error" else old_result,
     }
-    opened = Opened(address, described["variables"], described["left_out"])
+    opened = Opened(address, described["variables"], left_out)
     scan = Node("scan", fields, opened=opened)
     return Dataset._of(
         {name: Variable(address, scan.scanning([name]), name, tuple(dims[name])) for name in dims}

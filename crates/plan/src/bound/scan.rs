@@ -42,7 +42,7 @@ pub(super) fn bind(
         [] if source.is_some() => {
             return Err(invalid_operator(id, "a scan of another source must name its variables"));
         }
-        [] => all_variables(dataset)?,
+        [] => all_variables(graph)?,
         names => names.iter().map(find).collect::<Result<_, _>>()?,
     };
     let bind_variable = |(name, variable): (&String, &Variable)| {
@@ -62,11 +62,16 @@ pub(super) fn bind(
     chosen.into_iter().map(bind_variable).collect()
 }
 
-/// The variables of the job's own source that have elements along a dimension.
-fn all_variables(dataset: &Dataset) -> Result<Vec<(&String, &Variable)>, InvalidRequest> {
+/// The variables of the job's own source that have elements along a dimension. Warns of the others.
+fn all_variables<'a>(
+    graph: &mut Graph<'a>,
+) -> Result<Vec<(&'a String, &'a Variable)>, InvalidRequest> {
     let is_array = |Variable { shape, .. }: &Variable| !shape.is_empty() && !shape.contains(&0);
-    let of_source = dataset.variables.iter().filter(|(name, _)| !name.contains('/'));
-    let arrays: Vec<_> = of_source.filter(|(_, variable)| is_array(variable)).collect();
+    let of_source = graph.dataset.variables.iter().filter(|(name, _)| !name.contains('/'));
+    let (arrays, others): (Vec<_>, Vec<_>) =
+        of_source.partition(|(_, variable)| is_array(variable));
+    let left_out = |(name, _)| format!("leaving out {name}: it is a scalar or is empty");
+    graph.warnings.extend(others.into_iter().map(left_out));
     if arrays.is_empty() {
         let problem = "each variable of the source is a scalar or is empty";
         return Err(InvalidRequest::option(Flag::Var, problem, "name a group that has others"));
