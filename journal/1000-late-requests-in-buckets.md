@@ -27,7 +27,7 @@ It opens that upload only while it sees the file, and a key is finished only onc
 **Sending these requests.** Signed URLs needed a key. Now `object_store` prepares a HEAD request, and the HTTP layer sends the wanted request with its address and credentials. So SAS tokens and GCS work too.
 
 **Cost,** in requests for each file on S3: publishing takes 4 for 1, and deleting 10 for 2. Azure publishes with 3 for 2. Files above 5 GiB are now copied inside S3, and no longer pass through a node. It was not timed.
-Deleting on S3 needs the permissions to list and abort multipart uploads.
+Deleting on S3 needs the permissions to list and abort multipart uploads. The first version found that out only after its tombstone, and then could never finish. It now asks first, and `--force` does without.
 
 **Tried on the servers.** versitygw honours both conditions of a completion, and answers a repeated or aborted one with success, without writing, if the key holds any object. So no step takes that answer for proof that its claim stands. Azurite discards uncommitted blocks at a commit, but keeps them at a delete, so the marker is used there too if a key has any.
 GCS was tested only against a model of its documents (`tests/support/servers/gcs.py`).
@@ -41,5 +41,8 @@ GCS was tested only against a model of its documents (`tests/support/servers/gcs
   But if it stalls for longer than a whole deletion, its file appears at a free key, and the next job is refused or fails at it. The pending record of 920 covered that case. A record of upload ids could too,
   but `NoSuchUpload` and an absent key are also what a second or a killed deleter finds, so DEST would close after those again.
 - On Azure, a gateway that repeats both a block and its block list after the deletion puts that file at a free key. It replaces nothing, and the next job fails at it.
+- A longer search of `dest_reuse`, beyond the test's 8,000 seeds, found two more. Seed 9242: a repeated request brings a deleted claim back, a second deleter gives it a tombstone with the same id,
+  and a paused deleter then removes a file that a user has restored with the very same bytes. A random number in each tombstone, which a deleter remembers, should end that. Seed 91077: on Azure, racing deleters leave a marker at a free key.
+  It holds no data, and the next job names it.
 
 **Tests.** `test_late_steps.py`, on all three kinds of bucket. `dest_reuse` models each store's uploads and versions, repeats requests after their answers, and has eight planted bugs.
