@@ -102,7 +102,8 @@ def test_any_type_packing_masks_and_units_of_time(cluster, series, time, is_padd
         with netCDF4.Dataset(file) as read:
             found = netCDF4.num2date(read["time"][:], read["time"].units, read["time"].calendar)
         assert [date.isoformat() for date in found] == dates
-        cluster.run(file, Path(home, "count"), "--var=air", "--reduce=count")
+        counting = ("--var=air", "--reduce=count", "--valid-range=ignore")
+        cluster.run(file, Path(home, "count"), *counting)
         assert (xr.open_zarr(Path(home, "count"))["air"] == np.isfinite(expected).sum()).all()
 
 
@@ -250,7 +251,8 @@ def test_unusual_types_of_coordinates_and_an_open_range(tmp_path, cluster):
     found = xr.load_dataset(tmp_path / "out.nc")
     assert (list(found["lat"]), list(found["weight"])) == ([1, 255], [0.5, 2])
     np.testing.assert_array_equal(found["t2m"], data["t2m"])
-    cluster.run(tmp_path / "out.nc", tmp_path / "again", "--reduce=max")
+    cluster.run(tmp_path / "out.nc", tmp_path / "again", "--reduce=max", "--valid-range=apply")
+    assert 270 < xr.open_zarr(tmp_path / "again")["t2m"].max().compute() <= 280
 
 
 def test_bounds_that_a_join_pads_are_not_dated_at_the_epoch(tmp_path, cluster):

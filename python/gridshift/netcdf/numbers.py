@@ -52,7 +52,7 @@ def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]
             continue
         if (numbers := _Numbers(variable)).bounds and numbers.any(numbers.is_outside_range):
             for key in numbers.bounds:
-                variable.attrs[f"source_{key}"] = variable.attrs.pop(key)
+                variable.attrs[f"source_{key}"] = _parse(variable.attrs.pop(key))
             keys = " and ".join(numbers.bounds)
             warnings.append(
                 f"{name} has values outside its {keys}. They are kept, and the range has the "
