@@ -97,8 +97,12 @@ def test_any_whole_record_past_the_count_is_refused(tmp_path, count, end, droppe
     assert_is_refused(classic(tmp_path / "in.nc", count, end, dropped, values))
 
 
-def test_less_than_a_record_is_passed_over(tmp_path):
-    assert steps_in(classic(tmp_path / "in.nc", 3, -20)) == 3
+def test_less_than_a_record_is_passed_over_only_if_it_is_zeros(tmp_path):
+    assert_is_refused(classic(tmp_path / "cut.nc", 3, -20))
+    assert steps_in(tmp_path / "cut.nc", "--extra-bytes=padding") == 3
+    padded_file = classic(tmp_path / "padded.nc", 4)
+    padded_file.write_bytes(padded_file.read_bytes() + bytes(20))
+    assert steps_in(padded_file) == 4
 
 
 KILLED_WRITER = """

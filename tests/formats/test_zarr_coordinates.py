@@ -94,6 +94,21 @@ def test_lone_labels_that_may_be_zero(tmp_path, cluster):
     xr.testing.assert_equal(open_zarr(tmp_path / "out"), data)
 
 
+@pytest.mark.parametrize("first", [0, 2])
+def test_its_bounds_tell_a_lost_label_from_an_omitted_zero(tmp_path, cluster, first):
+    labels = np.array([first, 7, 11, 20])
+    data = weather(3, (3, 4)).assign_coords(lon=("lon", labels, {"bounds": "lon_bnds"}))
+    data["lon_bnds"] = ("lon", "side"), labels[:, None] + [-1, 1]
+    data.to_zarr(tmp_path / "in", encoding={"lon": {"chunks": 1}})
+    (tmp_path / "in/lon/c/0").unlink(missing_ok=True)
+
+    done = cluster.run(tmp_path / "in", tmp_path / "out", status=1 if first else 0)
+    if first:
+        assert "lon/c/0 is missing" in done["error"]
+    else:
+        assert list(open_zarr(tmp_path / "out")["lon"]) == list(labels)
+
+
 def test_a_grid_mapping_needs_no_values(tmp_path, cluster):
     crs = ("letters", np.zeros(4, "i1"), {"grid_mapping_name": "latitude_longitude"})
     data = weather(3).assign(crs=crs, t2m=lambda it: it["t2m"].assign_attrs(grid_mapping="crs"))

@@ -43,7 +43,7 @@ pub(super) struct Header {
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
     /// The name and the number of dimensions of each variable in the groups below it.
     pub in_groups: BTreeSet<(String, usize)>,
-    /// How many bytes follow all that the header describes, if they could hold a record.
+    /// How many bytes follow all that the header describes, if they could hold a record or are a part of one.
     pub extra_bytes: Option<u64>,
     /// Whether a release of Gridshift with known wrong answers wrote the file.
     pub is_old_result: bool,
@@ -138,7 +138,7 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     let group =
         ClassicFile::from_storage(file.clone(), format).map_err(damaged)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
-    let extra_bytes = uncounted_bytes(&group.variables, record_bytes, file_bytes);
+    let extra_bytes = uncounted_bytes(file, &group.variables, record_bytes);
     let describe = |variable: NcVariable| {
         let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;
         let record_bytes = variable.is_record_var.then_some(record_bytes);
@@ -155,14 +155,24 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     })
 }
 
-/// The bytes past the records that a classic file counts, if they are enough for another. The library
-/// counts records only when a file is synced or closed, so a killed writer leaves some (journal 1141).
-fn uncounted_bytes(variables: &[NcVariable], record_bytes: u64, file_bytes: u64) -> Option<u64> {
+/// The bytes past the records that a classic file counts, if they are enough for another or hold a part of
+/// one. The library counts records only when a file is synced or closed, so a killed writer leaves some
+/// (journals 1141 and 1203).
+fn uncounted_bytes(file: &DynStorage, variables: &[NcVariable], record_bytes: u64) -> Option<u64> {
     let records = variables.iter().filter(|variable| variable.is_record_var);
     let first = records.min_by_key(|variable| variable.data_offset)?;
     let counted_bytes = first.shape().first()?.saturating_mul(record_bytes);
-    let extra_bytes = file_bytes.saturating_sub(first.data_offset).saturating_sub(counted_bytes);
-    (extra_bytes >= record_bytes.max(1)).then_some(extra_bytes)
+    let extra_bytes = file.len().saturating_sub(first.data_offset).saturating_sub(counted_bytes);
+    // The last record may be padded to four bytes with fill values.
+    let holds_values = || {
+        let len = extra_bytes.min(IN_MEMORY_BLOCK_BYTES) as usize;
+        extra_bytes >= 4 && !are_zeros(file, file.len() - extra_bytes, len)
+    };
+    (extra_bytes >= record_bytes.max(1) || holds_values()).then_some(extra_bytes)
+}
+
+fn are_zeros(file: &DynStorage, start: u64, len: usize) -> bool {
+    file.read_range(start, len).is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0))
 }
 
 /// The bytes past the `end` that an HDF5 file states, unless they are the library's padding. A killed
@@ -171,8 +181,7 @@ fn bytes_past_the_end(file: &DynStorage, end: u64) -> Option<u64> {
     let extra_bytes = file.len().checked_sub(end).filter(|bytes| *bytes > 0)?;
     let is_padding = extra_bytes <= IN_MEMORY_BLOCK_BYTES
         && file.len().is_multiple_of(IN_MEMORY_BLOCK_BYTES)
-        && (file.read_range(end, extra_bytes as usize))
-            .is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0));
+        && are_zeros(file, end, extra_bytes as usize);
     (!is_padding).then_some(extra_bytes)
 }
 

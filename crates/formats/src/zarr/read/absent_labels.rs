@@ -4,9 +4,10 @@
 //! in chunks of one step lacks the step 0. A lost chunk looks the same. So an absent chunk is read
 //! as the fill value only if it holds one label, and nothing that is stored speaks against that value.
 
+use gridshift_grid::Region;
 use zarrs::array::ArrayBytes;
 
-use super::coordinate_digests::LabelArray;
+use super::coordinate_digests::{LabelArray, read_region};
 use crate::{
     Coordinate,
     cf::{
@@ -54,6 +55,24 @@ pub(super) fn denies_fill_value(array: &LabelArray, coordinate: &Coordinate) -> 
         Ok([one, other]) if !is_date => (label - one.float()) * (label - other.float()) > 0.0,
         _ => is_pressure && (label == 0.0 || label.is_nan()),
     }
+}
+
+/// Whether the cell `bounds` of the label in `chunk` exclude the fill value. `None` if they cannot tell.
+pub(super) async fn is_outside_bounds(
+    (array, labels): (&LabelArray, &Coordinate),
+    (bounds_array, bounds): (&LabelArray, &Coordinate),
+    chunk: &[u64],
+) -> Option<bool> {
+    let units = bounds.attributes.get("units");
+    let are_alike = units.is_none() || units == labels.attributes.get("units");
+    let encoding = bounds.encoding.as_ref().filter(|_| are_alike)?;
+    (bounds.shape == [labels.shape[0], 2] && bounds.dims[0] == labels.dims[0]).then_some(())?;
+    let at = array.chunk_subset_bounded(chunk).ok()?.start()[0];
+    let row = read_region(bounds_array, &Region(vec![at..at + 1, 0..2])).await.ok()?;
+    let ArrayBytes::Fixed(row) = row else { return None };
+    let (one, other) = row.split_at(row.len() / 2);
+    let label = masked_value(labels.encoding.as_ref()?, array.fill_value().as_ne_bytes());
+    Some((label - masked_value(encoding, one)) * (label - masked_value(encoding, other)) > 0.0)
 }
 
 /// Whether `labels` are in order, and the steps to and from the label `at` are like the other steps:

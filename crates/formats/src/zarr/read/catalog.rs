@@ -192,26 +192,46 @@ impl ZarrCatalog {
                 return Err(SourceError::malformed(&objects.address(dim), problem));
             }
             reads.push(async move {
-                let labels = read_labels(objects, dim, coordinate, stored, query).await?;
-                Ok::<_, Error>(labels.map(|labels| (dim.clone(), labels)))
+                let (labels, omitted) =
+                    read_labels(objects, dim, coordinate, stored, query).await?;
+                Ok::<_, Error>((dim.clone(), labels, omitted))
             });
         }
-        let mut reads = stream::iter(reads).buffered(CONCURRENT_COORDINATE_READS);
-        while let Some(labels) = reads.try_next().await? {
-            self.schema.dataset.labels.extend(labels);
+        let reads = stream::iter(reads).buffered(CONCURRENT_COORDINATE_READS);
+        for (dim, labels, omitted) in reads.try_collect::<Vec<_>>().await? {
+            if let Some(chunk) = omitted {
+                self.check_is_within_bounds(&dim, &chunk).await?;
+            }
+            self.schema.dataset.labels.extend(labels.map(|labels| (dim, labels)));
+        }
+        Ok(())
+    }
+
+    /// Fails if the bounds of the one label in the absent `chunk` of `dim` exclude the fill value.
+    async fn check_is_within_bounds(&self, dim: &str, chunk: &[u64]) -> Result<()> {
+        let named = |name: &str| {
+            Some((&self.coordinates.get(name)?.array, self.schema.coordinates.get(name)?))
+        };
+        let Some(labels @ (array, coordinate)) = named(dim) else { return Ok(()) };
+        let bounds = coordinate.attributes.get("bounds").and_then(|name| named(name.as_str()?));
+        let Some(bounds) = bounds else { return Ok(()) };
+        if absent_labels::is_outside_bounds(labels, bounds, chunk).await == Some(true) {
+            let chunk = self.objects.address(array.chunk_key(chunk).as_str());
+            return Err(SourceError::AbsentLabels(chunk).into());
         }
         Ok(())
     }
 }
 
-/// Reads and decodes the coordinate of `dim`, and adds its values to its fingerprint.
+/// Reads and decodes the coordinate of `dim`, and adds its values to its fingerprint. Also returns the
+/// chunk that it has taken for omitted, if any.
 async fn read_labels(
     objects: &ObjectReader,
     dim: &str,
     coordinate: &Coordinate,
     stored: &mut StoredCoordinate,
     query: &CatalogQuery,
-) -> Result<Option<Labels>> {
+) -> Result<(Option<Labels>, Option<Vec<u64>>)> {
     let (array, address) = (&stored.array, objects.address(dim));
     let chunk_len = array.chunk_shape(&[0]).map_or(0, |shape| shape[0].get());
     if array.shape()[0].max(chunk_len) > MAX_LABELS {
@@ -225,7 +245,8 @@ async fn read_labels(
         return Err(SourceError::AbsentLabels(chunk).into());
     }
     stored.fingerprint.labels = digests;
-    labels::decode(coordinate, stored.values(bytes), &address, query)
+    let labels = labels::decode(coordinate, stored.values(bytes), &address, query)?;
+    Ok((labels, absent.into_iter().next()))
 }
 
 /// Whether the auxiliary coordinate `name` lacks only what a dimension's may, as a count from 0 does.
