@@ -88,7 +88,10 @@ class ClusterBusy(RequestRefused):
 
 
 class JobFailed(GridshiftError):
-    """The job ended early. What it committed is kept, and the same request resumes it."""
+    """The job ended early. What it committed is kept.
+
+    The same request resumes it, unless it has a function without `version=`.
+    """
 
 
 class MissingInput(JobFailed):
@@ -116,7 +119,7 @@ class FunctionFailed(JobFailed):
 
 
 class JobCancelled(GridshiftError):
-    """The job was cancelled. What it committed is kept, and the same request resumes it."""
+    """The job was cancelled. What it committed is kept, as after `JobFailed`."""
 
 
 class ResultReplaced(GridshiftError):

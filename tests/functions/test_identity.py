@@ -191,6 +191,21 @@ def test_a_saved_plan_runs_twice_in_one_store_only_with_a_version(version, clust
     assert ("has no version" in again.stderr) != bool(version)
 
 
+@pytest.mark.parametrize("version", [None, "1"])
+def test_a_cancelled_job_promises_a_resume_only_with_a_version(version, cluster, tmp_path):
+    def waiting(values, axis):
+        time.sleep(3600)
+
+    options = {"version": version, "memory": "100MiB", "dtype": "float32", "per_cell": True}
+    lazy = synthetic().reduce(gridshift.function(waiting, **options), "time")
+    job = lazy.submit(tmp_path / "out", cluster=cluster.location)
+    job.cancel()
+    with pytest.raises(gridshift.JobCancelled) as cancelled:
+        job.result()
+    assert ("again to resume" in str(cancelled.value)) == bool(version)
+    assert ("waiting has no version" in str(cancelled.value)) != bool(version)
+
+
 def test_a_job_without_a_version_outlives_its_coordinator(new_cluster, tmp_path):
     def waiting(values, axis):
         (tmp_path / "called").touch()

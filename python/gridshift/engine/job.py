@@ -60,7 +60,7 @@ class Job(ABC):
         for warning in status.warnings:
             warnings.warn(escape(warning), stacklevel=3)
         if status.state == "cancelled":
-            cancelled = Failure("cancelled", "the job was cancelled; the same request resumes it")
+            cancelled = Failure("cancelled", "the job was cancelled")
             raise JobCancelled.of(status.failure or cancelled)
         if status.state != "committed":
             raise JobFailed.of(status.failure or Failure("other", "the job failed"))

@@ -117,7 +117,8 @@ def namespace(module, sources, options=None):
         return x if module is xr else x.chunk(sizes)
 
     def sent(func):
-        return func if module is xr else gridshift.function(func, memory="180MiB", dtype="float64")
+        no_trial = {"memory": "180MiB", "dtype": "float64", "per_cell": True}
+        return func if module is xr else gridshift.function(func, **no_trial)
 
     def computed(x):
         return x if module is xr else x.compute(temp_store=sources["home"], **options)

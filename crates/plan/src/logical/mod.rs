@@ -104,6 +104,17 @@ impl LogicalPlan {
         self.operators.iter().any(|operator| matches!(operator, Operator::Function(_)))
     }
 
+    /// The name of a function that has no version. Only its user can know whether it has changed, so
+    /// such a request differs from every other: no job resumes or joins it (journal 1100).
+    pub fn unversioned_function(&self) -> Option<&str> {
+        self.operators.iter().find_map(|operator| match operator {
+            Operator::Function(function) if function.code.version.is_none() => {
+                Some(function.code.name.as_str())
+            }
+            _ => None,
+        })
+    }
+
     /// The plan without its functions' pickles and limits, for a history or a log. A pickle is long, may
     /// hold secrets, and differs from one Python process to the next.
     #[must_use]

@@ -45,6 +45,14 @@ impl Job {
             waiting_for: None,
             ..self.status(now, &BTreeMap::new())
         };
+        let mut reason = reason.clone();
+        if let Some(function) = self.record.submission.request.unversioned_function()
+            && let Some(failure) = &mut reason.failure
+        {
+            let note =
+                format!("\n  No later job resumes this one, since {function} has no version.");
+            failure.message = failure.message.clone().then(note);
+        }
         reason.complete(&in_dest.describe(plan, may_be_more), status)
     }
 

@@ -203,7 +203,7 @@ impl Runner {
             return Ok(conclude(&status, *output));
         }
         output.note("writing NetCDF");
-        let stopped = || anyhow!("stopped while writing NetCDF; the same request resumes");
+        let stopped = || anyhow!("stopped while writing NetCDF; run the same command again");
         let written = stop.run_until_cancelled(writer.finish()).await.ok_or_else(stopped)??;
         status.warnings.extend(written.warnings);
         print_files(&status, &written.files, *output);

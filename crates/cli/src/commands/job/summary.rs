@@ -90,11 +90,15 @@ fn summary(status: &JobStatus) -> String {
         JobState::Queued | JobState::Running => {
             format!("job {} has been {state} for {wall}: {}", status.id, progress_text(status))
         }
-        JobState::Failed | JobState::Cancelled => format!(
-            "job {} {state} after {wall}: {}. The same request again resumes it.",
-            status.id,
-            progress_text(status)
-        ),
+        JobState::Failed | JobState::Cancelled => {
+            // A failure's last line says whether the job can be resumed. A failed job prints it whole.
+            let error = status.error.as_deref().filter(|_| status.state == JobState::Cancelled);
+            let advice = error.and_then(|error| error.rsplit_once('\n')).unwrap_or_default().1;
+            let progress = progress_text(status);
+            format!("job {} {state} after {wall}: {progress}. {}", status.id, advice.trim())
+                .trim_end()
+                .into()
+        }
     }
 }
 

@@ -31,7 +31,7 @@ use crate::{
         jobs::{
             JobDirectory, PlannedJob, Planner,
             records::{self, decode_plan, save_job},
-            reference_tables, unversioned_function,
+            reference_tables,
         },
     },
     election::{StoreAccess, StoreNeeds},
@@ -264,7 +264,7 @@ impl SubmissionPipeline {
     /// Joins an identical job that is running, or records a new one.
     async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Option<JobId>, Error> {
         let id = authorized.id;
-        let unversioned = unversioned_function(&authorized.submission.request).map(str::to_owned);
+        let unversioned = authorized.submission.request.unversioned_function().map(str::to_owned);
         let joined = match self.prepare(authorized).await {
             Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Some(id)),
             Ok(Prepared::Joined(job)) => Ok(Some(job)),

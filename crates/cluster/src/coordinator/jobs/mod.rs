@@ -26,7 +26,7 @@ pub(crate) use self::{
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     outage::{OutageCheck, until_gone},
-    planner::{PlanRequest, PlannedJob, Planner, unversioned_function},
+    planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,
     recovery::JobRecovery,
 };

@@ -19,7 +19,7 @@ use gridshift_formats::{
     AlsoRead, CatalogQuery, Error as FormatError, InputSearch, SourceError, open_catalog,
     request_hash, result_metadata,
 };
-use gridshift_plan::{LogicalPlan, operator::Operator};
+use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
 use gridshift_scheduler::JobPlan;
 use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider};
@@ -233,17 +233,6 @@ fn lost_planner(source: &Location, error: &io::Error) -> Failure {
     }
 }
 
-/// The name of a function in `request` that has no version. Only its user can know whether it has
-/// changed, so such a request differs from every other: no job resumes or joins it (journal 1100).
-pub(crate) fn unversioned_function(request: &LogicalPlan) -> Option<&str> {
-    request.operators().iter().find_map(|operator| match operator {
-        Operator::Function(function) if function.code.version.is_none() => {
-            Some(function.code.name.as_str())
-        }
-        _ => None,
-    })
-}
-
 impl PlanRequest {
     /// Runs in the subprocess.
     async fn plan(&self, stores: &dyn StoreProvider) -> Result<Planning, Error> {
@@ -273,7 +262,7 @@ impl PlanRequest {
             quota.check(metadata.limits.max_manifest_bytes())?;
         }
         let mut request_hash = request_hash(&*catalog, &plan.physical, source);
-        if unversioned_function(request).is_some() {
+        if request.unversioned_function().is_some() {
             request_hash = xxh3_128_with_seed(&request_hash.to_le_bytes(), job.0);
         }
         let plan = plan.with_tables(stores, tables).await?;
