@@ -24,7 +24,7 @@ published, and a researcher needs both to see what changed.
 | The claim's result format; in NetCDF the trailer | Every Zarr result, and its groups and arrays, by looking two folders up | Copies without `__gridshift`; NetCDF files that were edited since, or written before there was a trailer | **Chosen** |
 
 It costs three small concurrent reads when a Zarr source is planned. A denied read counts as no claim, since a bucket that may not be listed denies absent keys. A
-transient error fails the planning.
+transient error in the source's own folder fails the planning. At first one in the folders above did too, and a server that answers 400 there failed a sound source.
 
 `old_result` is a field of the scan, so each source of a plan is vouched for separately. It is not part of a request's identity. `describe` and `precompute` make no result, and refuse nothing.
 

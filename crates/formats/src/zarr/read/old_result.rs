@@ -16,12 +16,13 @@ pub(super) async fn check(
 ) -> Result<()> {
     let parent = |folder: &Location| access.permit(&folder.split_name()?.0).ok();
     let roots = std::iter::successors(Some(source.clone().real()), parent).take(1 + MAX_NODE_DEPTH);
-    let checks = roots.map(|root| async move {
+    let checks = roots.enumerate().map(|(depth, root)| async move {
         let is_old = async { Destination::new(stores.store(&root)?, root.clone()).is_old().await };
         match is_old.await {
             Ok(true) => Err(SourceError::OldResult(root).into()),
-            Err(error) if error.is_transient() => Err(error.into()),
-            // A store that may not be listed denies a key that it lacks.
+            Err(error) if depth == 0 && error.is_transient() => Err(error.into()),
+            // A store that may not be listed denies a key that it lacks, and a server may answer
+            // anything for the paths above a source.
             Ok(false) | Err(_) => Ok(()),
         }
     });
