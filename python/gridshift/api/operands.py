@@ -35,10 +35,10 @@ def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
     if array.dtype.name not in _TYPES or not array.size:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
     advice = "Store it with to_zarr, and read that with gridshift.source."
+    # Reading the values hides their files. Beside another array, an operand's chunks do not count.
+    origin = replace(Origin.of(array), chunks={})
     variable = _literal(array.variable, array.coords.variables, described, advice)
     how, is_finite = str(array.attrs.get("cell_methods", "")), not np.isinf(array.values).any()
-    # Beside another array, an operand's own chunks do not count.
-    origin = replace(Origin.of(array), chunks={})
     node = origin.noted_on(replace(variable.node, cell_methods=how, is_finite=is_finite))
     return replace(variable, node=node).squeezed([DUMMY_DIM])
 
