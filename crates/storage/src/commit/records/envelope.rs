@@ -59,6 +59,9 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     if checksum != xxh3_64(record.get().as_bytes()) {
         return Err("its checksum does not match".to_owned());
     }
-    let converted = (format == first_format::FORMAT).then(|| first_format::converted(record.get()));
-    serde_json::from_str(converted.flatten().as_deref().unwrap_or(record.get())).map_err(problem)
+    if format == first_format::FORMAT {
+        let converted = first_format::converted(record.get()).ok_or("its version is damaged")?;
+        return serde_json::from_str(&converted).map_err(problem);
+    }
+    serde_json::from_str(record.get()).map_err(problem)
 }

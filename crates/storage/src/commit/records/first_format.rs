@@ -14,8 +14,11 @@ pub(super) const FORMAT: u32 = 1;
 const MAX_FILES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct FirstClaim {
     id: u64,
+    #[serde(rename = "request_hash")]
+    _request_hash: u128,
     description: String,
 }
 
@@ -32,12 +35,14 @@ struct FirstManifest {
     label: String,
     counts: Counts,
     files: Vec<Staged>,
+    #[serde(rename = "versions")]
+    _versions: String,
 }
 
-/// The JSON of `record` in today's format, with what verifying and deleting need. `None` if that kind
-/// of record has not changed.
+/// The JSON of `record` in today's format, with what verifying and deleting need. `None` if it lacks
+/// the first format's shape: no checksum covers the version, so a flipped bit can make any version 1.
 pub(super) fn converted(record: &str) -> Option<String> {
-    let converted = if let Ok(FirstClaim { id, description }) = serde_json::from_str(record) {
+    let converted = if let Ok(FirstClaim { id, description, .. }) = serde_json::from_str(record) {
         json!({"id": id, "result_format": 1, "request_hash": 0, "description": description})
     } else if let Ok(FirstContents { labels, metadata }) = serde_json::from_str(record) {
         let limits = ManifestLimits {
@@ -51,7 +56,7 @@ pub(super) fn converted(record: &str) -> Option<String> {
             metadata.into_iter().map(|key| (key, ExpectedObject::Unrecorded)).collect();
         json!({"labels": labels, "objects": objects, "limits": limits})
     } else {
-        let FirstManifest { sub_shuffle, label, counts, files } =
+        let FirstManifest { sub_shuffle, label, counts, files, .. } =
             serde_json::from_str(record).ok()?;
         let manifest = Manifest { sub_shuffle, label, counts, files, ..Manifest::default() };
         return serde_json::to_string(&manifest).ok();
