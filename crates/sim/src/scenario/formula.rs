@@ -406,9 +406,9 @@ impl Formula {
                 Values { hours, rows }
             }
             Self::Coarsened(blocks, operand) => {
-                let rows = blocks.evaluate(&operand.evaluate(input).rows);
-                let days = (0..rows.len() as u64).map(|day| 24 * day);
-                Values { hours: blocks.is_by_day.then(|| days.collect()), rows }
+                let Values { hours, rows } = operand.evaluate(input);
+                let (firsts, rows): (Vec<_>, _) = blocks.evaluate(&rows).into_iter().unzip();
+                Values { hours: hours.map(|all| firsts.iter().map(|&at| all[at]).collect()), rows }
             }
             Self::Rolled(rolling, operand) => {
                 let Values { hours, rows } = operand.evaluate(input);

@@ -95,8 +95,8 @@ impl Coarsening {
         json!({"op": "aggregate", "inputs": [input], "over": DIMS, "blocks": blocks, "grouping": grouping, "functions": functions})
     }
 
-    /// The result for these `rows`, which are the cells of each time step.
-    pub(super) fn evaluate(self, rows: &[Vec<f64>]) -> Vec<Vec<f64>> {
+    /// The first time step and the cells of each block of `rows`, which are the cells of each step.
+    pub(super) fn evaluate(self, rows: &[Vec<f64>]) -> Vec<(usize, Vec<f64>)> {
         let block_of = |axis: usize, at: usize| {
             let len = [rows.len(), rows[0].len() / self.columns, self.columns][axis];
             match self.lengths[axis] {
@@ -105,9 +105,10 @@ impl Coarsening {
                 length => at / length,
             }
         };
-        let mut steps = BTreeMap::<_, BTreeMap<_, Vec<f64>>>::new();
+        let mut steps = BTreeMap::new();
         for (step, row) in rows.iter().enumerate() {
-            let cells = steps.entry(block_of(0, step)).or_default();
+            let empty = (step, BTreeMap::<_, Vec<f64>>::new());
+            let (_, cells) = steps.entry(block_of(0, step)).or_insert(empty);
             for (cell, &value) in row.iter().enumerate() {
                 let block = (block_of(1, cell / self.columns), block_of(2, cell % self.columns));
                 cells.entry(block).or_default().push(value);
@@ -116,6 +117,6 @@ impl Coarsening {
         let row = |cells: BTreeMap<_, Vec<f64>>| {
             cells.into_values().map(|values| reduce(self.name, values.into_iter())).collect()
         };
-        steps.into_values().map(row).collect()
+        steps.into_values().map(|(first, cells)| (first, row(cells))).collect()
     }
 }
