@@ -57,10 +57,11 @@ def test_transient_errors_are_retried_and_only_wanted_chunks_fetched(tmp_path, s
 def test_a_repeat_checks_its_inputs_in_bulk_and_sees_one_change(tmp_path, s3, new_cluster):
     source, bucket = write(weather(), tmp_path / "in", {"time": 1}), s3.bucket()
     s3.upload(source, f"{bucket}/in")
-    asked = []
+    asked, probed = [], []
 
     def note(data: bytes):
-        asked.extend(re.findall(rb"^(?:GET|HEAD) /\w+/in/t2m/c/", data))
+        requests = probed if b"bytes=0-0" in data else asked
+        requests.extend(re.findall(rb"^(?:GET|HEAD) /\w+/in/t2m/c/(\d+)", data))
 
     with Proxy(("127.0.0.1", 0), ("127.0.0.1", s3.port), note) as proxy:
         env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
@@ -71,7 +72,10 @@ def test_a_repeat_checks_its_inputs_in_bulk_and_sees_one_change(tmp_path, s3, ne
 
         assert chunks_read("cold") == 731
         assert chunks_read("repeat") == 0
-        assert len(asked) < 2 * 731
+        assert len(asked) < 731 + 100
+        # Only a request shows that a chunk may still be read, so each is asked for a byte.
+        assert len(set(probed)) == 731
+        assert len(probed) < 731 + 100
 
         chunk_path(source, 500).write_bytes(chunk_path(source, 200).read_bytes())
         s3.upload(source, f"{bucket}/in")
