@@ -100,6 +100,15 @@ def test_no_chunk_is_deleted_from_under_a_document_that_stays(dest):
     assert tree_hashes(dest) == before
 
 
+@pytest.mark.parametrize("options", [(), ("--force",)])
+@pytest.mark.parametrize("lose", [change_in_place, os.unlink])
+def test_no_chunk_is_deleted_if_the_record_of_the_documents_is_lost(dest, lose, options):
+    lose(*dest.glob("__gridshift/*/contents.json"))
+    before = tree_hashes(dest)
+    assert "contents.json" in gridshift("delete", dest, *options, status=2)["error"]
+    assert tree_hashes(dest) == before
+
+
 def test_force_deletes_damaged_files_and_no_others(dest):
     for key in (CHUNK, "zarr.json", "notes.txt"):
         (dest / key).write_text("torn")

@@ -22,7 +22,7 @@ use super::{
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
     client::DELETE_BATCH,
     is_bookkeeping,
-    ownership::{Documents, Expected, Target},
+    ownership::{Documents, Expected, Found, Target},
     records::{contents::RecordedContents, envelope, layout},
     removal::Deletes,
 };
@@ -140,9 +140,11 @@ impl Destination {
         options: DeleteOptions<'_>,
     ) -> Result<()> {
         let id = claim.as_ref().map(|claim| claim.id);
-        if let Some(id) = id.filter(|_| !options.is_forced) {
-            self.check_can_revoke_uploads().await?;
-            self.check_documents_can_go(id, options).await?;
+        if let Some(id) = id {
+            if !options.is_forced {
+                self.check_can_revoke_uploads().await?;
+            }
+            Box::pin(self.check_documents_can_go(id, options)).await?;
         }
         if let Some(live) = claim.filter(|claim| !claim.is_deleted) {
             self.write_tombstone(live).await?;
@@ -175,21 +177,24 @@ impl Destination {
         outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
     }
 
-    /// The contents of the claim `id`. The files that a damaged record names cannot be told from the
-    /// user's own, and so they stay.
+    /// The contents of the claim `id`, unless their record is absent or damaged.
     async fn contents_to_delete(
         &self,
         id: u64,
         options: DeleteOptions<'_>,
-    ) -> Result<RecordedContents> {
+    ) -> Result<Option<RecordedContents>> {
         let record = self.client.read(&layout::contents(id), options.max_record_bytes).await?;
-        Ok(record.and_then(|bytes| envelope::decode(&bytes).ok()).unwrap_or_default())
+        Ok(record.and_then(|bytes| envelope::decode(&bytes).ok()))
     }
 
     /// Refuses to delete chunks from under a document that would stay, since readers would then take
     /// their absence for the fill value.
     async fn check_documents_can_go(&self, id: u64, options: DeleteOptions<'_>) -> Result<()> {
-        let contents = self.contents_to_delete(id, options).await?;
+        let contents = match self.contents_to_delete(id, options).await? {
+            None => return self.check_has_no_chunks(id, options).await,
+            Some(_) if options.is_forced => return Ok(()),
+            Some(contents) => contents,
+        };
         let documents = Documents::new(&contents, options.format);
         let all =
             documents.all().filter(|(_, expected)| matches!(expected, Expected::Document { .. }));
@@ -205,6 +210,27 @@ impl Destination {
         } else {
             Ok(())
         }
+    }
+
+    /// Refuses a result that has chunks and has lost the record of its documents. That record is written
+    /// before any chunk, and deleted after all of them.
+    async fn check_has_no_chunks(&self, id: u64, options: DeleteOptions<'_>) -> Result<()> {
+        for slot in self.manifest_keys(id, DELETE_BATCH as u64).await? {
+            let files = self.files_of(&slot, options.max_record_bytes).await?;
+            let Some((key, expected)) = files.first() else { continue };
+            // The record may have been written meanwhile, and the chunk may be the next result's.
+            if matches!(self.look(key, *expected).await?, Found::Own(_))
+                && self.contents_to_delete(id, options).await?.is_none()
+                && self.claim_id().await? == Some(id)
+            {
+                return Err(self.occupied(format!(
+                    "is not deleted: {} is damaged or missing, so its metadata cannot be told from \
+                     other files",
+                    layout::contents(id)
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -263,7 +289,7 @@ impl Deleter<'_> {
 
     /// Deletes what is published under the claim `id`, and its manifests.
     async fn delete_files(&self, id: u64) -> Result<()> {
-        let contents = self.dest.contents_to_delete(id, self.options).await?;
+        let contents = self.dest.contents_to_delete(id, self.options).await?.unwrap_or_default();
         let recorded = Documents::new(&contents, self.options.format);
         let (documents, coordinates): (Vec<_>, _) =
             recorded.all().partition(|(_, expected)| !matches!(expected, Expected::File { .. }));
