@@ -17,7 +17,9 @@ Comparing results on blocks runs a small job for every function, and sees only t
 
 **Choice.** `udf/edits.py` lists the places that a package does not change by itself: public numbers, functions under another name, and the user's own code. The comparison imports their modules and
 reads them on both sides. A place that the fresh process lacks, such as an added helper, does not count, since using it fails loudly.
-A session that had used xclim, pandas, scikit-learn and a dozen parts of SciPy had 2,818 such places, listed in 0.1 s, and no false alarm.
+**Wrong guess.** That every number without an underscore is steady. `numpy.ma.core.info` is left by a loop over a set, and three fresh processes agreed on it by chance often enough to refuse `np.ptp`.
+Numbers and aliases now count only under a name that is in `__all__` or in capitals.
+With the first rule, a session that had used xclim, pandas, scikit-learn and a dozen parts of SciPy had 2,818 such places, listed in 0.1 s, and no false alarm.
 
 **Cost.** Every function now starts one more process, which imports the loaded parts of the packages that it needs.
 

@@ -10,6 +10,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from gridshift.udf.edits import editable_places
 from support.data.archives import weather
 
 T2M = weather(40).t2m.fillna(280)
@@ -99,6 +100,14 @@ def test_apply_ufunc_gives_whole_arrays_as_xarray_does(core, cluster):
     np.testing.assert_array_equal(
         lazy.isel(time=slice(-2, None)).compute(cluster=cluster.location), expected[-2:]
     )
+
+
+def test_what_a_loop_has_left_in_a_common_package_is_no_edit(monkeypatch):
+    monkeypatch.setattr(np.ma.core, "info", np.iinfo("u1"), raising=False)
+    monkeypatch.setattr(np.ma.core, "max_val", 7, raising=False)
+    places = editable_places({"numpy"})
+    assert ("numpy", "euler_gamma") in places
+    assert not [place for place in places if place[1] in ("info", "max_val")]
 
 
 def test_apply_ufunc_cuts_a_large_array_only_if_that_is_known_to_be_right():

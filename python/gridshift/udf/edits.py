@@ -28,15 +28,19 @@ def editable_places(packages: Collection[str]) -> list[Place]:
     for module_name, module in sorted(sys.modules.copy().items()):
         if (package := module_name.partition(".")[0]) not in wanted:
             continue
-        for name, value in _members(module):
-            is_alias = callable(value) and _name_of(value) not in (name, None)
-            is_public = "._" not in f"{module_name}.{name}"
-            if _is_editable(name, value) or (is_alias and is_public):
+        members = dict(_members(module))
+        exported = {*members.get("__all__", ())}
+        for name, value in members.items():
+            # Any other name may be left by a loop over a set, whose order differs in each process.
+            is_public = name in exported or name.isupper()
+            is_alias = _name_of(value) not in (name, None)
+            if _is_editable(name, value, is_public) or (is_alias and is_public):
                 places.append((module_name, name))
             owner = value if issubclass(type(value), type) else type(value)
-            if id(value) not in seen and str(owner.__module__).partition(".")[0] == package:
-                seen.add(id(value))
-                edited = (member for member in _members(value) if _is_editable(*member))
+            is_new = (id(value), is_public) not in seen
+            if is_new and str(owner.__module__).partition(".")[0] == package:
+                seen.add((id(value), is_public))
+                edited = (member for member in _members(value) if _is_editable(*member, is_public))
                 places += [(module_name, name, attribute) for attribute, _ in edited]
     return places
 
@@ -53,7 +57,7 @@ def _name_of(value: Any) -> str | None:
     return value.__name__ if is_function else None
 
 
-def _is_editable(name: str, value: Any) -> bool:
+def _is_editable(name: str, value: Any, is_public: bool) -> bool:
     if type(value) is MethodType:
         value = value.__func__
     if type(value) is FunctionType:
@@ -62,7 +66,7 @@ def _is_editable(name: str, value: Any) -> bool:
         type(value), np.number
     )
     is_partial = type(value) is functools.partial
-    return (is_number or is_partial) and not str(name).startswith("_")
+    return (is_number or is_partial) and is_public and not str(name).startswith("_")
 
 
 @functools.cache
