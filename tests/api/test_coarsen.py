@@ -84,6 +84,24 @@ def test_a_padded_block_has_the_mean_of_its_own_times(side, hours, archive, clus
     assert ((found.indexes["time"] - x.indexes["time"][0]).total_seconds() / 3600).tolist() == hours
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.coarsen(step=2).mean()",
+        "x.coarsen(step=3).max().idxmax('step')",
+        "x.coarsen(step=2).mean().sel(step=np.timedelta64(30, 'm'))",
+        "x.swap_dims(step='number').coarsen(number=4, boundary='pad').min()",
+    ],
+)
+def test_the_mean_of_durations_is_a_duration(code, new_both):
+    steps = np.array([0, 1, 3, 6, 12, 25], "timedelta64[h]")
+    labels = {"step": steps, "number": ("step", np.arange(6))}
+    x = xr.DataArray(np.arange(12.0).reshape(2, 6) ** 2, labels, ("lat", "step"), "x")
+    both = new_both(ds=x.to_dataset())
+    both.run("x = ds.x")
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
 def test_the_blocks_of_times_are_part_of_a_netcdf_series_recipe(cluster, tmp_path):
     """Blocks count from the first selected time, so a year alone has other blocks."""
     t2m = gridshift.source("synth://?years=2001..2003&grid=2x2").t2m

@@ -296,7 +296,7 @@ pub(crate) fn prune_references(attributes: &mut Attributes, exists: impl Fn(&str
 }
 
 /// The mean of durations is a duration, which xarray knows only by the attribute `dtype`.
-fn keep_duration_type(attributes: &mut Attributes, source: &Attributes) {
+pub(crate) fn keep_duration_type(attributes: &mut Attributes, source: &Attributes) {
     if let Some(dtype) = source.get("dtype").filter(|dtype| *dtype != "bool") {
         attributes.insert("dtype".into(), dtype.clone());
     }

@@ -91,7 +91,9 @@ fn block_means(
         Labels::Integers(_) | Labels::Text(_) => unreachable!("a mean is a float or a date"),
     };
     let shape = axes.iter().map(|blocks| blocks.count()).collect();
-    Some(CoordinateArray { shape, ..of_list(&means, &attributes) })
+    let mut means = CoordinateArray { shape, ..of_list(&means, &attributes) };
+    attributes::keep_duration_type(&mut means.attributes, &attributes);
+    Some(means)
 }
 
 /// The first of `views`, if all that exist have the same values.
