@@ -20,6 +20,7 @@ STEPS = {
     "staging": (rb"PUT \S*/staging/.*content-length: [1-9]", 0),
     "declaring its intent": (rb"PUT \S*/staging/\S*/intent", 0),
     "writing the manifest": (rb"PUT \S*/slots/.*content-length: [1-9]", 0),
+    "copying": (rb"PUT \S*/c/.*x-amz-copy-source", 3),
     "publishing": (rb"POST \S*/c/\S*uploadId", 3),
 }
 

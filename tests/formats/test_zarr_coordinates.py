@@ -58,9 +58,11 @@ def test_an_auxiliary_count_from_zero_in_chunks_of_one_step(tmp_path, cluster):
 
 
 def test_a_lost_scalar_reads_as_the_zero_that_zarr_omits(tmp_path, cluster):
-    """As docs/limits.md says. A test below shows that both stores have the same bytes."""
+    """As docs/limits.md says: the damaged store is, byte for byte, that of member 0."""
+    weather(3).assign_coords(number=0).to_zarr(tmp_path / "sound")
     weather(3).assign_coords(number=7).to_zarr(tmp_path / "in")
     (tmp_path / "in/number/c").unlink()
+    assert tree_hashes(tmp_path / "in") == tree_hashes(tmp_path / "sound")
     cluster.run(tmp_path / "in", tmp_path / "out")
     assert open_zarr(tmp_path / "out")["number"] == open_zarr(tmp_path / "in")["number"] == 0
 
@@ -157,7 +159,9 @@ def test_an_omitted_label_among_months_or_uneven_labels(tmp_path, cluster, label
 
 
 @pytest.mark.parametrize(
-    "labels", [[0, 50, 60, 70], [5, 0, 7, 9], [0, 2, 3, 4], [180, 270, 0, 90]], ids=str
+    "labels",
+    [[0, 50, 60, 70], [5, 0, 7, 9], [0, 2, 3, 4], [180, 270, 0, 90], [-10, 0, 5, 20]],
+    ids=str,
 )
 def test_any_other_omitted_label_must_be_stored(tmp_path, cluster, labels):
     source = without_label(tmp_path / "in", labels)

@@ -31,6 +31,7 @@ except gridshift.RequestRefused as error:
 LEVEL = "def level(): return {k}\n"
 AT_TOP = "import {0}\ndef f(): return {0}.level()"
 INSIDE = "def f():\n    import {0}\n    return {0}.level()"
+BY_NAME = "import importlib\ndef f(): return importlib.import_module('own').level()"
 PACKAGE = {
     "site-packages/drought/__init__.py": "from .core import level",
     "site-packages/drought/core.py": LEVEL,
@@ -55,6 +56,7 @@ CHANGES = {
     "package without __version__": (AT_TOP.format("drought"), PACKAGE),
     "package imported inside": (INSIDE.format("drought"), PACKAGE),
     "own module imported inside": (INSIDE.format("own"), {"own.py": LEVEL}),
+    "own module imported by its name": (BY_NAME, {"own.py": LEVEL}),
     "lazily opened array": (LAZY, {}),
     "metaclass": (METACLASS, {}),
 }
