@@ -181,10 +181,133 @@ def test_a_loop_over_years_writes_one_series_with_static_variables(both, cluster
     xr.testing.assert_allclose(written, DS.resample(time="YS").mean())
 
 
-def test_a_variable_without_dimensions_is_named_where_it_is_left_out(cluster, tmp_path):
-    DS.assign(P0=1000.0).to_netcdf(source := tmp_path / "in.nc")
-    assert "leaving out P0" in cluster.run(source, tmp_path / "out", "--chunks=time=7").stderr
-    with pytest.warns(UserWarning, match="leaving out P0"):
-        ds = gridshift.source(source)
-    with pytest.raises(gridshift.RequestRefused, match="P0 cannot be read"):
-        ds["P0"]
+def with_scalars(tmp_path, form):
+    """A Dataset with variables that have no dimensions, and where it is stored in this `form`."""
+    data = DS.assign(P0=((), 1e5, {"units": "Pa"}), crs=((), np.int32(0), {"epsg": "4326"}))
+    if form == "files":
+        for year, part in data.groupby("time.year"):
+            data.sel(time=part.time).to_netcdf(tmp_path / f"in_{year}.nc")
+        return data, str(tmp_path / "in_*.nc")
+    if form.startswith("NETCDF"):
+        data.to_netcdf(tmp_path / "in.nc", format=form)
+        return data, tmp_path / "in.nc"
+    if form == "icechunk":
+        icechunk = pytest.importorskip("icechunk")
+        storage = icechunk.local_filesystem_storage(str(tmp_path / "in"))
+        session = icechunk.Repository.create(storage).writable_session("main")
+        data.to_zarr(session.store, consolidated=False)
+        session.commit("all")
+    else:
+        data.to_zarr(tmp_path / "in", zarr_format=int(form[-1]), consolidated=False)
+    return data, tmp_path / "in"
+
+
+@pytest.mark.parametrize(
+    "form", ["zarr2", "zarr3", "icechunk", "NETCDF4", "NETCDF3_64BIT", "files"]
+)
+def test_variables_without_dimensions_are_kept(cluster, tmp_path, form):
+    data, source = with_scalars(tmp_path, form)
+    for name, option in (("copy", "--chunks=time=7"), ("mean", "--reduce=mean")):
+        cluster.run(source, tmp_path / name, option)
+        stored = xr.open_zarr(tmp_path / name).load()
+        for scalar in ("P0", "crs"):
+            xr.testing.assert_identical(stored[scalar], data[scalar])
+    lazy = gridshift.source(source)
+    xr.testing.assert_allclose(
+        lazy.mean("time").compute(cluster=cluster.location), data.mean("time")
+    )
+    lazy.chunk(time=7).to_netcdf(tmp_path / "out.nc", cluster=cluster.location)
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc")[list(data)], data)
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        lambda ds: ds.P0,
+        lambda ds: ds.P0 * ds.crs + ds.P0,
+        lambda ds: ds[next(iter(DS))] / ds.P0,
+        lambda ds: ds * ds.P0,
+        lambda ds: ds.mean(),
+        lambda ds: ds.std("time"),
+        lambda ds: ds.isel(time=3),
+        lambda ds: ds.resample(time="YS").max(),
+        lambda ds: ds.groupby("time.month") - ds.groupby("time.month").mean(),
+        lambda ds: ds.rolling(time=3).mean(),
+        lambda ds: ds.expand_dims(member=2),
+    ],
+)
+def test_a_variable_without_dimensions_is_computed_with(cluster, tmp_path, program):
+    data, source = with_scalars(tmp_path, "zarr3")
+    ours = program(gridshift.source(source)).compute(cluster=cluster.location)
+    xr.testing.assert_allclose(ours, program(data))
+
+
+@pytest.mark.parametrize(
+    "program", [lambda ds: ds, lambda ds: ds[["t"]], lambda ds: ds.drop_vars("crs")]
+)
+def test_a_computed_dataset_keeps_its_grid_mapping(cluster, tmp_path, program):
+    data = DS.assign(t=DS.t.assign_attrs(grid_mapping="crs"), crs=np.int32(1))
+    data.to_netcdf(tmp_path / "in.nc")
+    ours = program(gridshift.source(tmp_path / "in.nc")).max("time")
+    xr.testing.assert_equal(ours.compute(cluster=cluster.location), program(data).max("time"))
+
+
+def test_a_variable_without_dimensions_that_files_disagree_about_is_refused(cluster, tmp_path):
+    for year in ("2000", "2001"):
+        DS.sel(time=year).assign(P0=float(year)).to_netcdf(tmp_path / f"{year}.nc")
+    lazy = gridshift.source(str(tmp_path / "*.nc"))
+    with pytest.raises(gridshift.RequestRefused, match=r"P0 in .* different values"):
+        lazy.mean("time").plan()
+    lazy.drop_vars("P0").mean("time").plan()
+
+
+@pytest.mark.parametrize("suffix", ["zarr", "nc"])
+def test_text_and_bounds_do_not_make_a_dataset_unreadable(cluster, tmp_path, suffix):
+    data = DS.assign(note=("time", ["x"] * DS.sizes["time"]))
+    data = data.assign(time_bnds=(("time", "nb"), np.stack([DS.time, DS.time], 1)))
+    data = data.assign_coords(time=data.time.assign_attrs(bounds="time_bnds"))
+    data.time.encoding["units"] = "hours since 2000-01-01"
+    (data.to_netcdf if suffix == "nc" else data.to_zarr)(source := tmp_path / f"in.{suffix}")
+    with pytest.warns(UserWarning, match="leaving out note"):
+        lazy = gridshift.source(source)
+    for whole in (lazy, lazy.drop_vars("note")):
+        ours = whole.mean("time").compute(cluster=cluster.location)
+        xr.testing.assert_allclose(ours, DS.mean("time"))
+
+
+def stations(names, height):
+    coords = {"station": [1, 2, 3], "name": ("station", names), "height": height}
+    return xr.Dataset({"rain": ("station", np.arange(3.0) + height)}, coords)
+
+
+@pytest.mark.parametrize("suffix", ["zarr", "nc"])
+@pytest.mark.parametrize(
+    "program",
+    [
+        lambda rain: rain.swap_dims(station="name"),
+        lambda rain: rain.swap_dims(station="name").sel(name="b"),
+        lambda rain: rain.rename(name="site").isel(station=[2, 0]).swap_dims(station="site"),
+        lambda rain: rain.expand_dims("height"),
+        lambda rain: rain.isel(station=2).expand_dims("name"),
+    ],
+)
+def test_a_new_index_follows_its_source(cluster, tmp_path, program, suffix):
+    def store(data):
+        (data.to_netcdf if suffix == "nc" else data.to_zarr)(source, mode="w")
+
+    source = tmp_path / f"in.{suffix}"
+    store(stations(["a", "b", "c"], 2.0))
+    request = program(gridshift.source(source)["rain"])
+    store(changed := stations(["b", "c", "d"], 10.0))
+    xr.testing.assert_equal(request.compute(cluster=cluster.location), program(changed["rain"]))
+
+
+def test_a_joined_dataset_keeps_a_coordinate_of_text_that_has_gaps(cluster, tmp_path):
+    def joined(library, rain):
+        unnamed = rain.drop_vars("name").isel(station=[1, 2])
+        return library.Dataset({"first": rain.isel(station=[0, 1]), "second": unnamed}) * 2
+
+    (data := stations(["a", "b", "c"], 2.0)).to_netcdf(tmp_path / "in.nc")
+    lazy = joined(gridshift, gridshift.source(tmp_path / "in.nc")["rain"])
+    expected = joined(xr, data["rain"]).assign_coords(name=("station", ["a", "b", ""]))
+    xr.testing.assert_equal(lazy.compute(cluster=cluster.location), expected)

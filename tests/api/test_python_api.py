@@ -111,7 +111,7 @@ def test_month_ends_follow_the_calendar(cluster, tmp_path, dest):
 
 
 @pytest.mark.filterwarnings("ignore:Numcodecs codecs are not in the Zarr version 3")
-def test_what_cannot_be_read_is_left_out_with_a_warning(cluster, tmp_path, dest):
+def test_what_cannot_be_read_is_refused_unless_it_is_left_out(cluster, tmp_path, dest):
     days = weather(100)
     days = days.assign(orography=days["t2m"].isel(time=0, drop=True), version=3, odd=days["t2m"])
     raw = {"format": lzma.FORMAT_RAW, "filters": [{"id": lzma.FILTER_LZMA2}]}
@@ -121,8 +121,22 @@ def test_what_cannot_be_read_is_left_out_with_a_warning(cluster, tmp_path, dest)
         gridshift.source(tmp_path / "in")
     with pytest.warns(UserWarning, match="leaving out odd.*lzma"):
         surface = gridshift.source(tmp_path / "in", group="surface")
-    peaks = surface.max("time").to_zarr(dest, cluster=cluster.location)
-    assert set(peaks) == {"orography", "t2m", "t2m_count"}
+    for whole in (
+        surface,
+        surface.max("time"),
+        surface.drop_vars("orography") * 2,
+        surface.agg(["min", "max"], "time"),
+        surface.polyfit("time", 1),
+        gridshift.merge([surface]),
+        gridshift.DataTree.from_dict({"all": surface}),
+    ):
+        with pytest.raises(gridshift.RequestRefused, match=r"(?s)odd cannot be read.*drop_vars"):
+            whole.to_zarr(dest, cluster=cluster.location)
+    assert "lzma" in cluster.run(tmp_path / "in/surface", dest, "--reduce=max", status=2)["error"]
+    surface[["t2m"]].max("time").plan()
+    surface.assign(odd=surface["t2m"]).plan()
+    peaks = surface.max("time").drop_vars("odd").to_zarr(dest, cluster=cluster.location)
+    assert set(peaks) == {"orography", "t2m", "t2m_count", "version"}
 
 
 def test_a_repeat_with_other_keywords_is_not_reused(cluster, t2m, tmp_path):

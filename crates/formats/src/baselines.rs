@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 
 use gridshift_grid::{Input, Region, Variable};
 use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan};
-use gridshift_storage::StoreProvider;
+use gridshift_storage::{Location, StoreProvider};
 use serde::Serialize;
 use serde_json::json;
+use tempfile::TempDir;
+use tokio::runtime::Handle;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::{Catalog, Result, Source, read_chunks};
+use crate::{Catalog, Error, Result, Source, SourceArray, read_chunks};
 
 /// By name, a hash of the values of each input of `plan` that does not run along time. Blocks while
 /// it reads them.
@@ -30,14 +32,36 @@ pub fn stored_baselines(
             if axes.any(|(dim, axis)| axis.along.is_some() && dataset.times(dim).is_some()) {
                 continue;
             }
-            let chunks = chunks_in(variable, &stage.region_read(input));
+            let region = stage.region_read(input);
+            let chunks = chunks_in(variable, &region);
             let regions: Vec<_> = chunks.iter().map(|chunk| &chunk.region).collect();
+            let mut array = catalog.array(name);
+            let _table_folder = write_table(stores, &mut array, &region)?;
             // The job itself reports an absent chunk.
-            let source = catalog.array(name).open(stores, AbsentChunks::Fill)?;
+            let source = array.open(stores, AbsentChunks::Fill)?;
             digests.insert(hash(&(name, regions)), digest(&*source, variable, &chunks)?);
         }
     }
     Ok(digests)
+}
+
+/// If `array` needs a table of references to read `region`, writes one into the returned folder.
+fn write_table(
+    stores: &dyn StoreProvider,
+    array: &mut SourceArray,
+    region: &Region,
+) -> Result<Option<TempDir>> {
+    if !array.needs_table() {
+        return Ok(None);
+    }
+    let folder = TempDir::new().map_err(|error| {
+        let cause = object_store::Error::Generic { store: "local", source: error.into() };
+        Error::store("create", "a temporary folder", cause)
+    })?;
+    let location = Location::from_typed(&folder.path().to_string_lossy())?;
+    *array = array.clone().within(region);
+    Handle::current().block_on(array.write_table(stores, &location))?;
+    Ok(Some(folder))
 }
 
 /// By name, the index of each sub-shuffle of `plan` that makes an intermediate result of the source.

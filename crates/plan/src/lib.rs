@@ -45,7 +45,13 @@ mod schema;
 mod sub_shuffle;
 mod view;
 
-pub use bound::{digest::label_digests, graph::AxisRole, recipe::recipes, write::ResultArray};
+pub use bound::{
+    digest::label_digests,
+    graph::AxisRole,
+    recipe::recipes,
+    scan::{SCALAR_AXIS, is_scalar},
+    write::ResultArray,
+};
 pub use flags::{RequestFlags, quoted};
 pub use fold::Fold;
 pub use formula::Formula;

@@ -82,7 +82,9 @@ def apply_ufunc(
             for name in names
         ]
         outputs = zip(*(call.results() for call in by_name), strict=True)
-        results = [Dataset(dict(zip(names, arrays, strict=True))) for arrays in outputs]
+        results = [
+            Dataset(dict(zip(names, arrays, strict=True)))._made_of(*datasets) for arrays in outputs
+        ]
     else:
         results = _Call(signature, args).results()
     return tuple(results) if results[1:] else results[0]

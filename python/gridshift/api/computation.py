@@ -6,6 +6,7 @@ import copy
 import os
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from types import MappingProxyType
 from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
 
 import xarray as xr
@@ -20,15 +21,15 @@ from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
 from gridshift.api.schema import (
     Schema,
-    cannot_be_joined,
+    merge_parts,
     merge_templates,
-    outer_join,
     without_values,
 )
 from gridshift.api.variable import Variable, in_one_source
 from gridshift.engine.clusters import Cluster, NamedCluster, cluster_folder, or_default
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
+from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result.store import StoredResult, default_chunks, opened_for, planned_objects
@@ -87,6 +88,10 @@ class Computation(Schema):
     """What `_variables` gives, once that is known."""
     _attributes: Mapping[str, Any] | None = None
     """The global attributes of the result, unless they are those of the source."""
+    _unreadable: Mapping[str, str] = MappingProxyType({})
+    """The variables that the result should have, and that cannot be read, each with the reason."""
+    _is_whole = False
+    """Whether this comes from a source's Dataset, with no selection of variables."""
 
     def __init__(self, variables: Mapping[str, Variable]) -> None:
         """`variables` are by their paths in the result."""
@@ -113,12 +118,26 @@ class Computation(Schema):
     def _variables(self, variables: dict[str, Variable]) -> None:
         self._written = self._joined = variables
 
+    def _made_of(self, *operands: Any) -> Self:
+        """This new object, which stands for all variables of the `operands`, read or not."""
+        for operand in operands:
+            if isinstance(operand, Computation):
+                self._unreadable = {**self._unreadable, **operand._unreadable}
+                self._is_whole |= operand._is_whole
+        return self
+
+    def _check_is_readable(self) -> None:
+        for name, reason in self._unreadable.items():
+            advice = f"Leave it out with drop_vars({name!r}), or select the other variables."
+            raise RequestRefused(f"{escape(f'{name} cannot be read: {reason}')}\n  {advice}")
+
     def _join(self) -> dict[str, Variable]:
         """The written variables, each with the labels of all."""
         return self._written
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
+        self._check_is_readable()
         plan, node_flags = self._split(options, requires_units=True)
         return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
 
@@ -153,7 +172,12 @@ class Computation(Schema):
             parts = self._parts(_open_groups(dest), only_requested=True)
             planned = self._describe().parts
             parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
-            return self._unwrap(self._combine(parts, _merge).load())
+            result = self._unwrap(self._combine(parts, merge_parts).load())
+        if self._is_whole and isinstance(result, xr.Dataset):
+            for name, companion in self._describe().companions.items():
+                if not companion.ndim and name not in result.variables:  # A grid mapping.
+                    result[name] = companion.variable.load()
+        return result
 
     def _apply_valid_ranges(self) -> None:
         """Decodes each plain copy whose valid range is to be applied, which xarray would not do."""
@@ -207,7 +231,7 @@ class Computation(Schema):
             self._source,
             plan,
             series=series,
-            shape=lambda stored: self._combine(self._parts(stored), _merge),
+            shape=lambda stored: self._combine(self._parts(stored), merge_parts),
             overwrite=overwrite,
             memory=options.get("memory"),
         ) as export:
@@ -282,6 +306,7 @@ class Computation(Schema):
         replaces: Sequence[str] = (),
         **switches: bool,
     ) -> Job:
+        self._check_is_readable()
         given = options.pop("storage_options", None)
         dest = stores.of_job(self._source, stores.register(store, given), has_options=bool(given))
         if dest.lower().endswith((".nc", ".nc4")):
@@ -297,7 +322,7 @@ class Computation(Schema):
         run += engine.flags({"cluster": folder, "trace": trace and absolute(trace)})
 
         def shaped() -> Any:
-            return self._combine(self._parts(_open_groups(dest, default_chunks())), _merge)
+            return self._combine(self._parts(_open_groups(dest, default_chunks())), merge_parts)
 
         def open_result(job: str) -> Any:
             stores.remember(dest)
@@ -464,14 +489,3 @@ def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
 def _open_groups(result: str | Mapping[str, bytes], chunks: Any = None) -> dict[str, xr.Dataset]:
     groups = StoredResult.groups(result)
     return {name: xr.open_dataset(own, chunks=chunks) for name, own in groups.items()}
-
-
-def _merge(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:
-    """As in xarray, labels that differ are joined. Without Dask, that loads the values."""
-    first, *others = parts.values()
-    if not others:
-        return first
-    try:
-        return outer_join([first, *others])
-    except TypeError as error:  # Such as labels of text beside numbers.
-        raise cannot_be_joined(error) from error

@@ -7,6 +7,7 @@ import copy
 import functools
 from collections.abc import (
     Callable,
+    Container,
     Hashable,
     ItemsView,
     Iterable,
@@ -110,7 +111,7 @@ class Lazy(Shorthands, AlongSeries, Coarsenable):
                 for name, own in self._variables.items()
                 if dim in own.dims
             }
-        )
+        )._made_of(self)
 
     def map_blocks(
         self,
@@ -127,7 +128,7 @@ class Lazy(Shorthands, AlongSeries, Coarsenable):
         """
         call = MapBlocks(func, [self, *args], kwargs or {}, template)
         if isinstance(call.template, xr.Dataset):
-            return Dataset._of(call.variables())
+            return Dataset._of(call.variables())._made_of(self)
         array = DataArray._of(call.variables())
         array._is_named = call.template.name is not None
         return array
@@ -169,6 +170,11 @@ class Lazy(Shorthands, AlongSeries, Coarsenable):
             of_variables = Dataset._of_unjoined if datasets[1:] else Dataset._of
             dataset = of_variables({name: of_variable(name) for name in shared})
             dataset._attributes = datasets[0]._attributes
+            dataset._unreadable = {
+                name: reason
+                for name, reason in dataset._made_of(*datasets)._unreadable.items()
+                if all(name in {*other._written, *other._unreadable} for other in datasets)
+            }
             # An operand may give a variable a dimension without the Dataset's coordinates.
             added = {dim for it in operands if isinstance(it, DataArray) for dim in it.dims}
             dataset._shares_coordinates &= datasets[0]._all_have(added & set(datasets[0].dims))
@@ -343,13 +349,16 @@ class Dataset(Lazy):
         part._attributes = self._attributes
         return self._share_with(part)
 
+    def _left_out(self) -> dict[str, str]:
+        """The variables of the sources that cannot be read, each with the reason."""
+        nodes = with_all_inputs(variable.node for variable in self._written.values())
+        sources = (node.opened for node in nodes if node.opened)
+        return {name: reason for opened in sources for name, reason in opened.left_out.items()}
+
     def _lacks(self, key: Any) -> RequestRefused:
-        for node in with_all_inputs(variable.node for variable in self._written.values()):
-            for name in (
-                name for name in as_names(key) if node.opened and name not in self._written
-            ):
-                if node.opened and (reason := node.opened.left_out.get(name)):
-                    return RequestRefused(escape(f"{name} cannot be read: {reason}"))
+        for name, reason in _without(self._left_out(), self._written).items():
+            if name in as_names(key):
+                return RequestRefused(escape(f"{name} cannot be read: {reason}"))
         return RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
 
     def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
@@ -362,6 +371,7 @@ class Dataset(Lazy):
             added = Dataset({name: given(original) if callable(given) else given})
             self = copy.copy(self)
             self._put_together(self._written | {name: joins.as_assigned(self, name, added[name])})
+            self._unreadable = _without(self._unreadable, [name])
         return self
 
     def fillna(self, value: Any) -> Self:
@@ -374,10 +384,13 @@ class Dataset(Lazy):
     def drop_vars(self, names: Any, *, errors: Literal["raise", "ignore"] = "raise") -> Dataset:
         """The Dataset without some of its variables and coordinates."""
         names = as_names(names(self) if callable(names) else names)
-        others = [name for name in names if name not in self._written]
+        left_out = _without(self._left_out(), self.coords) if {*names} - {*self} else {}
+        others = [name for name in names if name not in self._written and name not in left_out]
         if errors == "raise" and (unknown := [name for name in others if name not in self]):
             raise self._lacks(unknown)
-        return self[[name for name in self if name not in names]]._without_coordinates(others)
+        kept = self[[name for name in self if name not in names]]._without_coordinates(others)
+        kept._unreadable, kept._is_whole = _without(self._unreadable, names), self._is_whole
+        return kept
 
     def rename(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Dataset:
         """The Dataset with other names for some of its variables, dimensions and coordinates."""
@@ -396,8 +409,14 @@ class Dataset(Lazy):
     def __setitem__(self, name: str, array: DataArray) -> None:
         if name not in self._written and name in {*self.coords, *self.dims}:
             raise RequestRefused(f"{name} is a coordinate\n  Use assign_coords.")
-        self._put_together(self.assign({name: array})._written)
+        assigned = self.assign({name: array})
+        self._put_together(assigned._written)
+        self._unreadable = assigned._unreadable
         self._stop_sharing(name)
+
+
+def _without(reasons: Mapping[str, str], names: Container[str]) -> dict[str, str]:
+    return {name: reason for name, reason in reasons.items() if name not in names}
 
 
 def _check_names(names: Iterable[Hashable]) -> None:

@@ -54,10 +54,11 @@ def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:
 
 def merge(objects: Iterable[DataArray | Dataset]) -> Dataset:
     """One Dataset of named arrays and Datasets. What they share is read and computed once."""
+    objects = list(objects)
     variables = [own for lazy in objects for own in _as_dataset(lazy)._written.items()]
     if len(dict(variables)) < len(variables):
         raise RequestRefused("two of the variables have the same name\n  Use rename.")
-    return Dataset._of_unjoined(dict(variables))
+    return Dataset._of_unjoined(dict(variables))._made_of(*objects)
 
 
 def _as_dataset(lazy: DataArray | Dataset) -> Dataset:
@@ -80,7 +81,7 @@ class DataTree(Computation):
                 for group, lazy in groups.items()
                 for name, variable in _as_dataset(lazy)._written.items()
             }
-        )
+        )._made_of(*groups.values())
 
     @staticmethod
     def _combine(parts: Mapping[str, xr.Dataset], merge: Merge) -> Any:

@@ -110,7 +110,7 @@ class Groupable(Relabelling, Reductions):
         if in_dataset and how.bare:
             reduced._attributes = {}
         if how.functions[1:]:
-            return Computation(reduced._variables)
+            return Computation(reduced._variables)._made_of(reduced)
         if how.gives_labels() and getattr(self.coords.get(how.over[0]), "dtype", None) == "float32":
             return reduced._each(lambda it: expressions.call("float32", [it]).with_quantity(it))
         return reduced

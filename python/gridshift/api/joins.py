@@ -6,7 +6,6 @@ plan only when a further step needs that.
 
 from __future__ import annotations
 
-import contextlib
 from collections.abc import Mapping
 
 import xarray as xr
@@ -58,8 +57,10 @@ def _with_joined_coordinates(array: ArrayShorthands, template: xr.Dataset) -> Ar
     known = set(array.coords)
     for name, labels in template.coords.variables.items():
         if labels.ndim and name not in template.dims and name not in known:
-            with contextlib.suppress(RequestRefused):  # Text cannot be stored with gaps.
-                array = array._with_coordinates({name: labels})
+            # Text cannot hold NaN. Its gaps are empty, as when xarray writes them to a file.
+            is_text = labels.dtype.hasobject and any(isinstance(x, str) for x in labels.values.flat)
+            filled = xr.DataArray(labels).fillna("").variable if is_text else labels
+            array = array._with_coordinates({name: filled})
     return array
 
 

@@ -119,7 +119,8 @@ class Relabelling(Selections):
     def _with_index(self, dim: str, make_dim: Callable[..., Variable], expected: Any) -> Self:
         """The variables that `make_dim` gives a dimension `dim`, with its `expected` labels.
 
-        The planner makes an index only of a coordinate that has been one. Other labels are sent.
+        The planner makes an index of a coordinate that is stored with at most one dimension, so
+        that follows its source. Other labels are sent.
         """
         if dim in self.coords:
             with contextlib.suppress(RequestRefused):

@@ -133,6 +133,17 @@ def outer_join(parts: Sequence[xr.Dataset]) -> xr.Dataset:
     return xr.merge(parts, compat="minimal", join="outer", combine_attrs="override")
 
 
+def merge_parts(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:
+    """As in xarray, labels that differ are joined. Without Dask, that loads the values."""
+    first, *others = parts.values()
+    if not others:
+        return first
+    try:
+        return outer_join([first, *others])
+    except TypeError as error:  # Such as labels of text beside numbers.
+        raise cannot_be_joined(error) from error
+
+
 def merge_templates(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:
     """What merging `parts` gives. Their values are not joined, since that would take memory."""
     try:

@@ -115,12 +115,11 @@ def source(
     described = engine.call("describe", address, "--no-dates", *padding)
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
-    scalars = [name for name, variable in described["variables"].items() if not variable["dims"]]
-    left_out = described["left_out"] | dict.fromkeys(scalars, "it has no dimension")
+    left_out = described["left_out"]
     for name, reason in left_out.items():
         warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
-    dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}
-    if not dims and (reasons := list(described["left_out"].values())):
+    dims = {name: variable["dims"] for name, variable in described["variables"].items()}
+    if not dims and (reasons := list(left_out.values())):
         raise RequestRefused(f"no variable of {address} can be read: {reasons[0]}")
     if not dims:
         raise RequestRefused(
@@ -135,6 +134,9 @@ def source(
     }
     opened = Opened(address, described["variables"], left_out)
     scan = Node("scan", fields, opened=opened)
-    return Dataset._of(
+    dataset = Dataset._of(
         {name: Variable(address, scan.scanning([name]), name, tuple(dims[name])) for name in dims}
     )
+    dataset._unreadable = {name: left_out[name] for name in described["faulty"]}
+    dataset._is_whole = True
+    return dataset

@@ -12,7 +12,7 @@ use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, StatisticsUse, estimate};
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
-use gridshift_plan::{LogicalPlan, operator::ExtraBytes};
+use gridshift_plan::{LogicalPlan, is_scalar, operator::ExtraBytes};
 use gridshift_storage::{Destination, Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
@@ -191,7 +191,10 @@ impl DescribeCommand {
         let lines: Vec<_> =
             [self.source.to_string(), table(rows)].into_iter().chain(ranges).chain(notes).collect();
         output.answer(
-            &json!({ "variables": variables, "dates": dates, "left_out": left_out, "warnings": warnings }),
+            &json!({
+                "variables": variables, "dates": dates, "left_out": left_out,
+                "faulty": catalog.schema().faulty, "warnings": warnings,
+            }),
             lines.join("\n"),
         );
         Ok(ExitState::Done)
@@ -218,9 +221,11 @@ impl DescribeCommand {
 /// What `describe` says of a variable, as JSON and as a row. Its size is that of its decoded values.
 fn describe(name: &str, variable: &Variable, attributes: &Attributes) -> (Value, [String; 6]) {
     let Variable { dims, shape, chunks, encoding } = variable;
+    let rank = if is_scalar(variable) { 0 } else { dims.len() };
+    let (dims, shape) = (&dims[..rank], if rank == 0 { &[] } else { &shape[..] });
     let (dtype, units) =
         (encoding.dtype.to_string(), attributes.get("units").and_then(Value::as_str));
-    let chunks: Vec<_> = chunks.iter().map(AxisChunks::longest).collect();
+    let chunks: Vec<_> = chunks.iter().take(rank).map(AxisChunks::longest).collect();
     let bytes = product(shape.iter().copied()).saturating_mul(encoding.decoded.bytes() as u64);
     let axes: Vec<_> = dims.iter().zip(shape).map(|(dim, len)| format!("{dim}: {len}")).collect();
     let row = [

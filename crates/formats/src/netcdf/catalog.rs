@@ -87,9 +87,7 @@ impl NetCdfCatalog {
                 },
             };
             match outcome {
-                Err(fault) if !query.includes(name) => {
-                    _ = catalog.schema.left_out.insert((*name).into(), fault.to_string());
-                }
+                Err(fault) if !query.includes(name) => catalog.schema.add_faulty(name, &fault),
                 outcome => outcome?,
             }
         }
@@ -190,13 +188,6 @@ fn unsuitable(name: &str, holders: &[&NetCdfFile], files: &[NetCdfFile]) -> Opti
     let mut found = holders.iter().map(|&file| (file, &file.variables[name]));
     if found.clone().all(|(_, found)| matches!(found, Err(Unreadable::NotNumbers))) {
         return Some(NOT_NUMBERS.into());
-    }
-    if holders.len() > 1
-        && found
-            .clone()
-            .all(|(_, found)| found.as_ref().is_ok_and(|variable| variable.dims.is_empty()))
-    {
-        return Some("it is a scalar".into());
     }
     let is_timeless = found.all(|(file, found)| {
         found

@@ -1,15 +1,15 @@
 //! One catalog of all the sources of a plan (journal 136).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
-use gridshift_grid::Region;
-use gridshift_plan::{qualified_name, split_qualified_name};
+use gridshift_grid::{AxisChunks, Region};
+use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
 use gridshift_storage::Location;
 
 use crate::{
-    Catalog, CoordinateValues, Result, SourceArray, SourceSchema,
-    cf::coordinates::coordinates_by_variable,
+    Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceSchema,
+    cf::{coordinates::coordinates_by_variable, labels},
 };
 
 /// The sources of a plan, whose variables, labels and coordinates each have a [`qualified_name`].
@@ -34,6 +34,10 @@ impl JoinedCatalog {
         }
         let (all, added) = (&mut self.schema, catalog.schema());
         extend(&mut all.dataset.variables, source, &added.dataset.variables);
+        for scalar in all.dataset.variables.values_mut().filter(|added| added.dims.is_empty()) {
+            (scalar.dims, scalar.shape) = (vec![SCALAR_AXIS.into()], vec![1]);
+            scalar.chunks = vec![AxisChunks::regular(1, 1)];
+        }
         extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(added));
         extend(&mut all.dataset.labels, source, &added.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
@@ -42,9 +46,44 @@ impl JoinedCatalog {
         if source.is_none() {
             // These describe a source as a whole. A result has those of the job's own.
             all.attributes.clone_from(&added.attributes);
+            all.faulty.clone_from(&added.faulty);
             (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
         }
         self.sources.insert(source.map(String::from), catalog);
+    }
+
+    /// Reads the labels of the auxiliary and scalar coordinates that `query` may make an index.
+    pub async fn read_new_indexes(&mut self, query: &CatalogQuery) -> Result<()> {
+        let (dataset, mut wanted) = (&self.schema.dataset, BTreeSet::new());
+        for (variable, coordinates) in &dataset.coordinates {
+            let (source, variable) = split_qualified_name(variable);
+            let other = source.and_then(|source| query.other_sources.get(source));
+            let is_needed = match other {
+                Some(variables) => variables.contains(variable),
+                None => source.is_some() || query.includes(variable),
+            };
+            let indexes = coordinates.iter().filter(|coordinate| {
+                is_needed
+                    && coordinate.is_attached
+                    && coordinate.dims.len() <= 1
+                    && query.new_indexes.contains(&coordinate.name)
+            });
+            wanted.extend(indexes.map(|index| qualified_name(source, &index.name)));
+        }
+        for (name, variable) in &dataset.variables {
+            for dim in &variable.dims {
+                wanted.remove(&qualified_name(split_qualified_name(name).0, dim));
+            }
+        }
+        for name in wanted {
+            let Coordinate { shape, encoding, attributes, .. } = &self.schema.coordinates[&name];
+            let all = Region(shape.iter().map(|&len| 0..len).collect());
+            let values = self.read_coordinate(&name, &all).await?;
+            if let Ok(Some(labels)) = labels::of_values(values, encoding.as_ref(), attributes) {
+                self.schema.dataset.labels.insert(name, labels);
+            }
+        }
+        Ok(())
     }
 
     /// The catalog that has `name`, and what it calls that.

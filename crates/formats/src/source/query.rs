@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_plan::{
     AbsentChunks, Literal, LogicalPlan,
-    operator::{CoordinateLabels, ExtraBytes, OldResult, Operator, Scan},
+    operator::{Change, CoordinateLabels, ExtraBytes, OldResult, Operator, Relabel, Scan},
 };
 use gridshift_storage::ReadAccess;
 
@@ -22,6 +22,8 @@ pub struct CatalogQuery {
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
     /// groups by time without naming one.
     pub needs_all_dates: bool,
+    /// The coordinates whose labels are needed because `swap_dims` or `expand_dims` may make them an index.
+    pub new_indexes: BTreeSet<String>,
     /// The scans whose values the request computes with. The others' are only copied.
     pub computed_scans: Vec<Scan>,
     /// Which of the `other_sources` is asked. `None` for the job's own source.
@@ -128,6 +130,7 @@ impl From<&LogicalPlan> for CatalogQuery {
         let (needs_all_dates, date_dims) = (date_dims.is_none(), date_dims.map(owned));
         Self {
             computed_scans: computed_scans(plan),
+            new_indexes: new_indexes(plan),
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
             padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
@@ -144,6 +147,24 @@ impl From<&LogicalPlan> for CatalogQuery {
             settle_time: Duration::ZERO,
         }
     }
+}
+
+/// Each name that `plan` makes a dimension, and the names that it had before it was renamed.
+fn new_indexes(plan: &LogicalPlan) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for operator in plan.operators().iter().rev() {
+        let Operator::Relabel(Relabel { change, .. }) = operator else { continue };
+        match change {
+            Change::Swap(swapped) => names.extend(swapped.values().cloned()),
+            Change::Expand { dim, .. } => _ = names.insert(dim.clone()),
+            Change::Rename(renamed) => {
+                let earlier = renamed.iter().filter(|(_, new)| names.contains(*new));
+                names.extend(earlier.map(|(old, _)| old.clone()).collect::<Vec<_>>());
+            }
+            _ => {}
+        }
+    }
+    names
 }
 
 /// The scans of `plan` whose values reach an operator that does more than copy them.

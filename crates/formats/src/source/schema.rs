@@ -26,6 +26,8 @@ pub struct SourceSchema {
     pub coordinates: BTreeMap<String, Coordinate>,
     /// The arrays that cannot be processed, each with the reason.
     pub left_out: BTreeMap<String, String>,
+    /// Those of `left_out` for which a request for all variables is refused. The others hold no numbers.
+    pub faulty: BTreeSet<String>,
     /// The place of each variable, in a format that keeps their order.
     pub places: BTreeMap<String, usize>,
 }
@@ -46,6 +48,12 @@ impl SourceSchema {
         let mut names: Vec<_> = self.dataset.variables.keys().collect();
         names.sort_by_cached_key(|name| (self.places.get(*name), name.to_lowercase()));
         names
+    }
+
+    /// Leaves out an array that no request needs, and that has this `fault`.
+    pub(crate) fn add_faulty(&mut self, name: &str, fault: &impl ToString) {
+        self.left_out.insert(name.into(), fault.to_string());
+        self.faulty.insert(name.into());
     }
 
     /// Adds a data variable.

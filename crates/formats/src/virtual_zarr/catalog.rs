@@ -63,7 +63,7 @@ impl VirtualCatalog {
         }
         let zarr = ZarrCatalog::read(memory, objects, query).await?;
         let mut schema = zarr.schema().clone();
-        schema.left_out.extend(targets.store.left_out.clone());
+        targets.store.left_out.iter().for_each(|(name, fault)| schema.add_faulty(name, fault));
         schema.note_order(&targets.store.order);
         Ok(Self { zarr, schema, copied, copied_from, location: location.clone(), targets })
     }

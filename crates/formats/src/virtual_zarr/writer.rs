@@ -46,7 +46,8 @@ pub(super) async fn write_table(
         for row in part * PART_ROWS..rows.min((part + 1) * PART_ROWS) {
             let index = ZarrChunks::index_at(&numbers, row);
             let key = chunks.stored_key(&index);
-            let chunk = ChunkName { array: &chunks.folder, index: &index, key: &key };
+            let chunk =
+                ChunkName { array: &chunks.folder, index: chunks.zarr_index(&index), key: &key };
             let reference = targets.store.references.find(chunk).await?;
             if reference.as_ref().is_some_and(is_empty) {
                 return Err(SourceError::corrupt(

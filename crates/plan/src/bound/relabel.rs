@@ -184,10 +184,14 @@ fn expand(
     Ok(())
 }
 
-/// An axis that has the values of `coordinate` as its labels, if it was made from an index. The planner
-/// has not read the values of any other.
+/// An axis that has the values of `coordinate` as its labels, if the catalog has read those: they are an
+/// index, or a source's coordinate of at most one dimension that the plan makes an index.
 fn label_axis(graph: &mut Graph, Coordinate { name, view, .. }: &Coordinate) -> Option<Axis> {
-    let [OriginAxis { indices, .. }] = &view.axes[..] else { return None };
+    let indices = match &view.axes[..] {
+        [] => &(0..1).into(),
+        [OriginAxis { indices, .. }] => indices,
+        _ => return None,
+    };
     if view.shape.iter().product::<u64>() != indices.len() {
         return None;
     }

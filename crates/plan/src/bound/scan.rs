@@ -13,12 +13,21 @@ use crate::{
         literal::{qualified_name, split_qualified_name},
         operator::{OperatorId, Scan},
     },
+    options::AbsentChunks,
     schema::{Schema, attributes::Derivation, coordinate::Coordinate},
 };
 
 /// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
 /// plan then stay far from overflow.
 pub(crate) const MAX_TOTAL_BYTES: u64 = 1 << 56;
+
+/// The axis of length 1 that a catalog gives a variable without dimensions. Its scan hides that.
+pub const SCALAR_AXIS: &str = "no dimension";
+
+/// Whether users see `variable` without dimensions.
+pub fn is_scalar(variable: &Variable) -> bool {
+    variable.dims == [SCALAR_AXIS] && variable.shape == [1]
+}
 
 /// The arrays of `scan`, which is the operator `id`.
 pub(super) fn bind(
@@ -53,16 +62,23 @@ pub(super) fn bind(
             range: 0..len,
             labels: AxisLabels::Source(scan.source.clone()),
         });
-        let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
+        // A scalar is often 0, which zarr does not store, or is declared only for its attributes.
+        let absent_chunks =
+            if is_scalar(variable) { AbsentChunks::Fill } else { scan.absent_chunks };
+        let kind = NodeKind::Scan { variable: name.clone(), absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
         let (_, own_name) = split_qualified_name(name);
         let derivation = graph.derive(Derivation::Variable(name.clone()));
-        Ok(Array::new(own_name, node, schema_of(dataset, source, name)?, derivation))
+        let mut array = Array::new(own_name, node, schema_of(dataset, source, name)?, derivation);
+        if is_scalar(variable) {
+            array.squeeze(SCALAR_AXIS, false);
+        }
+        Ok(array)
     };
     chosen.into_iter().map(bind_variable).collect()
 }
 
-/// The variables of the job's own source that have elements along a dimension. Warns of the others.
+/// The variables of the job's own source that have elements. Warns of the others.
 fn all_variables<'a>(
     graph: &mut Graph<'a>,
 ) -> Result<Vec<(&'a String, &'a Variable)>, InvalidRequest> {
@@ -70,10 +86,10 @@ fn all_variables<'a>(
     let of_source = graph.dataset.variables.iter().filter(|(name, _)| !name.contains('/'));
     let (arrays, others): (Vec<_>, Vec<_>) =
         of_source.partition(|(_, variable)| is_array(variable));
-    let left_out = |(name, _)| format!("leaving out {name}: it is a scalar or is empty");
+    let left_out = |(name, _)| format!("leaving out {name}: it is empty");
     graph.warnings.extend(others.into_iter().map(left_out));
     if arrays.is_empty() {
-        let problem = "each variable of the source is a scalar or is empty";
+        let problem = "each variable of the source is empty";
         return Err(InvalidRequest::option(Flag::Var, problem, "name a group that has others"));
     }
     Ok(arrays)
@@ -114,7 +130,7 @@ fn check_variable(
     if dims.is_empty() || shape.contains(&0) {
         return Err(InvalidRequest::variable(
             name,
-            "is a scalar or is empty",
+            "is empty",
             message!["choose others with ", Flag::Var],
         ));
     }

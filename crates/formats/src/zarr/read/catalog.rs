@@ -116,7 +116,7 @@ impl ZarrCatalog {
             });
             match member {
                 Err(fault) if !query.includes(&name) => {
-                    catalog.schema.left_out.insert(name.clone(), fault.to_string());
+                    catalog.schema.add_faulty(&name, &fault);
                     faults.insert(name, fault);
                 }
                 member => catalog.add(name, member?, query)?,

@@ -35,6 +35,8 @@ pub(crate) struct ChunkLayout {
     pub(crate) max_chunk_bytes: u64,
     pub(crate) codecs: CodecPipeline,
     pub(crate) shards: Option<Shards>,
+    /// Whether the array has no dimensions. It is read along one axis of length 1.
+    pub(crate) is_scalar: bool,
 }
 
 impl ChunkLayout {
@@ -45,19 +47,21 @@ impl ChunkLayout {
             return Err("it has storage transformers".into());
         }
         let (rank, outer_chain) = (array.dimensionality(), array.codecs());
-        let outer = grid_cuts(array.chunk_grid(), array.shape())?;
+        let is_scalar = rank == 0;
+        let with_axis = |cuts| if is_scalar { vec![AxisChunks::regular(1, 1)] } else { cuts };
+        let outer = with_axis(grid_cuts(array.chunk_grid(), array.shape())?);
         let (chunks, codecs, shards) = match sharding(&outer_chain, rank)? {
             None => (outer, pipeline(&outer_chain, array.data_type(), rank)?, None),
             Some(sharding) => {
                 let chain =
                     |codecs| CodecChain::from_metadata(codecs).map_err(|error| error.to_string());
-                let inner: Vec<u64> =
-                    sharding.chunk_shape.iter().map(|length| length.get()).collect();
+                let inner = sharding.chunk_shape.iter().map(|length| length.get());
+                let inner = inner.chain(is_scalar.then_some(1)).collect();
                 let index =
                     pipeline(&chain(&sharding.index_codecs)?, &data_type::uint64(), rank + 1)?;
                 let at_start = sharding.index_location == ShardingIndexLocation::Start;
                 (
-                    regular_cuts(array.shape(), &sharding.chunk_shape),
+                    with_axis(regular_cuts(array.shape(), &sharding.chunk_shape)),
                     pipeline(&chain(&sharding.codecs)?, array.data_type(), rank)?,
                     Some(Shards::new(outer, inner, index, at_start)?),
                 )
@@ -67,7 +71,7 @@ impl ChunkLayout {
             .try_fold(element_bytes as u64, u64::checked_mul)
             .filter(|&bytes| bytes <= MAX_CHUNK_BYTES)
             .ok_or("its chunks are impossibly large")?;
-        Ok(Self { chunks, max_chunk_bytes, codecs, shards })
+        Ok(Self { chunks, max_chunk_bytes, codecs, shards, is_scalar })
     }
 
     /// Whether each element has a known offset in its object, so that part of a chunk can be read

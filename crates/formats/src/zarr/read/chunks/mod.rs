@@ -59,7 +59,12 @@ impl ZarrChunks {
 
     /// The key of the stored chunk with this `index`.
     pub fn stored_key(&self, index: &[u64]) -> String {
-        key_in(&self.folder, self.keys.encode(index).as_str())
+        key_in(&self.folder, self.keys.encode(self.zarr_index(index)).as_str())
+    }
+
+    /// `index` without the axis that a scalar is read along, and that Zarr does not know.
+    pub fn zarr_index<'a>(&self, index: &'a [u64]) -> &'a [u64] {
+        if self.layout.is_scalar { &[] } else { index }
     }
 
     async fn open_unsharded<'a>(
