@@ -1,18 +1,24 @@
 //! Jobs, deletions, overwrites and other programs in one DEST, with paused actors and requests that
 //! arrive late or twice.
 
-use gridshift_sim::reuse_dest;
+use gridshift_sim::{DestReuseReport, reuse_dest};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8000;
 
+/// Runs `seed`, and panics if it breaks a promise.
+fn run_checked(seed: u64) -> DestReuseReport {
+    let report = reuse_dest(seed);
+    if let Some(violation) = &report.violation {
+        panic!("\n{}\nseed {seed}: {violation}", report.log);
+    }
+    report
+}
+
 #[test]
 fn no_late_step_touches_a_later_result() {
     let run = |seed| {
-        let report = reuse_dest(seed);
-        if let Some(violation) = &report.violation {
-            panic!("\n{}\nseed {seed}: {violation}", report.log);
-        }
+        let report = run_checked(seed);
         [report.results > 3, report.overwrites > 1, report.refusals > 0, report.collisions > 0]
     };
     let runs: Vec<_> = (0..SEEDS).into_par_iter().map(run).collect();
@@ -29,4 +35,32 @@ fn a_seed_replays() {
         let [first, second] = [seed; 2].map(reuse_dest);
         assert_eq!(first.log.lines().count(), second.log.lines().count(), "seed {seed}");
     }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [9242, 85_605, 91_077] {
+        run_checked(seed);
+    }
+}
+
+// In the seeds below, a repeated request brings a deleted claim back (journal 1002). A change to the
+// protocol's requests shifts every seed, so if one passes, search for another before calling it fixed.
+
+#[test]
+#[should_panic(expected = "was never whole")]
+fn a_job_that_wakes_under_a_revived_claim_reports_no_false_success() {
+    run_checked(57_885);
+}
+
+#[test]
+#[should_panic(expected = "outlasts its result")]
+fn a_late_delete_spares_the_manifest_of_a_revived_claim() {
+    run_checked(36_035);
+}
+
+#[test]
+#[should_panic(expected = "contents.json is damaged or missing")]
+fn what_a_job_publishes_under_a_revived_claim_can_be_deleted() {
+    run_checked(62_957);
 }

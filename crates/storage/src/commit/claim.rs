@@ -1,6 +1,9 @@
 //! The start of a job: claiming DEST, and writing the result's metadata.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, try_join};
@@ -8,8 +11,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BOOKKEEPING, Destination, ManifestLimits, MetadataFormat, ProblemKind,
-    client::listing::ListedChild,
+    Destination, ManifestLimits, MetadataFormat, ProblemKind,
     ownership::{Documents, Found},
     records::{
         contents::{RecordedContents, ResultContents},
@@ -92,6 +94,10 @@ pub(super) struct ClaimRecord {
     /// Whether this is a tombstone: the result is being deleted, and no job may add to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_deleted: bool,
+    /// A random number that tells one tombstone of a bucket from another. A repeated request can bring
+    /// a deleted claim back, which then gets a second tombstone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<u64>,
     /// Whether an overwrite copies the result here. Its generations arrive after its chunks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_copy: bool,
@@ -165,13 +171,16 @@ impl Destination {
         let recorded =
             RecordedContents { objects: contents.objects.clone(), has_second_digests: true };
         let documents = &Documents::new(&recorded, format);
+        let mut absent = BTreeSet::new();
         if resumed {
             self.check_contents(id, &contents).await?;
-            Box::pin(self.check_metadata(documents, metadata)).await?;
+            absent = Box::pin(self.check_metadata(documents, metadata)).await?;
         }
+        // What has come to a key since that check is compared when the key is published.
+        let may_be_there = |key: &str| resumed && !absent.contains(key);
         let (generation, staged, max_withheld_bytes, (_, max_contents_bytes)) = try_join!(
             self.take_generation(id, job, resumed, may_take_over),
-            self.stage_first_metadata(id, job, metadata, resumed, format).err_into(),
+            self.stage_first_metadata(id, job, metadata, &may_be_there, format).err_into(),
             self.record_withheld(id, metadata).err_into(),
             self.record_contents(id, &contents).err_into(),
         )?;
@@ -327,41 +336,6 @@ impl Destination {
         claim_record.map(|claim_record| self.join(&claim_record, request_hash)).transpose()
     }
 
-    /// Lists the children of `folder` that may be data. In a user's DEST it stops at the first.
-    /// Bookkeeping without a claim is not data: a late writer leaves it after DEST was deleted.
-    async fn list_data(&self, folder: &Path) -> Result<Vec<ListedChild>> {
-        let is_data = |child: &ListedChild| match child {
-            // S3 consoles create a folder as an empty object with the folder's own key.
-            ListedChild::Object { key, .. } => !key.is_root(),
-            ListedChild::Folder(folder) => folder.as_ref() != BOOKKEEPING,
-        };
-        self.client.list(folder, 1, |child| Some(child).filter(is_data)).await
-    }
-
-    /// Any object in DEST that is not bookkeeping.
-    pub(super) async fn first_data(&self) -> Result<Option<Path>> {
-        self.any_data(self.list_data(&Path::default()).await?).await
-    }
-
-    /// Like [`Self::any_data`]. A store under git-annex or DVC holds nothing but links.
-    async fn any_data_or_link(&self, children: Vec<ListedChild>) -> Result<Option<String>> {
-        match self.any_data(children).await? {
-            Some(key) => Ok(Some(key.into())),
-            None => self.client.first_link().await,
-        }
-    }
-
-    /// Finds any object among `children` or below them. Empty folders are not data.
-    async fn any_data(&self, mut children: Vec<ListedChild>) -> Result<Option<Path>> {
-        while let Some(child) = children.pop() {
-            match child {
-                ListedChild::Object { key, .. } => return Ok(Some(key)),
-                ListedChild::Folder(folder) => children.extend(self.list_data(&folder).await?),
-            }
-        }
-        Ok(None)
-    }
-
     /// Returns the claim's id.
     async fn create_claim(
         &self,
@@ -377,6 +351,7 @@ impl Destination {
             description: format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description),
             user: self.user.clone(),
             is_deleted: false,
+            nonce: None,
             is_copy: false,
         };
         match self.client.create_or_read(&key, &envelope::encode(&ours), MAX_CLAIM_BYTES).await? {
@@ -419,14 +394,16 @@ impl Destination {
     }
 
     /// Fails if DEST has damaged metadata, under which new chunks would be a wrong answer. Absent
-    /// objects are no obstacle, because they are written again.
+    /// objects are no obstacle, because they are written again. Returns their keys.
     async fn check_metadata(
         &self,
         documents: &Documents<'_>,
         metadata: &ResultMetadata,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<String>> {
         let problems = self.verify_metadata(documents, true).await?;
-        for damaged in problems.iter().filter(|problem| problem.kind == ProblemKind::Damaged) {
+        let (damaged, absent): (Vec<_>, _) =
+            problems.into_iter().partition(|problem| problem.kind == ProblemKind::Damaged);
+        for damaged in &damaged {
             let key = &damaged.key;
             if let Some(withheld) =
                 documents.expected(key).filter(|_| metadata.withheld.contains_key(key))
@@ -436,7 +413,7 @@ impl Destination {
             }
             return Err(Error::DamagedMetadata { object: self.location().join(key) });
         }
-        Ok(())
+        Ok(absent.into_iter().map(|problem| problem.key).collect())
     }
 
     /// Fails unless the claim `id` was made for the same contents as `ours`. The request's hash does not

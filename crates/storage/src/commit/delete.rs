@@ -146,14 +146,20 @@ impl Destination {
             }
             Box::pin(self.check_documents_can_go(id, options)).await?;
         }
-        if let Some(live) = claim.filter(|claim| !claim.is_deleted) {
-            self.write_tombstone(live).await?;
-        }
+        // The tombstone is noted before any record is read that says what to delete.
+        let tombstone = match claim {
+            Some(live) if !live.is_deleted => {
+                self.write_tombstone(live).await?;
+                self.claim_record().await?.filter(|claim| claim.is_deleted)
+            }
+            claim => claim,
+        };
+        let nonce = tombstone.and_then(|tombstone| tombstone.nonce);
         if id.is_none() && self.first_data().await?.is_some() {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
         let (deleter, has_failed) =
-            (|right| Deleter { dest: self, right, id, options }, AtomicBool::new(false));
+            (|right| Deleter { dest: self, right, id, nonce, options }, AtomicBool::new(false));
         if !self.client.is_file_system() {
             let by_version = deleter(Right::Bucket(Deletes::ByVersion));
             if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
@@ -257,6 +263,8 @@ struct Deleter<'a> {
     right: Right<'a>,
     /// The claim that is deleted, if there is one.
     id: Option<u64>,
+    /// The [nonce](ClaimRecord::nonce) of the tombstone under which this deletion began.
+    nonce: Option<u64>,
     options: DeleteOptions<'a>,
 }
 
@@ -386,6 +394,10 @@ impl Deleter<'_> {
         };
         if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
             return Err(self.dest.occupied(REPLACED.into()));
+        }
+        if claim.as_ref().is_some_and(|tombstone| tombstone.nonce != self.nonce) {
+            let problem = "is being deleted by another process. If that has ended, delete it again";
+            return Err(self.dest.occupied(problem.into()));
         }
         Ok(claim.is_some() || self.id.is_none())
     }

@@ -43,7 +43,7 @@ impl Destination {
         id: u64,
         job: u64,
         metadata: &ResultMetadata,
-        resumed: bool,
+        may_be_there: &(dyn Fn(&str) -> bool + Sync),
         format: &dyn MetadataFormat,
     ) -> Result<Vec<Staged>> {
         let marker = format.bookkeeping_marker(metadata);
@@ -51,20 +51,20 @@ impl Destination {
         let objects = marker.iter().chain(&metadata.objects);
         let objects: Vec<_> =
             objects.filter(|(key, _)| !metadata.withheld.contains_key(key)).cloned().collect();
-        self.stage_metadata(id, job, &objects, resumed).await
+        self.stage_metadata(id, job, &objects, may_be_there).await
     }
 
-    /// Stages `objects`, and returns them in order. If some `may_be_there`, those are left out.
+    /// Stages `objects`, and returns them in order. One that `may_be_there` is left out if its key is taken.
     async fn stage_metadata(
         &self,
         id: u64,
         writer: u64,
         objects: &[(String, Bytes)],
-        may_be_there: bool,
+        may_be_there: &(dyn Fn(&str) -> bool + Sync),
     ) -> Result<Vec<Staged>> {
         let folder = &layout::metadata_staging(id);
         let staged = each(objects, CONCURRENT_COMMIT_REQUESTS, |(key, bytes)| async move {
-            if may_be_there && self.client.len(&self.final_key(key)?).await?.is_some() {
+            if may_be_there(key) && self.client.len(&self.final_key(key)?).await?.is_some() {
                 return Ok(None);
             }
             self.stage_in(folder, writer, ResultFile::new(key, bytes.clone())).await.map(Some)
@@ -114,7 +114,7 @@ impl Destination {
         }
         let blanks: Vec<_> = keys.iter().map(|&key| (key.to_owned(), BLANK.into())).collect();
         let publish = async {
-            let staged = self.stage_metadata(id, rand::random(), &blanks, true).await?;
+            let staged = self.stage_metadata(id, rand::random(), &blanks, &|_| true).await?;
             self.check_claim_has(id, &layout::contents(id)).await?;
             self.publish_metadata(id, &staged, documents).await
         };
@@ -159,7 +159,8 @@ impl Destination {
         let generation = layout::generation(claim.id, claim.generation);
         let release = || async {
             let lacking = self.lacking_documents(claim.id, &due, documents).await?;
-            let staged = self.stage_metadata(claim.id, rand::random(), &lacking, false).await?;
+            let staged =
+                self.stage_metadata(claim.id, rand::random(), &lacking, &|_| false).await?;
             self.check_claim_has(claim.id, &generation).await?;
             self.publish_metadata(claim.id, &staged, documents).await?;
             self.client.remove_tree(&layout::metadata_staging(claim.id)).await
@@ -192,8 +193,10 @@ impl Destination {
             let path = self.final_key(key)?;
             match self.look(&path, expected).await? {
                 Found::Own(_) => Ok(None),
-                Found::Nothing | Found::Blank(_) => Ok(Some((key.clone(), text.clone()))),
-                Found::Marker(_) | Found::Foreign => Err(self.collision(id, &path).await),
+                Found::Nothing | Found::Blank(_) | Found::Marker(_) => {
+                    Ok(Some((key.clone(), text.clone())))
+                }
+                Found::Foreign => Err(self.collision(id, &path).await),
             }
         });
         Ok(lacking.await?.into_iter().flatten().collect())

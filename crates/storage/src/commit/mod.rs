@@ -35,6 +35,7 @@ mod delete;
 mod generation;
 mod metadata;
 mod metadata_format;
+mod occupancy;
 mod ownership;
 mod pending;
 pub(crate) mod probe;

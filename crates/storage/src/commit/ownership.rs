@@ -169,6 +169,11 @@ impl Destination {
         Ok(Found::Foreign)
     }
 
+    /// Whether an object of `len` bytes can be a delete marker.
+    pub(super) fn may_be_marker(&self, len: u64) -> bool {
+        len == MARKER_BYTES && !self.client.is_file_system()
+    }
+
     /// `None` if the object is no longer the one that was `seen`, with the `stated` checksum.
     pub(super) async fn compare(
         &self,
@@ -177,7 +182,7 @@ impl Destination {
         stated: Option<u64>,
         expected: Expected<'_>,
     ) -> Result<Option<Found>> {
-        if seen.size == MARKER_BYTES && !self.client.is_file_system() {
+        if self.may_be_marker(seen.size) {
             let Some(bytes) = self.client.read_version(key, &seen, 0..seen.size).await? else {
                 return Ok(None);
             };

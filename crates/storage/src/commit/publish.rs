@@ -105,8 +105,8 @@ impl Destination {
     }
 
     /// Moves `files` from the staging `folder` of the claim `id` to their final keys, unless another
-    /// publisher already has. Those that are `documents` replace a blank, and no other file replaces
-    /// anything that a reader sees. Returns the staged names that are known to be gone.
+    /// publisher already has. Those that are `documents` replace a blank, and any file replaces a delete
+    /// marker. Nothing else that a reader sees is replaced. Returns the staged names that are known to be gone.
     pub(super) async fn move_into_place(
         &self,
         id: u64,
@@ -169,10 +169,10 @@ impl Destination {
         let mode = match self.look(to, expected).await? {
             Found::Own(_) => None,
             Found::Blank(_) if checksum == xxh3_64(BLANK.as_bytes()) => None,
-            Found::Blank(seen) => Some(replacing(&seen)),
+            Found::Blank(seen) | Found::Marker(seen) => Some(replacing(&seen)),
             _ if is_private => Some(PutMode::Overwrite),
             Found::Nothing => Some(PutMode::Create),
-            Found::Marker(_) | Found::Foreign => return Err(self.collision(id, to).await),
+            Found::Foreign => return Err(self.collision(id, to).await),
         };
         match mode {
             None => self.client.durable_len(to).await.map(|_| None),

@@ -17,7 +17,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use object_store::{Error as StoreError, PutMode, UpdateVersion, path::Path};
+use object_store::{Error as StoreError, ObjectMeta, PutMode, UpdateVersion, path::Path};
 
 use super::{
     Destination,
@@ -152,7 +152,7 @@ impl Destination {
             Found::Foreign if kind == UploadKind::Blocks => return Ok(Removal::default()),
             Found::Nothing | Found::Foreign => (None, true),
             Found::Marker(seen) => (Some(seen), true),
-            // A tombstone holds its claim's id.
+            // A tombstone holds a random number.
             Found::Own(seen) | Found::Blank(seen) => (Some(seen), *key == layout::claim()),
         };
         let needs_marker = match kind {
@@ -193,6 +193,17 @@ impl Destination {
         };
         let Some(version) = version else { return Ok(false) };
         self.delete_version(deletes, key, &version).await
+    }
+
+    /// Removes delete `markers`. Anyone may do so at any time, since no other object has their versions.
+    pub(super) async fn remove_markers(&self, markers: &[(Path, ObjectMeta)]) -> Result<()> {
+        if markers.is_empty() || !self.deletes_by_version().await? {
+            return Ok(());
+        }
+        let removals = each(markers, CONCURRENT_COMMIT_REQUESTS, |(key, seen)| async {
+            self.delete_version(Deletes::ByVersion, key, &version_of(seen)).await
+        });
+        removals.await.map(drop)
     }
 
     /// Returns false if the store has found another version at `key`, or none.

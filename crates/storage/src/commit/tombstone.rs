@@ -2,7 +2,6 @@
 
 use std::{io::Read, os::unix::fs::MetadataExt};
 
-use bytes::Bytes;
 use object_store::PutMode;
 
 use super::{
@@ -25,11 +24,11 @@ impl Destination {
     pub(super) async fn write_tombstone(&self, claim: ClaimRecord) -> Result<()> {
         let id = claim.id;
         // Releases that know no tombstone take this one for the claim of another request.
-        let tombstone =
-            envelope::encode(&ClaimRecord { is_deleted: true, request_hash: 0, ..claim });
+        let tombstone = ClaimRecord { is_deleted: true, request_hash: 0, ..claim };
         if !self.client.is_file_system() {
-            return self.upload_tombstone(id, tombstone).await;
+            return self.upload_tombstone(tombstone).await;
         }
+        let tombstone = envelope::encode(&tombstone);
         // It is staged while the claim is live, so whoever deletes the result removes it from there.
         let (folder, key) = (layout::metadata_staging(id), layout::claim());
         for _ in 0..TOMBSTONE_ATTEMPTS {
@@ -57,9 +56,11 @@ impl Destination {
 
     /// The tombstone of a bucket replaces only the version of the claim that was read. Some S3 servers
     /// ignore that condition, so there it comes by an upload, which the claim's removal revokes.
-    async fn upload_tombstone(&self, id: u64, tombstone: Bytes) -> Result<()> {
-        let (client, key) = (&self.client, layout::claim());
+    async fn upload_tombstone(&self, mut record: ClaimRecord) -> Result<()> {
+        let (client, key, id) = (&self.client, layout::claim(), record.id);
         for _ in 0..TOMBSTONE_ATTEMPTS {
+            record.nonce = Some(rand::random());
+            let tombstone = envelope::encode(&record);
             let Some((seen, _)) = client.describe(&key).await? else { return Ok(()) };
             let (mode, mut upload) = (replacing(&seen), None);
             if client.upload_kind() == UploadKind::Multipart {

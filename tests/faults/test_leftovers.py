@@ -1,0 +1,145 @@
+"""What a deleted result leaves or brings back costs no user a file, and enters no later result."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xarray as xr
+
+from support import files, gridshift
+from support.data.archives import weather, write
+from support.faults import Gate, Recorder, completion_of
+
+REQUEST = ("--reduce=max",)
+CHUNK = "t2m/c/0/0"
+COMPLETION = completion_of(r"/out.zarr/t2m/c/")
+MARKER = b"Gridshift is deleting this object. " + b"7" * 32
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor() as threads:
+        yield threads
+
+
+def put(store, url, key, content):
+    scheme, _, bucket, folder = url.split("/")
+    if scheme == "az:":
+        store.put(bucket, f"{folder}/{key}", content)
+    else:
+        store.client().put_object(Bucket=bucket, Key=f"{folder}/{key}", Body=content)
+
+
+def test_a_deleter_that_wakes_under_a_second_tombstone_spares_a_restored_file(s3, source, pool):
+    url = f"{s3.bucket()}/out.zarr"
+    with Recorder(s3, rb"PUT \S*/claim.json") as gateway:
+        gridshift("run", source, url, *REQUEST, env=gateway.node_env())
+    backup = (s3.path(url) / CHUNK).read_bytes()
+    with Gate(s3, rb"HEAD \S*/t2m/c/") as first, Gate(s3, rb"DELETE \S*/claim.json") as last:
+        sleeper = pool.submit(gridshift, "delete", url, env=first.node_env(), status=None)
+        first.wait_for_sender()
+        gridshift("delete", url, env=s3.env)
+        put(s3, url, CHUNK, backup)
+        assert gateway.replay() == {200}
+        deleting = pool.submit(gridshift, "delete", url, env=last.node_env())
+        last.wait_for_sender()
+        first.deliver()
+        sleeper.result()
+        last.deliver()
+        deleting.result()
+    assert (s3.path(url) / CHUNK).read_bytes() == backup
+
+
+def test_a_job_removes_the_markers_that_a_deletion_has_left(azure, source, tmp_path):
+    url = f"{azure.bucket()}/out.zarr"
+    for key in (CHUNK, "zarr.json", "old/c/0"):
+        put(azure, url, key, MARKER)
+    gridshift("run", source, url, *REQUEST, env=azure.env)
+    found = azure.download(url, tmp_path / "copy")
+    assert xr.open_zarr(found).t2m.equals(weather().t2m.max("time"))
+    assert not files(found / "old")
+
+
+def test_a_marker_hides_no_data_and_a_file_of_its_length_is_data(azure, source):
+    put(azure, url := f"{azure.bucket()}/out.zarr", "z", MARKER)
+    put(azure, url, "notes", b"x" * len(MARKER))
+    assert "(notes)" in gridshift("run", source, url, *REQUEST, env=azure.env, status=2)["error"]
+    gridshift("delete", url, env=azure.env, status=2)
+    assert "notes" in azure.keys(url)
+
+
+def test_a_job_replaces_a_marker_that_arrives_while_it_runs(azure, source, pool):
+    url = f"{azure.bucket()}/out.zarr"
+    with Gate(azure, COMPLETION) as gate:
+        running = pool.submit(gridshift, "run", source, url, *REQUEST, env=gate.node_env())
+        gate.wait_for_sender()
+        put(azure, url, CHUNK, MARKER)
+        gate.deliver()
+        running.result()
+    assert gridshift("verify", url, env=azure.env)["complete"]
+
+
+@pytest.mark.parametrize("is_repeated", [False, True], ids=["sent once", "sent twice"])
+def test_no_job_succeeds_with_an_old_chunk_that_arrives_at_the_last_moment(
+    s3, source, pool, is_repeated
+):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
+    gridshift(*run, env=s3.env)
+    old = (s3.path(url) / CHUNK).read_bytes()[::-1]
+    gridshift("delete", url, env=s3.env)
+    with Gate(s3, COMPLETION) as gate:
+        running = pool.submit(gridshift, *run, env=gate.node_env(), status=None)
+        gate.wait_for_sender()
+        put(s3, url, CHUNK, old)
+        if is_repeated:
+            gate.replay()
+        gate.deliver()
+        assert CHUNK in running.result()["error"]
+    assert CHUNK in gridshift(*run, env=s3.env, status=None)["error"]
+    assert not gridshift("verify", url, env=s3.env, status=1)["complete"]
+
+
+def test_no_resume_succeeds_with_an_old_coordinate_that_arrives_after_its_check(s3, source, pool):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
+    gridshift(*run, env=s3.env)
+    old = (coordinate := s3.path(url) / "lat/c.0").read_bytes()[::-1]
+    coordinate.unlink()
+    with Gate(s3, rb"(HEAD|POST) \S*/out.zarr/lat/c.0", letting=1) as gate:
+        running = pool.submit(gridshift, *run, env=gate.node_env(), status=None)
+        gate.wait_for_sender()
+        put(s3, url, "lat/c.0", old)
+        gate.deliver()
+        assert "lat/c.0" in running.result()["error"]
+
+
+def test_a_chunk_without_values_is_written_so_that_no_old_one_can_take_its_key(s3, tmp_path):
+    source = write(weather().where(False), tmp_path / "in.zarr", {"time": 73})
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST, env=s3.env)
+    assert (s3.path(url) / CHUNK).exists()
+
+
+@pytest.mark.xfail(reason="Azure cannot refuse a repeated upload", raises=AssertionError)
+def test_a_block_that_is_repeated_with_its_list_brings_no_deleted_chunk_back(azure, source):
+    url = f"{azure.bucket()}/out.zarr"
+    with Recorder(azure, rb"PUT \S*/out.zarr/t2m/c/") as gateway:
+        gridshift("run", source, url, *REQUEST, env=gateway.node_env())
+    gridshift("delete", url, env=azure.env)
+    gateway.replay()
+    assert not azure.keys(url)
+
+
+@pytest.mark.xfail(reason="the repeated records make it a result again", raises=AssertionError)
+def test_a_second_deletion_spares_a_restored_file_after_all_records_were_repeated(s3, source):
+    url = f"{s3.bucket()}/out.zarr"
+    with Recorder(s3, rb"PUT \S*/(claim.json|contents.json|slots/)") as gateway:
+        gridshift("run", source, url, *REQUEST, env=gateway.node_env())
+    backup = (s3.path(url) / CHUNK).read_bytes()
+    gridshift("delete", url, env=s3.env)
+    put(s3, url, CHUNK, backup)
+    gateway.replay()
+    gridshift("delete", url, env=s3.env, status=None)
+    assert (s3.path(url) / CHUNK).exists()
