@@ -123,7 +123,7 @@ def test_a_deleting_coordinator_that_wakes_deposed_spares_the_next_result(
 ):
     url, cluster = f"{s3.bucket()}/out.zarr", new_cluster(0, env=s3.env)
     gridshift("run", source, url, *OLD, env=s3.env)
-    with Gate(s3, rb"DELETE \S*/t2m/c/") as gate:
+    with Gate(s3, rb"DELETE \S*/t2m/c/[\d/]+ ") as gate:  # The abort of an upload has a query.
         (sleeper,) = cluster.add(env=gate.node_env())
         deleting = pool.submit(gridshift, "delete", url, "--cluster", cluster.location, env=s3.env)
         gate.wait_for_sender()
