@@ -31,6 +31,6 @@ What was checked instead is that no job succeeds with it:
 
 - The old file can be read from the unfinished result, until it is removed. The test repeats a block and its list on Azure. A stall inside a completion has the same effect and no test.
 - If a gateway repeats the writes of the claim, the contents and a manifest, DEST holds a result again. A further deletion then takes a restored file with the committed bytes for that result's.
-- **A revived claim keeps its id, and the protocol assumes that no id lives twice.** After these fixes, a search of up to 110,000 seeds (cut off after five minutes, near its end) failed in eight, and the five that were read all had one.
+- **A revived claim keeps its id, and the protocol assumes that no id lives twice.** After these fixes, a search of up to 110,000 seeds (cut off after five minutes) failed in eight, and the five that were read all had one.
   A job that was paused over the deletion reports success for a result that is not whole (57885, 89410). A late delete of a record strikes the job that has joined the revived claim, so a chunk outlasts its result (36035).
   A paused job commits without the record of the contents, and `delete` then refuses (62957, 15460 and three more). Patching each is the wrong way. Creating the claim by an upload, or giving a joining job a new id, would end the kind.

@@ -9,7 +9,7 @@ No fault test has a wider time limit, a smaller workload, or fewer seeds. No `xf
 |---|---|
 | `test_a_copy_that_the_store_finishes_late_replaces_no_chunk` is gone, and the simulated store completes an upload in one step. | **A protection of 0.6.0 is lost** ([1000](1000-late-requests-in-buckets.md)). A completion that stalls for a whole deletion leaves a file of the old result. It is a known issue without a test, and also a new assumption of the guarantees, which versitygw does not meet. |
 | Half of `dest_reuse`'s stores ignored every condition but put-if-absent. Now a quarter ignore a delete's, and all honour a write's. | **Lost coverage.** The S3 client expects servers that ignore or refuse a completion's condition, and looks at the key first. No probe finds such a server, and no test races it. The guarantees now assume it away. |
-| `dest_reuse` repeats no delete by name and no block of Azure, and has no other program in a store that deletes by name. | Exceptions to faults that are new, so nothing is lost. Each is a known issue. So are the seeds 9242 and 91077, which lie beyond the test's 8,000. |
+| `dest_reuse` repeats no delete by name and no block of Azure, and has no other program in a store that deletes by name. | Exceptions to faults that are new, so nothing is lost. Each is a known issue. So were the seeds 9242 and 91077, which lie beyond the test's 8,000: see [1002](1002-leftovers-of-a-deleted-result.md). |
 | Any failure of a random program that names `astype("float32")` passes for a refusal ([1182](1182-float32-sums-against-a-stored-threshold.md)). | **A new excuse.** Nothing checks that there was a near tie. It can hide a needless failure, and no wrong number. |
 | A lost scalar of Zarr was an `xfail`, and is now asserted to read as 0. A new test asserts that a GRIB file loses a step. | **Wrong numbers that became limits** ([1203](1203-what-the-bytes-cannot-tell.md)). Each test shows that a sound input has the same bytes. The scalar's did not, and does now. |
 | The `xfail`s of sound inputs that fail now assert that failure: -32767, a broken link, an auxiliary coordinate of zeros, omitted labels. | Nothing is fixed there. No number is wrong. |
