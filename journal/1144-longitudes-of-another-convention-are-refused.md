@@ -13,6 +13,6 @@ A range is refused only if it misses a label that lies in the box after a turn. 
 The old warning also met `180..360` on a grid from 0 to 359.75, for the meridian 0. That is how people write "to the edge", so an end at a multiple of 180 does not count.
 An open range such as `-10..` loses nothing, and is xarray's.
 
-A dimension is a longitude by its name, `lon` or `longitude`, as before. The planner's labels have no units.
+A dimension is a longitude by its name, `lon` or `longitude`, or by CF's units for one. At first only the name counted, and `xt_ocean` still lost its west.
 
 **Tests.** `test_longitudes_of_another_convention_are_refused_with_their_spelling`, `test_longitudes_beyond_the_grid_that_lose_nothing_are_selected_as_in_xarray`.

@@ -226,6 +226,18 @@ def test_longitudes_of_another_convention_are_refused_with_their_spelling(
             gridshift.source(path).x.sel(lon=several, method=method)
 
 
+@pytest.mark.parametrize("units", ["degrees_east", "degree_E", "m"])
+def test_a_longitude_of_any_name_is_known_by_its_units(cluster, tmp_path, units):
+    labels = ("xt_ocean", np.arange(0, 360, 30), {"units": units})
+    xr.Dataset({"x": ("xt_ocean", np.ones(12))}, {"xt_ocean": labels}).to_zarr(tmp_path / "in")
+    box = (tmp_path / "in", tmp_path / "out", "--sel=xt_ocean=-30..30")
+    if units == "m":
+        cluster.run(*box)
+        assert xr.open_zarr(tmp_path / "out").xt_ocean.values.tolist() == [0, 30]
+    else:
+        assert "write xt_ocean=330..330,0..30" in cluster.run(*box, status=2)["error"]
+
+
 @pytest.mark.parametrize(
     "code",
     [

@@ -41,6 +41,7 @@ impl JoinedCatalog {
         extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(added));
         extend(&mut all.dataset.labels, source, &added.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
+        extend(&mut all.dataset.units, source, &added.dataset.units);
         extend(&mut all.variable_attributes, source, &added.variable_attributes);
         extend(&mut all.coordinates, source, &added.coordinates);
         if source.is_none() {

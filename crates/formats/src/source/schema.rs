@@ -69,10 +69,11 @@ impl SourceSchema {
         coordinate: Coordinate,
         query: &CatalogQuery,
     ) -> Result<()> {
-        if has_duration_units(&coordinate.attributes)
-            && let Some(units) = coordinate.attributes["units"].as_str()
-        {
-            self.dataset.duration_units.insert(name.into(), units.into());
+        if let Some(units) = coordinate.attributes.get("units").and_then(|units| units.as_str()) {
+            self.dataset.units.insert(name.into(), units.into());
+            if has_duration_units(&coordinate.attributes) {
+                self.dataset.duration_units.insert(name.into(), units.into());
+            }
         }
         if query.names(name) {
             let advice = "name a data variable, and its coordinates are carried over with it";

@@ -15,6 +15,8 @@ pub struct Dataset {
     pub labels: BTreeMap<String, Labels>,
     /// The units of each coordinate that holds durations. Its labels are the stored numbers.
     pub duration_units: BTreeMap<String, String>,
+    /// The `units` attribute of each coordinate that has one.
+    pub units: BTreeMap<String, String>,
 }
 
 impl Dataset {

@@ -10,17 +10,24 @@ const TURN: f64 = 360.0;
 pub(super) const ACROSS_THE_SEAM: &str = "For a box across the grid's edge, give two ranges, as in \
                                           lon=350..,..10, or in Python a list or a mask";
 
-pub(super) fn is_longitude(dim: &str) -> bool {
-    ["lon", "longitude"].contains(&dim.to_lowercase().as_str())
+/// Whether a dimension is a longitude: by its name, or by the `units` that CF gives one, which are
+/// `degrees_east`, `degree_E`, `degreesE` and the like.
+pub fn is_longitude(dim: &str, units: Option<&str>) -> bool {
+    let is_eastward = |units: &str| {
+        let direction =
+            units.strip_prefix("degree").map(|rest| rest.trim_start_matches(['s', '_']));
+        matches!(direction, Some("east" | "E"))
+    };
+    ["lon", "longitude"].contains(&dim.to_lowercase().as_str()) || units.is_some_and(is_eastward)
 }
 
 /// The longitudes at some indices of a coordinate.
 struct Longitudes(Vec<f64>);
 
 impl Longitudes {
-    /// `None` unless `dim` is a longitude whose labels are numbers, and go round at most twice.
-    fn of(dim: &str, labels: &Labels, indices: Range<u64>) -> Option<Self> {
-        let shown = is_longitude(dim).then(|| indices.map(|index| degrees(&labels.show(index))))?;
+    /// `None` unless the labels are numbers, and go round at most twice.
+    fn of(labels: &Labels, indices: Range<u64>) -> Option<Self> {
+        let shown = indices.map(|index| degrees(&labels.show(index)));
         Some(Self(shown.collect::<Option<_>>()?)).filter(|all| all.east() - all.west() < 2.0 * TURN)
     }
 
@@ -81,7 +88,7 @@ pub fn longitude_warning(sel: &Sel, labels: &Labels) -> Option<String> {
     else {
         return None;
     };
-    let grid = Longitudes::of(&sel.dim, labels, 0..labels.count())?;
+    let grid = Longitudes::of(labels, 0..labels.count())?;
     let end = degrees(end).filter(|end| !grid.spans(*end))?;
     let is_inside = |alias| grid.west() < alias && alias < grid.east();
     (TURNS.map(|turns| turned(end, turns)).any(is_inside))
@@ -95,7 +102,7 @@ pub(super) fn other_convention(
     labels: &Labels,
     indices: &Range<u64>,
 ) -> Option<(String, String)> {
-    let grid = Longitudes::of(&sel.dim, labels, indices.clone())?;
+    let grid = Longitudes::of(labels, indices.clone())?;
     let (lost, in_python, spelling) = match &sel.wanted {
         LabelQuery::Between(Some(first), Some(last)) => {
             let (first, last) = (degrees(first)?, degrees(last)?);
@@ -124,10 +131,10 @@ pub(super) fn other_convention(
 /// The `pieces` of a list, with each box of longitudes in the convention of the `labels`.
 ///
 /// A box is `WEST..EAST`, or the two pieces `WEST..,..EAST`. It becomes a range for each side of the
-/// grid's edge, from west to east. Other pieces, and those of other dimensions, stay as they are. So
+/// grid's edge, from west to east. Other pieces stay as they are. So
 /// does a box that is written in the grid's own labels, which may go round more than once.
 pub fn on_the_grid(pieces: Vec<Sel>, labels: &Labels, indices: &Range<u64>) -> Vec<Sel> {
-    let grid = pieces.first().and_then(|sel| Longitudes::of(&sel.dim, labels, indices.clone()));
+    let grid = Longitudes::of(labels, indices.clone());
     let Some(grid) = grid.filter(|grid| grid.0.is_sorted()) else { return pieces };
     let (least, greatest) = (grid.west(), grid.east());
     // A grid that has both 0 and 360 must not give a box that meridian twice.

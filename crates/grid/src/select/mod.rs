@@ -5,9 +5,9 @@ mod selector;
 
 use std::{cmp::Ordering, ops::Range};
 
-use self::longitude::{ACROSS_THE_SEAM, is_longitude, other_convention};
+use self::longitude::{ACROSS_THE_SEAM, other_convention};
 pub use self::{
-    longitude::{longitude_warning, on_the_grid},
+    longitude::{is_longitude, longitude_warning, on_the_grid},
     selector::{Isel, LabelQuery, Sel},
 };
 
@@ -22,11 +22,12 @@ use crate::{
 };
 
 /// Those of `indices` whose `labels` are selected by `sel`. An empty selection is refused, and so
-/// are longitudes that miss a part of the grid because they follow another convention.
+/// is one that misses a part of the grid, if the labels `are_longitudes` of another convention.
 pub fn by_label(
     sel: &Sel,
     labels: Option<&Labels>,
     indices: Range<u64>,
+    are_longitudes: bool,
 ) -> Result<Range<u64>, InvalidRequest> {
     let labels = labels.ok_or_else(|| {
         let problem = format!("`{}` has no coordinate", sel.dim);
@@ -36,7 +37,7 @@ pub fn by_label(
             message!["select by index with ", Flag::Isel],
         )
     })?;
-    if let Some((problem, advice)) = other_convention(sel, labels, &indices) {
+    if are_longitudes && let Some((problem, advice)) = other_convention(sel, labels, &indices) {
         return Err(InvalidRequest::option(Flag::Sel.with(sel), problem, advice));
     }
     LabelSearch { sel, labels, indices }.run()
@@ -85,7 +86,7 @@ impl LabelSearch<'_> {
         let end = last.map(locate).transpose()?.map_or(self.indices.end, |at| at.end);
         if start >= end {
             let mut advice = format!("{}: give FIRST..LAST in that order", self.describe_labels());
-            if is_longitude(&self.sel.dim) {
+            if is_longitude(&self.sel.dim, None) {
                 advice.extend([". ", ACROSS_THE_SEAM]);
             }
             return Err(self.refuse("this selects nothing", &advice));

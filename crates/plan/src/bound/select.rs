@@ -33,13 +33,14 @@ pub(super) fn bind(
     for array in &mut arrays {
         let Some(axis) = array.axis(graph, dim) else { continue };
         let labels = graph.labels(axis);
-        let listed = pieces(operator, labels, axis)?;
+        let longitudes = labels.filter(|_| graph.is_longitude(axis, dim));
+        let listed = pieces(operator, graph, axis)?;
         let is_list = listed.is_some();
         let selections = listed.unwrap_or_else(|| vec![operator.selection()]);
         let each = selections.iter().map(|selection| positions(graph, axis, selection));
         let mut ranges = each.collect::<Result<Vec<_>, _>>()?;
         let warnings = selections.iter().filter_map(|selection| match selection {
-            Selection::ByLabel(sel) => select::longitude_warning(sel, labels?),
+            Selection::ByLabel(sel) => select::longitude_warning(sel, longitudes?),
             Selection::ByIndex(_) => None,
         });
         let warnings: Vec<_> = warnings.collect();
@@ -86,16 +87,17 @@ pub(super) fn keep_range(
 /// The selections that `operator` lists, unless it is only one.
 fn pieces(
     operator: &Select,
-    labels: Option<&Labels>,
+    graph: &Graph,
     axis: &Axis,
 ) -> Result<Option<Vec<Selection>>, InvalidRequest> {
+    let labels = graph.labels(axis);
     let Selector::List(list) = &operator.by else { return Ok(None) };
     if matches!(labels, Some(Labels::Text(texts)) if texts.contains(list)) {
         return Ok(None);
     }
     let parse = |piece| format!("{}={piece}", operator.dim).parse();
     let mut pieces = list.split(',').map(parse).collect::<Result<Vec<Sel>, _>>()?;
-    if let Some(labels) = labels {
+    if let Some(labels) = labels.filter(|_| graph.is_longitude(axis, &operator.dim)) {
         pieces = select::on_the_grid(pieces, labels, &axis.range);
     }
     Ok(Some(pieces.into_iter().map(Selection::ByLabel).collect()))
@@ -126,7 +128,8 @@ fn positions(
     };
     let indices = match selection {
         Selection::ByLabel(sel) => {
-            select::by_label(sel, quantiles.as_ref().or(graph.labels(axis)), axis.range.clone())?
+            let labels = quantiles.as_ref().or(graph.labels(axis));
+            select::by_label(sel, labels, axis.range.clone(), graph.is_longitude(axis, &sel.dim))?
         }
         Selection::ByIndex(isel) => select::by_index(isel, &axis.range)?,
     };

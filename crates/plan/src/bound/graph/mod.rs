@@ -11,6 +11,7 @@ use std::{
 
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, IndexMap, InvalidRequest, Labels, Resampling, Times,
+    select,
 };
 use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction};
 use serde::Serialize;
@@ -334,12 +335,23 @@ impl<'a> Graph<'a> {
 
     /// The units of the labels of `axis`, if those are durations.
     pub fn duration_units(&self, axis: &Axis) -> Option<&String> {
+        self.dataset.duration_units.get(&self.source_coordinate(axis)?)
+    }
+
+    /// Whether `axis`, which is shown as `dim`, has longitudes.
+    pub fn is_longitude(&self, axis: &Axis, dim: &str) -> bool {
+        let units = self.source_coordinate(axis).and_then(|name| self.dataset.units.get(&name));
+        [dim, &axis.dim].iter().any(|name| select::is_longitude(name, units.map(String::as_str)))
+    }
+
+    /// The qualified name of the source's coordinate that the labels of `axis` come from.
+    fn source_coordinate(&self, axis: &Axis) -> Option<String> {
         match &axis.labels {
-            AxisLabels::Source(source) => {
-                self.dataset.duration_units.get(&qualified_name(source.as_deref(), &axis.dim))
+            AxisLabels::Source(source) => Some(qualified_name(source.as_deref(), &axis.dim)),
+            AxisLabels::Taken(id) => {
+                self.source_coordinate(self.takes[*id].labelled_by(&axis.dim)?)
             }
-            AxisLabels::Taken(id) => self.duration_units(self.takes[*id].labelled_by(&axis.dim)?),
-            AxisLabels::Blocks(id) => self.duration_units(&self.blocks[*id].from),
+            AxisLabels::Blocks(id) => self.source_coordinate(&self.blocks[*id].from),
             _ => None,
         }
     }
