@@ -124,7 +124,7 @@ def fail_in_2020(source, run):
         ("i4", {"units": "days since 2000-01-01"}, None),
         ("f8", {"units": "days since 2000-01-01", "calendar": "noleap"}, None),
         ("f4", {}, lambda x: x > 100),
-        ("f4", {}, lambda x: x.map_blocks(lambda block: block.astype("u1"))),
+        ("f4", {}, lambda x: x.map_blocks(package.function(lambda b: b.astype("u1"), version=1))),
     ],
     ids=[
         "packed",

@@ -431,7 +431,9 @@ def test_a_url_names_no_endpoint_and_secrets_appear_nowhere(new_cluster, s3, tmp
         client = start(*job, env=env | {"GRIDSHIFT_TOKEN": shared.tokens["ada"]}, stderr=log)
     wait_until(lambda: len(shared.cluster.status()["jobs"]) == 2, "the job to start")
     page = shared.command("ada", "status", shared.folder)["page"]
-    wait_until(lambda: page in (tmp_path / "client.log").read_text(), "the client to name the page")
+    wait_until(
+        lambda: "job " in (tmp_path / "client.log").read_text(), "the client to name its job"
+    )
     shown = [done, verdicts, wait_until(lambda: ask(page, "/status"), "the page")]
     shown += [get(shared.coordinator()["address"], path) for path in ("/", "/metrics")]
     shown += [Path(f"/proc/{p.pid}/cmdline").read_bytes() for p in (client, *shared.cluster.nodes)]
@@ -446,4 +448,4 @@ def test_a_url_names_no_endpoint_and_secrets_appear_nowhere(new_cluster, s3, tmp
         assert secret not in str(shown) + str(list(kept))
         assert [path for path, content in kept.items() if secret.encode() in content] == []
     view_key = urlsplit(page).fragment.encode()
-    assert [path.name for path, content in kept.items() if view_key in content] == ["client.log"]
+    assert [path.name for path, content in kept.items() if view_key in content] == []

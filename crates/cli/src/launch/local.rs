@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
 use gridshift_storage::Location;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -25,7 +26,7 @@ use crate::{options::NodeArgs, output::UsageError};
 /// How long local nodes have to join their cluster.
 const LOCAL_START_TIMEOUT: Duration = Duration::from_mins(2);
 /// How long the private nodes of a `run` have to exit before they are killed. A node that is
-/// told to leave ends by itself within this time, unless it is paused.
+/// told to leave ends by itself within this time.
 const LOCAL_STOP_TIMEOUT: Duration = Duration::from_secs(25);
 /// How often a `run` checks whether all its private nodes have exited.
 const LOCAL_EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,6 +113,10 @@ impl PrivateCluster {
         let Self { mut processes, keep_folder, mut cleanup } = self;
         for process in &mut processes.0 {
             process.child.stdin = None;
+            if process.exit_status().is_none() {
+                // A paused node would only use up its time to leave.
+                let _ = kill_process(Pid::from_child(&process.child), Signal::CONT);
+            }
         }
         let left = async {
             let mut backoff = PollBackoff::default();
