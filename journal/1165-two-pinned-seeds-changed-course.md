@@ -1,0 +1,10 @@
+# 1165: Two pinned seeds of open bugs changed their course
+
+Publishing now sends other requests, and a running job saves its record. Both move every later event of a seed. Neither bug below was worked on.
+
+| Seed | Before | Now | Its test |
+|---|---|---|---|
+| 33200756, many faults ([756](756-a-retry-among-many-coordinators.md)) | A retry was charged for clean exits. | It keeps every promise. | The seed stays, and must pass. The bug has no expected failure until a new seed shows it. |
+| 31401566, shared stores ([727](727-a-poison-chunk-named-late.md)) | The job failed 420 s after the last of eight crashes. | After ten crashes in 1,900 s the job has not ended at its deadline. Leaders were among the lost, as in [753](753-crashes-that-are-not-counted.md). | Still an expected failure, now of the earlier assertion. Its seed, workload and limits are the same. |
+
+It was not shown that the second is no worse over many seeds. A seed is a poor test of an open bug: a scenario that forces the faults would have survived both changes.
