@@ -1,7 +1,7 @@
 # 1210: The promises of publishing, overwriting and deleting, checked from outside
 
 A check of [1000](1000-late-requests-in-buckets.md) and [1001](1001-files-of-other-programs-in-dest.md) by somebody who did not write them.
-It used a release build from before [1002](1002-leftovers-of-a-deleted-result.md), on 32 cores under a load of 70 to 250.
+It used builds from before [1002](1002-leftovers-of-a-deleted-result.md), on 32 cores under a load of 70 to 250.
 
 **What is promised** (guarantees 1, 4, 5, 10 and 18, and the reference):
 
@@ -25,7 +25,7 @@ A killed overwrite on S3, which left DEST closed in 0.6.0, was finished by the s
 
 **Chosen steps.** None of these found a fault:
 
-- 45 overwrites and deletes on versitygw were stopped at a random request, while another command ran. Then they were killed and their held requests delivered (21), or woken (24). About a third met a result of 0.6.0.
+- 45 overwrites and deletes on versitygw were stopped at a random request, while another command ran. Then they were killed and their held requests delivered (21), or woken (24). About a third met a result of 0.6.0. 52 more ran after the fixes of 1002.
 - 25 were killed at a rename or an unlink on a file system, some with foreign files, and some without the flags of `renameat2`.
 - MinIO of January 2025: running, overwriting and deleting, with odd names, a versioned bucket and a result of 0.6.0. A file of 77 MB on both servers, copied whole and in parts.
 
