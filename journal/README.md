@@ -73,6 +73,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Decisions**
 
 - [041](041-exact-labels.md) Exact labels: time units, integers above 2^53, and calendars
+- [1042](1042-variables-without-dimensions-and-unreadable-ones.md) Variables without dimensions, unreadable variables, and indexes made of auxiliary coordinates
 - [1144](1144-longitudes-of-another-convention-are-refused.md) A box of longitudes in another convention is refused
 
 **Notes on bugs**
@@ -248,6 +249,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1120](1120-valid-range-masks-good-data.md) `valid_range`: values outside it fail a job unless the user chooses (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
 - [1122](1122-lost-zarr-label-reads-as-zero.md) When an absent chunk of Zarr labels may be read as 0
 - [1202](1202-valid-range-in-floats-and-in-copies.md) A `valid_range` in floats on packed integers, and the range of a NetCDF copy
+
+**Measurements and checks**
+
+- [1203](1203-what-the-bytes-cannot-tell.md) A second reading of the three limits that are called undecidable
 
 **Notes on bugs**
 
@@ -460,11 +465,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Decisions**
 
 - [044](044-manifests-and-appends.md) Limits on forged manifests, and resuming after a source has grown
-- [046](046-versions.md) Versions for the protocol and the stored formats
+- [046](046-versions.md) Versions for the protocol and the stored formats (**partly superseded by [1191](1191-what-an-upgrade-keeps.md)**)
 - [074](074-racily-clean-files.md) Files whose bytes change under one timestamp, and `--settle-time`
-- [492](492-what-an-upgrade-keeps.md) Which results and caches of 0.5.0 an upgrade keeps
+- [492](492-what-an-upgrade-keeps.md) Which results and caches of 0.5.0 an upgrade keeps (**partly superseded by [1191](1191-what-an-upgrade-keeps.md)**)
 - [720](720-appends-to-a-partly-filled-chunk.md) Surviving an append that rewrites a partly filled chunk (**partly superseded by [933](933-an-append-needs-no-restart.md)**)
 - [1162](1162-nfs-caches-attributes.md) NFS caches `stat`, so a corrected source could look unchanged
+- [1190](1190-results-of-old-releases-as-sources-and-reruns.md) Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
+- [1191](1191-what-an-upgrade-keeps.md) An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
 
 **Measurements and checks**
 
@@ -480,7 +487,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [351](351-files-that-never-settle.md) Edits through a memory map on tmpfs and overlayfs went unnoticed
 - [352](352-objects-without-etags.md) An object without an ETag changed within its `Last-Modified` second (**partly superseded by [788](788-etags-that-are-made-of-the-time.md)**)
 - [386](386-changes-during-a-long-read.md) A missing or replaced chunk was noticed only after hours of reading
-- [520](520-old-manifests.md) What 0.5.0 had committed could not be compared with its source
+- [520](520-old-manifests.md) What 0.5.0 had committed could not be compared with its source (**partly superseded by [1191](1191-what-an-upgrade-keeps.md)**)
 - [523](523-variants-of-a-url.md) Two queries of one URL shared cached data
 - [526](526-an-append-and-the-final-check.md) An append failed a job at its final check (**superseded by [720](720-appends-to-a-partly-filled-chunk.md)**)
 - [726](726-old-jobs-of-several-stages.md) Why an open job of 0.4.0 with several stages fails after an upgrade
@@ -545,10 +552,12 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [922](922-deletes-by-etag-on-s3.md) Conditional deletes by ETag on S3 (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [1000](1000-late-requests-in-buckets.md) Late and repeated requests in a bucket: every write is an upload that a deletion revokes
 - [1001](1001-files-of-other-programs-in-dest.md) A job replaces, and `delete` removes, no file of another program
+- [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late
 
 **Measurements and checks**
 
 - [689](689-held-at-every-request.md) A delete and an overwrite, paused at each of their requests
+- [1210](1210-checking-publishing-and-deleting.md) The promises of publishing, overwriting and deleting, checked from outside
 
 **Notes on bugs**
 
@@ -623,7 +632,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [033](033-slow-owners.md) Healthy owners were taken for stragglers (**superseded by [080](080-one-straggler-rule.md)**)
 - [034](034-deadly-inputs.md) Finding an input chunk that crashes its readers (**partly superseded by [075](075-blame-and-patience.md)**)
 - [045](045-retry-budget.md) One retry budget, clean exits, and nodes of unequal size
-- [047](047-damaged-and-full.md) A CLUSTER folder that is damaged, full, or without nodes (**partly superseded by [077](077-one-account-for-each-volume.md)**)
+- [047](047-damaged-and-full.md) A CLUSTER folder that is damaged, full, or without nodes (**partly superseded by [077](077-one-account-for-each-volume.md), [1191](1191-what-an-upgrade-keeps.md)**)
 - [075](075-blame-and-patience.md) Trial reads before a chunk is blamed for crashes, and waiting for a slow cache
 - [080](080-one-straggler-rule.md) One rule for stragglers, in place of six (**partly superseded by [185](185-whose-link-is-slow.md)**)
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
@@ -773,6 +782,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [177](177-planted-bugs-in-every-run.md) Running the mutation tests in every `make test`
 - [800](800-narrower-excuses.md) The checkers excuse a failure only by a fault that struck that job
 - [801](801-a-limit-on-time-without-progress.md) The simulation limits the time without progress
+- [1160](1160-a-faster-loop-of-build-and-test.md) A faster loop of building and testing
 
 **Measurements and checks**
 
@@ -792,6 +802,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [946](946-the-changed-tests-read-again.md) A review of every test that changed between 0.5.0 and 0.6.0
 - [947](947-the-last-attacks.md) The last searches for wrong answers and lost data before 0.6.0
 - [991](991-whole-analyses-beside-xarray.md) Whole analyses compared with xarray
+- [1165](1165-two-pinned-seeds-changed-course.md) Two pinned seeds of open bugs changed their course
+- [1230](1230-changed-tests-of-0-7-0-read-again.md) The tests that 0.7.0 changed or removed, read again
 
 **Notes on bugs**
 

@@ -40,8 +40,8 @@ pub use client::{Client, StatisticsUse, Submitted};
 pub use coordinator::jobs::{Estimate, estimate};
 pub use error::Error;
 pub use gridshift_reuse::Declaration;
-pub use gridshift_runtime::NodeId;
 pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
+pub use gridshift_runtime::{NodeId, allow_heap_trimming};
 pub use gridshift_scheduler::{
     Caller, ClusterStatus, JobId, JobState, JobStatus, Limit, NodeInfo, NodeStatus, Precomputed,
     Queueing, Sharing, Submission,

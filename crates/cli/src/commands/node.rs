@@ -99,6 +99,7 @@ impl NodeCommand {
 /// do, then spends most of its time in page faults. So the threshold is set as high as the budget
 /// allows if each thread leaves a few such blocks in the heap (journal 052).
 fn return_freed_memory(options: &NodeOptions) {
+    gridshift_cluster::allow_heap_trimming();
     let headroom_bytes = (options.memory_bytes / 10).min(512 << 20);
     let threshold_bytes = (headroom_bytes / (8 * options.threads as u64)).clamp(256 << 10, 4 << 20);
     #[cfg(target_env = "gnu")]

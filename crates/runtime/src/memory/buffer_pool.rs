@@ -7,7 +7,10 @@
 use std::{
     collections::VecDeque,
     ops::{Deref, DerefMut},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -180,8 +183,19 @@ impl BufferPool {
     }
 }
 
+static OWNS_HEAP: AtomicBool = AtomicBool::new(false);
+
+/// Lets buffer pools trim the heap, as a process that is one node needs to keep its budget. Trimming
+/// stops the allocations of all threads, so a process with many nodes does without (journal 1160).
+pub fn allow_heap_trimming() {
+    OWNS_HEAP.store(true, Relaxed);
+}
+
 /// Has glibc give back the free pages in the middle of its heap, which it never does by itself.
 fn trim_heap() {
+    if !OWNS_HEAP.load(Relaxed) {
+        return;
+    }
     #[cfg(target_env = "gnu")]
     #[allow(unsafe_code)]
     // SAFETY: `malloc_trim` takes a plain integer, and touches only memory that is free.

@@ -14,7 +14,7 @@ mod pool;
 mod queue;
 mod rss;
 
-pub use buffer_pool::{Buffer, BufferPool, size_class};
+pub use buffer_pool::{Buffer, BufferPool, allow_heap_trimming, size_class};
 pub use pool::{MemoryPool, Reservation, ScratchPool, SubPool};
 pub use queue::MemoryQueue;
 pub use rss::monitor_rss;
