@@ -11,6 +11,7 @@ from support.faults import Gate, Recorder, completion_of
 
 REQUEST = ("--reduce=max",)
 CHUNK = "t2m/c/0/0"
+CLAIM = "__gridshift/claim.json"
 COMPLETION = completion_of(r"/out.zarr/t2m/c/")
 MARKER = b"Gridshift is deleting this object. " + b"7" * 32
 
@@ -36,15 +37,14 @@ def put(store, url, key, content):
 
 def test_a_deleter_that_wakes_under_a_second_tombstone_spares_a_restored_file(s3, source, pool):
     url = f"{s3.bucket()}/out.zarr"
-    with Recorder(s3, rb"PUT \S*/claim.json") as gateway:
-        gridshift("run", source, url, *REQUEST, env=gateway.node_env())
-    backup = (s3.path(url) / CHUNK).read_bytes()
+    gridshift("run", source, url, *REQUEST, env=s3.env)
+    backup, claim = ((s3.path(url) / key).read_bytes() for key in (CHUNK, CLAIM))
     with Gate(s3, rb"HEAD \S*/t2m/c/") as first, Gate(s3, rb"DELETE \S*/claim.json") as last:
         sleeper = pool.submit(gridshift, "delete", url, env=first.node_env(), status=None)
         first.wait_for_sender()
         gridshift("delete", url, env=s3.env)
         put(s3, url, CHUNK, backup)
-        assert gateway.replay() == {200}
+        put(s3, url, CLAIM, claim)
         deleting = pool.submit(gridshift, "delete", url, env=last.node_env())
         last.wait_for_sender()
         first.deliver()
@@ -132,10 +132,9 @@ def test_a_block_that_is_repeated_with_its_list_brings_no_deleted_chunk_back(azu
     assert not azure.keys(url)
 
 
-@pytest.mark.xfail(reason="the repeated records make it a result again", raises=AssertionError)
 def test_a_second_deletion_spares_a_restored_file_after_all_records_were_repeated(s3, source):
     url = f"{s3.bucket()}/out.zarr"
-    with Recorder(s3, rb"PUT \S*/(claim.json|contents.json|slots/)") as gateway:
+    with Recorder(s3, rb"(PUT|POST) \S*/(claim.json|contents.json|slots/)") as gateway:
         gridshift("run", source, url, *REQUEST, env=gateway.node_env())
     backup = (s3.path(url) / CHUNK).read_bytes()
     gridshift("delete", url, env=s3.env)
@@ -143,3 +142,47 @@ def test_a_second_deletion_spares_a_restored_file_after_all_records_were_repeate
     gateway.replay()
     gridshift("delete", url, env=s3.env, status=None)
     assert (s3.path(url) / CHUNK).exists()
+
+
+@pytest.mark.parametrize("then", ["run", "delete"])
+def test_repeating_every_write_of_a_claim_on_azure_brings_no_claim_back(azure, source, then):
+    url = f"{azure.bucket()}/out.zarr"
+    with Recorder(azure, rb"PUT \S*/(claim.json|contents.json|slots/)") as gateway:
+        gridshift("run", source, url, *REQUEST, env=gateway.node_env())
+    gridshift("delete", url, env=azure.env)
+    assert 412 in gateway.replay()
+    assert CLAIM in azure.keys(url)
+    if then == "run":
+        gridshift("run", source, url, "--reduce=min", env=azure.env)
+        assert gridshift("verify", url, env=azure.env)["complete"]
+    else:
+        assert not gridshift("delete", url, env=azure.env)["deleted"]
+        assert not azure.keys(url)
+
+
+def test_a_new_claim_revokes_the_upload_of_a_racing_one(s3, source, pool):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr")
+    with Gate(s3, completion_of("/claim.json")) as gate:
+        loser = pool.submit(gridshift, *run, "--reduce=min", env=gate.node_env(), status=2)
+        gate.wait_for_sender()
+        gridshift(*run, *REQUEST, env=s3.env)
+        assert not s3.client().list_multipart_uploads(Bucket=url.split("/")[2]).get("Uploads")
+        gate.deliver()
+        assert "another request" in loser.result()["error"]
+    assert xr.open_zarr(s3.path(url)).t2m.equals(weather().t2m.max("time"))
+
+
+def test_a_job_that_loses_the_claim_to_an_overwrite_does_not_join_its_copy(s3, source, pool):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr")
+    copy_of_chunk = rb"PUT \S*/out.zarr/t2m/c/.*x-amz-copy-source"
+    with Gate(s3, rb"POST \S*/claim.json") as first, Gate(s3, copy_of_chunk) as last:
+        loser = pool.submit(gridshift, *run, *REQUEST, env=first.node_env(), status=2)
+        first.wait_for_sender()
+        gridshift(*run, "--reduce=min", env=s3.env)
+        overwriting = pool.submit(gridshift, *run, *REQUEST, "--overwrite", env=last.node_env())
+        last.wait_for_sender()
+        first.deliver()
+        assert "part of an overwrite" in loser.result()["error"]
+        last.deliver()
+        overwriting.result()
+    assert xr.open_zarr(s3.path(url)).t2m.equals(weather().t2m.max("time"))

@@ -48,8 +48,8 @@ def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict
 
 
 def claim_of(root: StorePath) -> bytes | None:
-    """The claim of the result at `root`, if there is one."""
-    return _read(root / _CLAIM)
+    """The claim of the result at `root`, if there is one. An empty object is a placeholder."""
+    return _read(root / _CLAIM) or None
 
 
 def claim_at(location: str) -> bytes | None:

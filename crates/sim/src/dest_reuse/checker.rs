@@ -82,7 +82,8 @@ impl Checker {
         let bytes = bytes.filter(|_| !is_marker);
         let ended = |what| move || format!("{key} was {what} in a result that nobody was deleting");
         match (key.strip_prefix(BOOKKEEPING), bytes) {
-            (Some("/claim.json"), _) => self.observe_claim(bytes),
+            // An empty object is the placeholder of a claim.
+            (Some("/claim.json"), _) => self.observe_claim(bytes.filter(|bytes| !bytes.is_empty())),
             (Some(record), None) => {
                 let is_own =
                     |claim: LiveClaim| record.contains(&format!("/{:016x}/slots", claim.id));

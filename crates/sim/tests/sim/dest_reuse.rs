@@ -39,28 +39,7 @@ fn a_seed_replays() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [9242, 85_605, 91_077] {
+    for seed in [9242, 17_269, 36_035, 57_885, 62_957, 85_605, 91_077] {
         run_checked(seed);
     }
-}
-
-// In the seeds below, a repeated request brings a deleted claim back (journal 1002). A change to the
-// protocol's requests shifts every seed, so if one passes, search for another before calling it fixed.
-
-#[test]
-#[should_panic(expected = "was never whole")]
-fn a_job_that_wakes_under_a_revived_claim_reports_no_false_success() {
-    run_checked(57_885);
-}
-
-#[test]
-#[should_panic(expected = "outlasts its result")]
-fn a_late_delete_spares_the_manifest_of_a_revived_claim() {
-    run_checked(36_035);
-}
-
-#[test]
-#[should_panic(expected = "contents.json is damaged or missing")]
-fn what_a_job_publishes_under_a_revived_claim_can_be_deleted() {
-    run_checked(62_957);
 }

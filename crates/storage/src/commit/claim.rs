@@ -94,8 +94,8 @@ pub(super) struct ClaimRecord {
     /// Whether this is a tombstone: the result is being deleted, and no job may add to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_deleted: bool,
-    /// A random number that tells one tombstone of a bucket from another. A repeated request can bring
-    /// a deleted claim back, which then gets a second tombstone.
+    /// A random number that tells one tombstone of a bucket from another. A job that is submitted again
+    /// after its result was deleted makes a claim with the same id, which then gets a second tombstone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nonce: Option<u64>,
     /// Whether an overwrite copies the result here. Its generations arrive after its chunks.
@@ -162,7 +162,7 @@ impl Destination {
     ) -> Result<Claim, E> {
         let (id, resumed) = match self.inspect(request_hash).await? {
             Some(id) => (id, true),
-            None => (self.create_claim(request_hash, metadata, job).await?, false),
+            None => self.create_claim(request_hash, metadata, job).await?,
         };
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, resumed, format)).await?;
@@ -242,8 +242,8 @@ impl Destination {
         Err(self.occupied(format!("has got other data meanwhile ({key})")))
     }
 
-    /// Like [`Self::check_claim`], and also fails if the claim has lost its `record`. A late
-    /// put-if-absent can bring a deleted claim back, but not its result.
+    /// Like [`Self::check_claim`], and also fails if the claim has lost its `record`. A job that is
+    /// submitted again can bring a deleted claim back, but not its result.
     pub(super) async fn check_claim_has(&self, id: u64, record: &Path) -> Result<()> {
         let ((), len) = try_join!(self.check_claim(id), self.client.len(record))?;
         len.map(drop).ok_or_else(|| self.fenced(Fence::Wiped))
@@ -276,6 +276,7 @@ impl Destination {
 
     pub(super) async fn claim_record(&self) -> Result<Option<ClaimRecord>> {
         let held = self.client.read(&layout::claim(), MAX_CLAIM_BYTES).await?;
+        let held = held.filter(|held| !(held.is_empty() && self.has_placeholders()));
         held.map(|held| self.decode_claim_record(&held)).transpose()
     }
 
@@ -336,14 +337,13 @@ impl Destination {
         claim_record.map(|claim_record| self.join(&claim_record, request_hash)).transpose()
     }
 
-    /// Returns the claim's id.
+    /// Returns the claim's id, and whether an overwrite was first. Its copy can only be resumed.
     async fn create_claim(
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
         job: u64,
-    ) -> Result<u64> {
-        let key = layout::claim();
+    ) -> Result<(u64, bool)> {
         let ours = ClaimRecord {
             id: job,
             result_format: RESULT_FORMAT,
@@ -354,10 +354,8 @@ impl Destination {
             nonce: None,
             is_copy: false,
         };
-        match self.client.create_or_read(&key, &envelope::encode(&ours), MAX_CLAIM_BYTES).await? {
-            Some(held) => self.join(&self.decode_claim_record(&held)?, request_hash),
-            None => Ok(job),
-        }
+        let standing = self.create_claim_once(&ours).await?;
+        Ok((self.join(&standing, request_hash)?, standing.is_copy))
     }
 
     fn join(&self, claim_record: &ClaimRecord, request_hash: u128) -> Result<u64> {

@@ -115,6 +115,9 @@ impl Destination {
     ) -> Result<Deletion> {
         let deleted = claim.is_some();
         self.delete_claim(claim, options).await?;
+        if !deleted {
+            Box::pin(self.remove_placeholder()).await?;
+        }
         let other_files_kept = match self.location().as_path().map(ToOwned::to_owned) {
             Some(root) => {
                 let remove = move || Ok(if_found(remove_if_empty(&root))? == Some(false));

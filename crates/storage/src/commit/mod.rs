@@ -31,6 +31,7 @@
 mod claim;
 pub(crate) mod client;
 mod close;
+mod creation;
 mod delete;
 mod generation;
 mod metadata;

@@ -19,14 +19,14 @@ use object_store::{PutMode, path::Path, prefix::PrefixStore};
 
 use super::{
     Destination, MetadataFormat, Staged,
-    claim::{ClaimRecord, MAX_CLAIM_BYTES},
+    claim::ClaimRecord,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::LISTING_BYTES, place::Move},
     delete::DeleteOptions,
     is_bookkeeping,
     ownership::Documents,
     records::{
         contents::{ExpectedObject, RecordedContents},
-        envelope, layout,
+        layout,
     },
 };
 use crate::{Error, Result};
@@ -153,8 +153,7 @@ impl Destination {
         let options =
             DeleteOptions { spared: Some(&folder), ..DeleteOptions::new(u64::MAX, format) };
         self.delete_claim(old, options).await?;
-        let ours = envelope::encode(&claim);
-        if self.client.create(&layout::claim(), ours.clone(), MAX_CLAIM_BYTES).await? != ours {
+        if !self.create_claim_once(&claim).await?.is_live(id) {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));
         }
         self.exclude_earlier_deleters().await?;

@@ -7,7 +7,7 @@ use object_store::PutMode;
 use super::{
     Destination, ResultFile,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
-    client::place::{Move, if_applied, replacing},
+    client::place::{Move, replacing},
     records::{envelope, layout},
 };
 use crate::{
@@ -73,17 +73,9 @@ impl Destination {
                 client.give_up(&upload).await;
                 return Ok(());
             }
-            let put = || async {
-                if_applied(
-                    client
-                        .store
-                        .put_opts(&key, tombstone.clone().into(), mode.clone().into())
-                        .await,
-                )
-            };
             let is_written = match &upload {
                 Some(upload) => client.complete(&key, upload, &mode, 0).await?.is_some(),
-                None => client.retry("write", &key, 0, put).await?.is_some(),
+                None => client.put_if(&key, &tombstone, &mode).await?,
             };
             if is_written {
                 return Ok(());

@@ -160,6 +160,14 @@ impl DestClient {
         Ok(Some(upload))
     }
 
+    /// Writes a few `bytes` at `key`, if that is as `mode` says. False unless this call is known to have.
+    pub async fn put_if(&self, key: &Path, bytes: &Bytes, mode: &PutMode) -> Result<bool> {
+        let put = || async {
+            if_applied(self.store.put_opts(key, bytes.clone().into(), mode.clone().into()).await)
+        };
+        Ok(self.retry("write", key, 0, put).await?.is_some())
+    }
+
     /// Opens an upload of a few `bytes` to `key`. `None` if it has been revoked already.
     pub async fn open_upload(&self, key: &Path, bytes: Bytes) -> Result<Option<Upload>> {
         let upload = self.begin(key, xxh3_64(&bytes)).await?;

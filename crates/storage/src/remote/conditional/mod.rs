@@ -76,6 +76,11 @@ pub trait ConditionalWrites: fmt::Debug + Send + Sync {
     /// How this store keeps an open upload.
     fn kind(&self) -> UploadKind;
 
+    /// Whether a write can be made to replace only one version of an object.
+    fn has_versions(&self) -> bool {
+        true
+    }
+
     /// Opens `upload`, and returns its id.
     async fn begin(&self, _upload: &Upload) -> Result<String> {
         Ok(String::new())

@@ -16,6 +16,10 @@ impl ConditionalWrites for PlainWrites {
         UploadKind::Copy
     }
 
+    fn has_versions(&self) -> bool {
+        false
+    }
+
     async fn put_part(&self, _: &Upload, _: usize, part: UploadPart) -> Result<String> {
         let UploadPart::Copy(from, None) = part else { return Err(unsupported("parts")) };
         Ok(from.into())

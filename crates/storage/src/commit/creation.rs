@@ -1,0 +1,84 @@
+//! Creating a claim so that no late or repeated request brings it back after its deletion (journal 1003).
+//!
+//! A put-if-absent would succeed again once the key is free. So in a bucket the request that writes the
+//! claim needs something that its own success uses up:
+//!
+//! - On S3 it completes a multipart upload.
+//! - On Azure and GCS it replaces one version of an empty object, the *placeholder*. A repeated request can
+//!   bring a placeholder back, but with another version. A placeholder is no claim.
+
+use bytes::Bytes;
+use object_store::{ObjectMeta, PutMode};
+
+use super::{
+    Destination,
+    claim::{ClaimRecord, MAX_CLAIM_BYTES},
+    client::place::replacing,
+    records::{envelope, layout},
+};
+use crate::{Fence, Result, UploadKind};
+
+impl Destination {
+    /// Makes `ours` the claim unless DEST has one, and returns the claim that stands.
+    ///
+    /// If there is none afterwards, it fails and does not try again: `ours` may have been deleted already.
+    pub(super) async fn create_claim_once(&self, ours: &ClaimRecord) -> Result<ClaimRecord> {
+        let bytes = envelope::encode(ours);
+        if !self.has_versions() {
+            let held = self.client.create(&layout::claim(), bytes, MAX_CLAIM_BYTES).await?;
+            return self.decode_claim_record(&held);
+        }
+        if self.has_placeholders() {
+            Box::pin(self.replace_placeholder(&bytes)).await?;
+        } else {
+            Box::pin(self.upload_claim(bytes)).await?;
+        }
+        self.claim_record().await?.ok_or_else(|| self.fenced(Fence::Wiped))
+    }
+
+    /// Whether an empty object at the claim's key is a placeholder.
+    pub(super) fn has_placeholders(&self) -> bool {
+        self.has_versions() && self.client.upload_kind() != UploadKind::Multipart
+    }
+
+    fn has_versions(&self) -> bool {
+        !self.client.is_file_system() && self.client.bucket.writes.has_versions()
+    }
+
+    /// Removes a placeholder that a killed job or a repeated request has left.
+    pub(super) async fn remove_placeholder(&self) -> Result<()> {
+        let Some(seen) = self.placeholder().await? else { return Ok(()) };
+        self.remove_markers(&[(layout::claim(), seen)]).await
+    }
+
+    async fn placeholder(&self) -> Result<Option<ObjectMeta>> {
+        if !self.has_placeholders() {
+            return Ok(None);
+        }
+        let seen = self.client.describe(&layout::claim()).await?;
+        Ok(seen.map(|(seen, _)| seen).filter(|seen| seen.size == 0))
+    }
+
+    async fn replace_placeholder(&self, claim: &Bytes) -> Result<()> {
+        let key = layout::claim();
+        self.client.put_if_absent(&key, &Bytes::new()).await?;
+        let Some(seen) = self.placeholder().await? else { return Ok(()) };
+        self.client.put_if(&key, claim, &replacing(&seen)).await.map(drop)
+    }
+
+    async fn upload_claim(&self, claim: Bytes) -> Result<()> {
+        let (client, key) = (&self.client, layout::claim());
+        let Some(upload) = client.open_upload(&key, claim).await? else { return Ok(()) };
+        if client.complete(&key, &upload, &PutMode::Create, 0).await?.is_none() {
+            return Ok(());
+        }
+        // Some servers ignore the condition of a completion, so a racing job that has seen the key free
+        // could still replace this claim. Its upload is open by now.
+        let revoke = async { client.abort(&key, &client.open_uploads(&key).await?).await };
+        match revoke.await {
+            Err(error) if error.is_transient() => Err(error),
+            // A job needs no permission to list or abort uploads.
+            _ => Ok(()),
+        }
+    }
+}
