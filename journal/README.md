@@ -552,7 +552,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [922](922-deletes-by-etag-on-s3.md) Conditional deletes by ETag on S3 (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [1000](1000-late-requests-in-buckets.md) Late and repeated requests in a bucket: every write is an upload that a deletion revokes
 - [1001](1001-files-of-other-programs-in-dest.md) A job replaces, and `delete` removes, no file of another program
-- [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late
+- [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late (**partly superseded by [1003](1003-a-claim-is-written-only-once.md)**)
+- [1003](1003-a-claim-is-written-only-once.md) A claim is written by a request that succeeds only once
 
 **Measurements and checks**
 

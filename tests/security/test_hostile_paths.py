@@ -139,6 +139,8 @@ MAY_ACCESS_DIRECTLY = {
     "formats/src/files/index_cache.rs",
     # In the planner's subprocess. What it finds is checked against the grants, and is not shown.
     "formats/src/virtual_zarr/targets.rs",
+    # In the client's own `schema` command, for a temporary folder that it has just made.
+    "formats/src/baselines.rs",
 }
 
 

@@ -384,6 +384,12 @@ impl Scenario {
             ..NodeOptions::defaults(1)
         };
         let Submission { source, request, .. } = self.workloads[index].submission(index, "dest");
+        // Looking for an old result's claim sets timers, also outside a run. Memory answers before any fires.
+        let timers = tokio::runtime::Handle::try_current().is_err().then(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+            runtime.expect("a runtime without I/O can always be built")
+        });
+        let _entered = timers.as_ref().map(tokio::runtime::Runtime::enter);
         [1, self.nodes].map(|nodes| {
             block_on(estimate(
                 &MetadataOnly(&self.workloads[index]),

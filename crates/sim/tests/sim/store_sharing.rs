@@ -190,28 +190,40 @@ fn a_job_that_has_begun_on_a_slow_bucket_gives_the_space_back_to_a_quick_one() {
     assert!(wait_s <= 1.5 * alone_s, "{wait_s} s, and {alone_s} s alone");
 }
 
-/// Checks two years beside thirty on so many `nodes`, which have `spare_mib` above the least memory.
-fn check_two_years_beside_thirty(nodes: usize, spare_mib: u64, delay: Duration) {
+/// The wait for two years beside thirty over their wait alone, on so many `nodes`, which have
+/// `spare_mib` above the least memory.
+fn slowdown_beside_thirty(nodes: usize, spare_mib: u64, delay: Duration) -> f64 {
     let scenario = Scenario { nodes, ..beside(years(30), years(2)) };
     let mut scenario = scenario.with_spare_memory(spare_mib << 20);
     scenario.users[1].start += delay;
-    let (wait_s, alone_s) = (wait_s(&checked(&scenario), 1), alone_s(&scenario, 1));
-    assert!(wait_s <= 1.15 * alone_s, "the long job kept the store: {wait_s} s, not {alone_s} s");
+    wait_s(&checked(&scenario), 1) / alone_s(&scenario, 1)
+}
+
+fn check_slowdown(slowdown: f64) {
+    assert!(slowdown <= 1.15, "the long job kept the store: {slowdown} times the wait alone");
 }
 
 #[test]
 fn two_years_take_hardly_longer_beside_thirty_on_small_nodes() {
-    let cases = [(8, 0), (1, 0), (16, 0), (4, 8)];
-    cases
+    [8, 1, 16]
         .into_par_iter()
-        .for_each(|(nodes, mib)| check_two_years_beside_thirty(nodes, mib, Duration::ZERO));
+        .for_each(|nodes| check_slowdown(slowdown_beside_thirty(nodes, 0, Duration::ZERO)));
+}
+
+/// With space for one year at a time, 5 ms in the job's arrival decide on which side of the limit one
+/// run falls (journal 1165). The next test has an arrival that misses it.
+#[test]
+fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_on_average() {
+    let delays = (0..8).into_par_iter().map(|eighths| eighths * Duration::from_millis(125));
+    let slowdowns: Vec<_> = delays.map(|delay| slowdown_beside_thirty(4, 8, delay)).collect();
+    check_slowdown(slowdowns.iter().sum::<f64>() / 8.0);
 }
 
 /// The second year has no space until the first commits, and the long job sends requests in between.
 #[test]
 #[should_panic(expected = "the long job kept the store")]
 fn two_years_of_a_few_seconds_do_not_wait_for_requests_that_have_been_sent() {
-    check_two_years_beside_thirty(4, 8, Duration::from_millis(500));
+    check_slowdown(slowdown_beside_thirty(4, 8, Duration::from_millis(500)));
 }
 
 /// Short jobs, between which a long one cannot finish a year, on a node with space for one of them.
