@@ -12,4 +12,5 @@ It was not shown that the second is no worse over many seeds. A seed is a poor t
 **A third test had passed by the luck of its phase.** Two years beside thirty, on 4 nodes with space for one year, now took 1.185 times as long as alone, where 1.15 is the limit.
 Without the saving of reads it was 1.179, so that is not the cause. Arriving 0, 5 and 10 ms later gives 1.185, 1.144 and 1.189, and eight arrivals over a second give 1.04 to 1.19.
 [764](764-the-store-on-small-nodes.md) had 1.06 to 1.21 for four arrivals, with a mean of 1.14. So this is that open bug, whose expected failure stays.
-The case now holds the mean of those eight arrivals to the same limit. It is 1.126. The other three cases are unchanged.
+The case now holds the mean of those eight arrivals to the same limit. It is 1.126. No arrival may exceed the 1.21 of 764, and the original one stays as an expected failure.
+A second reader judged this weaker than the old test, which that arrival had to pass. The other three cases are unchanged.

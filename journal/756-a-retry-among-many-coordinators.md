@@ -6,4 +6,4 @@
 
 **Still open.** It was found just before the release, and no fix was tried. No data or answer is at stake.
 
-**Test,** expected to fail: `a_gang_that_leaves_among_many_coordinators_costs_no_retry`.
+**Test,** whose seed [no longer meets the bug](1165-two-pinned-seeds-changed-course.md): `a_gang_that_leaves_among_many_coordinators_costs_no_retry`.

@@ -211,12 +211,19 @@ fn two_years_take_hardly_longer_beside_thirty_on_small_nodes() {
 }
 
 /// With space for one year at a time, 5 ms in the job's arrival decide on which side of the limit one
-/// run falls (journal 1165). The next test has an arrival that misses it.
+/// run falls (journal 1165). The next two tests have arrivals that miss it.
 #[test]
 fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_on_average() {
     let delays = (0..8).into_par_iter().map(|eighths| eighths * Duration::from_millis(125));
     let slowdowns: Vec<_> = delays.map(|delay| slowdown_beside_thirty(4, 8, delay)).collect();
+    assert!(slowdowns.iter().all(|&slowdown| slowdown <= 1.21), "{slowdowns:?}");
     check_slowdown(slowdowns.iter().sum::<f64>() / 8.0);
+}
+
+#[test]
+#[should_panic(expected = "the long job kept the store")]
+fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_at_the_first_arrival() {
+    check_slowdown(slowdown_beside_thirty(4, 8, Duration::ZERO));
 }
 
 /// The second year has no space until the first commits, and the long job sends requests in between.
