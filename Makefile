@@ -49,7 +49,7 @@ dev: .venv/.installed $(RECENT)/.installed
 	for env in .venv $(RECENT); do install --strip target/debug/gridshift $$env/bin/gridshift; done
 
 # The quick part of `make test`: the lints, the unit tests, some seeds and a sample of the Python tests.
-check: dev .tools/bin/versitygw
+check: dev $(SERVERS)
 	$(SIDE_BY_SIDE) lint check-rust check-python
 
 check-rust:

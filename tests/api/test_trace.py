@@ -120,15 +120,18 @@ def test_a_token_holder_gets_the_events_of_their_own_job_only(new_cluster, tmp_p
     spans = Trace(tmp_path / "trace.json").spans
     assert {span["args"]["sub_shuffle"] for span in spans} == {"2020", "leading 2020"}
 
-    # The last events of a job are never acknowledged, so the node still has them.
     def fetch(user: str) -> bytes:
         with Channel(node["address"], shared.tokens[user]) as channel:
             return channel.call(
                 FETCH_TRACE + text(node["id"]) + text(job["id"]) + number(0)
             ).message
 
+    # A page ends with its first event's number, its events and two flags. Ada's has the last
+    # events, or a number above 0 if her client has acknowledged them all.
+    blank = number(0) * 4
     assert b"2020" not in fetch("bo")
-    assert b"2020" in fetch("ada")
+    assert fetch("bo").endswith(blank)
+    assert b"2020" in (own := fetch("ada")) or not own.endswith(blank)
 
 
 def test_a_file_that_cannot_be_written_is_refused_before_the_job(tmp_path):
