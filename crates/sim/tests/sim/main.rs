@@ -4,7 +4,6 @@ mod contained;
 mod dest_reuse;
 mod formulas;
 mod local_cache;
-mod memory;
 mod precompute;
 mod recovery;
 mod seeds;

@@ -1,4 +1,8 @@
 //! Nodes, including the coordinator, keep no memory for jobs that have ended.
+//!
+//! This is a binary of its own, with one test. Allocations are counted for each thread, and beside other
+//! simulations a thread adds to process-wide pools, such as the match caches of static regular
+//! expressions. That looked like a leak of 12 KB (journal 1460).
 
 use std::time::Duration;
 
