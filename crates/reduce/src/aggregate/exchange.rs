@@ -7,12 +7,11 @@ use gridshift_grid::Tile;
 use super::{Aggregates, PartialAggregate};
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Chunk, Error, Exchange,
-    LinearBytes, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
+    Feedback, LinearBytes, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{
         BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
-        coverage::BoundsHistory,
         max_compacted_bytes, max_partial_bytes,
         writer::{max_values_bytes, write_pairs, write_plain},
     },
@@ -136,7 +135,7 @@ impl PartialAggregation {
         writer: &mut ResultWriter,
     ) -> Result<u64, Error> {
         let Self { aggregates, decoder, .. } = self;
-        let expected = Some((expected, BoundsHistory::default()));
+        let expected = Some(expected);
         let mut checked = CheckedBlocks::new(blocks, cells, self.element_bytes(), expected);
         aggregates.for_each_slab(
             decoder,
@@ -196,7 +195,13 @@ impl BlockSender for ForTile<Arc<PartialAggregation>> {
 }
 
 impl BlockReceiver for ForTile<&PartialAggregation> {
-    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
+    fn compact(
+        &self,
+        blocks: &[&[u8]],
+        _: Option<&Feedback>,
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
         self.exchange.compact(&self.cells, blocks, work_bytes, out)
     }
 

@@ -2,12 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{
-    BlockSet, Error,
-    block::Block,
-    block::coverage::{BoundsHistory, Coverage},
-    layout::cells::Cells,
-};
+use crate::{BlockSet, Error, block::Block, block::coverage::Coverage, layout::cells::Cells};
 
 /// An upper bound on the memory that the check of one tile allocates.
 pub(crate) const CHECK_BYTES: u64 = 256 << 10;
@@ -76,9 +71,10 @@ pub(crate) struct CheckedBlocks<'a, 'p> {
 struct CoverageCheck<'a> {
     cells: &'a Cells,
     element_bytes: usize,
-    /// If the tile should be complete: the numbers of all its blocks, and the history of the bounds
-    /// that results are proved against.
-    expected: Option<(&'a BlockSet, BoundsHistory)>,
+    /// If the tile should be complete: the numbers of all its blocks.
+    expected: Option<&'a BlockSet>,
+    /// The versions of the bounds that blocks may have been filtered by.
+    versions: &'a [u64],
     numbers: BlockSet,
     total: Coverage,
 }
@@ -90,16 +86,23 @@ impl<'a, 'p> CheckedBlocks<'a, 'p> {
         blocks: Blocks<'p>,
         cells: &'a Cells,
         element_bytes: usize,
-        expected: Option<(&'a BlockSet, BoundsHistory)>,
+        expected: Option<&'a BlockSet>,
     ) -> Self {
         let check = CoverageCheck {
             cells,
             element_bytes,
             expected,
+            versions: &[],
             numbers: BlockSet::default(),
             total: Coverage::default(),
         };
         CheckedBlocks { blocks, check, is_checked: false }
+    }
+
+    /// Also accepts blocks that were filtered by bounds with these `versions`.
+    pub fn filtered_by(mut self, versions: &'a [u64]) -> Self {
+        self.check.versions = versions;
+        self
     }
 
     pub fn is_streamed(&self) -> bool {
@@ -153,18 +156,20 @@ impl CoverageCheck<'_> {
         block.add_numbers_to(&mut self.numbers)?;
         self.total.elements = self.total.elements.saturating_add(block.coverage.elements);
         self.total.region_hash = self.total.region_hash.wrapping_add(block.coverage.region_hash);
-        self.total.bounds_history = self
-            .total
-            .bounds_history
-            .union(block.coverage.bounds_history)
-            .ok_or(Error::FeedbackFailed)?;
-        Ok(())
+        // Nothing can be proved about values that were filtered by bounds that the owner does not
+        // know.
+        let version = block.coverage.bounds_version;
+        if version == 0 || self.versions.contains(&version) {
+            Ok(())
+        } else {
+            Err(Error::FeedbackFailed)
+        }
     }
 
     fn verify(&self) -> Result<(), Error> {
         let (planned, received) = (self.cells.elements(), self.total.elements);
         let miscounted = Err(Error::Miscounted { planned, received });
-        let Some((expected, history)) = self.expected else {
+        let Some(expected) = self.expected else {
             return if received > planned { miscounted } else { Ok(()) };
         };
         if self.numbers != *expected {
@@ -179,13 +184,7 @@ impl CoverageCheck<'_> {
         if (received, self.total.region_hash) != (planned, whole.region_hash) {
             return miscounted;
         }
-        // Nothing can be proved about values that were filtered by bounds that the owner does not
-        // know.
-        if history.union(self.total.bounds_history) == Some(history) {
-            Ok(())
-        } else {
-            Err(Error::FeedbackFailed)
-        }
+        Ok(())
     }
 }
 
@@ -197,6 +196,7 @@ pub(crate) fn check_complete(
     received: BlockSet,
     total: Coverage,
 ) -> Result<(), Error> {
-    let expected = Some((expected, BoundsHistory::default()));
-    CoverageCheck { cells, element_bytes: 0, expected, numbers: received, total }.verify()
+    let expected = Some(expected);
+    CoverageCheck { cells, element_bytes: 0, expected, versions: &[], numbers: received, total }
+        .verify()
 }

@@ -16,8 +16,8 @@ pub(crate) struct Coverage {
     pub elements: u64,
     /// An additive hash of the elements' positions, which tells *which* elements they are.
     pub region_hash: u64,
-    /// The versions of the bounds that any of the elements were filtered by.
-    pub bounds_history: BoundsHistory,
+    /// The version of the bounds that the elements were filtered by, or 0. Versions do not add up.
+    pub bounds_version: u64,
 }
 
 impl Coverage {
@@ -35,29 +35,5 @@ impl Coverage {
         }
         self.region_hash = self.region_hash.wrapping_add(region_hash);
         self.elements += elements;
-    }
-}
-
-/// A set of versions of a tile's bounds, each a hash. Unused slots hold 0. There is room for those
-/// of two owners. A reader's bounds name only their own version: they are rounded, and so may be
-/// looser than the ones before them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(transparent)]
-pub(crate) struct BoundsHistory([u32; 16]);
-
-impl BoundsHistory {
-    /// The one version of the bounds whose bytes are `keys`.
-    pub fn of(keys: &[u8]) -> Self {
-        let mut history = Self::default();
-        history.0[0] = (xxh3_64(keys) as u32).max(1);
-        history
-    }
-
-    /// The versions of both histories, or `None` if they are more than sixteen.
-    pub fn union(mut self, other: BoundsHistory) -> Option<BoundsHistory> {
-        for version in other.0.into_iter().filter(|&version| version != 0) {
-            *self.0.iter_mut().find(|slot| [0, version].contains(slot))? = version;
-        }
-        Some(self)
     }
 }

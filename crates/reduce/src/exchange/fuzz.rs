@@ -116,7 +116,11 @@ impl SoundTile {
 
     fn compact(&self, blocks: &[&[u8]]) -> Option<Vec<u8>> {
         let mut compacted = vec![0; self.exchange.costs(&self.tile).compacted_bytes? as usize];
-        let len = self.exchange.receiver(&self.tile).compact(blocks, MIB, &mut compacted).ok()?;
+        let len = self
+            .exchange
+            .receiver(&self.tile)
+            .compact(blocks, self.feedback.as_ref(), MIB, &mut compacted)
+            .ok()?;
         Some(compacted[..len].to_vec())
     }
 

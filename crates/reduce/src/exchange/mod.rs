@@ -139,6 +139,20 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
         Vec::new()
     }
 
+    /// Turns an uncompressed `block` that was written without feedback into the one that a sender
+    /// would have written with `message`, and returns its length. `scratch` and `out` are as in
+    /// [`BlockSender::write`]. `None` if the block must stay as it is.
+    fn refilter(
+        &self,
+        _tile: &Tile,
+        _block: &[u8],
+        _message: &[u8],
+        _scratch: &mut [u8],
+        _out: &mut [u8],
+    ) -> Option<usize> {
+        None
+    }
+
     /// How blocks are compressed on the network and while they wait at their owner.
     fn codec(&self) -> &dyn BlockCodec {
         &Uncompressed
@@ -208,10 +222,12 @@ pub trait BlockSender: Send {
 /// - The methods run on a compute thread, and may take long. They must do no I/O.
 pub trait BlockReceiver {
     /// Writes one block that can replace all of `blocks`, and returns its length. `out` is as long
-    /// as [`TileCosts::compacted_bytes`], and at most `work_bytes` may be allocated.
+    /// as [`TileCosts::compacted_bytes`], and at most `work_bytes` may be allocated. `feedback` is
+    /// the tile's last.
     fn compact(
         &self,
         _blocks: &[&[u8]],
+        _feedback: Option<&Feedback>,
         _work_bytes: u64,
         _out: &mut [u8],
     ) -> Result<usize, Error> {
@@ -233,10 +249,11 @@ pub trait BlockReceiver {
         Err(Error::Malformed("this exchange has no feedback"))
     }
 
-    /// Returns a [`Feedback::state`] that can take the place of `state`, and can also finish blocks
-    /// which were written with `message`. An earlier owner of the tile has made that message, and
-    /// readers replay those blocks. Required if there is [`feedback`](Self::feedback).
-    fn inherit(&self, _state: Option<&[u8]>, _message: &[u8]) -> Result<Vec<u8>, Error> {
+    /// Changes the state of `feedback`, which may be the default, so that it can also finish blocks
+    /// which were written with `message`. An earlier owner of the tile has made that message. Every
+    /// reader passes it on, so a repeat must be cheap. Required if there is
+    /// [`feedback`](Self::feedback).
+    fn inherit(&self, _feedback: &mut Feedback, _message: &[u8]) -> Result<(), Error> {
         Err(Error::FeedbackFailed)
     }
 
@@ -362,10 +379,12 @@ pub struct Received<'a, 'b> {
 pub struct Feedback {
     /// The bytes that stay at the owner.
     pub state: Vec<u8>,
+    /// A hash of each message and state that `state` can finish the blocks of.
+    pub versions: Vec<u64>,
     /// The bytes that are sent to the readers.
     pub message: Bytes,
     /// Whether the larger sample shows that earlier feedback will probably fail. This means nothing
-    /// if that feedback was inherited, since it may have come from a still larger sample.
+    /// if that feedback came from a still larger sample.
     pub has_missed: bool,
 }
 

@@ -14,7 +14,6 @@ use crate::{
     block::{
         bitpack::BitPacking,
         check::{CheckedBlocks, with_check},
-        coverage::BoundsHistory,
         writer::{max_values_bytes, write_plain},
     },
     exchange::{ForTile, outputs::Outputs},
@@ -101,7 +100,7 @@ impl BlockReceiver for ForTile<&Gather> {
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let (Gather { decoder, outputs, .. }, cells) = (self.exchange, &self.cells);
-        let expected = Some((expected, BoundsHistory::default()));
+        let expected = Some(expected);
         let mut checked = CheckedBlocks::new(tile.blocks, cells, decoder.element_bytes(), expected);
         outputs.fill_padding(cells, out);
         let valid = assemble(decoder, cells, &mut checked, out[0])?;

@@ -10,7 +10,7 @@ use gridshift_grid::{Encoding, Tile};
 use super::Aggregation;
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Error, Exchange,
-    ExchangeOptions, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
+    ExchangeOptions, Feedback, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{bitpack::BitPacking, writer::OUTPUT_FITS},
     exchange::container::ContainerFormat,
     values::decode::ValueDecoder,
@@ -122,13 +122,19 @@ struct Receivers<'a> {
 }
 
 impl BlockReceiver for Receivers<'_> {
-    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
+    fn compact(
+        &self,
+        blocks: &[&[u8]],
+        _: Option<&Feedback>,
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
         let format = &self.branches.format;
         let mut container = format.writer(out).ok_or(Error::CannotCompact)?;
         for (index, receiver) in self.each.iter().enumerate() {
             let parts = blocks.iter().map(|block| Ok(format.parse(block)?[index]));
             let parts = parts.collect::<Result<Vec<_>, Error>>()?;
-            let len = receiver.compact(&parts, work_bytes, container.rest())?;
+            let len = receiver.compact(&parts, None, work_bytes, container.rest())?;
             container.close_part(index, len);
         }
         Ok(container.len)

@@ -64,6 +64,17 @@ impl Exchange for WithTileOps {
         self.inner.feedback_schedule(tile, draws)
     }
 
+    fn refilter(
+        &self,
+        tile: &Tile,
+        block: &[u8],
+        message: &[u8],
+        scratch: &mut [u8],
+        out: &mut [u8],
+    ) -> Option<usize> {
+        self.inner.refilter(tile, block, message, scratch, out)
+    }
+
     fn codec(&self) -> &dyn BlockCodec {
         self.inner.codec()
     }
@@ -84,8 +95,14 @@ struct Receiver<'a> {
 }
 
 impl BlockReceiver for Receiver<'_> {
-    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
-        self.inner.compact(blocks, work_bytes, out)
+    fn compact(
+        &self,
+        blocks: &[&[u8]],
+        feedback: Option<&Feedback>,
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
+        self.inner.compact(blocks, feedback, work_bytes, out)
     }
 
     fn feedback(
@@ -97,8 +114,8 @@ impl BlockReceiver for Receiver<'_> {
         self.inner.feedback(sample, draws, out)
     }
 
-    fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {
-        self.inner.inherit(state, message)
+    fn inherit(&self, feedback: &mut Feedback, message: &[u8]) -> Result<(), Error> {
+        self.inner.inherit(feedback, message)
     }
 
     fn finish(

@@ -18,10 +18,7 @@ use super::local::{self, unreduced};
 use crate::{
     BlockCodec, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error, Exchange,
     ExchangeOptions, OutputArray, Received, TileCosts, TileCounts,
-    block::{
-        check::{CHECK_BYTES, CheckedBlocks},
-        coverage::BoundsHistory,
-    },
+    block::check::{CHECK_BYTES, CheckedBlocks},
     gather::{assemble, find_rows},
     layout::cells::Cells,
     output::fill,
@@ -274,7 +271,7 @@ impl BlockReceiver for Receiver<'_> {
         let Self { exchange, tile } = self;
         let work_bytes = received.work_bytes.saturating_sub(exchange.held_bytes(tile));
         let (decoder, cells) = (&exchange.decoder, &Cells::new(&unreduced(tile)));
-        let expected = Some((expected, BoundsHistory::default()));
+        let expected = Some(expected);
         let checked =
             &mut CheckedBlocks::new(received.blocks, cells, decoder.element_bytes(), expected);
         let row_len = product(tile.region.shape()[keyed_axis(tile) + 1..].iter().copied()) as usize;

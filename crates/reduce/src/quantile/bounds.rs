@@ -20,10 +20,10 @@
 //! bounds. That proves it: bounds only tighten, so every value between them was sent.
 
 use bytemuck::bytes_of;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Error,
-    block::coverage::BoundsHistory,
     values::key::{SortKey, unaligned},
 };
 
@@ -53,37 +53,48 @@ impl QuantileBand {
     }
 }
 
-/// The bounds of a tile's cells. Their bytes are the history, a lower bound for each cell, and then
+/// Exact and quantised bounds begin with their *version*: a hash of the rest, which is never 0. A
+/// filtered block names it, so that its owner can tell whether it knows those bounds.
+pub(super) const VERSION_BYTES: usize = size_of::<u64>();
+
+/// Writes the version of the bounds in `bytes`. The `seed` tells the groups of a request apart.
+pub(super) fn write_version(bytes: &mut [u8], seed: u64) {
+    let (version, keys) = bytes.split_at_mut(VERSION_BYTES);
+    version.copy_from_slice(&xxh3_64_with_seed(keys, seed).max(1).to_ne_bytes());
+}
+
+/// The version of the exact or quantised bounds in `bytes`, or 0 if they are too short.
+pub(super) fn version_of(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |version| u64::from_ne_bytes(*version))
+}
+
+/// The bounds of a tile's cells. Their bytes are the version, a lower bound for each cell, and then
 /// an upper bound for each cell or for none.
 #[derive(Clone, Copy)]
 pub(super) struct Bounds<'a> {
-    pub history: BoundsHistory,
+    pub version: u64,
     pub lower: &'a [u8],
     pub upper: &'a [u8],
 }
 
 impl<'a> Bounds<'a> {
     pub fn bytes(side_bytes: usize, sides: usize) -> usize {
-        size_of::<BoundsHistory>() + sides * side_bytes
+        VERSION_BYTES + sides * side_bytes
     }
 
     pub fn parse(bytes: &'a [u8], side_bytes: usize, sides: usize) -> Result<Self, Error> {
-        if bytes.len() == Self::bytes(side_bytes, sides) {
-            let (history, keys) = bytes.split_at(size_of::<BoundsHistory>());
-            let history: BoundsHistory = bytemuck::pod_read_unaligned(history);
-            let (lower, upper) = keys.split_at(side_bytes);
-            if history != BoundsHistory::default() {
-                return Ok(Bounds { history, lower, upper });
-            }
+        let version = version_of(bytes);
+        if bytes.len() == Self::bytes(side_bytes, sides) && version != 0 {
+            let (lower, upper) = bytes[VERSION_BYTES..].split_at(side_bytes);
+            return Ok(Bounds { version, lower, upper });
         }
         Err(Error::Malformed("the bounds are not for this tile"))
     }
 
-    /// The bytes of the tightest bounds that lie within both these and `other`, with both histories.
-    pub fn intersect<K: SortKey>(self, other: Self) -> Result<Vec<u8>, Error> {
-        let history = self.history.union(other.history).ok_or(Error::FeedbackFailed)?;
+    /// The bytes of the tightest bounds that lie within both these and `other`, without a version.
+    pub fn intersect<K: SortKey>(self, other: Self) -> Vec<u8> {
         let mut out = Vec::with_capacity(Self::bytes(self.lower.len() + self.upper.len(), 1));
-        out.extend(bytes_of(&history));
+        out.extend([0; VERSION_BYTES]);
         let mut add_side = |own: &[u8], others: &[u8], tighter: fn(K, K) -> K| {
             for (own, other) in unaligned::<K>(own).zip(unaligned(others)) {
                 out.extend(bytes_of(&tighter(own, other)));
@@ -91,7 +102,7 @@ impl<'a> Bounds<'a> {
         };
         add_side(self.lower, other.lower, K::max);
         add_side(self.upper, other.upper, K::min);
-        Ok(out)
+        out
     }
 }
 

@@ -6,8 +6,8 @@ use gridshift_grid::Tile;
 
 use super::{
     Quantiles,
-    bounds::Bounds,
-    filter::write_filtered,
+    bounds::{Bounds, version_of, write_version},
+    filter::{Unfiltered, write_filtered},
     quantize, schedule,
     select::{self, Selection},
     top_k::TopKWriter,
@@ -20,9 +20,9 @@ use crate::{
         BlockBuilder, BlockKind,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
-        coverage::{BoundsHistory, Coverage},
+        coverage::Coverage,
         max_compacted_bytes,
-        writer::{OUTPUT_FITS, max_values_bytes, write_plain},
+        writer::{max_values_bytes, write_plain},
     },
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
@@ -43,6 +43,29 @@ pub(crate) struct OrderStatistics {
     codec: BitPacking,
     outputs: Outputs,
     options: ExchangeOptions,
+}
+
+/// What an owner knows of the bounds of one group of quantiles.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KnownBounds<'a> {
+    /// The exact bounds, if there are any. They are no looser than any of `versions`.
+    pub state: Option<&'a [u8]>,
+    pub versions: &'a [u64],
+}
+
+impl<'a> KnownBounds<'a> {
+    pub fn of(feedback: Option<&'a Feedback>) -> Self {
+        let known = |feedback: &'a Feedback| Self {
+            state: Some(&feedback.state),
+            versions: &feedback.versions,
+        };
+        feedback.filter(|feedback| !feedback.versions.is_empty()).map(known).unwrap_or_default()
+    }
+
+    /// Whether the bounds have already been narrowed to those in `message`.
+    pub fn includes(self, message: &[u8]) -> bool {
+        self.versions.contains(&version_of(message))
+    }
 }
 
 impl OrderStatistics {
@@ -98,13 +121,13 @@ impl OrderStatistics {
     pub fn write_filtered(
         &self,
         cells: &Cells,
-        round: &BlockInputs,
+        unfiltered: Unfiltered,
         message: &[u8],
         scratch: &mut [u8],
         out: &mut [u8],
     ) -> Option<WrittenBlock> {
         let bounds = self.dequantize(cells, message, scratch)?;
-        Some(write_filtered(&self.decoder, cells, round, bounds, out).expect(OUTPUT_FITS))
+        write_filtered(&self.decoder, cells, unfiltered, bounds, out)
     }
 
     /// The bounds in `message`, as readers filter by them. `None` if they are not for this tile.
@@ -128,36 +151,56 @@ impl OrderStatistics {
         self.parse_bounds(cells, state).ok()
     }
 
-    /// Narrows the bounds in `state` to those in an earlier owner's `message`. A result between the
-    /// new bounds is then proved for the blocks that were filtered by either (journal 103).
+    /// Narrows the bounds in `state` to those in an earlier owner's `message`, and returns them with
+    /// the versions that they add. A result between the new bounds is then proved for the blocks that
+    /// were filtered by either (journal 103).
     pub fn inherit(
         &self,
         cells: &Cells,
         state: Option<&[u8]>,
         message: &[u8],
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<(Vec<u8>, [u64; 2]), Error> {
         let mut scratch = vec![0; self.state_bytes(cells)];
         let inherited =
             self.dequantize(cells, message, &mut scratch).ok_or(Error::FeedbackFailed)?;
         let own = state.map_or(Ok(inherited), |state| self.parse_bounds(cells, state))?;
-        if self.decoder.has_wide_keys() {
+        let mut state = if self.decoder.has_wide_keys() {
             own.intersect::<i64>(inherited)
         } else {
             own.intersect::<i32>(inherited)
-        }
+        };
+        let version = self.write_version(&mut state);
+        Ok((state, [inherited.version, version]))
+    }
+
+    /// Gives exact or quantised `bounds` their version, and returns it.
+    fn write_version(&self, bounds: &mut [u8]) -> u64 {
+        write_version(bounds, self.quantiles.statistics[0].level.to_bits());
+        version_of(bounds)
+    }
+
+    fn check<'a, 'p>(
+        &self,
+        cells: &'a Cells,
+        blocks: Blocks<'p>,
+        expected: Option<&'a BlockSet>,
+        known: KnownBounds<'a>,
+    ) -> CheckedBlocks<'a, 'p> {
+        CheckedBlocks::new(blocks, cells, self.decoder.element_bytes(), expected)
+            .filtered_by(known.versions)
     }
 
     /// Merges `blocks` into one that holds each cell's top k keys, and returns its length.
     pub fn compact(
         &self,
         cells: &Cells,
-        blocks: &[&[u8]],
+        (blocks, known): (&[&[u8]], KnownBounds),
         work_bytes: u64,
         out: &mut [u8],
     ) -> Result<usize, Error> {
-        let mut checked =
-            CheckedBlocks::new(Blocks::Resident(blocks), cells, self.decoder.element_bytes(), None);
-        let (numbers, coverage) = checked.totals()?;
+        let mut checked = self.check(cells, Blocks::Resident(blocks), None, known);
+        let (numbers, mut coverage) = checked.totals()?;
+        coverage.bounds_version = known.state.map_or(0, version_of);
         let builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
         let mut writer = TopKWriter::new(builder, cells.count);
         self.selection(cells, None, work_bytes)?.compact(&mut checked, &mut writer)?;
@@ -169,19 +212,19 @@ impl OrderStatistics {
     pub fn tighten(
         &self,
         cells: &Cells,
-        (blocks, previous): (Blocks, Option<&[u8]>),
+        (blocks, previous): (Blocks, KnownBounds),
         work_bytes: u64,
         draws: u64,
         out: &mut [u8],
     ) -> Result<(Feedback, Option<usize>), Error> {
-        let mut checked = CheckedBlocks::new(blocks, cells, self.decoder.element_bytes(), None);
+        let mut checked = self.check(cells, blocks, None, previous);
         let mut pruned = None;
         if !checked.is_streamed() {
             let builder = BlockBuilder::new(out, checked.totals()?.0.words());
             pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
         }
-        let selection = self.selection(cells, previous, work_bytes)?;
-        let ((state, has_missed), quantize): (_, fn(Bounds, u32) -> _) = if self
+        let selection = self.selection(cells, previous.state, work_bytes)?;
+        let ((mut state, has_missed), quantize): (_, fn(Bounds, u32) -> _) = if self
             .decoder
             .has_wide_keys()
         {
@@ -189,19 +232,15 @@ impl OrderStatistics {
         } else {
             (selection.tighten::<i32>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i32>)
         };
-        let bounds = self.parse_bounds(cells, &state)?;
-        // If the history has no room for this version, the message gets none, and filters nothing.
-        let version = BoundsHistory::of(&state[size_of::<BoundsHistory>()..]);
-        let is_recorded = bounds.history.union(version) == Some(bounds.history);
-        let history = if is_recorded { version } else { BoundsHistory::default() };
-        let message = quantize(Bounds { history, ..bounds }, self.options.readers).into();
-        // Pruning is filtering by the new bounds, so the block names their version too.
-        let coverage = checked.totals()?.1;
-        let pruned_len = pruned.and_then(|writer| {
-            let bounds_history = coverage.bounds_history.union(version)?;
-            Some(writer.finish()?.seal(BlockKind::Partial, Coverage { bounds_history, ..coverage }))
-        });
-        Ok((Feedback { state, message, has_missed }, pruned_len))
+        let bounds_version = self.write_version(&mut state);
+        let mut message = quantize(self.parse_bounds(cells, &state)?, self.options.readers);
+        let versions =
+            [previous.versions, &[self.write_version(&mut message), bounds_version]].concat();
+        // Pruning is filtering by the new bounds, so the block names their version.
+        let coverage = Coverage { bounds_version, ..checked.totals()?.1 };
+        let pruned_len =
+            pruned.and_then(|writer| Some(writer.finish()?.seal(BlockKind::Partial, coverage)));
+        Ok((Feedback { state, versions, message: message.into(), has_missed }, pruned_len))
     }
 
     /// Writes the quantiles and the counts, proved against the tile's last `bounds`. Returns the
@@ -210,15 +249,12 @@ impl OrderStatistics {
         &self,
         cells: &Cells,
         blocks: Blocks,
-        (expected, bounds): (&BlockSet, Option<&[u8]>),
+        (expected, bounds): (&BlockSet, KnownBounds),
         work_bytes: u64,
         writer: &mut ResultWriter,
     ) -> Result<u64, Error> {
-        let selection = self.selection(cells, bounds, work_bytes)?;
-        let history = selection.bounds.map(|bounds| bounds.history).unwrap_or_default();
-        let element_bytes = self.decoder.element_bytes();
-        let mut checked =
-            CheckedBlocks::new(blocks, cells, element_bytes, Some((expected, history)));
+        let selection = self.selection(cells, bounds.state, work_bytes)?;
+        let mut checked = self.check(cells, blocks, Some(expected), bounds);
         selection.finish(&mut checked, writer)?;
         Ok(checked.totals()?.1.elements)
     }
@@ -250,6 +286,26 @@ impl Exchange for OrderStatistics {
 
     fn feedback_schedule(&self, tile: &Tile, draws: u64) -> Vec<f64> {
         schedule::sample_shares(std::slice::from_ref(self), &Cells::new(tile), draws, self.options)
+    }
+
+    fn refilter(
+        &self,
+        tile: &Tile,
+        block: &[u8],
+        message: &[u8],
+        scratch: &mut [u8],
+        out: &mut [u8],
+    ) -> Option<usize> {
+        Some(
+            self.write_filtered(
+                &Cells::new(tile),
+                Unfiltered::Block(block),
+                message,
+                scratch,
+                out,
+            )?
+            .len,
+        )
     }
 
     fn codec(&self) -> &dyn BlockCodec {
@@ -295,15 +351,23 @@ impl Exchange for OrderStatistics {
 impl BlockSender for ForTile<Arc<OrderStatistics>> {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
         let Self { exchange, cells } = self;
-        let filter = |message| exchange.write_filtered(cells, round, message, scratch, out);
+        let filter = |message| {
+            exchange.write_filtered(cells, Unfiltered::Chunks(round), message, scratch, out)
+        };
         let filtered = round.feedback.and_then(filter);
         filtered.unwrap_or_else(|| exchange.write_plain(cells, round, out))
     }
 }
 
 impl BlockReceiver for ForTile<&OrderStatistics> {
-    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
-        self.exchange.compact(&self.cells, blocks, work_bytes, out)
+    fn compact(
+        &self,
+        blocks: &[&[u8]],
+        feedback: Option<&Feedback>,
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
+        self.exchange.compact(&self.cells, (blocks, KnownBounds::of(feedback)), work_bytes, out)
     }
 
     fn feedback(
@@ -312,12 +376,18 @@ impl BlockReceiver for ForTile<&OrderStatistics> {
         draws: u64,
         out: &mut [u8],
     ) -> Result<(Feedback, Option<usize>), Error> {
-        let previous = sample.feedback.map(|feedback| &feedback.state[..]);
+        let previous = KnownBounds::of(sample.feedback);
         self.exchange.tighten(&self.cells, (sample.blocks, previous), sample.work_bytes, draws, out)
     }
 
-    fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {
-        self.exchange.inherit(&self.cells, state, message)
+    fn inherit(&self, feedback: &mut Feedback, message: &[u8]) -> Result<(), Error> {
+        let known = KnownBounds::of(Some(feedback));
+        if !known.includes(message) {
+            let (state, versions) = self.exchange.inherit(&self.cells, known.state, message)?;
+            feedback.state = state;
+            feedback.versions.extend(versions);
+        }
+        Ok(())
     }
 
     fn finish(
@@ -327,7 +397,7 @@ impl BlockReceiver for ForTile<&OrderStatistics> {
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let Self { exchange, cells } = self;
-        let bounds = tile.feedback.map(|feedback| &feedback.state[..]);
+        let bounds = KnownBounds::of(tile.feedback);
         exchange.outputs.write(cells, out, |writer| {
             exchange.finish(cells, tile.blocks, (expected, bounds), tile.work_bytes, writer)
         })

@@ -22,7 +22,11 @@ mod top_k;
 
 pub(crate) use self::method::QuantilePosition;
 use self::{bounds::QuantileBand, neighbours::Side};
-pub(crate) use self::{exchange::OrderStatistics, neighbours::Neighbours};
+pub(crate) use self::{
+    exchange::{KnownBounds, OrderStatistics},
+    filter::Unfiltered,
+    neighbours::Neighbours,
+};
 use crate::{ExchangeOptions, QuantileMethod, registry::Estimator};
 
 /// Quantiles whose levels differ by at most this share their bounds. Bounds of their own cost about

@@ -1,7 +1,7 @@
 //! Quantising bounds to about a byte a cell, for the network and the readers' memory.
 //!
 //! ```text
-//!   history │ group │ group │ ...        lower bounds, then upper bounds with all bits flipped
+//!   version │ group │ group │ ...        lower bounds, then upper bounds with all bits flipped
 //!             least │ base │ shift │ a code for each of 256 cells
 //! ```
 //!
@@ -16,9 +16,8 @@
 
 use bytemuck::{bytes_of, pod_read_unaligned};
 
-use super::bounds::Bounds;
+use super::bounds::{Bounds, VERSION_BYTES};
 use crate::{
-    block::coverage::BoundsHistory,
     simd::{InstructionSet, vectorised},
     values::key::{SortKey, unaligned},
 };
@@ -65,7 +64,7 @@ fn ample_shifts<K: SortKey>(bounds: Bounds, readers: u32) -> impl Iterator<Item 
 
 /// Rounds `bounds` outwards to a byte each, for so many `readers`.
 pub(super) fn quantize<K: SortKey>(bounds: Bounds, readers: u32) -> Vec<u8> {
-    let mut out = bytes_of(&bounds.history).to_vec();
+    let mut out = bytes_of(&bounds.version).to_vec();
     for (side, flip) in [bounds.lower, bounds.upper].into_iter().zip(flips::<K>()) {
         let groups = side.chunks(GROUP_CELLS * size_of::<K>());
         for (group, ample_shift) in groups.zip(ample_shifts::<K>(bounds, readers)) {
@@ -93,9 +92,9 @@ pub(super) fn dequantize<K: SortKey>(
     sides: usize,
     out: &mut [u8],
 ) {
-    let (history, quantized) = quantized.split_at(size_of::<BoundsHistory>());
-    let (preamble, keys) = out.split_at_mut(size_of::<BoundsHistory>());
-    preamble.copy_from_slice(history);
+    let (version, quantized) = quantized.split_at(VERSION_BYTES);
+    let (preamble, keys) = out.split_at_mut(VERSION_BYTES);
+    preamble.copy_from_slice(version);
     let (head_bytes, side_bytes) = (head_bytes(size_of::<K>()), keys.len() / sides);
     let sides = quantized.chunks(quantized.len() / sides).zip(keys.chunks_mut(side_bytes));
     for ((side, keys), flip) in sides.zip(flips::<K>()) {
@@ -123,14 +122,13 @@ mod tests {
 
     fn round_trip<K: SortKey>(lower_bounds: &[K], upper_bounds: &[K], readers: u32) -> Vec<K> {
         let (lower_bounds, upper_bounds) = (cast_slice(lower_bounds), cast_slice(upper_bounds));
-        let history = BoundsHistory::of(lower_bounds);
         let quantized =
-            quantize::<K>(Bounds { history, lower: lower_bounds, upper: upper_bounds }, readers);
+            quantize::<K>(Bounds { version: 7, lower: lower_bounds, upper: upper_bounds }, readers);
         assert_eq!(quantized.len(), bytes(lower_bounds.len() / size_of::<K>(), size_of::<K>(), 2));
         let mut out = vec![0xa5; Bounds::bytes(lower_bounds.len(), 2)];
         dequantize::<K>(InstructionSet::best(), &quantized, 2, &mut out);
-        assert_eq!(&out[..size_of::<BoundsHistory>()], bytes_of(&BoundsHistory::of(lower_bounds)));
-        unaligned(&out[size_of::<BoundsHistory>()..]).collect()
+        assert_eq!(&out[..VERSION_BYTES], bytes_of(&7_u64));
+        unaligned(&out[VERSION_BYTES..]).collect()
     }
 
     fn is_only_loosened<K: SortKey>(keys: &[K]) -> bool {

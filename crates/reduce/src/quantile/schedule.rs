@@ -16,8 +16,6 @@ const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
 /// The cost of sending one bound to one reader: about three bits in a wide gang, where it matters.
 /// A byte of values is packed to half of one (journal 156).
 const MESSAGE_COST_BYTES: f64 = 0.8;
-/// The longest schedule. `BoundsHistory` has room for the bounds of two owners.
-const MAX_BOUNDS: usize = 8;
 /// The number of sample shares to choose from. Their odds grow geometrically, from 0.004 to 7.4.
 const CHOICES: usize = 31;
 
@@ -48,14 +46,8 @@ pub(crate) fn sample_shares(
         if options.is_on_one_machine { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
     let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
     let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
-    let mut bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
-    let (cost, shares) = loop {
-        let (cost, shares) = cheapest_schedule(&choices, bounds_cost);
-        if shares.len() <= MAX_BOUNDS {
-            break (cost, shares);
-        }
-        bounds_cost *= 1.25;
-    };
+    let bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
+    let (cost, shares) = cheapest_schedule(&choices, bounds_cost);
     // Several groups must beat what they would send as separate requests, so any saving counts.
     let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
     if options.uses_feedback && cost <= max_cost { shares } else { Vec::new() }

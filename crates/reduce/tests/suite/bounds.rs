@@ -150,20 +150,6 @@ fn pruning_counts_the_ties_at_a_lower_bound() {
     }
 }
 
-/// A block names the versions of two owners' bounds in sixteen places.
-#[test]
-fn no_schedule_has_more_than_eight_bounds() {
-    let mut case = year(&Encoding::plain(Dtype::F64), 0.5, HOURS, trend);
-    for hours in (5..50).map(|step| 1.4_f64.powi(step) as u64) {
-        (case.tile.region.0[0], case.tile.groups[0]) = (0..hours, Some(vec![hours]));
-        for levels in [&[0.5][..], &[0.9], &[0.1, 0.5, 0.9], &[0.15, 0.32, 0.5, 0.68, 0.85]] {
-            case.ops = vec![Reduction::quantile(levels)];
-            let schedule = Run::new(&case).exchange().feedback_schedule(&case.tile, hours);
-            assert!(schedule.len() <= 8, "{levels:?} of {hours} hours: {schedule:?}");
-        }
-    }
-}
-
 /// Pruning drops values as a reader's filter does, so it too must name its bounds.
 #[test]
 fn nothing_is_proved_against_older_bounds_than_a_block_was_pruned_to() {

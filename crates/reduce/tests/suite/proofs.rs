@@ -70,24 +70,25 @@ fn with_stale_bounds<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     run
 }
 
-/// A new owner is given the blocks of a lost one, and the messages that they were filtered by.
-fn after_a_lost_owner<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
-    let (mut run, mut messages) = (Run::new(case), Vec::new());
+/// Each new owner is given the blocks that readers sent, and the messages that they were filtered by.
+fn after_lost_owners<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
+    let (mut run, mut messages, mut sent) = (Run::new(case), Vec::new(), Vec::new());
     let inputs: Vec<usize> = (0..case.inputs.len()).collect();
-    let lost_after = rng.random_range(10..60);
+    let lifetime = rng.random_range(3..30);
     for (index, batch) in inputs.chunks(30).enumerate() {
         run.send(batch);
-        if index == lost_after {
-            let (exchange, mut state) = (run.exchange(), None);
-            messages.shuffle(rng);
-            for Feedback { message, .. } in &messages {
-                let receiver = exchange.receiver(&case.tile);
-                state = Some(receiver.inherit(state.as_deref(), message).unwrap());
-            }
-            run.feedback = state.map(|state| Feedback { state, ..Feedback::default() });
-        } else if [1, 4, 9, 30, lost_after + 2].contains(&index) {
+        sent.extend(run.blocks.last().cloned());
+        if index % 2 == 1 {
             run.update_feedback(HOURS).unwrap();
-            messages.extend(run.feedback.clone());
+            messages.extend(run.feedback.clone().map(|feedback| feedback.message));
+        }
+        if index % lifetime == lifetime - 1 {
+            messages.shuffle(rng);
+            let mut inherited = Feedback { message: messages[0].clone(), ..Feedback::default() };
+            for message in messages.iter().chain(&messages) {
+                run.exchange().receiver(&case.tile).inherit(&mut inherited, message).unwrap();
+            }
+            (run.feedback, run.blocks) = (Some(inherited), sent.clone());
         }
     }
     run
@@ -100,7 +101,7 @@ fn an_answer_is_right_or_missed() {
 
 #[test]
 fn an_answer_from_inherited_bounds_is_right_or_missed() {
-    assert_right_or_missed(after_a_lost_owner);
+    assert_right_or_missed(after_lost_owners);
 }
 
 #[test]
@@ -109,6 +110,8 @@ fn inherited_bounds_prove_nothing_about_blocks_that_older_ones_filtered() {
     let p90 = [Reduction::quantile([0.9])];
     let case = Case::table(Encoding::plain(Dtype::F32), &p90, [HOURS, 3, 2], bits);
     let (mut run, mut messages) = (Run::new(&case), Vec::new());
+    // A new owner gets the blocks as readers sent them.
+    run.pruning_room = 0.0;
     for (index, batch) in (0..case.inputs.len()).collect::<Vec<_>>().chunks(240).enumerate() {
         run.send(batch);
         if index < 2 {
@@ -116,11 +119,11 @@ fn inherited_bounds_prove_nothing_about_blocks_that_older_ones_filtered() {
             messages.extend(run.feedback.clone().map(|feedback| feedback.message));
         }
     }
-    let (exchange, mut state) = (run.exchange(), None);
+    let (exchange, mut inherited) = (run.exchange(), Feedback::default());
     let expected = [Err(Error::FeedbackFailed), Run::plain(&case).finish()];
     for (message, expected) in messages.iter().rev().zip(expected) {
-        state = exchange.receiver(&case.tile).inherit(state.as_deref(), message).ok();
-        run.feedback = state.clone().map(|state| Feedback { state, ..Feedback::default() });
+        exchange.receiver(&case.tile).inherit(&mut inherited, message).unwrap();
+        run.feedback = Some(inherited.clone());
         assert_eq!(run.finish(), expected);
     }
 }

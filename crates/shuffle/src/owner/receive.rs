@@ -95,11 +95,12 @@ impl Owner {
                 let max_bytes =
                     context.sizing().frames.max_bytes.saturating_sub(progress.feedback_bytes);
                 if frame_header.wants_feedback != 0
-                    && let Some(bytes) = tile.feedback_for(NodeId(frame_header.reader), max_bytes)
+                    && let Some((step, bytes)) =
+                        tile.feedback_for(NodeId(frame_header.reader), max_bytes)
                 {
                     progress.feedback_bytes += bytes.len() as u64 + FEEDBACK_OVERHEAD_BYTES;
                     let BlockHeader { tile, ownership, .. } = header;
-                    progress.feedback.push(FeedbackMessage { tile, ownership, bytes });
+                    progress.feedback.push(FeedbackMessage { tile, ownership, step, bytes });
                 }
             }
             progress.blocks_done += 1;

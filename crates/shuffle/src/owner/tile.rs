@@ -13,7 +13,10 @@ use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_bu
 use crate::{
     config::Compaction,
     receipts::ReadSummary,
-    wire::{frame::BlockHeader, link::compress_feedback},
+    wire::{
+        frame::BlockHeader,
+        link::{FeedbackMessage, compress_feedback},
+    },
 };
 
 /// What became of a block.
@@ -45,12 +48,12 @@ pub(super) struct OwnedTile {
     buffer: TileBuffer,
     /// The sum of what readers have reported of the blocks in `buffer`.
     pub summary: ReadSummary,
-    /// The numbers of elements at whose arrival new feedback is still due.
+    /// For each step of the schedule, the number of elements at whose arrival its feedback is due.
     feedback_due_at: Vec<u64>,
     /// The newest feedback, with its message compressed.
     feedback: Option<Feedback>,
-    /// Whether `feedback` includes that of an earlier owner.
-    has_inherited: bool,
+    /// The step of the message in `feedback`, which an earlier owner may have made. 0 without one.
+    step: u8,
     /// The readers that have already received the current feedback.
     informed: BTreeSet<NodeId>,
 }
@@ -69,7 +72,7 @@ impl OwnedTile {
             let draws = context.attempt.task.draws(&tile, index);
             let (shares, elements) =
                 (context.exchange.feedback_schedule(&tile, draws), tile.region.elements() as f64);
-            feedback_due_at.extend(shares.iter().map(|share| (share * elements) as u64));
+            feedback_due_at.extend(shares.iter().map(|share| ((share * elements) as u64).max(1)));
         }
         Self {
             index,
@@ -80,7 +83,7 @@ impl OwnedTile {
             summary: ReadSummary::default(),
             feedback_due_at,
             feedback: None,
-            has_inherited: false,
+            step: 0,
             informed: BTreeSet::new(),
         }
     }
@@ -103,7 +106,8 @@ impl OwnedTile {
         reservation: &mut Option<Reservation>,
     ) -> Result<InsertOutcome, ShardError> {
         if header.is_feedback() {
-            return self.inherit_feedback(context, block).map(|()| InsertOutcome::Dropped);
+            self.inherit_feedback(context, FeedbackMessage::step_in(header), block)?;
+            return Ok(InsertOutcome::Dropped);
         }
         match self.try_insert(context, header, block)? {
             InsertOutcome::NeedsCompaction if let Some(reservation) = reservation.take() => {
@@ -114,19 +118,29 @@ impl OwnedTile {
         }
     }
 
-    /// Takes in a feedback `message` of an earlier owner, by which replayed blocks were filtered.
+    /// Takes in a feedback `message` of an earlier owner, by which blocks were filtered. If it is of a
+    /// later `step` than the tile's own, readers get it from now on.
     fn inherit_feedback(
         &mut self,
         context: &OwnerContext,
+        step: u8,
         message: &[u8],
     ) -> Result<(), ShardError> {
-        if !self.is_complete() {
-            let own = self.feedback.as_ref().map(|feedback| &feedback.state[..]);
-            let state = context.exchange.receiver(&self.tile).inherit(own, message)?;
-            self.feedback.get_or_insert_default().state = state;
-            self.has_inherited = true;
+        if self.is_complete() || self.feedback_due_at.is_empty() {
+            return Ok(());
+        }
+        let feedback = self.feedback.get_or_insert_default();
+        context.exchange.receiver(&self.tile).inherit(feedback, message)?;
+        if step > self.step {
+            (self.step, feedback.message) = (step, compress_feedback(message));
+            self.informed.clear();
         }
         Ok(())
+    }
+
+    /// The last step of the schedule that enough elements have arrived for.
+    fn due_step(&self) -> u8 {
+        self.feedback_due_at.partition_point(|&due| due <= self.summary.elements) as u8
     }
 
     fn try_insert(
@@ -143,13 +157,11 @@ impl OwnedTile {
         }
         self.buffer.push(context, block)?;
         self.missing.lock().remove(header.number);
+        let step_before = self.due_step().max(self.step);
         self.summary += header.summary;
-
-        let due_before = self.feedback_due_at.len();
-        self.feedback_due_at.retain(|&elements| elements > self.summary.elements);
         Ok(if self.is_complete() {
             InsertOutcome::Complete
-        } else if self.feedback_due_at.len() < due_before {
+        } else if self.due_step() > step_before {
             InsertOutcome::FeedbackDue
         } else {
             InsertOutcome::Kept
@@ -184,7 +196,9 @@ impl OwnedTile {
         let mut loaded = buffer_pool.buffer(reservation, self.buffer.loading_bytes() as usize);
         let (receiver, work_bytes) =
             (context.exchange.receiver(&self.tile), loaded.leftover_bytes());
-        let compact = |blocks: &[&[u8]]| receiver.compact(blocks, work_bytes, &mut compacted);
+        let compact = |blocks: &[&[u8]]| {
+            receiver.compact(blocks, self.feedback.as_ref(), work_bytes, &mut compacted)
+        };
         let len = self.buffer.load(codec, &mut loaded, compact)?;
         Event::TileCompacted { tile: self.index.into(), bytes: len }.emit();
         Ok(self.replace_blocks(context, &compacted[..len], &mut loaded)?)
@@ -254,7 +268,7 @@ impl OwnedTile {
         context: &OwnerContext,
         mut reservation: Reservation,
     ) -> Result<(), ShardError> {
-        if self.is_complete() {
+        if self.is_complete() || self.due_step() <= self.step {
             return Ok(());
         }
         // Lengths are powers of two, so that the buffer pool can reuse one buffer for many tiles.
@@ -273,11 +287,12 @@ impl OwnedTile {
                 let sample = Received { blocks, feedback, work_bytes };
                 context.exchange.receiver(&self.tile).feedback(sample, draws, &mut pruned[..len])
             })?;
-        if newer.has_missed && !self.has_inherited {
+        if newer.has_missed {
             // The sooner the tile starts again, the less must be read twice (journal 155).
             return Err(gridshift_reduce::Error::FeedbackFailed.into());
         }
         self.feedback = Some(Feedback { message: compress_feedback(&newer.message), ..newer });
+        self.step = self.due_step();
         self.informed.clear();
         if let Some(len) = pruned_len {
             Event::TilePruned { tile: self.index.into(), bytes: len }.emit();
@@ -286,12 +301,11 @@ impl OwnedTile {
         Ok(())
     }
 
-    /// The current feedback message, if `reader` has not received it and it fits in `max_bytes`.
-    pub fn feedback_for(&mut self, reader: NodeId, max_bytes: u64) -> Option<Bytes> {
-        // Inherited feedback has no message.
+    /// The current step and its message, if `reader` has not received it and it fits in `max_bytes`.
+    pub fn feedback_for(&mut self, reader: NodeId, max_bytes: u64) -> Option<(u8, Bytes)> {
         let message = &self.feedback.as_ref()?.message;
         let is_due = (1..=max_bytes).contains(&(message.len() as u64));
-        (is_due && self.informed.insert(reader)).then(|| message.clone())
+        (is_due && self.informed.insert(reader)).then(|| (self.step, message.clone()))
     }
 
     /// Writes the tile's chunk of each output array, frees its blocks, and counts what they held.

@@ -113,7 +113,7 @@ mod tests {
     fn feedback_that_saves_little_is_set_aside_until_newer_feedback_comes() {
         let reservation = MemoryPool::new(0).try_reserve(0, 0).unwrap();
         let cache = FeedbackCache::new(Arc::new(BufferPool::new(0)).buffer(reservation, 0));
-        let message = |tile| FeedbackMessage { tile, ownership: 1, bytes: Bytes::new() };
+        let message = |tile| FeedbackMessage { tile, ownership: 1, step: 1, bytes: Bytes::new() };
         let (rain, heat) = (0, 1);
         cache.insert(vec![message(rain), message(heat)]);
         for hour in 0..FEEDBACK_TRIAL_PIECES {

@@ -51,8 +51,12 @@ fn frames() {
 
 #[test]
 fn acknowledgements() {
-    let intact =
-        encode_ack(&[FeedbackMessage { tile: 1, ownership: 2, bytes: vec![3; 20].into() }]);
+    let intact = encode_ack(&[FeedbackMessage {
+        tile: 1,
+        ownership: 2,
+        step: 1,
+        bytes: vec![3; 20].into(),
+    }]);
     for_each_input!(|input: &[u8]| {
         hold(input, &intact[9..intact.len() - 8], MESSAGE_BYTES, |bytes| {
             decode_ack(bytes).ok();

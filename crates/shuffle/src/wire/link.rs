@@ -40,6 +40,8 @@ const PREFIX_LEN: usize = 1 + size_of::<u64>();
 pub(crate) struct FeedbackMessage {
     pub tile: u32,
     pub ownership: u64,
+    /// The message's place in the tile's schedule, from 1. A later step comes from a larger sample.
+    pub step: u8,
     /// Compressed until the reader has them.
     pub bytes: bytes::Bytes,
 }
@@ -61,7 +63,16 @@ impl FeedbackMessage {
     /// The header under which a reader keeps this message, and passes it on to the tile's next owner.
     pub fn block_header(&self) -> BlockHeader {
         let (ownership, tile, len) = (self.ownership, self.tile, self.bytes.len() as u64);
-        BlockHeader { ownership, tile, number: FEEDBACK_NUMBER, len, ..BlockHeader::default() }
+        let mut header =
+            BlockHeader { ownership, tile, number: FEEDBACK_NUMBER, len, ..BlockHeader::default() };
+        // A message stands for no elements, so their count is free to carry the step.
+        header.summary.elements = self.step.into();
+        header
+    }
+
+    /// The step of the message that has this [`block_header`](Self::block_header).
+    pub fn step_in(header: &BlockHeader) -> u8 {
+        header.summary.elements as u8
     }
 }
 

@@ -25,10 +25,6 @@ struct Causes {
     had_fault: bool,
     /// Whether any fault was more than a clean exit or a new node.
     had_harmful_fault: bool,
-    /// The attempts and passes that have still to give their shards a first owner.
-    first_assignments_due: u32,
-    /// How often shards have been given another owner.
-    reassignments: u32,
 }
 
 impl Causes {
@@ -40,23 +36,13 @@ impl Causes {
             SimEvent::FaultInjected { .. } | SimEvent::PoisonChunkRead => {
                 (self.had_fault, self.had_harmful_fault) = (true, true);
             }
-            SimEvent::Engine(Event::LeaderStarted { epoch: 0, .. }) => {
-                self.first_assignments_due += 1;
-            }
-            SimEvent::Engine(Event::ShardsAssigned { deferred, .. }) => {
-                self.reassignments += u32::from(self.first_assignments_due == 0);
-                self.first_assignments_due =
-                    self.first_assignments_due.saturating_sub(1) + u32::from(*deferred > 0);
-            }
             _ => {}
         }
     }
 
     fn is_false_alarm(&self, event: &Event) -> bool {
-        // A tile's history has room for the bounds of two owners. A failed proof makes a third.
-        let may_miss = self.has_unfair_values || self.reassignments > 2;
         finds_invalid_blocks(event)
-            || fails_a_proof(event) && !may_miss
+            || fails_a_proof(event) && !self.has_unfair_values
             || suspects_a_node(event) && !self.had_fault
             || blames_a_job_or_input(event) && !self.had_harmful_fault
     }

@@ -4,7 +4,7 @@ use super::{CompositeExchange, SHARED_PART};
 use crate::{
     BlockReceiver, BlockSet, Blocks, Error, Feedback, Received, TileCounts,
     exchange::{ForTile, container::ContainerWriter},
-    quantile::OrderStatistics,
+    quantile::{KnownBounds, OrderStatistics},
 };
 
 impl CompositeExchange {
@@ -38,7 +38,7 @@ impl CompositeExchange {
 }
 
 /// A group of quantiles, the index of its part, and its last bounds.
-type QuantileChild<'a> = (&'a OrderStatistics, usize, Option<&'a [u8]>);
+type QuantileChild<'a> = (&'a OrderStatistics, usize, KnownBounds<'a>);
 
 impl ForTile<&CompositeExchange> {
     /// Pairs each group of quantiles with its share of `feedback`.
@@ -46,11 +46,12 @@ impl ForTile<&CompositeExchange> {
         &'a self,
         feedback: Option<&'a Feedback>,
     ) -> impl Iterator<Item = QuantileChild<'a>> {
-        let mut states = feedback.map(|feedback| &feedback.state[..]);
+        let KnownBounds { state: mut states, versions } = KnownBounds::of(feedback);
         self.exchange.order_statistics.iter().zip(1..).map(move |(child, index)| {
             // A state that is too short yields empty bounds, which the child rejects.
             let len = child.state_bytes(&self.cells);
-            (child, index, states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default()))
+            let state = states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default());
+            (child, index, KnownBounds { state, versions })
         })
     }
 
@@ -73,12 +74,18 @@ impl ForTile<&CompositeExchange> {
 }
 
 impl BlockReceiver for ForTile<&CompositeExchange> {
-    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
+    fn compact(
+        &self,
+        blocks: &[&[u8]],
+        feedback: Option<&Feedback>,
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
         let Self { exchange, cells } = self;
         let mut container = exchange.format.writer(out).ok_or(Error::CannotCompact)?;
-        for (child, index, _) in self.quantile_children(None) {
+        for (child, index, known) in self.quantile_children(feedback) {
             let parts = exchange.parts_of(blocks, index)?;
-            let len = child.compact(cells, &parts, work_bytes, container.rest())?;
+            let len = child.compact(cells, (&parts, known), work_bytes, container.rest())?;
             container.close_part(index, len);
         }
         self.compact_aggregation(blocks, work_bytes, &mut container)?;
@@ -97,6 +104,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
         let mut message =
             Vec::with_capacity(children().map(|child| child.message_bytes(cells)).sum());
         let (mut pruned, mut has_missed) = (exchange.format.writer(out), false);
+        let mut versions = KnownBounds::of(sample.feedback).versions.to_vec();
         for (child, index, previous) in self.quantile_children(sample.feedback) {
             // The child's own feedback exists beside the others' until it is copied.
             let own_bytes = (child.state_bytes(cells) + child.message_bytes(cells)) as u64;
@@ -107,6 +115,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             })?;
             has_missed |= own.has_missed;
             state.extend(own.state);
+            versions.extend(&own.versions[previous.versions.len()..]);
             message.extend_from_slice(&own.message);
             pruned = pruned.zip(len).map(|(mut container, len)| {
                 container.close_part(index, len);
@@ -118,22 +127,33 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             self.compact_aggregation(blocks, sample.work_bytes, &mut container).ok()?;
             Some(container.len)
         });
-        Ok((Feedback { state, message: message.into(), has_missed }, pruned_len))
+        Ok((Feedback { state, versions, message: message.into(), has_missed }, pruned_len))
     }
 
-    fn inherit(&self, mut state: Option<&[u8]>, mut message: &[u8]) -> Result<Vec<u8>, Error> {
-        let Self { exchange, cells } = self;
-        let children = || exchange.order_statistics.iter();
-        let mut out = Vec::with_capacity(children().map(|child| child.state_bytes(cells)).sum());
-        for child in children() {
-            // A part that is too short is empty, which the child rejects.
-            let own = state
-                .as_mut()
-                .map(|rest| rest.split_off(..child.state_bytes(cells)).unwrap_or_default());
-            let inherited = message.split_off(..child.message_bytes(cells)).unwrap_or_default();
-            out.extend(child.inherit(cells, own, inherited)?);
+    fn inherit(&self, feedback: &mut Feedback, message: &[u8]) -> Result<(), Error> {
+        // A part that is too short is empty, which the child rejects.
+        let children = || {
+            self.quantile_children(Some(feedback)).scan(message, |rest, (child, _, known)| {
+                Some((
+                    child,
+                    known,
+                    rest.split_off(..child.message_bytes(&self.cells)).unwrap_or_default(),
+                ))
+            })
+        };
+        if children().all(|(_, known, message)| known.includes(message)) {
+            return Ok(());
         }
-        Ok(out)
+        let mut state =
+            Vec::with_capacity(children().map(|(child, ..)| child.state_bytes(&self.cells)).sum());
+        let mut versions = feedback.versions.clone();
+        for (child, known, message) in children() {
+            let (narrowed, added) = child.inherit(&self.cells, known.state, message)?;
+            state.extend(narrowed);
+            versions.extend(added);
+        }
+        (feedback.state, feedback.versions) = (state, versions);
+        Ok(())
     }
 
     fn finish(

@@ -6,9 +6,9 @@ use bytemuck::bytes_of;
 use super::{RankQueries, Selection, columns::Column};
 use crate::{
     Error,
-    block::{check::CheckedBlocks, coverage::BoundsHistory},
+    block::check::CheckedBlocks,
     quantile::{
-        bounds::{Bounds, safe_share},
+        bounds::{Bounds, VERSION_BYTES, safe_share},
         top_k::TopKWriter,
     },
     values::key::{SortKey, key_of},
@@ -103,8 +103,8 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
 }
 
 impl Selection<'_> {
-    /// Returns the bytes of tighter bounds, from the blocks so far, and whether the old ones have
-    /// probably missed. `draws` is the number of the tile's
+    /// Returns the bytes of tighter bounds, without a version, from the blocks so far, and whether
+    /// the old ones have probably missed. `draws` is the number of the tile's
     /// input chunks along the reduced axes. The keys between the bounds go to `pruned`, which
     /// becomes `None` if they cannot replace the blocks.
     pub(in crate::quantile) fn tighten<K: SortKey>(
@@ -115,7 +115,7 @@ impl Selection<'_> {
     ) -> Result<(Vec<u8>, bool), Error> {
         let side_bytes = self.cells.count * size_of::<K>();
         let mut bytes = vec![0; Bounds::bytes(side_bytes, self.quantiles.band.sides())];
-        let (preamble, keys) = bytes.split_at_mut(size_of::<BoundsHistory>());
+        let keys = &mut bytes[VERSION_BYTES..];
         let draws_per_row = (draws as f64 / self.cells.all_rows() as f64).min(1.0);
         let all_draws = self.cells.max_rows() as f64 * draws_per_row;
         let mut queries = BoundQueries {
@@ -130,19 +130,6 @@ impl Selection<'_> {
         };
         self.answer::<K>(checked, &mut queries)?;
         let has_missed = queries.has_missed;
-        let newest = BoundsHistory::of(keys);
-        let history = match self.bounds {
-            None => newest,
-            Some(previous) => previous.history.union(newest).unwrap_or_else(|| {
-                // The history is full. Results cannot be proved against bounds that it does not
-                // record, so the old ones stay.
-                *pruned = None;
-                keys[..side_bytes].copy_from_slice(previous.lower);
-                keys[side_bytes..].copy_from_slice(previous.upper);
-                previous.history
-            }),
-        };
-        preamble.copy_from_slice(bytes_of(&history));
         Ok((bytes, has_missed))
     }
 }

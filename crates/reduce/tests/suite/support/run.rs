@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
     /// Sends one batch, and calls `after_block` whenever it has written a block.
     pub fn send_rounds(&mut self, rounds: &[&[usize]], mut after_block: impl FnMut(&mut Self)) {
         let (tile, costs) = (&self.case.tile, self.costs());
-        let mut sender = self.exchange().sender(tile);
+        let [mut sender, mut uninformed] = [(); 2].map(|()| self.exchange().sender(tile));
         let mut written_rounds = rounds;
         if costs.values.is_none() {
             for round in rounds {
@@ -143,6 +143,18 @@ impl<'a> Run<'a> {
             let feedback = self.feedback.as_ref().map(|feedback| &feedback.message[..]);
             let inputs = BlockInputs { number, chunks: &self.chunks(round), feedback, is_last };
             let written = sender.write(&inputs, &mut scratch, &mut out);
+            if costs.feedback.is_some() {
+                // A block that is filtered later is the same as one that is filtered at once.
+                let (mut plain, mut later) = (dirty(out.len() as u64), dirty(out.len() as u64));
+                let inputs = BlockInputs { feedback: None, ..inputs };
+                let len = uninformed.write(&inputs, &mut scratch, &mut plain).len;
+                let later_len = feedback.and_then(|message| {
+                    self.exchange().refilter(tile, &plain[..len], message, &mut scratch, &mut later)
+                });
+                assert!(
+                    later_len.map_or(&plain[..len], |len| &later[..len]) == &out[..written.len]
+                );
+            }
             self.receive(number, written, out);
             after_block(self);
         }
@@ -199,8 +211,12 @@ impl<'a> Run<'a> {
         let taken = self.blocks.split_off(self.blocks.len() - count);
         let taken: Vec<&[u8]> = taken.iter().map(Vec::as_slice).collect();
         let mut out = dirty(self.costs().compacted_bytes.unwrap());
-        let len =
-            self.exchange().receiver(&self.case.tile).compact(&taken, self.memory(), &mut out)?;
+        let len = self.exchange().receiver(&self.case.tile).compact(
+            &taken,
+            self.feedback.as_ref(),
+            self.memory(),
+            &mut out,
+        )?;
         out.truncate(len);
         self.compressed_len(&out);
         self.blocks.push(out);
