@@ -143,7 +143,7 @@ impl JobTable {
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
             let sub_shuffle_bytes = job.estimate().work_bytes;
             self.queue.on_progress(job.id(), job.computed() as f64 + read, sub_shuffle_bytes);
-            QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
+            QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes }
         });
         let queued = queued.collect();
         self.order = self.queue.order(queued);

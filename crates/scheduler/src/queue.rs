@@ -3,14 +3,16 @@
 //! 1. **SRPT.** The job with the least work left goes first, which minimises the mean wait
 //!    (Schrage, "A proof of the optimality of the shortest remaining processing time discipline",
 //!    1968).
-//! 2. **Ageing.** A job that has been passed over for long moves up, so that none starves.
-//! 3. **A limit for each user.** Only a user's oldest few jobs age, like `MaxJobsAccrue` in Slurm.
-//!    Among equal jobs, the one that began to age first goes first. So a burst of jobs from one
-//!    user enters the competition a few at a time (journal 065). Each job's record holds its
-//!    [`Place`] in that order, so the next coordinator keeps it (journal 832).
+//! 2. **Ageing, one job at a time.** The jobs take turns, round-robin, at moving up the queue. A turn
+//!    ends once its job has been served a sixteenth of what the others were served meanwhile. So no
+//!    job starves, and all aged work together gets a bounded share, however long the queue is
+//!    (journal 1440). An ageing job passes the long jobs first, so it seldom delays a short one.
+//! 3. **A limit for each user.** Only a user's oldest few jobs have a [`Place`], like `MaxJobsAccrue`
+//!    in Slurm. Only those age, and among equal jobs the earliest place goes first. So a burst of jobs
+//!    from one user enters the competition a few at a time (journal 065). Each job's record holds its
+//!    place, so the next coordinator keeps it (journal 832).
 //!
-//! Time is measured in bytes that the cluster has served, so the rules are the same at any scale.
-//! `bench/sharing/queue_model.py` compares them with others.
+//! Time is measured in work that the cluster has served, so the rules are the same at any scale.
 
 use std::collections::BTreeMap;
 
@@ -18,16 +20,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobId, Queueing};
 
-/// A job begins to move up the queue once others have been served this many times the work of one
-/// of its sub-shuffles.
-const AGEING_DELAY_SUB_SHUFFLES: f64 = 16.0;
+/// The others are served this many times as much as an ageing job. It begins to move up once they have
+/// been served this many sub-shuffles, so that its turn is worth about one.
+pub(crate) const OTHERS_PER_AGED: f64 = 16.0;
 /// How fast an ageing job moves up, in bytes of its remaining work for each byte that others are
 /// served.
 const AGEING_RATE: f64 = 4.0;
 /// Only this many of a user's oldest jobs age, and win ties (journal 065).
 pub(crate) const MAX_AGEING_JOBS_PER_USER: usize = 3;
 
-/// When a job began to age. Among equal jobs, the one with the lowest place goes first.
+/// When a job became one of its user's oldest. Among equal jobs, the lowest place goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
     /// The lease term.
@@ -44,33 +46,64 @@ impl Place {
 pub(crate) struct QueuedJob<'a> {
     pub id: JobId,
     pub user: &'a str,
+    /// Infinite for a job that goes after all others, and never ages.
     pub remaining_bytes: f64,
-    /// The mean work of one of the job's sub-shuffles.
-    pub sub_shuffle_bytes: f64,
 }
 
 struct QueueEntry {
     /// The queue's sequence number when the job was added.
     arrival: u64,
-    /// How many sub-shuffles' worth of work the job has been served.
-    served_sub_shuffles: u64,
+    /// The sequence number when it was added, or its last turn at ageing ended.
+    last_turn: u64,
+    /// The most sub-shuffles' worth of work that it has had done. Redoing lost work does not count.
+    served_sub_shuffles: f64,
     /// Set once the job is among its user's oldest jobs.
-    ageing: Option<Ageing>,
+    place: Option<Place>,
 }
 
-#[derive(Clone, Copy)]
-struct Ageing {
-    place: Place,
-    /// [`FairQueue::served_bytes`] when the job began to age, or was last served.
-    since_bytes: f64,
+/// One job's turn at ageing, and the work that has been served since it began.
+struct AgeingTurn {
+    job: JobId,
+    own_bytes: f64,
+    others_bytes: f64,
+    others_sub_shuffles: f64,
+    /// What is taken off the job's remaining work when the queue is sorted.
+    credit_bytes: f64,
+    /// `others_bytes` when its credit first put the job at the head of the queue.
+    first_at_bytes: Option<f64>,
+}
+
+impl AgeingTurn {
+    fn of(job: JobId) -> Self {
+        let (own_bytes, others_bytes, others_sub_shuffles, credit_bytes, first_at_bytes) =
+            Default::default();
+        Self { job, own_bytes, others_bytes, others_sub_shuffles, credit_bytes, first_at_bytes }
+    }
+
+    fn on_served(&mut self, job: JobId, sub_shuffles: f64, bytes_each: f64) {
+        if job == self.job {
+            self.own_bytes += sub_shuffles * bytes_each;
+            return;
+        }
+        self.others_bytes += sub_shuffles * bytes_each;
+        self.others_sub_shuffles += sub_shuffles;
+        let overdue = (self.others_sub_shuffles - OTHERS_PER_AGED).clamp(0.0, sub_shuffles);
+        self.credit_bytes += AGEING_RATE * overdue * bytes_each;
+    }
+
+    /// Whether the job has had its share. A job that cannot use the head of the queue, because its
+    /// store is slow for example, keeps the turn only for as long again as it took to get there.
+    fn is_over(&self) -> bool {
+        self.own_bytes * OTHERS_PER_AGED > self.others_bytes
+            || self.first_at_bytes.is_some_and(|bytes| self.others_bytes > 2.0 * bytes)
+    }
 }
 
 /// Orders jobs by the rules of this module, or first come, first served.
 pub(crate) struct FairQueue {
     queueing: Queueing,
     entries: BTreeMap<JobId, QueueEntry>,
-    /// All the work that the cluster has done. A job's age is measured in this, and not in time.
-    served_bytes: f64,
+    ageing: Option<AgeingTurn>,
     last_place: Place,
     /// The jobs that have got or lost a place, since [`Self::take_moved`] was last called.
     moved: Vec<(JobId, Option<Place>)>,
@@ -79,13 +112,7 @@ pub(crate) struct FairQueue {
 impl FairQueue {
     pub fn new(term: u64, queueing: Queueing) -> Self {
         let (entries, moved) = Default::default();
-        Self {
-            queueing,
-            entries,
-            served_bytes: 0.0,
-            last_place: Place { term, sequence: 0 },
-            moved,
-        }
+        Self { queueing, entries, ageing: None, last_place: Place { term, sequence: 0 }, moved }
     }
 
     pub fn queueing(&self) -> Queueing {
@@ -101,11 +128,11 @@ impl FairQueue {
     /// saved, so it counts only under a later coordinator.
     pub fn add(&mut self, job: JobId, place: Option<Place>) {
         self.last_place = self.next_place();
-        let Self { last_place: now, served_bytes: since_bytes, .. } = *self;
+        let now = self.last_place;
         let place = place.map(|place| if place.term < now.term { place } else { now });
-        let ageing = place.map(|place| Ageing { place, since_bytes });
+        let (arrival, last_turn) = (now.sequence, now.sequence);
         self.entries
-            .insert(job, QueueEntry { arrival: now.sequence, served_sub_shuffles: 0, ageing });
+            .insert(job, QueueEntry { arrival, last_turn, served_sub_shuffles: 0.0, place });
     }
 
     /// The jobs whose records need another place.
@@ -117,18 +144,16 @@ impl FairQueue {
         self.entries.remove(&job);
     }
 
-    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`. Each whole one resets
-    /// the job's age, and ages all others.
+    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`.
     ///
-    /// Parts of running sub-shuffles add up. Otherwise a long job that runs twenty years side by side
-    /// would keep its turn until all twenty had ended (journal 101).
+    /// Parts of running sub-shuffles count. Otherwise a job that runs twenty years side by side, or
+    /// reduces them as a whole, would keep its turn until all twenty had ended (journal 101).
     pub fn on_progress(&mut self, job: JobId, sub_shuffles: f64, bytes: f64) {
         let Some(entry) = self.entries.get_mut(&job) else { return };
-        let served = (sub_shuffles as u64).saturating_sub(entry.served_sub_shuffles);
+        let served = (sub_shuffles - entry.served_sub_shuffles).max(0.0);
         entry.served_sub_shuffles += served;
-        self.served_bytes += served as f64 * bytes;
-        if let Some(ageing) = entry.ageing.as_mut().filter(|_| served > 0) {
-            ageing.since_bytes = self.served_bytes;
+        if let Some(turn) = &mut self.ageing {
+            turn.on_served(job, served, bytes);
         }
     }
 
@@ -136,17 +161,24 @@ impl FairQueue {
     pub fn order(&mut self, mut jobs: Vec<QueuedJob<'_>>) -> Vec<JobId> {
         jobs.sort_by_cached_key(|job| self.entries[&job.id].arrival);
         if self.queueing == Queueing::Fair {
-            self.start_ageing(&jobs);
+            self.give_places(&jobs);
+            self.pass_turn(&jobs);
             jobs.sort_by_cached_key(|job| self.sort_key(job));
+            let first = jobs.first().map(|job| job.id);
+            if let Some(turn) = &mut self.ageing
+                && (first == Some(turn.job) && turn.credit_bytes > 0.0)
+            {
+                turn.first_at_bytes.get_or_insert(turn.others_bytes);
+            }
         }
         jobs.iter().map(|job| job.id).collect()
     }
 
-    /// Lets a few `jobs` of each user age: those that have a place, and then the oldest. They are
-    /// given in order of arrival. Submissions that were saved side by side may have too many places.
-    fn start_ageing(&mut self, jobs: &[QueuedJob<'_>]) {
+    /// Leaves a few `jobs` of each user with a place: those that have one, and then the oldest. They
+    /// are given in order of arrival. Submissions that were saved side by side may have too many places.
+    fn give_places(&mut self, jobs: &[QueuedJob<'_>]) {
         let (placed, others): (Vec<_>, Vec<_>) =
-            jobs.iter().partition(|job| self.entries[&job.id].ageing.is_some());
+            jobs.iter().partition(|job| self.entries[&job.id].place.is_some());
         let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
         let placed = placed.into_iter().map(|job| (job, true));
         for (job, has_place) in placed.chain(others.into_iter().map(|job| (job, false))) {
@@ -155,21 +187,35 @@ impl FairQueue {
             if has_place != (*count <= MAX_AGEING_JOBS_PER_USER) {
                 self.last_place = self.next_place();
                 let place = (!has_place).then_some(self.last_place);
-                let ageing = place.map(|place| Ageing { place, since_bytes: self.served_bytes });
-                self.entries.entry(job.id).and_modify(|entry| entry.ageing = ageing);
+                self.entries.entry(job.id).and_modify(|entry| entry.place = place);
                 self.moved.push((job.id, place));
             }
         }
     }
 
+    /// If the turn at ageing is over, gives it to the one of `jobs` that has waited longest for it.
+    fn pass_turn(&mut self, jobs: &[QueuedJob<'_>]) {
+        let now = self.next_place();
+        if let Some(turn) = &self.ageing
+            && let Some(entry) = self.entries.get_mut(&turn.job)
+        {
+            if !turn.is_over() {
+                return;
+            }
+            (self.last_place, entry.last_turn) = (now, now.sequence);
+        }
+        let next = (jobs.iter().filter(|job| job.remaining_bytes.is_finite()))
+            .map(|job| (job.id, &self.entries[&job.id]))
+            .filter(|(_, entry)| entry.place.is_some())
+            .min_by_key(|(_, entry)| entry.last_turn);
+        self.ageing = next.map(|(job, _)| AgeingTurn::of(job));
+    }
+
     /// The work that `job` has left, less the credit for its age; and then the tie-breaker.
     fn sort_key(&self, job: &QueuedJob<'_>) -> (i64, Place) {
-        let Some(Ageing { place, since_bytes }) = self.entries[&job.id].ageing else {
-            return (job.remaining_bytes as i64, Place::LAST);
-        };
-        let delay_bytes = AGEING_DELAY_SUB_SHUFFLES * job.sub_shuffle_bytes;
-        let overdue_bytes = (self.served_bytes - since_bytes - delay_bytes).max(0.0);
-        ((job.remaining_bytes - AGEING_RATE * overdue_bytes) as i64, place)
+        let turn = self.ageing.as_ref().filter(|turn| turn.job == job.id);
+        let bytes = job.remaining_bytes - turn.map_or(0.0, |turn| turn.credit_bytes);
+        (bytes as i64, self.entries[&job.id].place.unwrap_or(Place::LAST))
     }
 }
 
@@ -187,7 +233,7 @@ mod tests {
             if !queue.entries.contains_key(&id) {
                 queue.add(id, None);
             }
-            queued.push(QueuedJob { id, user, remaining_bytes, sub_shuffle_bytes: YEAR });
+            queued.push(QueuedJob { id, user, remaining_bytes });
         }
         queue.order(queued).into_iter().map(|id| id.0).collect()
     }
@@ -236,14 +282,52 @@ mod tests {
     }
 
     #[test]
-    fn the_turn_of_an_aged_job_ends_after_one_sub_shuffle_s_work_however_that_is_spread() {
-        let mut queue = FairQueue::new(1, Queueing::Fair);
-        let jobs = [(0, "aged", 20.0), (1, "served", 100.0), (2, "short", 2.0)];
-        order(&mut queue, &jobs[..2]);
-        queue.on_progress(JobId(1), 30.0, YEAR);
-        queue.on_progress(JobId(0), 20.0 * 0.04, YEAR);
-        assert_eq!(order(&mut queue, &jobs), [0, 2, 1]);
-        queue.on_progress(JobId(0), 20.0 * 0.06, YEAR);
-        assert_eq!(order(&mut queue, &jobs), [2, 0, 1]);
+    fn a_turn_ends_after_a_sixteenth_of_the_others_work_however_large_its_sub_shuffles_are() {
+        for years_each in [0.01, 1.0, 20.0] {
+            let mut queue = FairQueue::new(1, Queueing::Fair);
+            let jobs = [(0, "aged", 20.0), (1, "served", 100.0), (2, "short", 2.0)];
+            order(&mut queue, &jobs[..2]);
+            queue.on_progress(JobId(1), 24.0, YEAR);
+            queue.on_progress(JobId(0), 1.4 / years_each, years_each * YEAR);
+            assert_eq!(order(&mut queue, &jobs), [0, 2, 1]);
+            queue.on_progress(JobId(0), 1.6 / years_each, years_each * YEAR);
+            assert_eq!(order(&mut queue, &jobs), [2, 0, 1]);
+        }
+    }
+
+    /// Serves `steps` years beside an endless stream of two-year jobs, each to the first job that is not
+    /// `stuck`. Returns the years of each long job, and the most that a short one waited for.
+    fn serve_beside_short_jobs(long_jobs: u64, stuck: Option<u64>, steps: u32) -> (Vec<f64>, u32) {
+        let users: Vec<_> = (0..long_jobs).map(|id| format!("user{}", id % 40)).collect();
+        let mut jobs: Vec<_> = (0..).zip(&users).map(|(id, user)| (id, &**user, 45.0)).collect();
+        jobs.push((long_jobs, "short", 2.0));
+        let (mut queue, mut waited, mut most_waited) = (FairQueue::new(1, Queueing::Fair), 0, 0);
+        for _ in 0..steps {
+            let first = order(&mut queue, &jobs).into_iter().find(|&id| Some(id) != stuck).unwrap();
+            let (job, is_long) = (&mut jobs[first.min(long_jobs) as usize], first < long_jobs);
+            job.2 -= 1.0;
+            queue.on_progress(JobId(first), if is_long { 45.0 } else { 2.0 } - job.2, YEAR);
+            waited += u32::from(is_long);
+            most_waited = most_waited.max(waited);
+            if job.2 == 0.0 {
+                queue.remove(JobId(first));
+                (*job, waited) = ((first + 1, "short", 2.0), 0);
+            }
+        }
+        (jobs[..users.len()].iter().map(|job| 45.0 - job.2).collect(), most_waited)
+    }
+
+    #[test]
+    fn any_number_of_long_jobs_get_a_bounded_share_together_and_none_starves() {
+        let (years, most_waited) = serve_beside_short_jobs(120, None, 3600);
+        assert!(most_waited <= 2, "a short job waited for {most_waited} years");
+        assert!(years.iter().all(|&years| years >= 1.0), "{years:?}");
+        assert!(years.iter().sum::<f64>() <= 3600.0 / 14.0, "{years:?}");
+    }
+
+    #[test]
+    fn a_job_that_cannot_use_its_turn_does_not_keep_it() {
+        let (years, _) = serve_beside_short_jobs(2, Some(0), 100);
+        assert!(years[1] >= 1.0, "{years:?}");
     }
 }
