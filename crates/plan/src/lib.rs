@@ -72,5 +72,5 @@ pub use schema::{
     coordinate::Coordinate,
     view::{CoordinateOrigin, CoordinateView, OriginAxis},
 };
-pub use sub_shuffle::{Boxes, CommonCells, SubShuffle};
+pub use sub_shuffle::{Boxes, CommonCells, ShardShape, SubShuffle};
 pub use view::{View, ViewedAxis};

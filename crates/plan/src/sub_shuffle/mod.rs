@@ -3,6 +3,7 @@
 mod axis_slice;
 mod boxes;
 mod cells;
+mod shapes;
 mod time_grouping;
 mod widen;
 
@@ -20,7 +21,7 @@ pub(crate) use self::{
     boxes::joined,
     time_grouping::TimeGrouping,
 };
-pub use self::{boxes::Boxes, cells::CommonCells};
+pub use self::{boxes::Boxes, cells::CommonCells, shapes::ShardShape};
 
 /// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
 /// it a partial rechunk. It is complete without its plan, and small enough to send to every node.

@@ -138,6 +138,26 @@ fn check_result_grid(plan: &PhysicalPlan) {
     assert_eq!(plan.result_files(), (files.len() * fields.len()) as u64);
 }
 
+fn check_shard_shapes(sub: &SubShuffle) {
+    let measure = |shard| {
+        let tiles = sub.shard(shard).tiles.into_iter().map(|(index, _)| {
+            let tile = sub.tile(index);
+            (tile.region.shape(), tile.groups, tile.chunk_shape, sub.pieces_of(index))
+        });
+        let mut tiles: Vec<_> = tiles.collect();
+        tiles.sort();
+        tiles
+    };
+    assert_eq!(sub.measure_shards(measure), (0..sub.shards()).map(measure).collect::<Vec<_>>());
+    let examples = sub.measure_shards(|example| example);
+    for shape in sub.shard_shapes() {
+        let alike = examples.iter().filter(|example| **example == shape.example);
+        assert_eq!(alike.count() as u64, shape.count);
+    }
+    let pieces = (0..sub.tiles()).map(|tile| sub.pieces_of(tile));
+    assert_eq!(Some(sub.max_pieces_per_tile()), pieces.max());
+}
+
 proptest! {
     #[test]
     fn every_selected_element_is_in_exactly_one_piece((_, plan) in planned()) {
@@ -186,6 +206,11 @@ proptest! {
     }
 
     #[test]
+    fn a_shard_measures_the_same_as_the_example_of_its_shape((_, plan) in planned()) {
+        sub_shuffles(&plan).for_each(|sub| check_shard_shapes(&sub));
+    }
+
+    #[test]
     fn tiles_fill_the_result_grid((_, plan) in planned()) {
         check_result_grid(&plan);
     }
@@ -195,6 +220,7 @@ proptest! {
         let dataset = source(&[("time", 2, 1), ("y", rows + skip, stored), ("x", 55, 55)]);
         let plan = plan(&dataset, &format!("--isel y={skip}: --chunks y=1,x=1 --reduce max")).unwrap();
         check_result_grid(&plan);
+        sub_shuffles(&plan).for_each(|sub| check_shard_shapes(&sub));
         prop_assert!(sub_shuffles(&plan).all(|sub| sub.shards() * 2 <= 2000));
     }
 
