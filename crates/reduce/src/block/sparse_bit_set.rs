@@ -65,6 +65,11 @@ impl SparseBitSet {
         other.words().try_for_each(|(index, word)| self.add_word(index, word))
     }
 
+    /// Adds the numbers of `other` that the set does not have.
+    pub fn union_with(&mut self, other: &SparseBitSet) {
+        other.words().for_each(|(index, word)| *self.words.entry(index).or_default() |= word);
+    }
+
     pub(crate) fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
         self.words.iter().map(|(&index, &word)| (index, word))
     }

@@ -85,7 +85,7 @@ fn control_messages() {
     }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
-        may_replay: true,
+        owned: Some(RoutingTable::default()),
         mostly_waits_for_store: Some(true),
         routes,
         reads,

@@ -33,7 +33,7 @@ pub(crate) struct Ownership {
     pub shards: Vec<u32>,
 }
 
-/// Which member owns which shards. A new version also asks every owner for an [`Inventory`].
+/// Which member owns which shards.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoutingTable {
     /// Counts up from 1 within a leader's term.
@@ -144,8 +144,12 @@ pub(crate) struct Report {
     pub term: u64,
     /// The version of the routing table that the member follows; 0 if it has none from this leader.
     pub routes_version: u64,
-    /// The member's inventory under that version, until the leader has acknowledged it.
+    /// The round of the member's last inventory; 0 if this leader has not asked it for one.
+    pub inventory_round: u64,
+    /// That inventory, until the leader has acknowledged it.
     pub inventory: Option<Inventory>,
+    /// The batches that earlier leaders gave the member, until this leader has acknowledged them.
+    pub read_before: BatchSet,
     /// Whether the member has lost shards since its last inventory.
     pub needs_inventory: bool,
     /// The receipts that this leader has not acknowledged.
@@ -155,11 +159,12 @@ pub(crate) struct Report {
     pub threads: u32,
     /// The node's relative throughput, as a leader last estimated it.
     pub throughput: RelativeThroughput,
-    /// The batches that the member has not delivered: those that it was assigned, and those whose
-    /// kept blocks it will replay to new owners.
+    /// The batches that the member was assigned, and has not finished reading.
     pub reading: BTreeSet<u32>,
-    /// How many of `reading` are only to be replayed.
-    pub replays: u32,
+    /// The other batches of which the member has blocks to deliver under its routing table.
+    pub delivering: BTreeSet<u32>,
+    /// Whether the member still keeps the blocks of every batch that it has read.
+    pub keeps_all: bool,
     /// How many assigned batches the member would like to have in `reading`.
     pub wants_reads: u32,
     /// The owners that the member's frames did not reach, until the leader has acknowledged that.
@@ -199,12 +204,12 @@ pub(crate) struct StoreUse {
 /// A leader's response to a [`Report`]: what the member is to do next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReportResponse {
-    /// The newest routing table, unless the member has it.
+    /// The newest routing table, unless the member has it. Its owners have all adopted their shards.
     pub routes: Option<Arc<RoutingTable>>,
     pub reads: Vec<ReadRequest>,
-    /// Whether every owner holds what the newest routing table gives it, so that kept blocks can be
-    /// replayed.
-    pub may_replay: bool,
+    /// Asks the member to own just these shards, and then to send an [`Inventory`]. The table's version
+    /// is the number of the inventory round.
+    pub owned: Option<RoutingTable>,
     pub read_state: ReadState,
     /// What most of the members that can tell have reported.
     pub mostly_waits_for_store: Option<bool>,

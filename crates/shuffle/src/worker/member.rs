@@ -1,8 +1,8 @@
 //! One node's part in one attempt: a reader, an owner, and the loop that reports to the leader.
 //!
 //! ```text
-//!   Report ─► leader ─► ReportResponse ┬ a new routing table ► take inventory ► report at once
-//!     ▲                                └ batches ► the reader
+//!   Report ─► leader ─► ReportResponse ┬ shards ► the owner ► take inventory ► report at once
+//!     ▲                                └ routes and batches ► the reader
 //!     └── on a change, on the leader's long poll, or after the report interval
 //! ```
 
@@ -19,6 +19,7 @@ use std::{
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{GateTicket, LongPolls, Peer, Priority, Probe, ReadState, Rpc, Scope};
 use gridshift_timing::{Activity, Timer};
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -30,7 +31,10 @@ use crate::{
     context::{AttemptContext, PendingReport, ReportState, StoreWaitMeter, WorkerContext},
     owner::{Owner, OwnerContext},
     reader::{CachedFetch, Reader, ReaderContext},
-    wire::{Inventory, MemberError, PollLeader, Report, ReportResponse, RoutingTable, StoreUse},
+    wire::{
+        BatchSet, Inventory, MemberError, PollLeader, Report, ReportResponse, RoutingTable,
+        StoreUse,
+    },
 };
 
 /// How often a member checks for memory pressure, under which it spills.
@@ -50,6 +54,8 @@ pub(crate) struct Member {
     /// The current leader and its epoch. One node may lead twice, so its address is not enough.
     leader: watch::Sender<(Peer, u32)>,
     report_state: Arc<ReportState>,
+    /// Every batch that a leader has given this member.
+    batches_read: Mutex<BatchSet>,
     timer: Timer,
     /// An error that fails the job without a retry.
     fatal_error: Arc<OnceLock<Failure>>,
@@ -69,6 +75,10 @@ struct LeaderSession {
     term: u64,
     /// The version of the routing table that the member follows.
     routes_version: u64,
+    /// The round of the member's last inventory.
+    inventory_round: u64,
+    /// What the member read under earlier leaders, until a report gets a response.
+    read_before: BatchSet,
     /// Sent with every report until one gets a response.
     unacknowledged_inventory: Option<Inventory>,
     /// How many of the member's receipts the leader has.
@@ -97,6 +107,7 @@ impl Member {
             gate: worker.budgets.priority_gate.enter(priority.clone()),
             priority,
             report_state: Arc::default(),
+            batches_read: Mutex::default(),
             timer: worker.timer(&attempt, &attempt.task.sub_shuffle.label),
             roles: OnceLock::new(),
             fatal_error,
@@ -299,7 +310,6 @@ impl Member {
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
         let replays = self.roles.get().map(|(reader, _)| reader.batches_to_replay());
-        let reading = &pending.reading | &replays.unwrap_or_default();
         let scratch_bytes =
             if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };
         let placed_at = self.started_at - self.worker.timeouts.rpc();
@@ -310,6 +320,8 @@ impl Member {
             sequence: self.reports.fetch_add(1, Relaxed),
             term: session.term,
             routes_version: session.routes_version,
+            inventory_round: session.inventory_round,
+            read_before: session.read_before.clone(),
             inventory: session.unacknowledged_inventory.clone(),
             needs_inventory: pending.needs_inventory,
             receipts: pending.receipts[session.acknowledged_receipts..].to_vec(),
@@ -319,8 +331,9 @@ impl Member {
             }),
             threads: budgets.capacity.threads,
             throughput: self.worker.throughput.get(),
-            replays: (reading.len() - pending.reading.len()) as u32,
-            reading,
+            reading: pending.reading.clone(),
+            delivering: &replays.unwrap_or_default() - &pending.reading,
+            keeps_all: false,
             wants_reads: budgets.capacity.batches_in_flight()
                 + budgets.capacity.queued_batches()
                 + ahead
@@ -357,10 +370,12 @@ impl Member {
             self.worker.throughput.set(throughput);
         }
         if response.term != session.term {
-            *session = LeaderSession { term: response.term, ..LeaderSession::default() };
+            let read_before = self.batches_read.lock().clone();
+            *session =
+                LeaderSession { term: response.term, read_before, ..LeaderSession::default() };
             return self.take_inventory(leader, session, None).await;
         }
-        session.unacknowledged_inventory = None;
+        (session.unacknowledged_inventory, session.read_before) = Default::default();
         session.acknowledged_receipts += acknowledged.receipts.len();
         self.report_state
             .pending()
@@ -370,30 +385,33 @@ impl Member {
         let Some((reader, _)) = self.roles.get() else { return };
         if let Some(routes) = response.routes {
             session.routes_version = routes.version;
-            reader.follow(routes.clone());
-            self.take_inventory(leader, session, Some(routes)).await;
+            reader.follow(routes);
+            self.report_state.changed.notify_one();
         }
-        if response.may_replay {
-            reader.start_replay();
-        }
+        reader.start_replay();
         for read in response.reads {
+            self.batches_read.lock().insert(read.batch);
             reader.start(read);
+        }
+        if let Some(owned) = response.owned {
+            self.take_inventory(leader, session, Some(owned)).await;
         }
     }
 
-    /// Has the owner follow `routes`, if there are new ones, and list what it holds and lacks.
+    /// Has the owner hold just these `shards`, if they are given, and list what it holds and lacks.
     async fn take_inventory(
         &self,
         leader: &Peer,
         session: &mut LeaderSession,
-        routes: Option<Arc<RoutingTable>>,
+        shards: Option<RoutingTable>,
     ) {
+        let round = shards.as_ref().map_or(0, |shards| shards.version);
         self.report_state.pending().needs_inventory = false;
         let taking_inventory = async {
             let Some(owner) = self.owner().cloned() else { return Inventory::default() };
             let follow_routes = move || {
-                if let Some(routes) = &routes {
-                    owner.follow(routes);
+                if let Some(shards) = &shards {
+                    owner.follow(shards);
                 }
                 owner.inventory()
             };
@@ -404,7 +422,7 @@ impl Member {
             inventory = taking_inventory => inventory,
             never = self.keep_alive(leader, session) => match never {},
         };
-        session.unacknowledged_inventory = Some(inventory);
+        (session.inventory_round, session.unacknowledged_inventory) = (round, Some(inventory));
         self.report_state.changed.notify_one();
     }
 

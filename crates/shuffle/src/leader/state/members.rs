@@ -3,10 +3,7 @@
 //!
 //! Every judgement here may be wrong. That costs time, and never changes a result.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_events::{Event, ExclusionCause};
 use gridshift_failure::Failure;
@@ -23,6 +20,8 @@ use crate::{
 /// A leader with this many members for each of its cores is kept busy by their reports, and is
 /// assigned shards last (journal 020).
 const BUSY_LEADER_MEMBERS_PER_CORE: u32 = 24;
+/// A reader's speed is known once it has read this many batches for each of its cores.
+const MIN_BATCHES_FOR_RATE: u32 = 3;
 
 /// Why a member that still reports is given no work.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,15 +34,29 @@ pub(super) enum ExclusionReason {
     Failed(Failure),
 }
 
+/// How far the leader counts on a member.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Reliance {
+    None,
+    Shards,
+    ShardsAndBatches,
+}
+
 /// What the leader knows of one member.
 pub(super) struct MemberState {
     pub peer: Peer,
     /// The member's last report, less the receipts, the inventory and the error.
     pub report: Option<Report>,
-    /// The member's last inventory, and the version of the routing table that it was taken under.
+    /// The member's last inventory, and the round that it was taken in.
     pub inventory: Option<(u64, Inventory)>,
-    /// The batches that the member is reading, and when each was assigned.
-    pub reading: BTreeMap<u32, Instant>,
+    /// The batches that the member is reading or delivering, and since when.
+    pub in_hand: BTreeMap<u32, Instant>,
+    /// How many batches the member has read, and for how long it has had any to read.
+    reads: (u32, Duration),
+    /// The round in which the member first reported the routing table that it follows.
+    routes_round: u64,
+    /// How far the leader counted on the member when it last looked for losses.
+    reliance: Reliance,
     /// Whether the member has announced a clean exit, so that its going counts as no crash.
     pub is_leaving: bool,
     last_report_at: Instant,
@@ -52,14 +65,14 @@ pub(super) struct MemberState {
     pub exclusion: Option<ExclusionReason>,
     /// The member's busy times in this pass.
     pub pace: Pace,
-    /// The time that the gang has lost in waiting for the batches in `reading`.
+    /// The time that the gang has lost in waiting for the batches in `in_hand`.
     pub read_delay: Delay,
     /// Whether the member's reads take so long that others repeat them.
     pub is_overdue: bool,
     /// The owners that the member could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
     /// At the member's last report: how many batches were assigned to readers and had not reached it.
-    lag: Option<f64>,
+    pub lag: Option<f64>,
 }
 
 impl MemberState {
@@ -77,12 +90,36 @@ impl MemberState {
     pub fn is_fetching(&self) -> bool {
         let is_stalled =
             |report: &Report| !report.reading.is_empty() && !report.store_use.is_fetching;
-        !self.reading.is_empty() && !self.report.as_ref().is_some_and(is_stalled)
+        !self.in_hand.is_empty() && !self.report.as_ref().is_some_and(is_stalled)
     }
 
-    /// How many of its batches it only replays from its log.
-    pub fn replays(&self) -> usize {
-        self.report.as_ref().map_or(0, |report| report.replays as usize)
+    /// Whether the leader counts on the batches that it has in hand.
+    pub fn is_awaited(&self) -> bool {
+        self.is_active() && !self.is_overdue
+    }
+
+    /// The batches in its hand that it has not read yet.
+    pub fn reading(&self) -> impl Iterator<Item = u32> {
+        let is_read = |batch: &u32| {
+            self.report.as_ref().is_some_and(|report| report.delivering.contains(batch))
+        };
+        self.in_hand.keys().copied().filter(move |batch| !is_read(batch))
+    }
+
+    pub fn batches_being_read(&self) -> usize {
+        self.in_hand.len() - self.report.as_ref().map_or(0, |report| report.delivering.len())
+    }
+
+    /// The batches a second that it reads, once it has read enough to tell.
+    pub fn read_rate(&self) -> Option<f64> {
+        let (batches, time) = self.reads;
+        (batches >= MIN_BATCHES_FOR_RATE * self.report.as_ref()?.threads && !time.is_zero())
+            .then(|| f64::from(batches) / time.as_secs_f64())
+    }
+
+    /// The round since which it follows the routing table of this `version`, if it does.
+    pub fn follows_since(&self, version: u64) -> Option<u64> {
+        (self.report.as_ref()?.routes_version == version).then_some(self.routes_round)
     }
 
     pub fn may_read(&self) -> bool {
@@ -96,6 +133,10 @@ pub(super) struct Members {
     timeouts: Timeouts,
     /// All members, in the coordinator's order, which breaks ties.
     all: Vec<MemberState>,
+    /// Each member's position in `all`.
+    positions: BTreeMap<NodeId, usize>,
+    /// Whether an awaited member has left the gang since the leader last looked for losses.
+    has_departures: bool,
     last_tick: Instant,
     /// An exponentially weighted moving average of the time from assigning a batch to its delivery.
     pub mean_read_time: Option<Duration>,
@@ -103,7 +144,15 @@ pub(super) struct Members {
 
 impl Members {
     pub fn new(now: Instant, leader: NodeId, timeouts: Timeouts) -> Self {
-        Self { leader, timeouts, all: Vec::new(), last_tick: now, mean_read_time: None }
+        Self {
+            leader,
+            timeouts,
+            all: Vec::new(),
+            positions: BTreeMap::new(),
+            has_departures: false,
+            last_tick: now,
+            mean_read_time: None,
+        }
     }
 
     pub fn set_gang(&mut self, now: Instant, gang: &[Peer]) {
@@ -113,7 +162,10 @@ impl Members {
                 peer: peer.clone(),
                 report: None,
                 inventory: None,
-                reading: BTreeMap::new(),
+                in_hand: BTreeMap::new(),
+                reads: (0, Duration::ZERO),
+                routes_round: 0,
+                reliance: Reliance::None,
                 is_leaving: false,
                 last_report_at: now,
                 is_silent: false,
@@ -125,6 +177,22 @@ impl Members {
                 lag: None,
             })
         }));
+        self.positions = gang.iter().enumerate().map(|(at, peer)| (peer.id, at)).collect();
+        self.has_departures |= members.values().any(|member| member.reliance > Reliance::None);
+    }
+
+    /// Whether the leader has stopped counting on some member since the last call.
+    pub fn take_losses(&mut self) -> bool {
+        let mut has_losses = std::mem::take(&mut self.has_departures);
+        for member in &mut self.all {
+            let reliance = match (member.is_ready(), member.is_overdue) {
+                (false, _) => Reliance::None,
+                (true, true) => Reliance::Shards,
+                (true, false) => Reliance::ShardsAndBatches,
+            };
+            has_losses |= reliance < std::mem::replace(&mut member.reliance, reliance);
+        }
+        has_losses
     }
 
     pub fn all(&self) -> &[MemberState] {
@@ -145,8 +213,12 @@ impl Members {
         votes.map(|is_for| if is_for { 1 } else { -1 }).reduce(|a, b| a + b).map(|lead| lead >= 0)
     }
 
+    pub fn get(&self, node: NodeId) -> Option<&MemberState> {
+        self.all.get(*self.positions.get(&node)?)
+    }
+
     pub fn get_mut(&mut self, node: NodeId) -> Option<&mut MemberState> {
-        self.all.iter_mut().find(|member| member.peer.id == node)
+        self.all.get_mut(*self.positions.get(&node)?)
     }
 
     /// `member` as a candidate owner, once it has reported its free space. A busy leader is a last
@@ -159,21 +231,31 @@ impl Members {
         Some(OwnerCandidate { space: space?, throughput, owned_elements, is_last_resort })
     }
 
-    /// Records a member's report.
-    pub fn on_report(&mut self, now: Instant, mut report: Report) {
-        let Some(member) = self.all.iter_mut().find(|member| member.peer.id == report.node) else {
-            return;
-        };
+    /// Records a report that has come in this `round`. Returns the batches that its member is done with.
+    pub fn on_report(&mut self, now: Instant, round: u64, mut report: Report) -> Vec<u32> {
+        let Some(&position) = self.positions.get(&report.node) else { return Vec::new() };
+        let member = &mut self.all[position];
+        if member.batches_being_read() > 0 {
+            let read = member.reading().filter(|batch| !report.reading.contains(batch)).count();
+            member.reads.0 += read as u32;
+            member.reads.1 += now - member.last_report_at;
+        }
         (member.last_report_at, member.is_silent) = (now, false);
-        for (_, assigned_at) in
-            member.reading.extract_if(.., |batch, _| !report.reading.contains(batch))
-        {
+        if member.follows_since(report.routes_version).is_none() {
+            member.routes_round = round;
+        }
+        let is_done = |batch: &u32, _: &mut Instant| {
+            !report.reading.contains(batch) && !report.delivering.contains(batch)
+        };
+        let mut done = Vec::new();
+        for (batch, assigned_at) in member.in_hand.extract_if(.., is_done) {
             let took = now - assigned_at;
             self.mean_read_time =
                 Some(self.mean_read_time.map_or(took, |mean| (mean * 7 + took) / 8));
+            done.push(batch);
         }
-        for &batch in &report.reading {
-            member.reading.entry(batch).or_insert(now);
+        for &batch in report.reading.iter().chain(&report.delivering) {
+            member.in_hand.entry(batch).or_insert(now);
         }
         if let Some(last) = &member.report {
             // A long gap between reports is a pause, which is the failure detector's concern.
@@ -185,24 +267,21 @@ impl Members {
                 member.pace.owning_since_tick += since(report.owning, last.owning);
             }
         }
-        member.is_overdue &= !member.reading.is_empty();
+        member.is_overdue &= !member.in_hand.is_empty();
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
         if let Some(error) = report.error.take() {
             member.exclusion = Some(ExclusionReason::Failed(error.failure));
         } else {
             member.exclusion.take_if(|why| matches!(why, ExclusionReason::Failed(_)));
         }
-        if let Some(inventory) = report.inventory.take() {
-            member.inventory = Some((report.routes_version, inventory));
-        }
         member.report = Some(report);
+        done
     }
 
-    /// The batches that are being read by members that are still waited for.
-    pub fn in_flight(&self) -> impl Iterator<Item = u32> {
-        self.active()
-            .filter(|member| !member.is_overdue)
-            .flat_map(|member| member.reading.keys().copied())
+    /// The batches that awaited members are reading or delivering.
+    pub fn in_hand(&self) -> impl Iterator<Item = u32> {
+        let awaited = self.all.iter().filter(|member| member.is_awaited());
+        awaited.flat_map(|member| member.in_hand.keys().copied())
     }
 
     /// Marks the members that have timed out.
@@ -246,11 +325,11 @@ impl Members {
     /// Works around broken links. A reader that cannot reach an owner stops reading, which loses
     /// nothing. Only if that would idle half of the gang is the owner excluded, and loses its
     /// shards.
-    pub fn resolve_unreachable(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
+    pub fn resolve_unreachable(&mut self, now: Instant, is_owner: impl Fn(NodeId) -> bool) {
         let mut reports: BTreeMap<NodeId, usize> = BTreeMap::new();
         for member in self.all.iter_mut().filter(|member| member.is_active()) {
             member.unreachable_owners.retain(|owner, at| {
-                owners.contains(owner) && now - *at < self.timeouts.unreachable_owner_backoff()
+                is_owner(*owner) && now - *at < self.timeouts.unreachable_owner_backoff()
             });
             member
                 .unreachable_owners
@@ -271,20 +350,6 @@ impl Members {
                     .take_if(|exclusion| !matches!(exclusion, ExclusionReason::Failed(_)));
             }
         }
-    }
-
-    /// Records the `lag` of `node`, and says whether it exceeds that of two thirds of the readers
-    /// by half a batch for each core of the gang.
-    pub fn has_backlog(&mut self, node: NodeId, lag: impl Fn(&Report) -> f64) -> bool {
-        let Some(member) = self.get_mut(node) else { return false };
-        member.lag = member.report.as_ref().map(lag);
-        let own = member.lag.unwrap_or(0.0);
-        let cores: u32 =
-            self.active().filter_map(|member| Some(member.report.as_ref()?.threads)).sum();
-        let readers =
-            || self.all.iter().filter(|member| member.may_read()).filter_map(|member| member.lag);
-        let far_ahead = readers().filter(|lag| own - lag > f64::from(cores) / 2.0).count();
-        3 * far_ahead >= 2 * readers().count().max(1)
     }
 
     /// Gives the member `node` no more work in this term.

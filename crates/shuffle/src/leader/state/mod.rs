@@ -1,26 +1,29 @@
 //! The leader's decisions, as a state machine without I/O. It is one reconciliation loop:
 //!
 //! ```text
-//!   gather ──► assign shards, take inventory ──► read what is missing ──► all staged
-//!                        ▲                                │
-//!                        └────────────────────────────────┘
-//!               the reads have ended, or an owner or a shard is lost
+//!   gather ──► assign shards ──► inventories ──► queue what is missing ──► all staged
+//!                    ▲                                   │
+//!                    └───────────────────────────────────┘
+//!             the reads have ended, or a member or a shard is lost
 //! ```
 //!
 //! The leader keeps nothing that it cannot ask for again, because the owners are the source of truth
 //! about what they hold. So the first read, a later pass, the recovery of a lost owner and a change
-//! of leader are all this same loop (journal 021).
+//! of leader are all this same loop (journal 021). Readers go on while it turns (journal 1320).
 //!
-//! When an owner is lost, [`Leader::advance`] drops its ownerships. `begin_inventory` assigns its
-//! shards to other members and sends out a new routing table. The new owners report that they lack
-//! every batch. Readers replay those that they have kept, and `end_inventory` queues the others to be
-//! read again, for those shards alone.
+//! When a member is lost, [`Leader::advance`] ends its ownerships, and begins an inventory round
+//! that gives its shards to others. Readers send the new owners what they have kept. A batch is
+//! queued only if some shard lacks it and no live reader will deliver it.
 
 mod assign;
+mod inventory;
 mod members;
 mod ownership;
+mod ownership_table;
+mod queue;
 mod reads;
 mod stragglers;
+mod summary;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,18 +39,27 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 pub(super) use self::assign::ShardSize;
-use self::{members::Members, stragglers::Baseline};
+use self::{
+    inventory::InventoryRound,
+    members::{MemberState, Members},
+    ownership_table::OwnershipTable,
+    queue::{BatchQueue, Delivery},
+    stragglers::Baseline,
+    summary::GangSummary,
+};
 use super::Progress;
 use crate::{
     CacheHits, Wait,
     health::PoisonTracker,
     receipts::Receipt,
-    wire::{MissingBatches, Ownership, Report, ReportResponse, RoutingTable},
+    wire::{MissingBatches, Report, ReportResponse, RoutingTable},
 };
 
 /// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
 /// leaders before it. Then the gang is more likely at fault. One that hears nobody always resigns.
 const MAX_LEADER_RESIGNATIONS: u32 = 2;
+/// The [`GangSummary`] is made anew this often while every member reports once.
+const SUMMARIES_PER_GANG: usize = 8;
 
 /// What the state machine asks its driver to do.
 #[derive(Debug, PartialEq)]
@@ -71,24 +83,7 @@ enum LeaderPhase {
     Gathering {
         since: Instant,
     },
-    /// Waiting for every owner's inventory under the newest routing table.
-    TakingInventory {
-        /// The batches that were being read when the inventory began.
-        in_flight: BTreeSet<u32>,
-        is_after_loss: bool,
-    },
-    /// Assigning batches to readers.
-    Reading {
-        /// The batches that some shard lacks, and that no reader has been assigned.
-        queue: BTreeSet<u32>,
-        missing: Vec<MissingBatches>,
-        /// Batches that were in flight when an owner was lost, and so may not reach the new owners.
-        /// An inventory follows as soon as they are delivered, or they would need a round of their
-        /// own at the end.
-        in_flight_at_loss: BTreeSet<u32>,
-        /// Whether the last inventory found nothing missing. Otherwise another one follows.
-        is_complete: bool,
-    },
+    Running,
     Ended,
 }
 
@@ -98,23 +93,33 @@ pub(super) struct Leader {
     /// numbers. It has nothing to do with the coordinator's term.
     term: u64,
     timeouts: Timeouts,
-    may_resign: bool,
-    shard_sizes: Vec<ShardSize>,
+    /// How many leaders the attempt had before this one.
+    epoch: u32,
     members: Members,
+    summary: GangSummary,
     phase: LeaderPhase,
-    /// The shards that are owned and not yet staged.
-    ownerships: Vec<Ownership>,
+    ownerships: OwnershipTable,
     ownerships_made: u64,
-    /// The routing table that members were last sent.
+    /// The adopted ownerships, as readers were last told them.
     routes: Arc<RoutingTable>,
-    /// Whether `routes` is out of date, or an owner has asked for an inventory.
-    needs_inventory: bool,
+    /// The number of shards in `routes`.
+    routed_shards: usize,
+    /// Whether some shards have an owner that is not in `routes` yet.
+    has_unrouted_shards: bool,
+    round: InventoryRound,
+    /// What the shards in `routes` lacked at their owners' last inventories.
+    missing: Vec<MissingBatches>,
+    queue: BatchQueue,
+    /// Whether a member or a shard has been lost since the last round began.
+    has_new_loss: bool,
     /// Whether a shard or an earlier leader has been lost, after which readers fetch only the parts
     /// of a batch that are still needed. See
     /// [`ReadRequest::repair`](crate::wire::ReadRequest::repair).
     is_repairing: bool,
     /// The receipt of each staged shard.
     receipts: BTreeMap<u32, Receipt>,
+    /// The elements of the shards in `receipts`.
+    staged_elements: u64,
     /// Shards whose feedback has failed. Their later ownerships use none.
     feedback_failed: BTreeSet<u32>,
     /// The costs of every member, including lost ones, by the member's number.
@@ -146,14 +151,25 @@ impl Leader {
         Self {
             term,
             timeouts,
-            may_resign: epoch < MAX_LEADER_RESIGNATIONS,
-            shard_sizes,
+            epoch,
+            summary: GangSummary::default(),
             members: Members::new(now, me, timeouts),
             phase: LeaderPhase::Gathering { since: now },
-            ownerships: Vec::new(),
+            ownerships: OwnershipTable::new(shard_sizes),
             ownerships_made: 0,
             routes: Arc::default(),
-            needs_inventory: false,
+            routed_shards: 0,
+            has_unrouted_shards: false,
+            round: InventoryRound {
+                number: 0,
+                idle_since: now,
+                routes_version: 0,
+                has_news: false,
+            },
+            missing: Vec::new(),
+            queue: BatchQueue::default(),
+            has_new_loss: false,
+            staged_elements: 0,
             is_repairing: epoch > 0,
             receipts: BTreeMap::new(),
             feedback_failed: BTreeSet::new(),
@@ -172,9 +188,7 @@ impl Leader {
     /// against each batch that it was reading.
     pub fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
         let gone = self.members.all().iter().filter(|member| !gang.contains(&member.peer));
-        for &batch in
-            gone.filter(|member| !member.is_leaving).flat_map(|member| member.reading.keys())
-        {
+        for batch in gone.filter(|member| !member.is_leaving).flat_map(MemberState::reading) {
             Event::ReaderCrashed { batch }.emit();
             self.poison.record_crash(batch);
         }
@@ -194,8 +208,8 @@ impl Leader {
 
     /// Handles a member's report. `None` if it is from outside the gang, or is out of order.
     pub fn on_report(&mut self, now: Instant, mut report: Report) -> Option<ReportResponse> {
-        let (node, routes_version) = (report.node, report.routes_version);
-        let last = self.members.get_mut(node)?.report.as_ref();
+        let Report { node, routes_version, inventory_round, .. } = report;
+        let last = self.members.get(node)?.report.as_ref();
         let mut response = ReportResponse { term: self.term, ..ReportResponse::default() };
         if report.term != self.term {
             return Some(response);
@@ -204,8 +218,6 @@ impl Leader {
         {
             return None;
         }
-
-        let has_restarted = last.is_some_and(|last| last.member != report.member);
         if let Some(last) =
             last.filter(|last| last.member == report.member && report.error.is_none())
         {
@@ -215,54 +227,85 @@ impl Leader {
         if let Some(error) = report.error.take_if(|error| !error.local) {
             self.end(LeaderAction::Fail(error.failure));
         }
-        // A member that starts over while it owns shards may have lost them. A first inventory that
-        // is only late is no such case (journal 179).
-        let last_inventory = self.members.get_mut(node)?.inventory.as_ref();
-        let has_forgotten_routes = routes_version == 0
-            && report.inventory.is_some()
-            && last_inventory.is_some_and(|(version, _)| *version > 0);
-        let started_over = (has_restarted || has_forgotten_routes) && self.owners().contains(&node);
-        self.needs_inventory |=
-            started_over || report.needs_inventory && routes_version == self.routes.version;
-        self.record_failed_feedback(&report);
+        self.summary.age_in_reports += 1;
+        if self.record_report(now, report)
+            || self.summary.age_in_reports * SUMMARIES_PER_GANG >= self.members.all().len()
+        {
+            self.advance(now);
+        }
+
+        response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
+        response.owned = (inventory_round != self.round.number).then(|| RoutingTable {
+            version: self.round.number,
+            ownerships: self.ownerships.of_owner(node).cloned().collect(),
+        });
+        response.throughput = self.throughput_of(node);
+        response.mostly_waits_for_store = self.summary.mostly_waits_for_store;
+        if matches!(self.phase, LeaderPhase::Ended) {
+            return Some(ReportResponse { read_state: ReadState::Idle, ..response });
+        }
+        response.reads = self.assign_reads(now, node);
+        let member = self.members.get(node)?;
+        self.summary.is_fetching |= member.is_active() && member.is_fetching();
+        response.read_state = if member.may_read() && !self.queue.is_empty() {
+            ReadState::Reading
+        } else if self.summary.is_fetching {
+            ReadState::Draining
+        } else {
+            ReadState::Finishing
+        };
+        Some(response)
+    }
+
+    /// Records a report, without looking at any other member. Returns whether it may make a step
+    /// possible. Most reports only say that a batch is read or a shard is staged, and do not.
+    fn record_report(&mut self, now: Instant, mut report: Report) -> bool {
+        let (node, round) = (report.node, self.round.number);
+        let Some(member) = self.members.get(node) else { return false };
+        let status = |member: &MemberState| {
+            let routes_version = member.report.as_ref().map(|report| report.routes_version);
+            (member.is_active(), member.may_read(), member.in_hand.is_empty(), routes_version)
+        };
+        let (status_before, was_reading) = (status(member), member.batches_being_read());
+        if member.report.as_ref().is_some_and(|last| last.member != report.member) {
+            self.lose_shards(&self.ownerships.shards_of(node));
+        }
+        self.has_new_loss |= report.needs_inventory && report.inventory_round == round;
         self.costs.insert(report.member, report.costs);
         self.cache_hits.insert(report.member, report.cache_hits);
         self.core_s.insert(report.member, (report.threads, report.core_s));
+        self.summary.batches_being_read =
+            (self.summary.batches_being_read + report.reading.len()).saturating_sub(was_reading);
         self.take_receipts(std::mem::take(&mut report.receipts));
-        self.members.on_report(now, report);
-        self.hold_back_replays(node);
-        self.advance(now);
-
-        response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
-        if !self.has_backlog(node) {
-            response.reads = self.assign_reads(now, node);
+        let has_inventory = report.inventory.is_some();
+        if let Some(inventory) = report.inventory.take() {
+            self.take_inventory(node, report.inventory_round, inventory);
         }
-        response.may_replay = matches!(self.phase, LeaderPhase::Reading { .. });
-        response.throughput = self.throughput_of(node);
-        response.mostly_waits_for_store =
-            self.members.majority(|report| report.store_use.mostly_waits);
-        let may_read = self.members.get_mut(node).is_some_and(|member| member.may_read());
-        response.read_state = match &self.phase {
-            LeaderPhase::Reading { queue, .. } if may_read && !queue.is_empty() => {
-                ReadState::Reading
-            }
-            LeaderPhase::Ended => ReadState::Idle,
-            _ if self.members.active().any(members::MemberState::is_fetching) => {
-                ReadState::Draining
-            }
-            _ => ReadState::Finishing,
-        };
-        Some(response)
+        let read_before = std::mem::take(&mut report.read_before);
+        for batch in read_before.iter().chain(self.members.on_report(now, round, report)) {
+            self.queue.record_delivery(batch, Delivery { reader: node, round });
+        }
+        let Some(member) = self.members.get(node) else { return false };
+        let has_changed = status(member) != status_before;
+        if has_changed && member.is_awaited() {
+            member.in_hand.keys().for_each(|&batch| self.queue.remove(batch));
+        }
+        has_changed || has_inventory || self.has_new_loss || self.ownerships.is_empty()
     }
 
     /// Checks for members that have timed out, and for stragglers.
     pub fn on_tick(&mut self, now: Instant) {
         self.members.tick(now);
-        if self.members.is_isolated() && (self.may_resign || self.members.are_all_silent()) {
+        let may_resign = self.epoch < MAX_LEADER_RESIGNATIONS;
+        if self.members.is_isolated() && (may_resign || self.members.are_all_silent()) {
             return self.end(LeaderAction::Resign);
         }
         self.mitigate_stragglers(now);
         self.advance(now);
+        // An owner that is slow to answer, or is dead, delays the others by one tick at most.
+        if matches!(self.phase, LeaderPhase::Running) && self.round.has_news {
+            self.apply_inventories();
+        }
     }
 
     /// Takes every step that has become possible.
@@ -270,44 +313,51 @@ impl Leader {
         if matches!(self.phase, LeaderPhase::Ended) {
             return;
         }
-        self.members.resolve_unreachable(now, &self.owners());
-        let active: BTreeSet<_> = self.members.active().map(|member| member.peer.id).collect();
-        self.needs_inventory |= self
-            .ownerships
-            .extract_if(.., |ownership| !active.contains(&ownership.owner.id))
-            .count()
-            > 0;
+        self.members.resolve_unreachable(now, |node| self.ownerships.is_owner(node));
+        if self.members.take_losses() && self.round.number > 0 {
+            let is_lost =
+                |&node: &NodeId| !self.members.get(node).is_some_and(MemberState::is_active);
+            let lost = self.ownerships.owners().filter(is_lost);
+            let shards: Vec<_> = lost.flat_map(|node| self.ownerships.shards_of(node)).collect();
+            self.lose_shards(&shards);
+            self.has_new_loss = true;
+        }
+        self.summary = GangSummary::of(&self.members);
 
-        if self.receipts.len() == self.shard_sizes.len() {
+        if self.receipts.len() == self.ownerships.shard_sizes.len() {
             return self.end(LeaderAction::Seal(self.receipts.values().cloned().collect()));
         }
         if let Some(error) = self.members.error_if_all_failed() {
             return self.end(LeaderAction::Stall(error.clone()));
         }
-        match &self.phase {
-            LeaderPhase::Gathering { since } => {
-                if now - *since > self.timeouts.peer()
-                    || self.members.active().all(members::MemberState::is_ready)
-                {
-                    self.inherit_ownerships();
-                    self.reset_paces(true);
-                    self.begin_inventory();
-                }
+        if let LeaderPhase::Gathering { since } = self.phase {
+            if now - since > self.timeouts.peer()
+                || self.members.active().all(MemberState::is_ready)
+            {
+                self.phase = LeaderPhase::Running;
+                self.inherit_ownerships();
+                self.reset_paces(true);
+                self.begin_round(now);
             }
-            _ if self.needs_inventory => self.begin_inventory(),
-            LeaderPhase::TakingInventory { .. } => self.end_inventory(now),
-            LeaderPhase::Reading { .. } if self.ownerships.is_empty() => self.next_pass(),
-            LeaderPhase::Reading { queue, in_flight_at_loss, is_complete: false, .. } => {
-                let is_drained = queue.is_empty() && self.members.in_flight().next().is_none();
-                let are_delivered =
-                    || !self.members.in_flight().any(|batch| in_flight_at_loss.contains(&batch));
-                if is_drained
-                    || !queue.is_empty() && !in_flight_at_loss.is_empty() && are_delivered()
-                {
-                    self.begin_inventory();
-                }
-            }
-            LeaderPhase::Reading { .. } | LeaderPhase::Ended => {}
+            return;
+        }
+        if self.has_new_loss {
+            self.begin_round(now);
+        } else if self.ownerships.is_empty() {
+            self.next_pass(now);
+        }
+        if self.round.has_news && self.is_round_answered() {
+            self.apply_inventories();
+        }
+        if self.is_round_due(now) {
+            self.begin_round(now);
+        }
+    }
+
+    /// Has all members report now.
+    fn notify_members(&mut self) {
+        if !self.actions.contains(&LeaderAction::NotifyMembers) {
+            self.actions.push(LeaderAction::NotifyMembers);
         }
     }
 
@@ -325,15 +375,13 @@ impl Leader {
     pub fn progress(&self) -> Progress {
         let reports = || self.members.active().filter_map(|member| member.report.as_ref());
         let held: u64 = reports().map(|report| report.held_elements).sum();
-        let all: u64 = self.shard_sizes.iter().map(|size| size.elements).sum();
-        let lacks_space =
-            matches!(self.phase, LeaderPhase::Reading { .. }) && self.ownerships.is_empty();
+        let all: u64 = self.ownerships.shard_sizes.iter().map(|size| size.elements).sum();
+        let lacks_space = matches!(self.phase, LeaderPhase::Running) && self.ownerships.is_empty();
         let waits = reports().filter_map(|report| report.waiting_for);
         let mut cache_hits = CacheHits::default();
         self.cache_hits.values().for_each(|&member| cache_hits += member);
         Progress {
-            done: ((self.elements(self.receipts.keys()) + held) as f64 / all.max(1) as f64)
-                .min(1.0),
+            done: ((self.staged_elements + held) as f64 / all.max(1) as f64).min(1.0),
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs: self.costs.values().copied().sum(),
             cache_hits,

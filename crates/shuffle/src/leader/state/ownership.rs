@@ -7,12 +7,17 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_runtime::NodeId;
+use gridshift_runtime::Peer;
+use tokio::time::Instant;
 
-use super::{Leader, LeaderAction, assign::assign_shards};
+use super::{
+    Leader, LeaderAction,
+    assign::{OwnerCandidate, assign_shards},
+    queue::BatchQueue,
+};
 use crate::{
     receipts::Receipt,
-    wire::{Ownership, Report},
+    wire::{Backing, Ownership},
 };
 
 /// Once feedback has failed for this many shards, no new ownership of the attempt uses any. One
@@ -22,17 +27,17 @@ const MAX_FEEDBACK_FAILURES: usize = 2;
 const MAX_DONE_AT_RESTART: f64 = 0.5;
 
 impl Leader {
-    pub(super) fn owners(&self) -> BTreeSet<NodeId> {
-        self.ownerships.iter().map(|ownership| ownership.owner.id).collect()
+    /// How many shards have neither an owner nor a receipt.
+    pub(super) fn open_shards(&self) -> usize {
+        self.ownerships.shard_sizes.len() - self.ownerships.owned_shards() - self.receipts.len()
     }
 
-    pub(super) fn elements<'a>(&self, shards: impl Iterator<Item = &'a u32>) -> u64 {
-        shards.map(|&shard| self.shard_sizes[shard as usize].elements).sum()
-    }
-
-    pub(super) fn owned_elements(&self, node: NodeId) -> u64 {
-        let ownerships = self.ownerships.iter().filter(|ownership| ownership.owner.id == node);
-        self.elements(ownerships.flat_map(|ownership| &ownership.shards))
+    /// Ends the ownership of these `shards`, so that the next round gives them new ones.
+    pub(super) fn lose_shards(&mut self, shards: &[u32]) {
+        if !shards.is_empty() {
+            self.ownerships.release(shards);
+            (self.has_new_loss, self.ownerships.has_new_routes) = (true, true);
+        }
     }
 
     /// Takes over the ownerships that earlier leaders assigned. If two members hold the same shard,
@@ -45,18 +50,22 @@ impl Leader {
         });
         let mut taken: BTreeSet<u32> = self.receipts.keys().copied().collect();
         for (_, inventory) in members.iter().filter_map(|member| member.inventory.as_ref()) {
-            self.ownerships.extend(inventory.holds.iter().cloned().filter_map(|mut ownership| {
+            for mut ownership in inventory.holds.iter().cloned() {
                 ownership.shards.retain(|&shard| taken.insert(shard));
-                (!ownership.shards.is_empty()).then_some(ownership)
-            }));
+                if !ownership.shards.is_empty() {
+                    self.ownerships.insert(ownership, 0);
+                }
+            }
         }
     }
 
     /// Assigns the shards that did not fit before, once all owned shards are staged.
-    pub(super) fn next_pass(&mut self) {
+    pub(super) fn next_pass(&mut self, now: Instant) {
         self.assign_open_shards();
         if !self.ownerships.is_empty() {
-            return self.begin_inventory();
+            // Readers had no room for these shards' blocks, so nothing is gained by asking them.
+            self.queue = BatchQueue::default();
+            return self.begin_round(now);
         }
         // Space that other attempts hold will come free, but that of a failed disk or a hung thread may not.
         let reports = self.members.active().filter_map(|member| member.report.as_ref());
@@ -65,26 +74,37 @@ impl Leader {
         }
     }
 
-    /// Finds owners for the shards that have none. Each assignment costs a read of the inputs, so
+    /// The members that may be given shards.
+    pub(super) fn candidates(&self) -> impl Iterator<Item = (Peer, OwnerCandidate)> {
+        self.members.active().filter_map(|member| {
+            let owned = self.ownerships.owned_elements(member.peer.id);
+            Some((member.peer.clone(), self.members.candidate(member, owned)?))
+        })
+    }
+
+    /// Finds owners for the shards that have none. Each assignment may cost a read of the inputs, so
     /// in the middle of a pass it assigns all of them or none.
     pub(super) fn assign_open_shards(&mut self) {
-        let owned: BTreeSet<u32> =
-            self.ownerships.iter().flat_map(|ownership| ownership.shards.clone()).collect();
-        let is_open = |shard: &u32| !owned.contains(shard) && !self.receipts.contains_key(shard);
-        let open: Vec<u32> = (0..self.shard_sizes.len() as u32).filter(is_open).collect();
-        let eligible = self.members.active().filter_map(|member| {
-            Some((
-                &member.peer,
-                self.members.candidate(member, self.owned_elements(member.peer.id))?,
-            ))
-        });
-        let (peers, candidates): (Vec<_>, _) = eligible.unzip();
-        let wanted = open.len();
-        let assigned = assign_shards(open, &self.shard_sizes, candidates);
-        if assigned.is_empty() || assigned.len() < wanted && !owned.is_empty() {
+        let wanted = self.open_shards();
+        if wanted == 0 {
+            return;
+        }
+        let (sizes, begins_pass) = (&self.ownerships.shard_sizes, self.ownerships.is_empty());
+        let is_open =
+            |shard: &u32| !self.ownerships.is_owned(*shard) && !self.receipts.contains_key(shard);
+        let open = (0..sizes.len() as u32).filter(is_open).collect();
+        let (peers, candidates): (Vec<_>, _) = self.candidates().unzip();
+        let assigned = assign_shards(open, sizes, candidates);
+        if assigned.is_empty() || assigned.len() < wanted && !begins_pass {
             return;
         }
         Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
+        self.offer(assigned, &peers);
+        self.reset_paces(begins_pass);
+    }
+
+    /// Makes ownerships of the shards that are `assigned` to `peers`, for the next round to announce.
+    pub(super) fn offer(&mut self, assigned: BTreeMap<u32, (usize, Backing)>, peers: &[Peer]) {
         let mut by_owner: BTreeMap<_, Vec<u32>> = BTreeMap::new();
         for (shard, owner) in assigned {
             by_owner.entry((owner, self.allows_feedback(shard))).or_default().push(shard);
@@ -92,30 +112,24 @@ impl Leader {
         for (((candidate, backing), uses_feedback), shards) in by_owner {
             self.ownerships_made += 1;
             let number = self.term.wrapping_add(self.ownerships_made);
-            let peer = peers[candidate];
-            Event::OwnerAssigned { owner: peer.address.to_string(), shards: shards.len() }.emit();
-            self.ownerships.push(Ownership {
-                number,
-                owner: peer.clone(),
-                backing,
-                uses_feedback,
-                shards,
-            });
+            let owner = peers[candidate].clone();
+            Event::OwnerAssigned { owner: owner.address.to_string(), shards: shards.len() }.emit();
+            let ownership = Ownership { number, owner, backing, uses_feedback, shards };
+            self.ownerships.insert(ownership, self.round.number + 1);
         }
-        self.reset_paces(owned.is_empty());
     }
 
     /// Records the shards whose feedback has failed. If that shows the sample to be biased while
     /// most of the input is still to be read, all shards start again: any that failed later would
     /// cost a whole pass (journal 155).
-    pub(super) fn record_failed_feedback(&mut self, report: &Report) {
+    pub(super) fn record_failed_feedback(&mut self, shards: &[u32]) {
         let was_trusted = self.feedback_failed.len() < MAX_FEEDBACK_FAILURES;
-        self.feedback_failed
-            .extend(report.inventory.iter().flat_map(|inventory| &inventory.feedback_failed));
+        self.feedback_failed.extend(shards);
         let is_biased = was_trusted && self.feedback_failed.len() >= MAX_FEEDBACK_FAILURES;
         if is_biased && self.progress().done < MAX_DONE_AT_RESTART && self.receipts.is_empty() {
-            self.ownerships.retain(|ownership| !ownership.uses_feedback);
-            self.needs_inventory = true;
+            let filtered = self.ownerships.all().filter(|ownership| ownership.uses_feedback);
+            let shards: Vec<_> = filtered.flat_map(|ownership| ownership.shards.clone()).collect();
+            self.lose_shards(&shards);
         }
     }
 
@@ -126,26 +140,14 @@ impl Leader {
     }
 
     /// Records the first receipt for each shard, whose ownership then ends.
-    pub(super) fn take_receipts(&mut self, receipts: Vec<Receipt>) {
-        if receipts.is_empty() {
-            return;
-        }
-        let staged: BTreeSet<u32> = receipts.iter().map(|receipt| receipt.shard).collect();
+    pub fn take_receipts(&mut self, receipts: Vec<Receipt>) {
+        let staged: Vec<u32> = receipts.iter().map(|receipt| receipt.shard).collect();
+        self.ownerships.release(&staged);
         for receipt in receipts {
-            self.receipts.entry(receipt.shard).or_insert(receipt);
+            self.receipts.entry(receipt.shard).or_insert_with(|| {
+                self.staged_elements += self.ownerships.elements(receipt.shard);
+                receipt
+            });
         }
-        self.keep_shards(|_, _, shard| !staged.contains(&shard));
-    }
-
-    /// Keeps the owned shards for which `keep(leader, ownership's number, shard)` holds, and says
-    /// whether any were dropped.
-    pub(super) fn keep_shards(&mut self, keep: impl Fn(&Self, u64, u32) -> bool) -> bool {
-        let (mut ownerships, mut dropped) = (std::mem::take(&mut self.ownerships), 0);
-        for Ownership { number, shards, .. } in &mut ownerships {
-            dropped += shards.extract_if(.., |&mut shard| !keep(self, *number, shard)).count();
-        }
-        ownerships.retain(|ownership| !ownership.shards.is_empty());
-        self.ownerships = ownerships;
-        dropped > 0
     }
 }

@@ -7,7 +7,7 @@ use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
 use super::{
-    Leader, LeaderPhase,
+    Leader,
     members::{ExclusionReason, MemberState},
 };
 use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
@@ -40,7 +40,7 @@ impl Leader {
         *earlier = if begins_pass { Duration::ZERO } else { worked };
         let paces = self.members.all().iter().map(|member| {
             let Some(report) = &member.report else { return Pace::default() };
-            let owned = self.owned_elements(member.peer.id);
+            let owned = self.ownerships.owned_elements(member.peer.id);
             let load = owned + owned.saturating_sub(report.held_elements);
             let load = load.div_ceil(report.threads.max(1).into());
             member.pace.restarted(load, report.throughput, !begins_pass)
@@ -97,7 +97,7 @@ impl Leader {
         let owners = self.members.active().filter(|member| member.pace.load > 0).count();
         let min_delay = self.timeouts.peer() * if owners < 3 { PAIR_PATIENCE } else { 1 };
         let late = self.members.active().find(|member| {
-            let owned = self.owned_elements(member.peer.id);
+            let owned = self.ownerships.owned_elements(member.peer.id);
             let held = member.report.as_ref().map_or(0, |report| report.held_elements);
             let received = held as f64 / owned as f64;
             owned > 0 && member.pace.is_late(received, repeat_time, min_delay)
@@ -113,12 +113,13 @@ impl Leader {
     fn repeat_late_reads(&mut self, passed: Duration, worked: Duration) {
         // While most readers have batches, they wait for something that they have in common.
         let idle =
-            self.members.active().filter(|member| member.may_read() && member.reading.is_empty());
+            self.members.active().filter(|member| member.may_read() && member.in_hand.is_empty());
         let is_awaited = 2 * idle.count() >= self.members.active().count()
-            && matches!(&self.phase, LeaderPhase::Reading { queue, .. } if queue.is_empty());
+            && self.round.number > 0
+            && self.queue.is_empty();
         let Some(repeat_time) = self.members.mean_read_time else { return };
         for member in self.members.all_mut() {
-            if member.reading.is_empty() {
+            if member.in_hand.is_empty() {
                 member.read_delay = Delay::default();
             } else if is_awaited {
                 member.read_delay.add(passed, worked);
@@ -130,7 +131,7 @@ impl Leader {
 
     /// A new estimate of the throughput of the member `node`, if the pass has shown one.
     pub(super) fn throughput_of(&self, node: NodeId) -> Option<RelativeThroughput> {
-        let member = self.members.all().iter().find(|member| member.peer.id == node)?;
+        let member = self.members.get(node)?;
         if member.exclusion == Some(ExclusionReason::Straggler) {
             return Some(RelativeThroughput::MIN);
         }
