@@ -30,6 +30,7 @@ pub(crate) struct Ownership {
     pub owner: Peer,
     pub backing: Backing,
     pub uses_feedback: bool,
+    #[serde(with = "super::shard_runs")]
     pub shards: Vec<u32>,
 }
 
@@ -57,6 +58,7 @@ pub(crate) type BatchSet = SparseBitSet;
 /// A group of shards that all lack the same batches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MissingBatches {
+    #[serde(with = "super::shard_runs")]
     pub shards: Vec<u32>,
     pub batches: BatchSet,
 }

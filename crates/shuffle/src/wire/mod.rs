@@ -12,6 +12,7 @@ pub(crate) mod link;
 mod messages;
 #[cfg(test)]
 mod schemas;
+mod shard_runs;
 
 pub(crate) use self::messages::*;
 pub use self::messages::{CacheHits, Wait};
