@@ -112,7 +112,8 @@ def test_the_record_of_a_submission_that_was_taken_back_is_no_job(stranded, sour
     with Held(source / "t2m/c/10000/0/0"):
         assert job in jobs_of_a_new_coordinator()
         cluster.kill()
-    (tmp_path / f"out/__gridshift/{job}/generations/0.closed").write_text("taken back")
+    (generations,) = tmp_path.glob("out/__gridshift/*/generations")
+    (generations / "0.closed").write_text("taken back")
     assert job not in jobs_of_a_new_coordinator()
     run_tiny_job(cluster)
     assert job not in str(cluster.status()["jobs"])

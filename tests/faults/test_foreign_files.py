@@ -55,10 +55,15 @@ def test_a_job_fails_at_a_file_at_one_of_its_keys_and_resumes_without_it(
     assert xr.open_zarr(second).t2m.equals(weather(40).t2m)
 
 
+def left_in(dest):
+    """The files in `dest`, but for a deletion's records of those that it has kept."""
+    return [file for file in files(dest) if not file.match("__gridshift/*/kept/*")]
+
+
 def test_deleting_a_job_that_has_collided_keeps_the_other_file(source, tmp_path):
     run_beside(source, dest := tmp_path / "out.zarr", CHUNK, b"the only copy")
     assert gridshift("delete", dest)["other_files_kept"]
-    assert list(files(dest)) == [dest / CHUNK]
+    assert left_in(dest) == [dest / CHUNK]
 
 
 @pytest.mark.parametrize("key", ["t2m/zarr.json", "zarr.json"])
@@ -90,7 +95,18 @@ def test_a_changed_file_is_neither_overwritten_nor_deleted(cluster, source, dest
     assert f"no Gridshift job wrote {dest / key}" in refusal["error"]
     assert tree_hashes(dest) == before
     assert gridshift("delete", dest, f"--cluster={cluster.location}")["other_files_kept"]
-    assert list(files(dest)) == [dest / key]
+    assert left_in(dest) == [dest / key]
+    assert gridshift("delete", "--force", dest)["deleted"]
+    assert not dest.exists()
+
+
+def test_force_spares_what_has_replaced_a_kept_file_since(dest):
+    change_in_place(dest / CHUNK)
+    gridshift("delete", dest)
+    (dest / CHUNK).write_bytes(b"the only copy")
+    gridshift("delete", dest, status=2)
+    assert gridshift("delete", "--force", dest)["other_files_kept"]
+    assert list(files(dest)) == [dest / CHUNK]
 
 
 def test_no_chunk_is_deleted_from_under_a_document_that_stays(dest):
@@ -144,7 +160,7 @@ def put(store, url, key, content, tmp_path):
 
 def contents(store, url, tmp_path):
     folder = store.download(url, tmp_path / "copy")
-    return {os.path.relpath(file, folder): file.read_bytes() for file in files(folder)}
+    return {os.path.relpath(file, folder): file.read_bytes() for file in left_in(folder)}
 
 
 def test_a_job_spares_a_store_that_comes_just_before_its_claim(store, source, tmp_path):
@@ -182,6 +198,8 @@ def test_a_changed_object_is_neither_overwritten_nor_deleted(store, source, dest
     assert CHUNK in refusal["error"]
     assert gridshift("delete", url, env=store.env)["other_files_kept"]
     assert contents(store, url, tmp_path) == {CHUNK: own}
+    assert not gridshift("delete", "--force", url, env=store.env)["other_files_kept"]
+    assert not files(store.download(url, tmp_path / "emptied"))
 
 
 def test_an_object_that_is_written_while_it_is_deleted_stays(store, source, tmp_path):

@@ -1,5 +1,6 @@
 """What a deleted result leaves or brings back costs no user a file, and enters no later result."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -7,7 +8,7 @@ import xarray as xr
 
 from support import files, gridshift
 from support.data.archives import weather, write
-from support.faults import Gate, Recorder, completion_of
+from support.faults import Gate, Proxy, Recorder, completion_of, last_reply
 
 REQUEST = ("--reduce=max",)
 CHUNK = "t2m/c/0/0"
@@ -186,3 +187,20 @@ def test_a_job_that_loses_the_claim_to_an_overwrite_does_not_join_its_copy(s3, s
         last.deliver()
         overwriting.result()
     assert xr.open_zarr(s3.path(url)).t2m.equals(weather().t2m.max("time"))
+
+
+@pytest.mark.parametrize("has_conditions", [True, False])
+def test_a_job_that_may_not_list_uploads_needs_conditional_completions(s3, source, has_conditions):
+    def inspect(data: bytes) -> bytes | None:
+        if re.match(rb"GET \S*uploads", data):
+            return last_reply(403)
+        if re.match(rb"(?is)POST .*if-none-match", data) and not has_conditions:
+            return last_reply(501)
+
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
+        env = s3.env_through(proxy.server_address[1])
+        outcome = gridshift(*run, env=env, status=0 if has_conditions else 2)
+    if not has_conditions:
+        assert "s3:ListBucketMultipartUploads" in outcome["error"]
+        assert not files(s3.path(url))

@@ -34,6 +34,8 @@ pub(super) struct Checker {
     /// Whether DEST has a claim, or its tombstone.
     pub is_claimed: bool,
     claim: Option<LiveClaim>,
+    /// The ids of all claims that have been live.
+    ids: BTreeSet<u64>,
     /// Whether the result of `claim` has been whole.
     is_complete: bool,
     /// The request of each result that has been whole, in order.
@@ -117,6 +119,8 @@ impl Checker {
         self.claim = claim.map(|(id, request)| LiveClaim { id, request });
         self.is_claimed = bytes.is_some();
         if self.claim != was {
+            let is_new = self.claim.is_none_or(|claim| self.ids.insert(claim.id));
+            self.check(Promise::Fenced, is_new, || format!("{record} has come back"));
             self.is_complete = false;
             self.covered.clear();
         }

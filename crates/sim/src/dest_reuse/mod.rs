@@ -141,11 +141,27 @@ impl Folder {
                 _ => self.overwrite(request, id).await,
             }
         };
-        let Ok(outcome) = timeout(life, Box::pin(work)).await else { return };
+        // A deposed coordinator claims DEST for the same job, however long after its successor.
+        let deposed = async {
+            if kind == 1 && draw(4) == 0 {
+                sleep(Duration::from_millis(draw(START_PERIOD_MS))).await;
+                dest.claim(request.into(), &metadata(request), id, &Format).await.ok();
+            }
+        };
+        let judged = async {
+            if let Ok(outcome) = timeout(life, Box::pin(work)).await {
+                self.judge(&outcome, request, since, kind == 2);
+            }
+        };
+        futures::join!(judged, Box::pin(deposed));
+    }
+
+    /// Checks the `outcome` of an actor that began at the result `since`.
+    fn judge(&self, outcome: &Result<bool>, request: u64, since: usize, is_overwrite: bool) {
         let mut checker = self.store.checker();
         match outcome {
             Ok(true) => {
-                checker.report.overwrites += usize::from(kind == 2);
+                checker.report.overwrites += usize::from(is_overwrite);
                 checker.check_success(request, since);
             }
             Err(Error::RequestsPending { .. }) => {
@@ -193,8 +209,7 @@ impl MetadataFormat for Format {
     }
 }
 
-/// Runs a job of one sub-shuffle. Returns whether it reports success.
-async fn run_job(dest: &Destination, request: u64, job: u64) -> Result<bool> {
+fn metadata(request: u64) -> ResultMetadata {
     let limits = ManifestLimits {
         sub_shuffles: 1,
         max_files: 3,
@@ -206,9 +221,12 @@ async fn run_job(dest: &Destination, request: u64, job: u64) -> Result<bool> {
     let withheld = DOCUMENTS.iter().filter(|_| request == WITHHOLDING_REQUEST);
     let withheld = withheld.map(|&key| (key.to_owned(), 0..1)).collect();
     let labels = vec!["all".into()];
-    let metadata =
-        ResultMetadata { objects, withheld, labels, limits, ..ResultMetadata::default() };
-    let claim = dest.claim(request.into(), &metadata, job, &Format).await?;
+    ResultMetadata { objects, withheld, labels, limits, ..ResultMetadata::default() }
+}
+
+/// Runs a job of one sub-shuffle. Returns whether it reports success.
+async fn run_job(dest: &Destination, request: u64, job: u64) -> Result<bool> {
+    let claim = dest.claim(request.into(), &metadata(request), job, &Format).await?;
     let committed = match dest.open(claim, 0).await? {
         Slot::Committed(committed) => committed,
         Slot::Open => {

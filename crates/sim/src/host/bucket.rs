@@ -2,7 +2,7 @@
 //!
 //! A request that has left its process takes effect even if that process dies or stops waiting.
 
-use std::{fmt, io, sync::Arc, time::Duration};
+use std::{fmt, io, sync::Arc, sync::atomic::AtomicU64, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -34,6 +34,8 @@ pub(crate) struct Bucket {
     /// The input of each workload. Those in [`SourceFormat::Zarr`] are stored here.
     inputs: Vec<Arc<InputData>>,
     metadata: Mutex<MetadataState>,
+    /// How many DESTs have been opened, from which the ids of claims follow.
+    pub(super) destinations: AtomicU64,
 }
 
 /// How far the [`MetadataChange`] of the Zarr sources has got.
@@ -66,6 +68,7 @@ impl Bucket {
             auditor: Mutex::new(Auditor::new(scenario)),
             inputs: inputs.to_vec(),
             metadata: Mutex::new(MetadataState::AsPlanned),
+            destinations: AtomicU64::new(0),
         };
         for (index, input, _) in bucket.zarr_inputs() {
             bucket.put_source(index, zarr::metadata(&input.workload, None));

@@ -18,11 +18,12 @@ use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_shuffle::NodeResources;
-use gridshift_storage::{Location, RecentSince, StoreId, StoreProvider};
+use gridshift_storage::{Destination, Location, RecentSince, StoreId, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Scenario, SimEvent,
@@ -258,6 +259,12 @@ impl Host for SimProcess {
 impl StoreProvider for SimProcess {
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
         Ok(self.sim.bucket.clone().open(self.world.clone(), self.pid, location))
+    }
+
+    fn destination(&self, location: &Location) -> gridshift_storage::Result<Destination> {
+        let id = xxh3_64(&self.sim.bucket.destinations.fetch_add(1, Relaxed).to_le_bytes());
+        Ok(Destination::new(StoreProvider::store(self, location)?, location.clone())
+            .with_new_claim_id(id))
     }
 
     fn store_id(&self, location: &Location) -> Option<StoreId> {

@@ -47,8 +47,7 @@ const MIN_TRUSTED_FORMAT: u32 = 7;
 )]
 #[serde(default)] // To fence a job whose record an older release wrote.
 pub struct Claim {
-    /// The id of the first job that claimed DEST. It tells this DEST from an earlier one that was
-    /// deleted.
+    /// A random number that tells this result from any other in DEST, even one of the same job.
     pub id: u64,
     /// How many jobs ran in this DEST before this one.
     pub generation: u32,
@@ -94,8 +93,8 @@ pub(super) struct ClaimRecord {
     /// Whether this is a tombstone: the result is being deleted, and no job may add to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_deleted: bool,
-    /// A random number that tells one tombstone of a bucket from another. A job that is submitted again
-    /// after its result was deleted makes a claim with the same id, which then gets a second tombstone.
+    /// A random number that tells one tombstone of a bucket from another. A result that is restored from a
+    /// backup has its old claim, which can then get a second tombstone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nonce: Option<u64>,
     /// Whether an overwrite copies the result here. Its generations arrive after its chunks.
@@ -162,7 +161,7 @@ impl Destination {
     ) -> Result<Claim, E> {
         let (id, resumed) = match self.inspect(request_hash).await? {
             Some(id) => (id, true),
-            None => self.create_claim(request_hash, metadata, job).await?,
+            None => self.create_claim(request_hash, metadata).await?,
         };
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, resumed, format)).await?;
@@ -242,8 +241,8 @@ impl Destination {
         Err(self.occupied(format!("has got other data meanwhile ({key})")))
     }
 
-    /// Like [`Self::check_claim`], and also fails if the claim has lost its `record`. A job that is
-    /// submitted again can bring a deleted claim back, but not its result.
+    /// Like [`Self::check_claim`], and also fails if the claim has lost its `record`. A late
+    /// put-if-absent on a store without versions can bring a deleted claim back, but not its result.
     pub(super) async fn check_claim_has(&self, id: u64, record: &Path) -> Result<()> {
         let ((), len) = try_join!(self.check_claim(id), self.client.len(record))?;
         len.map(drop).ok_or_else(|| self.fenced(Fence::Wiped))
@@ -342,10 +341,9 @@ impl Destination {
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
-        job: u64,
     ) -> Result<(u64, bool)> {
         let ours = ClaimRecord {
-            id: job,
+            id: self.new_claim_id.unwrap_or_else(rand::random),
             result_format: RESULT_FORMAT,
             request_hash,
             description: format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description),

@@ -8,6 +8,7 @@
 //!   bring a placeholder back, but with another version. A placeholder is no claim.
 
 use bytes::Bytes;
+use futures::join;
 use object_store::{ObjectMeta, PutMode};
 
 use super::{
@@ -68,17 +69,28 @@ impl Destination {
 
     async fn upload_claim(&self, claim: Bytes) -> Result<()> {
         let (client, key) = (&self.client, layout::claim());
-        let Some(upload) = client.open_upload(&key, claim).await? else { return Ok(()) };
-        if client.complete(&key, &upload, &PutMode::Create, 0).await?.is_none() {
+        let (upload, listed) = join!(client.open_upload(&key, claim), client.open_uploads(&key));
+        let Some(upload) = upload? else { return Ok(()) };
+        let can_list = listed.is_ok();
+        if let Err(error) = self.unless_revoking_is_needless(listed.map(drop)).await {
+            client.give_up([&upload]).await;
+            return Err(error);
+        }
+        if client.complete(&key, &upload, &PutMode::Create, 0).await?.is_none() || !can_list {
             return Ok(());
         }
         // Some servers ignore the condition of a completion, so a racing job that has seen the key free
         // could still replace this claim. Its upload is open by now.
         let revoke = async { client.abort(&key, &client.open_uploads(&key).await?).await };
-        match revoke.await {
-            Err(error) if error.is_transient() => Err(error),
-            // A job needs no permission to list or abort uploads.
-            _ => Ok(()),
+        self.unless_revoking_is_needless(revoke.await).await
+    }
+
+    /// Passes on the `outcome` of listing or aborting uploads. A job needs no permission for those
+    /// where the server honours the condition of a completion.
+    async fn unless_revoking_is_needless(&self, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Err(error) if !error.is_transient() => Box::pin(self.probe_completion()).await,
+            outcome => outcome,
         }
     }
 }

@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     Error, Result,
+    error::is_full,
     fs::{MAX_KEY_DEPTH, OpenRoot, PathHandle, Trash, if_found},
 };
 
@@ -52,11 +53,13 @@ pub(super) struct DeleteOptions<'a> {
     pub format: &'a dyn MetadataFormat,
     /// Whether any file at one of the result's keys is taken for the result's.
     pub is_forced: bool,
+    /// Files that earlier deletions have [kept](super::kept), and that this one removes.
+    pub kept: &'a [Target<'static>],
 }
 
 impl<'a> DeleteOptions<'a> {
     pub fn new(max_record_bytes: u64, format: &'a dyn MetadataFormat) -> Self {
-        Self { max_record_bytes, spared: None, format, is_forced: false }
+        Self { max_record_bytes, spared: None, format, is_forced: false, kept: &[] }
     }
 }
 
@@ -97,7 +100,9 @@ impl Destination {
     /// Like [`Self::delete`], but deletes whatever lies at the result's keys, and reopens a closed DEST.
     /// The caller vouches that no earlier delete can still arrive. Only clients may call this.
     pub async fn delete_by_force(&self, format: &dyn MetadataFormat) -> Result<Deletion> {
-        let options = DeleteOptions { is_forced: true, ..DeleteOptions::new(u64::MAX, format) };
+        let kept = &self.kept_files().await?;
+        let options =
+            DeleteOptions { is_forced: true, kept, ..DeleteOptions::new(u64::MAX, format) };
         let mut dest = self.clone();
         dest.client.bucket.ignores_uploads =
             matches!(self.check_can_revoke_uploads().await, Err(Error::BadLocation { .. }));
@@ -113,7 +118,7 @@ impl Destination {
         claim: Option<ClaimRecord>,
         options: DeleteOptions<'_>,
     ) -> Result<Deletion> {
-        let deleted = claim.is_some();
+        let deleted = claim.is_some() || !options.kept.is_empty();
         self.delete_claim(claim, options).await?;
         if !deleted {
             Box::pin(self.remove_placeholder()).await?;
@@ -158,7 +163,7 @@ impl Destination {
             claim => claim,
         };
         let nonce = tombstone.and_then(|tombstone| tombstone.nonce);
-        if id.is_none() && self.first_data().await?.is_some() {
+        if id.is_none() && options.kept.is_empty() && self.first_data().await?.is_some() {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
         let (deleter, has_failed) =
@@ -282,9 +287,11 @@ impl Deleter<'_> {
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
+        self.remove(self.options.kept).await?;
         self.delete_targets(vec![(layout::marker(), Expected::Anything)]).await?;
         self.delete_bookkeeping(&layout::bookkeeping()).await?;
-        self.tidy(if self.id.is_some() { "" } else { BOOKKEEPING }).await?;
+        let had_files = self.id.is_some() || !self.options.kept.is_empty();
+        self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
         self.delete_targets(self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect())
             .await
     }
@@ -339,14 +346,16 @@ impl Deleter<'_> {
         }
     }
 
-    /// One batch of the protocol's own files under `folder`, without pending records, and without
-    /// those whose names the next result uses too.
+    /// One batch of the protocol's own files under `folder`, without pending records, this deletion's
+    /// records of kept files, and those whose names the next result uses too.
     async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
         let (client, kept) =
             (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
+        let of_kept_files = self.id.filter(|_| !self.options.is_forced).map(layout::kept);
+        let kept: Vec<_> = kept.iter().chain(&of_kept_files).chain(self.options.spared).collect();
         let is_due = |key: &Path| {
             is_bookkeeping(key.as_ref().as_ref())
-                && !kept.iter().chain(self.options.spared).any(|kept| key.prefix_matches(kept))
+                && !kept.iter().any(|kept| key.prefix_matches(kept))
         };
         client.first_keys(folder, DELETE_BATCH, is_due).await
     }
@@ -358,7 +367,7 @@ impl Deleter<'_> {
             return self.dest.client.remove(&layout::bookkeeping(), keys).await;
         };
         let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
-        self.dest.remove_files(trash, &targets).await
+        self.dest.remove_files(trash, &targets).await.map(drop)
     }
 
     /// Deletes the result's files at keys that another program, or the next result, may use too.
@@ -368,15 +377,29 @@ impl Deleter<'_> {
                 *expected = Expected::Anything;
             }
         }
+        self.remove(&targets).await
+    }
+
+    async fn remove(&self, targets: &[Target<'_>]) -> Result<()> {
         for batch in targets.chunks(DELETE_BATCH) {
-            match self.right {
+            let kept = match self.right {
                 Right::Bucket(deletes) => {
-                    self.dest.remove_objects(deletes, batch, || self.check_claim()).await?;
+                    self.dest.remove_objects(deletes, batch, || self.check_claim()).await?
                 }
                 Right::Trash(trash) if self.check_claim().await? => {
-                    self.dest.remove_files(trash, batch).await?;
+                    self.dest.remove_files(trash, batch).await?
                 }
                 Right::Trash(_) => break,
+            };
+            let kept = self.dest.describe_kept(&kept).await?;
+            if let Some(id) = self.id.filter(|_| !kept.is_empty())
+                && self.check_claim().await?
+            {
+                match self.dest.record_kept(id, kept).await {
+                    // A deletion must work on a full volume.
+                    Err(Error::Store { cause, .. }) if is_full(&cause) => {}
+                    recorded => recorded?,
+                }
             }
         }
         Ok(())

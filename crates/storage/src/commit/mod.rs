@@ -34,6 +34,7 @@ mod close;
 mod creation;
 mod delete;
 mod generation;
+mod kept;
 mod metadata;
 mod metadata_format;
 mod occupancy;
@@ -82,6 +83,8 @@ pub struct Destination {
     user: Option<String>,
     /// The term of the coordinator that claims DEST.
     term: u64,
+    /// The id of a new claim, if it is not to be drawn here.
+    new_claim_id: Option<u64>,
 }
 
 impl Destination {
@@ -90,7 +93,7 @@ impl Destination {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
         let client = DestClient::new(store, location, budget());
-        Self { client, closing: budget(), user: None, term: 0 }
+        Self { client, closing: budget(), user: None, term: 0, new_claim_id: None }
     }
 
     /// The same, but it publishes and deletes with the `writes` of its bucket. Without them it needs a
@@ -107,6 +110,13 @@ impl Destination {
     #[must_use]
     pub fn in_term(self, term: u64) -> Self {
         Self { term, ..self }
+    }
+
+    /// The same, but a new claim gets `id`, which no other claim may ever have. A simulation needs this
+    /// to repeat a run.
+    #[must_use]
+    pub fn with_new_claim_id(self, id: u64) -> Self {
+        Self { new_claim_id: Some(id), ..self }
     }
 
     /// Makes a new claim name `user` as the result's [owner](Self::owner).

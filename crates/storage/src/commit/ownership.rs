@@ -41,6 +41,10 @@ pub(super) enum Expected<'a> {
         checksum: u64,
         identity: Option<u64>,
     },
+    /// The file with this identity, which an earlier deletion has [kept](super::kept).
+    Kept {
+        identity: u64,
+    },
     /// One of these documents, which was written with `len` bytes.
     Document {
         len: u64,
@@ -192,6 +196,8 @@ impl Destination {
         }
         Ok(match expected {
             Expected::Anything => Some(Found::Own(seen)),
+            Expected::Kept { identity } if identity == identity_of(&seen) => Some(Found::Own(seen)),
+            Expected::Kept { .. } => Some(Found::Foreign),
             Expected::File { len, .. } if seen.size != len => Some(Found::Foreign),
             Expected::File { checksum, identity, .. }
                 if stated == Some(checksum) || identity == Some(identity_of(&seen)) =>

@@ -12,7 +12,7 @@ use super::{
     client::{listing::ListedChild, place::Move},
     records::layout,
 };
-use crate::{Error, Location, Result, error::StoreErrorKind, location::bad, panics};
+use crate::{Error, Location, Result, Upload, error::StoreErrorKind, location::bad, panics};
 
 /// How many writers race for one key in [`Destination::probe`].
 const RACING_WRITERS: usize = 16;
@@ -45,6 +45,30 @@ impl Destination {
         let was_overwritten = self.client.put_if_absent(&key, &CONTENT).await;
         let removed = self.client.remove(&BOOKKEEPING.into(), vec![key]).await;
         if was_overwritten? { Ok(true) } else { removed.map(|()| false) }
+    }
+
+    /// Refuses the store if an upload that needs a free key replaces an object.
+    pub(super) async fn probe_completion(&self) -> Result<()> {
+        // A deletion of the result may have removed the object before the completion.
+        if self.ignores_completion_condition().await? && self.ignores_completion_condition().await?
+        {
+            let problem = "its server ignores the condition of a multipart upload, so two jobs could \
+                           overwrite each other there\n  Allow s3:ListBucketMultipartUploads and \
+                           s3:AbortMultipartUpload, with which a job can prevent that.";
+            return Err(bad(&self.location().to_string(), problem));
+        }
+        Ok(())
+    }
+
+    async fn ignores_completion_condition(&self) -> Result<bool> {
+        let (client, key) = (&self.client, probe_key());
+        client.write(&key, Bytes::new()).await?;
+        if let Some(upload) = client.open_upload(&key, CONTENT).await? {
+            let upload = Upload { trusts_condition: true, ..upload };
+            client.complete(&key, &upload, &PutMode::Create, 0).await?;
+        }
+        let len = client.len(&key).await?;
+        client.remove(&BOOKKEEPING.into(), vec![key]).await.map(|()| len != Some(0))
     }
 
     /// Tries each kind of request that a commit makes, in a folder that is deleted again.

@@ -11,9 +11,12 @@
 //! which succeeds once at most, and which any other deleter revokes. On Azure a marker is how the
 //! uploads to its key are revoked.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -60,6 +63,8 @@ struct Removal {
     version: Option<UpdateVersion>,
     /// Whether the key changed during the look.
     is_outdated: bool,
+    /// Whether the key holds a file that stays.
+    is_foreign: bool,
 }
 
 impl Removal {
@@ -72,37 +77,43 @@ impl Removal {
 }
 
 impl Destination {
-    /// Removes those of `targets` that are the result's, on a file system.
+    /// Removes those of `targets` that are the result's, on a file system. Returns the keys that hold
+    /// other files.
     pub(super) async fn remove_files(
         &self,
         trash: &Arc<Trash>,
         targets: &[Target<'_>],
-    ) -> Result<()> {
+    ) -> Result<Vec<Path>> {
         let removals = each(targets, CONCURRENT_DELETES, |(key, expected)| async {
             let mut e_tag = None;
             if !matches!(expected, Expected::Anything) {
                 let (trash, name) = (Arc::clone(trash), key.clone());
                 let seen =
                     self.client.blocking("delete", key, move || trash.describe(name)).await?;
-                let Some(seen) = seen else { return Ok(()) };
+                let Some(seen) = seen else { return Ok(None) };
                 let found = self.compare(key, seen, None, *expected).await?;
-                let Some(Found::Own(seen) | Found::Blank(seen)) = found else { return Ok(()) };
+                let Some(Found::Own(seen) | Found::Blank(seen)) = found else {
+                    return Ok(Some(key.clone()));
+                };
                 e_tag = seen.e_tag;
             }
             let (trash, name) = (Arc::clone(trash), key.to_string());
-            self.client.blocking("delete", key, move || trash.remove(&name, e_tag.as_deref())).await
+            let remove = move || trash.remove(&name, e_tag.as_deref());
+            self.client.blocking("delete", key, remove).await.map(|()| None)
         });
-        removals.await.map(drop)
+        Ok(removals.await?.into_iter().flatten().collect())
     }
 
     /// Removes those of `targets` that are the result's, in a bucket, and revokes all uploads to their
     /// keys. It touches only what was there before `has_tombstone` said true, and stops if that says false.
+    /// Returns the keys that hold other files.
     pub(super) async fn remove_objects<F: Future<Output = Result<bool>>>(
         &self,
         deletes: Deletes<'_>,
         targets: &[Target<'_>],
         has_tombstone: impl Fn() -> F,
-    ) -> Result<()> {
+    ) -> Result<Vec<Path>> {
+        let mut kept = BTreeSet::new();
         // Another deleter opens a marker only while it sees the file. So a key is finished once no
         // upload is listed *after* its file was known to be gone.
         let mut left: Vec<_> = targets.iter().map(|target| (target, false)).collect();
@@ -111,6 +122,8 @@ impl Destination {
                 Box::pin(self.plan_removal(deletes, target))
             })
             .await?;
+            let foreign = left.iter().zip(&removals).filter(|(_, removal)| removal.is_foreign);
+            kept.extend(foreign.map(|(((key, _), _), _)| key.clone()));
             let due = left.into_iter().zip(removals);
             let due: Vec<_> = due
                 .filter(|((_, was_gone), removal)| !(*was_gone && removal.is_empty()))
@@ -124,7 +137,7 @@ impl Destination {
                     .filter_map(|(_, removal)| Some(&removal.marker.as_ref()?.0))
                     .collect();
                 self.client.give_up(markers).await;
-                return stop.map(drop);
+                return stop.map(|_| Vec::new());
             }
             let gone = each(&due, CONCURRENT_COMMIT_REQUESTS, |((key, _), removal)| {
                 Box::pin(self.carry_out(deletes, key, removal))
@@ -133,7 +146,7 @@ impl Destination {
             // The next result may have its claim at once.
             left.retain(|((key, _), is_gone)| !(*is_gone && *key == layout::claim()));
             if left.is_empty() {
-                return Ok(());
+                return Ok(kept.into_iter().collect());
             }
         }
         let problem =
@@ -149,8 +162,11 @@ impl Destination {
         let (client, kind) = (&self.client, self.client.upload_kind());
         let mut uploads = client.open_uploads(key).await?;
         let (seen, is_unique) = match self.look(key, *expected).await? {
-            Found::Foreign if kind == UploadKind::Blocks => return Ok(Removal::default()),
-            Found::Nothing | Found::Foreign => (None, true),
+            Found::Foreign => {
+                uploads.retain(|_| kind != UploadKind::Blocks);
+                return Ok(Removal { uploads, is_foreign: true, ..Removal::default() });
+            }
+            Found::Nothing => (None, true),
             Found::Marker(seen) => (Some(seen), true),
             // A tombstone holds a random number.
             Found::Own(seen) | Found::Blank(seen) => (Some(seen), *key == layout::claim()),

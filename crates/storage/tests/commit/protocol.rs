@@ -72,7 +72,7 @@ pub async fn a_resume_reuses_what_is_committed(ground: &Ground) {
     assert_eq!(job::claim(&place.dest, 1).await, first);
     assert_eq!(
         job::claim(&place.dest, 2).await,
-        Claim { id: 1, generation: 1, limits: job::LIMITS, ..first }
+        Claim { generation: 1, limits: job::LIMITS, ..first }
     );
 }
 

@@ -51,7 +51,8 @@ async fn empty_folders_and_unfinished_files_are_swept() {
     let ground = Ground::file_system();
     let dest = ground.place().dest;
     let claim = job::claim(&dest, 1).await;
-    let home = dest.location().as_path().unwrap().join(BOOKKEEPING).join("0000000000000001");
+    let home =
+        dest.location().as_path().unwrap().join(BOOKKEEPING).join(format!("{:016x}", claim.id));
     job::lead(dest.clone(), claim, 0, 10).await.unwrap();
     job::prepare(&dest, claim, 1, 10).await;
     fs::write(home.join("staging/1.0/killed-while-writing#1"), "half").unwrap();

@@ -14,6 +14,7 @@
 //!                staging/7.1/WRITER.KEY.new a streamed file, until its checksum is known
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //!                intermediate/0.1/...       output 1 of stage 0, until the result is complete
+//!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
 //! __gridshift/pending/NUMBER.delete         in a bucket that deletes by name alone, a deletion
 //! __gridshift/trash-NUMBER/                 on a file system, a deleter's right to remove files
@@ -40,8 +41,8 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "claim closed contents copy create delete generations intent json new \
-                         outline pending probe published repeated slots staged staging trash \
+    const WORDS: &str = "claim closed contents copy create delete generations intent json kept \
+                         new outline pending probe published repeated slots staged staging trash \
                          upload withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
@@ -116,8 +117,16 @@ pub(crate) fn home(id: u64) -> Path {
 
 /// Whether `folder` is the [`home`] of some claim.
 pub(crate) fn is_home(folder: &Path) -> bool {
-    let id = folder.filename().and_then(|name| u64::from_str_radix(name, 16).ok());
-    id.is_some_and(|id| home(id) == *folder)
+    id_of_home(folder).is_some()
+}
+
+/// The claim whose [`home`] is `folder`.
+pub(crate) fn id_of_home(folder: &Path) -> Option<u64> {
+    u64::from_str_radix(folder.filename()?, 16).ok().filter(|&id| home(id) == *folder)
+}
+
+pub(crate) fn kept(id: u64) -> Path {
+    home(id).join("kept")
 }
 
 pub(crate) fn contents(id: u64) -> Path {

@@ -53,6 +53,8 @@ pub struct Upload {
     pub id: String,
     /// What [`ConditionalWrites::put_part`] has returned for each part, in order.
     pub parts: Vec<String>,
+    /// Whether the condition of its completion is left to the server alone, to test that server.
+    pub trusts_condition: bool,
 }
 
 /// Where one part of an [`Upload`] comes from.

@@ -170,7 +170,7 @@ impl ConditionalWrites for S3Writes {
             PutMode::Create => found.is_none(),
             PutMode::Update(version) => found.as_ref() == Some(&version.e_tag),
         };
-        if !holds {
+        if !holds && !upload.trusts_condition {
             let (path, source) = (upload.key.to_string(), "it holds another object".into());
             return Err(Error::Precondition { path, source });
         }
