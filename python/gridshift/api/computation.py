@@ -424,7 +424,10 @@ class Computation(Schema):
         for path, (group, names) in places.items():
             taken = {name for other, arrays in places.values() if other == group for name in arrays}
             companions = [name for name in stored[group].variables if name not in taken]
-            parts[path] = stored[group][requested[path] if only_requested else names + companions]
+            # CF's `coordinates` attribute cannot list a name with a space.
+            unlisted = [name for name in companions if len(str(name).split()) > 1]
+            whole = stored[group].set_coords(unlisted) if unlisted else stored[group]
+            parts[path] = whole[requested[path] if only_requested else names + companions]
         return parts
 
     @staticmethod

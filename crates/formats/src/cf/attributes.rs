@@ -256,13 +256,15 @@ pub(crate) fn coordinates(attributes: &Attributes) -> impl Iterator<Item = &str>
     attributes.get("coordinates").and_then(Value::as_str).unwrap_or_default().split_whitespace()
 }
 
-/// Adds `names` to the `coordinates` attribute.
+/// Adds `names` to the `coordinates` attribute, but for those with spaces, which it cannot hold.
 pub(crate) fn add_coordinates<'a>(
     attributes: &mut Attributes,
     names: impl IntoIterator<Item = &'a str>,
 ) {
     for name in names {
-        if !coordinates(attributes).any(|known| known == name) {
+        if !name.contains(char::is_whitespace)
+            && !coordinates(attributes).any(|known| known == name)
+        {
             append(attributes, "coordinates", " ", name);
         }
     }

@@ -17,7 +17,8 @@ impl Integers {
         }
     }
 
-    pub(crate) fn get(&self, index: u64) -> i128 {
+    /// The integer at `index`.
+    pub fn get(&self, index: u64) -> i128 {
         match self {
             Self::Signed(values) => values[index as usize].into(),
             Self::Unsigned(values) => values[index as usize].into(),

@@ -124,6 +124,14 @@ pub(super) fn bind(
             advice,
         ));
     }
+    for Written { array, .. } in &arrays {
+        if let Some(count) = array.count.as_ref().filter(|&count| array.coordinates.contains(count))
+        {
+            let problem = "is a coordinate, and would also be the name of a count in the result";
+            let advice = "rename or drop that coordinate, or rename the variable";
+            return Err(InvalidRequest::variable(count, problem, advice));
+        }
+    }
     // A coordinate gives way to an array of its name, unless it is an index.
     for Written { array: ResultArray { group, name, .. }, .. } in &arrays {
         let schema = groups.get_mut(group).expect("each group has a schema");

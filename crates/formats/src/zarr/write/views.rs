@@ -72,8 +72,17 @@ fn block_means(
     skips_nan: bool,
     mut attributes: Attributes,
 ) -> Option<CoordinateArray> {
-    let labels = labels::of_values(array.values, array.encoding.as_ref(), &array.attributes);
-    let means = match labels.ok()??.block_means(axes, skips_nan)? {
+    let decode =
+        |attributes| labels::of_values(array.values.clone(), array.encoding.as_ref(), attributes);
+    let as_numbers = Attributes::new();
+    let labels = if let Ok(labels) = decode(&array.attributes) {
+        labels?
+    } else {
+        // Dates with gaps are averaged as the numbers that they are stored as.
+        attributes.insert("units".into(), array.attributes.get("units")?.clone());
+        with_nat_as_nan(decode(&as_numbers).ok()??, product(array.shape.iter().copied()))
+    };
+    let means = match labels.block_means(axes, skips_nan)? {
         Labels::Times(times) => {
             // Not every program reads microseconds, so seconds are stored if they will do.
             let is_in_seconds = times.resolution_nanos() >= 1_000_000_000;
@@ -94,6 +103,20 @@ fn block_means(
     let mut means = CoordinateArray { shape, ..of_list(&means, &attributes) };
     attributes::keep_duration_type(&mut means.attributes, &attributes);
     Some(means)
+}
+
+/// Turns `len` stored dates into doubles. xarray stores NaT as the least integer.
+fn with_nat_as_nan(stored: Labels, len: u64) -> Labels {
+    let values = match stored {
+        Labels::Floats { values, .. } => values,
+        Labels::Integers(values) => {
+            let number =
+                |value| if value == i128::from(i64::MIN) { f64::NAN } else { value as f64 };
+            (0..len).map(|at| number(values.get(at))).collect()
+        }
+        other => return other,
+    };
+    Labels::Floats { values, single_precision: false }
 }
 
 /// The first of `views`, if all that exist have the same values.
