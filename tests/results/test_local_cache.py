@@ -8,7 +8,10 @@ import stat
 import urllib.request
 from pathlib import Path
 
+import numpy as np
 import pytest
+import xarray as xr
+from zarr.codecs import BloscCodec
 
 import gridshift as python_api
 from support import MAIN_JOB, Cluster, chunk_hashes, gridshift
@@ -21,6 +24,7 @@ from support.watch import is_cached_chunk, is_in_local_cache, resident_bytes, wa
 CACHE = "--local-cache=64MiB"
 TILES = {"time": "year", "lat": 4, "lon": 5}
 BLOCK_BYTES = 4096
+HEADER_BYTES = 24  # Of a record in one piece.
 
 
 def request(first=2019, last=2020, reduce="quantile:0.9", **sel) -> Request:
@@ -94,13 +98,43 @@ def test_other_statistics_regions_and_tiles_read_nothing(new_archive, new_cluste
     for job in request(reduce="mean"), request(reduce="median", lat=(40, -40)), rechunk, P90:
         assert archive.run(cluster, job) == set()
         assert archive.outcome["local_cache_hits"] == archive.outcome["input_chunks"]
-    if not encoding:
-        stored_bytes = sum(chunk_path(archive.folder, day).stat().st_size for day in range(DAYS))
-        assert archive.outcome["local_cache_hit_bytes"] == stored_bytes
+    cached_bytes = sum(file.stat().st_size - HEADER_BYTES for file in cache_files(cluster))
+    assert archive.outcome["local_cache_hit_bytes"] == cached_bytes
     assert (
         sum(it["local_cache_used_bytes"] for it in cluster.status()["nodes"]) == DAYS * BLOCK_BYTES
     )
     assert all(map(is_in_local_cache, cluster.spill_files()))
+
+
+@pytest.mark.parametrize("kind", ["zstd", "blosc", "uncompressed", "netcdf"])
+def test_a_region_reads_only_its_pieces_of_what_another_region_has_cached(
+    tmp_path, new_cluster, kind
+):
+    data = weather(20, grid=(360, 720))[["t2m"]]
+    if kind == "netcdf":
+        encoding = {"t2m": {"zlib": True, "chunksizes": (1, 360, 720)}}
+        data.to_netcdf(source := tmp_path / "in.nc", encoding=encoding)
+    else:
+        codecs = {"zstd": "auto", "blosc": [BloscCodec()], "uncompressed": None}[kind]
+        source = write(data, tmp_path / "in", {"time": 1}, compressors=codecs)
+    cluster, dests = new_cluster(2, CACHE, "--memory=1GiB"), itertools.count()
+
+    def hit_bytes(hits=20, **where):
+        dest = tmp_path / f"out{next(dests)}"
+        lazy = python_api.source(source)["t2m"].isel(where).max("time")
+        job = lazy.submit(dest, cluster=cluster.location)
+        outcome = cluster.wait(job.id)
+        np.testing.assert_array_equal(xr.open_zarr(dest).t2m, data.t2m.isel(where).max("time"))
+        settle(cluster)
+        assert outcome["local_cache_hits"] == hits
+        return outcome["local_cache_hit_bytes"]
+
+    hit_bytes(hits=0, lat=slice(5), lon=slice(5))
+    globe = hit_bytes()
+    box = hit_bytes(lat=slice(100, 136), lon=slice(300, 372))
+    stations = hit_bytes(lat=[100, 103, 130], lon=[301, 333, 334])
+    # Uncompressed chunks are divided into bands of rows.
+    assert 0 < stations <= box < globe / (7 if kind == "uncompressed" else 20)
 
 
 def counted(cluster: Cluster, name: str) -> int:

@@ -33,6 +33,7 @@ mod literal;
 mod lru;
 mod mapped;
 mod netcdf;
+mod pieces;
 mod range_check;
 mod references;
 mod registry;
@@ -50,12 +51,14 @@ pub use error::{Error, Result, SourceError};
 pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
 pub use mapped::MappedSource;
+pub use pieces::Pieces;
 pub use range_check::RangeCheck;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
-    ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, FetchMemory,
-    FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema, read_chunks,
+    ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,
+    FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema,
+    read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use view::ViewSource;

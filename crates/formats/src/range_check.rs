@@ -12,7 +12,8 @@ use gridshift_reduce::unpack;
 use gridshift_storage::{FetchLimits, Location, Version};
 
 use crate::{
-    FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, SourceArray, SourceError,
+    FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source, SourceArray,
+    SourceError,
     cf::valid_range::{Bounds, unpacked},
     source::wanted_bytes,
 };
@@ -197,6 +198,10 @@ impl Source for RangeCheck {
 
     fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
         self.source.stored_size(input)
+    }
+
+    fn pieces(&self, input: &Input, wanted: &Region) -> Option<Pieces> {
+        self.source.pieces(input, wanted)
     }
 
     fn narrow(&self, input: Input, wanted: &Region) -> Input {

@@ -8,7 +8,7 @@ use gridshift_plan::{PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
 use gridshift_storage::{FetchLimits, Location, Version};
 
-use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
+use crate::{FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source};
 
 /// An upper bound on the coordinates of one stored chunk.
 const CHUNK_ENTRY_BYTES: u64 = 256;
@@ -159,6 +159,10 @@ impl Source for ViewSource {
 
     fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
         Some((1, self.view.stored_chunk(input).region.elements() * self.width as u64))
+    }
+
+    fn pieces(&self, input: &Input, _: &Region) -> Option<Pieces> {
+        self.stored.pieces(&self.view.stored_chunk(input), &self.view.hull(&input.region))
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {

@@ -11,7 +11,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read, Seek, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -27,6 +27,11 @@ use crate::ChunkKey;
 const MAX_SLOTS: u32 = 4096;
 pub(crate) const ID_FILE: &str = "id";
 
+/// A record's file, open for reading.
+pub trait CacheFile: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> CacheFile for T {}
+
 /// Where a cache keeps its records: a folder, or the simulation's disk.
 ///
 /// # Notes for implementers
@@ -35,8 +40,8 @@ pub(crate) const ID_FILE: &str = "id";
 /// durable. Several threads call them at once. The caller keeps to the budget.
 ///
 /// ```
-/// # use std::io::{self, Read, Write};
-/// use gridshift_local_cache::{CacheDisk, ChunkKey};
+/// # use std::io::{self, Write};
+/// use gridshift_local_cache::{CacheDisk, CacheFile, ChunkKey};
 ///
 /// /// A disk that forgets everything, which is allowed.
 /// struct Forgetful;
@@ -48,7 +53,7 @@ pub(crate) const ID_FILE: &str = "id";
 ///     fn list(&self, _: &mut dyn FnMut(ChunkKey, u64)) -> io::Result<()> {
 ///         Ok(())
 ///     }
-///     fn open(&self, _: ChunkKey) -> io::Result<Box<dyn Read + Send>> {
+///     fn open(&self, _: ChunkKey) -> io::Result<Box<dyn CacheFile>> {
 ///         Err(io::ErrorKind::NotFound.into())
 ///     }
 ///     fn create(&self, _: ChunkKey) -> io::Result<Box<dyn Write + Send>> {
@@ -67,7 +72,7 @@ pub trait CacheDisk: Send + Sync + 'static {
     fn list(&self, found: &mut dyn FnMut(ChunkKey, u64)) -> io::Result<()>;
 
     /// Opens a file for reading. Fails with [`ErrorKind::NotFound`] if there is none.
-    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn Read + Send>>;
+    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn CacheFile>>;
 
     /// Creates an empty file.
     fn create(&self, key: ChunkKey) -> io::Result<Box<dyn Write + Send>>;
@@ -198,7 +203,7 @@ impl CacheDisk for CacheFolder {
             .try_for_each(|chunk| chunk.map(|(key, len)| found(key, len)))
     }
 
-    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn Read + Send>> {
+    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn CacheFile>> {
         Ok(Box::new(open_in(&self.slot().folder, &key.to_string(), OFlags::RDONLY)?))
     }
 

@@ -7,7 +7,7 @@ use gridshift_storage::Sha256;
 use serde::{Deserialize, Serialize};
 
 /// Goes into every key. Change it with the layout of a record, so that old files are never asked for.
-const RECORD_FORMAT: &str = "gridshift local cache 2\n";
+const RECORD_FORMAT: &str = "gridshift local cache 3\n";
 
 /// Identifies one variable of one source, and makes the keys of its chunks.
 ///
@@ -39,6 +39,17 @@ impl ArrayKey {
         for number in [index.len() as u64].into_iter().chain(index.iter().copied()).chain(ends) {
             hash.update(&number.to_le_bytes());
         }
+        hash.finish().into()
+    }
+}
+
+impl ChunkKey {
+    /// The key of the same chunk, decoded in the way that `decoding` describes.
+    #[must_use]
+    pub fn decoded_as(self, decoding: &[u8]) -> Self {
+        let mut hash = Sha256::default();
+        hash.update(self.0.map(u64::to_le_bytes).as_flattened());
+        hash.update(decoding);
         hash.finish().into()
     }
 }

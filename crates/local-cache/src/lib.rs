@@ -1,4 +1,4 @@
-//! The local cache: input chunks, kept as stored on the nodes' disks (`--local-cache`, journal 069).
+//! The local cache: input chunks, kept in pieces on the nodes' disks (`--local-cache`, journals 069, 1462).
 //!
 //! ```text
 //!   chunk ── key ── rendezvous hashing ──► its home: one node of the whole cluster
@@ -8,8 +8,8 @@
 //!      └── reads the store, and puts a copy in the background ──► home ► admission ► disk
 //! ```
 //!
-//! **Invariant.** A hit has the key, the version and the bytes that some node once read together from
-//! the store: the node that read them made one checksum over all three, and the node that uses them
+//! **Invariant.** A hit has the key, the version and the bytes that some node once made of one read of
+//! the store: that node made a checksum over all three for each piece, and the node that uses a piece
 //! verifies it. Everything else, from the index to the disk and the links, may be wrong at the cost
 //! of time. No call waits for a disk or a peer without a deadline, and no read waits for a write.
 //!
@@ -24,12 +24,14 @@ mod holder;
 mod key;
 mod neighbours;
 mod placement;
+mod record;
 mod wire;
 
 pub use client::{CacheLookup, ChunkCopy, LocalCache, LocalCacheStatus};
-pub use disk::{CacheDisk, CacheFolder};
+pub use disk::{CacheDisk, CacheFile, CacheFolder};
 pub use holder::LocalCacheGrant;
 pub use key::{ArrayKey, ChunkKey};
 pub use neighbours::add_caches_under;
 pub use placement::{CacheNode, CachePlacement};
+pub use record::ChunkQuery;
 pub use wire::PREFACE;

@@ -3,30 +3,26 @@
 //! ```text
 //!   link      │ preface │ request, response │ request, response │ ...
 //!   request   │ length │ checksum │ postcard │        a put is followed by its records
-//!   response  to a get: a presence byte for each key, then │ length │ record │ for each hit
+//!   response  to a get: a presence byte for each key, then │ length │ header │ pieces │ for each hit
 //!             to a put: one byte
-//!   record    │ version │ stored bytes │ checksum of the key, the version and the bytes │
 //! ```
 //!
-//! A record is the same on a link and on the disk, and its home never looks inside.
+//! The home reads no more of a [record](crate::record) than where its pieces lie.
 
 use std::io::{self, ErrorKind};
 
-use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
-use gridshift_storage::Version;
+use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::ChunkKey;
+use crate::{ChunkKey, ChunkQuery, record::MAX_RUNS};
 
 /// The first bytes on a link to a cache. They stand where a link of frames has its first header.
 pub const PREFACE: [u8; 40] = *b"this link is for gridshift's local cache";
 
 /// The most chunks in one request.
 pub(crate) const MAX_REQUEST_CHUNKS: usize = 256;
-const MAX_REQUEST_BYTES: u32 = 64 * MAX_REQUEST_CHUNKS as u32;
-/// The bytes of a record beside the stored ones.
-pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
+const MAX_REQUEST_BYTES: u32 = ((64 + 4 * MAX_RUNS) * MAX_REQUEST_CHUNKS) as u32;
 
 /// One job's use of a chunk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,7 +42,7 @@ pub(crate) struct RecordLabel {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum CacheRequest {
-    Get(ChunkAccess, Vec<ChunkKey>),
+    Get(ChunkAccess, Vec<ChunkQuery>),
     Put(Vec<RecordLabel>),
 }
 
@@ -56,7 +52,7 @@ pub(crate) mod presence {
     pub const UNWANTED: u8 = 0;
     /// The home lacks the chunk, and would like a copy.
     pub const WANTED: u8 = 1;
-    /// The chunk's record follows. Its length is 0 if the file turns out to be lost.
+    /// The chunk's header and pieces follow. Their length is 0 if the file turns out to be lost.
     pub const HELD: u8 = 2;
 }
 
@@ -79,13 +75,6 @@ impl CacheRequest {
             .and_then(|body| postcard::from_bytes(&body).ok())
             .ok_or(ErrorKind::InvalidData.into())
     }
-}
-
-/// The checksum of a record, before its stored bytes are added.
-pub(crate) fn begin_checksum(key: ChunkKey, version: Version) -> Digest {
-    let mut digest = Digest::new(Crc64Nvme);
-    digest.update([key.0[0], key.0[1], version.0].map(u64::to_le_bytes).as_flattened());
-    digest
 }
 
 #[cfg(test)]

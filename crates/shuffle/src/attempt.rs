@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use gridshift_formats::{MappedSource, RangeCheck, ResultEncoder, Source, SourceArray, ViewSource};
-use gridshift_grid::Tile;
-use gridshift_local_cache::{ArrayKey, CachePlacement};
-use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle};
+use gridshift_grid::{Input, Tile};
+use gridshift_local_cache::{ArrayKey, CachePlacement, ChunkKey};
+use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle, View};
 use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT, RecentSince};
@@ -13,6 +13,19 @@ use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::{Sizing, Upstream};
+
+/// Names a task's input chunks in the local cache. All selections of an array share its stored chunks.
+pub(crate) struct InputKeys {
+    array: ArrayKey,
+    view: Option<View>,
+}
+
+impl InputKeys {
+    pub fn chunk(&self, input: &Input) -> ChunkKey {
+        let stored = self.view.as_ref().map(|view| view.stored_chunk(input));
+        self.array.chunk(stored.as_ref().unwrap_or(input))
+    }
+}
 
 /// What a sub-shuffle computes: all that decides its answer, and where the answer goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,16 +80,18 @@ impl Task {
         self.arrays.first().filter(|_| is_stored && !self.pipeline.is_dependent())
     }
 
-    /// What the local cache keeps the stored bytes of the task's input chunks under. Those of a box
-    /// depend on the inputs and on the boxes, but not on the expressions.
-    pub(crate) fn array_key(&self) -> ArrayKey {
+    /// What the local cache keeps the task's input chunks under. The stored bytes of a box depend on
+    /// the inputs and on the boxes, but not on the expressions.
+    pub(crate) fn array_key(&self) -> InputKeys {
         let Self { sub_shuffle, pipeline, arrays, .. } = self;
-        if let Some(input) = pipeline.stored_input() {
-            return ArrayKey::new(arrays[0].fetched_identity(input.absent_chunks).as_bytes());
+        if let Reader::Stored(input) = &pipeline.reader {
+            let array = ArrayKey::new(arrays[0].fetched_identity(input.absent_chunks).as_bytes());
+            return InputKeys { array, view: input.view.clone().filter(|_| !input.is_held) };
         }
         let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
         let all = ("boxes", arrays, pipeline.stored_bytes_identity(), sub_shuffle.input_grid());
-        ArrayKey::new(&postcard::to_stdvec(&all).expect("a task is plain data"))
+        let array = ArrayKey::new(&postcard::to_stdvec(&all).expect("a task is plain data"));
+        InputKeys { array, view: None }
     }
 
     /// The most that the task's result files can take, with a line of a manifest for each.

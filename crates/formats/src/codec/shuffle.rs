@@ -1,4 +1,4 @@
-//! Undoing the byte shuffle of HDF5, numcodecs and Blosc.
+//! The byte shuffle of HDF5, numcodecs and Blosc.
 //!
 //! A shuffle stores the first byte of every element, then the second byte of every element, and so
 //! on. Bytes after the last whole element stay where they are.
@@ -37,6 +37,28 @@ impl BytesDecoder for ByteShuffle {
         unshuffle(self.element_bytes, stored, into.get_mut(..stored.len()).ok_or_else(too_long)?);
         Ok(stored.len())
     }
+}
+
+/// Fills `into`, which is as long as the whole `elements`, with their shuffled bytes.
+pub(crate) fn shuffle(element_bytes: usize, elements: &[u8], into: &mut [u8]) {
+    for (byte, plane) in into.chunks_exact_mut((elements.len() / element_bytes).max(1)).enumerate()
+    {
+        let shift = 8 * byte;
+        // The compiler vectorises a shift of each element, but not a strided copy.
+        match element_bytes {
+            2 => extract(elements, plane, |bytes| (u16::from_le_bytes(bytes) >> shift) as u8),
+            4 => extract(elements, plane, |bytes| (u32::from_le_bytes(bytes) >> shift) as u8),
+            8 => extract(elements, plane, |bytes| (u64::from_le_bytes(bytes) >> shift) as u8),
+            _ => {
+                let bytes = elements[byte..].iter().step_by(element_bytes);
+                plane.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
+            }
+        }
+    }
+}
+
+fn extract<const N: usize>(elements: &[u8], plane: &mut [u8], byte_of: impl Fn([u8; N]) -> u8) {
+    plane.iter_mut().zip(elements.as_chunks().0).for_each(|(to, &element)| *to = byte_of(element));
 }
 
 /// Fills `into`, which is as long as `shuffled`, with the bytes in their order before the shuffle.

@@ -33,7 +33,7 @@ impl Operand {
         let (table, bytes) = into.split_at_mut(8 + 16 * chunks.len());
         let fetched = self.source.fetch(chunks, bytes, stride, limits.clone()).await?;
         let (mut words, mut end) = (vec![chunks.len() as u64], 0);
-        for (index, &FetchedChunk { version, len }) in fetched.iter().enumerate() {
+        for (index, &FetchedChunk { version, len, .. }) in fetched.iter().enumerate() {
             words.extend([version.0, len.map_or(ABSENT, |len| len as u64)]);
             bytes.copy_within(index * stride..index * stride + len.unwrap_or(0), end);
             end += len.unwrap_or(0);
@@ -110,6 +110,7 @@ impl MappedSource {
             (start, end) = (start + room(operand), end + len);
         }
         Ok(FetchedChunk {
+            form: crate::ChunkForm::Stored,
             version: combined(fetched.iter().map(|(version, _)| *version)),
             len: Some(end),
         })

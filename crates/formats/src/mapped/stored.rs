@@ -38,7 +38,7 @@ impl<'a> Iterator for StoredChunks<'a> {
         let [version, len] = self.entries.split_off(..2)?.first_chunk()?.map(u64::from_le_bytes);
         let len = (len != ABSENT).then_some(len as usize);
         Some((
-            FetchedChunk { version: Version(version), len },
+            FetchedChunk::stored(Version(version), len),
             self.bytes.split_off(..len.unwrap_or(0))?,
         ))
     }

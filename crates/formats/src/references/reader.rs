@@ -158,7 +158,7 @@ impl ChunkReader for ReferenceReader {
         }
         let listed = listed.expect("an input chunk overlaps its file");
         let version = segment.input_version(if listed.is_recent() { contents } else { listed });
-        Ok(FetchedChunk { version, len: Some(filled) })
+        Ok(FetchedChunk::stored(version, Some(filled)))
     }
 
     /// This reader does its own filling, so every chunk counts as present if it fills.
@@ -201,6 +201,14 @@ impl ChunkReader for ReferenceReader {
             decoder.decode_into(&chunk, bytes, &region, into)?;
         }
         if len == 0 { Ok(()) } else { Err(DAMAGED.into()) }
+    }
+
+    /// How a file is unpacked depends on the other files, and on whether its valid range is applied.
+    fn decoding_identity(&self, input: &Input) -> Option<Vec<u8>> {
+        let Segment { packing, doubtful, .. } =
+            &self.array.segments[self.array.locate(&input.region).0];
+        (packing.is_some() || doubtful.is_some())
+            .then(|| format!("{packing:?} {doubtful:?}").into())
     }
 
     fn check_elements(&self, objects: &ObjectReader, input: &Input, elements: &[u8]) -> Result<()> {

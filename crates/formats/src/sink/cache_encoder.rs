@@ -10,7 +10,11 @@ use gridshift_plan::SubShuffle;
 use gridshift_reduce::OutputArray;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, TileEncoder, codec::shuffle::unshuffle, zarr::ZarrEncoder};
+use crate::{
+    Result, TileEncoder,
+    codec::shuffle::{shuffle, unshuffle},
+    zarr::ZarrEncoder,
+};
 
 /// The size of every element of a reduced result.
 const ELEMENT_BYTES: usize = 8;
@@ -43,10 +47,8 @@ impl TileEncoder for CacheEncoder {
     }
 
     fn encode(&self, field: usize, tile: &Tile, chunk: &[u8], out: &mut [u8]) -> Result<usize> {
-        let mut planes = Vec::with_capacity(chunk.len());
-        for byte in 0..ELEMENT_BYTES {
-            planes.extend(chunk.as_chunks::<ELEMENT_BYTES>().0.iter().map(|element| element[byte]));
-        }
+        let mut planes = vec![0; chunk.len()];
+        shuffle(ELEMENT_BYTES, chunk, &mut planes);
         self.0.encode(field, tile, &planes, out)
     }
 

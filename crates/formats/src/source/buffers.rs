@@ -54,6 +54,29 @@ pub struct FetchedChunk {
     pub version: Version,
     /// How many bytes were fetched. `None` if the chunk is absent, and is to be filled.
     pub len: Option<usize>,
+    /// What the fetched bytes are.
+    pub form: ChunkForm,
+}
+
+impl FetchedChunk {
+    /// A chunk as the store has it.
+    pub fn stored(version: Version, len: Option<usize>) -> Self {
+        Self { version, len, form: ChunkForm::Stored }
+    }
+}
+
+/// What the bytes of a [`FetchedChunk`] are. A source without [`Source::pieces`] gets only the first form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChunkForm {
+    /// The stored bytes.
+    Stored,
+    /// The stored bytes, which the read decodes whole and replaces by all the chunk's pieces.
+    StoredToDivide,
+    /// At least the wanted pieces, in order.
+    Pieces {
+        /// The number of the first of them.
+        first: u32,
+    },
 }
 
 /// The buffers that [`Source::read`] works in.

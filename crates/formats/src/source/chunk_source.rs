@@ -19,8 +19,8 @@ use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 
 use crate::{
-    FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, SourceError,
-    codec::Decompressors,
+    ChunkForm, FetchMemory, FetchedChunk, Pieces, ReadBuffers, ReadMemory, Result, Source,
+    SourceError, codec::Decompressors,
 };
 
 /// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
@@ -113,6 +113,12 @@ pub(crate) trait ChunkReader: Send + Sync {
     /// Fails if the decoded `elements` of `input` are sound, but cannot be taken for data.
     fn check_elements(&self, _: &ObjectReader, _input: &Input, _elements: &[u8]) -> Result<()> {
         Ok(())
+    }
+
+    /// What [`decode`](Self::decode) and [`check_elements`](Self::check_elements) depend on, if that
+    /// can differ between two jobs that read `input` in the same version of the same array.
+    fn decoding_identity(&self, _input: &Input) -> Option<Vec<u8>> {
+        None
     }
 
     /// Shrinks `chunk` towards `wanted`, as far as it can still be fetched by itself.
@@ -243,6 +249,11 @@ impl<R: ChunkReader> ChunkSource<R> {
         outcome.map_err(|problem| SourceError::corrupt(self.address(input), problem))?;
         self.resolver.check_elements(&self.objects, input, into)
     }
+
+    fn pieces_of(&self, input: &Input, wanted: Option<&Region>) -> Pieces {
+        let wanted = wanted.unwrap_or(&input.region);
+        Pieces::new(input, self.resolver.element_bytes(), self.resolver.is_in_place(), wanted)
+    }
 }
 
 #[async_trait]
@@ -266,8 +277,12 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
     fn fetch_memory(&self, inputs: usize, chunk_bytes: u64) -> Option<FetchMemory> {
         let (chunks, ranges, heap_bytes) = self.fetch_concurrency(inputs);
         Some(FetchMemory {
-            stored_stride_bytes: (!self.resolver.is_in_place())
-                .then(|| self.resolver.decode_memory(chunk_bytes).buffered_bytes),
+            stored_stride_bytes: (!self.resolver.is_in_place()).then(|| {
+                self.resolver
+                    .decode_memory(chunk_bytes)
+                    .buffered_bytes
+                    .max(Pieces::max_bytes(chunk_bytes))
+            }),
             heap_bytes: heap_bytes + (inputs * size_of::<FetchedChunk>()) as u64,
             requests: (chunks * ranges) as u32,
         })
@@ -282,7 +297,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
     ) -> Result<Vec<FetchedChunk>> {
         let (chunks, ranges, _) = self.fetch_concurrency(inputs.len());
         let objects = &self.objects.limited(limits, ranges as usize);
-        let mut fetched = vec![FetchedChunk { version: Version::ABSENT, len: None }; inputs.len()];
+        let mut fetched = vec![FetchedChunk::stored(Version::ABSENT, None); inputs.len()];
         assert!(inputs.len() <= into.len().div_ceil(stride), "there is room for every input");
         let places = inputs.iter().zip(into.chunks_mut(stride)).zip(&mut fetched);
         let fetching = stream::iter(places).map(Ok).try_for_each_concurrent(
@@ -317,11 +332,37 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
                 let reading = self.fetch_chunk(&self.objects, input, target);
                 (during(Activity::Store, || futures::executor::block_on(reading))?, buffer, scratch)
             };
+            versions.push(chunk.version);
+            if let (ChunkForm::Pieces { first }, Some(len)) = (chunk.form, chunk.len) {
+                let pieces = self.pieces_of(input, wanted);
+                let decoded = if self.resolver.is_in_place() {
+                    pieces.spread(first, len, into)
+                } else {
+                    pieces.decode(&buffer[..len], into)
+                };
+                let problem = "its copy in the local cache is damaged";
+                decoded.ok_or_else(|| SourceError::corrupt(self.address(input), problem))?;
+                continue;
+            }
+            let divides = chunk.form == ChunkForm::StoredToDivide;
+            let wanted = wanted.filter(|_| !divides);
             let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted });
             self.decode(input, stored, into, scratch, &mut decompressors)?;
-            versions.push(chunk.version);
+            if divides
+                && !self.resolver.is_in_place()
+                && self.pieces_of(input, None).encode(into, buffer).is_none()
+            {
+                // Zeros hold no piece, so the chunk is not cached.
+                buffer.fill(0);
+            }
         }
         Ok(versions)
+    }
+
+    fn pieces(&self, input: &Input, wanted: &Region) -> Option<Pieces> {
+        let mut pieces = self.pieces_of(input, Some(wanted));
+        pieces.decoding = self.resolver.decoding_identity(input);
+        Some(pieces)
     }
 
     fn narrow(&self, mut input: Input, wanted: &Region) -> Input {

@@ -27,7 +27,7 @@ use gridshift_grid::{Input, Region};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 pub use self::{
-    buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
+    buffers::{ChunkForm, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
     catalog::Catalog,
     coordinate::{Coordinate, CoordinateValues},
     descriptor::ArrayDescriptor,
@@ -40,7 +40,7 @@ pub(crate) use self::{
     joined_catalog::JoinedCatalog,
     resolver::{ChunkResolver, wanted_bytes},
 };
-use crate::Result;
+use crate::{Pieces, Result};
 
 /// Reads the input chunks of one variable.
 ///
@@ -132,6 +132,12 @@ pub trait Source: Send + Sync {
 
     /// The number and the decoded size of the stored chunks behind `input`, unless it is one itself.
     fn stored_size(&self, _input: &Input) -> Option<(u64, u64)> {
+        None
+    }
+
+    /// How the local cache divides the one stored chunk behind `input`, and which pieces a read of
+    /// `wanted` needs. `None` if the fetched bytes are cached as they are.
+    fn pieces(&self, _input: &Input, _wanted: &Region) -> Option<Pieces> {
         None
     }
 

@@ -107,18 +107,18 @@ impl<R: ChunkResolver> ChunkReader for R {
     ) -> Result<FetchedChunk> {
         let key = self.key(input);
         let (version, body) = self.open(objects, &key, input).await?;
-        let Some(body) = body else { return Ok(FetchedChunk { version, len: None }) };
+        let Some(body) = body else { return Ok(FetchedChunk::stored(version, None)) };
         let chunk_bytes = input.region.elements() * self.element_bytes() as u64;
         let len = body.len as usize;
         let fits = self.codecs().check_stored_len(body.len, chunk_bytes);
         let Some(into) = into else {
             // A file of the wrong length may be vast. It is never read, so no hash of it can match.
             let version = if fits.is_ok() { body.content_version().await? } else { body.version };
-            return Ok(FetchedChunk { version, len: Some(len) });
+            return Ok(FetchedChunk::stored(version, Some(len)));
         };
         fits.map_err(|problem| SourceError::corrupt(objects.address(&self.name(input)), problem))?;
         let version = body.read_into(&mut into[..len]).await?;
-        Ok(FetchedChunk { version, len: Some(len) })
+        Ok(FetchedChunk::stored(version, Some(len)))
     }
 
     fn decode(

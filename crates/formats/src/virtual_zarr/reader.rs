@@ -290,13 +290,13 @@ impl ChunkReader for TableReader {
         into: Option<&mut [u8]>,
     ) -> Result<FetchedChunk> {
         let Some(place) = self.find(input).await? else {
-            return Ok(FetchedChunk { version: Version::ABSENT, len: None });
+            return Ok(FetchedChunk::stored(Version::ABSENT, None));
         };
         let objects = &self.stores[place.store].limited_as(limited);
         let (version, body) = self.open(objects, &place, input).await?;
         check_version(objects, &place.key, Some(version), place.pinned)?;
         let Some(body) = body else {
-            return Ok(FetchedChunk { version: place.chunk_version(version), len: None });
+            return Ok(FetchedChunk::stored(place.chunk_version(version), None));
         };
         let (len, chunk_bytes) = (body.len, input.region.elements() * self.element_bytes() as u64);
         let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
@@ -305,7 +305,7 @@ impl ChunkReader for TableReader {
             Some(into) => body.read_into(&mut into[..len as usize]).await?,
             None => body.content_version().await?,
         };
-        Ok(FetchedChunk { version: place.chunk_version(version), len: Some(len as usize) })
+        Ok(FetchedChunk::stored(place.chunk_version(version), Some(len as usize)))
     }
 
     fn decode(

@@ -275,7 +275,7 @@ impl IntermediateSource {
             };
             match read.await {
                 // `read` computes the version, so that it is that of the bytes which are decoded.
-                Ok(len) => return Ok(FetchedChunk { version: Version::ABSENT, len: Some(len) }),
+                Ok(len) => return Ok(FetchedChunk::stored(Version::ABSENT, Some(len))),
                 Err(error) => backoff.wait_after(error).await?,
             }
         }

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
+use gridshift_grid::index::length;
 use gridshift_runtime::{Buffer, Stream};
-use gridshift_storage::Version;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, timeout, timeout_at},
@@ -17,16 +17,15 @@ use tokio::{
 
 use super::CacheLookup;
 use crate::{
-    ChunkKey,
-    wire::{
-        CacheRequest, ChunkAccess, RECORD_OVERHEAD_BYTES, RecordLabel, begin_checksum, presence,
-    },
+    ChunkQuery,
+    record::{RecordHeader, begin_checksum},
+    wire::{CacheRequest, ChunkAccess, RecordLabel, presence},
 };
 
 /// A cache that moves fewer bytes than this in a second, in one call, is skipped.
 const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
 /// The most bytes that are copied or checksummed at once, on a thread that also serves the network.
-pub(super) const SLICE_BYTES: usize = 256 << 10;
+const SLICE_BYTES: usize = 256 << 10;
 
 /// Gets and puts have limits and circuit breakers of their own, so that a disk which is slow to
 /// write is still read.
@@ -54,7 +53,7 @@ pub(super) fn transfer_time(bytes: u64) -> Duration {
 
 /// A chunk that is asked for, the place for its bytes, and what has come of it.
 pub(super) struct ChunkSlot<'a> {
-    pub key: ChunkKey,
+    pub query: &'a ChunkQuery,
     pub into: &'a mut [u8],
     pub lookup: &'a mut CacheLookup,
 }
@@ -69,8 +68,10 @@ impl CacheCall for GetCall<'_> {
 
     async fn run(&mut self, link: &mut Box<dyn Stream>, max_wait: Duration) -> io::Result<()> {
         let mut deadline = Instant::now() + max_wait;
-        let request =
-            CacheRequest::Get(self.access, self.slots.iter().map(|slot| slot.key).collect());
+        let request = CacheRequest::Get(
+            self.access,
+            self.slots.iter().map(|slot| slot.query.clone()).collect(),
+        );
         let mut presences = vec![0; self.slots.len()];
         let asking = async {
             link.write_all(&request.encode()).await?;
@@ -96,30 +97,43 @@ impl CacheCall for GetCall<'_> {
     }
 }
 
-/// Reads a record of `len` bytes into `slot`, and verifies it.
+/// Reads a header and pieces, of `len` bytes together. Puts the pieces into `slot`, and verifies them.
 async fn read_record(
     link: &mut Box<dyn Stream>,
     slot: &mut ChunkSlot<'_>,
     len: u64,
 ) -> io::Result<CacheLookup> {
-    let stored_len = len.checked_sub(RECORD_OVERHEAD_BYTES);
-    let Some(into) = stored_len.and_then(|len| slot.into.get_mut(..len as usize)) else {
+    let mut header = slot.query.empty_header();
+    let pieces_len = len.checked_sub(header.0.len() as u64);
+    let Some(into) = pieces_len.and_then(|len| slot.into.get_mut(..len as usize)) else {
         tokio::io::copy(&mut link.take(len), &mut tokio::io::sink()).await?;
         return Ok(CacheLookup::Damaged);
     };
-    let version = Version(link.read_u64_le().await?);
-    let mut checksum = begin_checksum(slot.key, version);
-    for slice in into.chunks_mut(SLICE_BYTES) {
-        link.read_exact(slice).await?;
-        checksum.update(slice);
+    link.read_exact(&mut header.0).await?;
+    link.read_exact(into).await?;
+    let hit = CacheLookup::Hit { version: header.version(), len: into.len() };
+    Ok(verify(slot.query, &header, into).await.map_or(CacheLookup::Damaged, |()| hit))
+}
+
+/// `None` unless `bytes` are exactly the pieces that `query` asks for.
+async fn verify(query: &ChunkQuery, header: &RecordHeader, mut bytes: &[u8]) -> Option<()> {
+    for run in &query.runs {
+        for number in run.clone() {
+            let len = length(&header.span(&(number..number + 1))?);
+            let mut checksum = begin_checksum(query.key, header.version(), number);
+            for slice in bytes.split_off(..len as usize)?.chunks(SLICE_BYTES) {
+                checksum.update(slice);
+                tokio::task::coop::consume_budget().await;
+            }
+            header.checksum(number).filter(|&recorded| recorded == checksum.finalize())?;
+        }
     }
-    let is_intact = link.read_u64_le().await? == checksum.finalize();
-    Ok(if is_intact { CacheLookup::Hit { version, len: into.len() } } else { CacheLookup::Damaged })
+    bytes.is_empty().then_some(())
 }
 
 pub(super) struct PutCall {
-    pub records: Vec<(RecordLabel, Version)>,
-    /// The records' stored bytes, one after another.
+    pub labels: Vec<RecordLabel>,
+    /// The records, one after another.
     pub bytes: Buffer,
 }
 
@@ -127,21 +141,11 @@ impl CacheCall for PutCall {
     const KIND: CallKind = CallKind::Put;
 
     async fn run(&mut self, link: &mut Box<dyn Stream>, max_wait: Duration) -> io::Result<()> {
-        let Self { records, bytes } = &*self;
+        let Self { labels, bytes } = &*self;
         let sending = async {
-            let request = CacheRequest::Put(records.iter().map(|&(label, _)| label).collect());
-            link.write_all(&request.encode()).await?;
-            let mut rest = &bytes[..];
-            for &(label, version) in records {
-                let stored;
-                (stored, rest) = rest.split_at((label.len - RECORD_OVERHEAD_BYTES) as usize);
-                let mut checksum = begin_checksum(label.key, version);
-                link.write_u64_le(version.0).await?;
-                for slice in stored.chunks(SLICE_BYTES) {
-                    checksum.update(slice);
-                    link.write_all(slice).await?;
-                }
-                link.write_u64_le(checksum.finalize()).await?;
+            link.write_all(&CacheRequest::Put(labels.clone()).encode()).await?;
+            for slice in bytes.chunks(SLICE_BYTES) {
+                link.write_all(slice).await?;
             }
             link.flush().await?;
             link.read_u8().await.map(drop)

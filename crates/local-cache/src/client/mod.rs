@@ -15,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::{
-    calls::{CallKind, ChunkSlot, GetCall, PutCall, SLICE_BYTES, transfer_time},
+    calls::{CallKind, ChunkSlot, GetCall, PutCall, transfer_time},
     links::HomeLinks,
 };
 use crate::{
-    CachePlacement, ChunkKey, LocalCacheGrant,
+    CachePlacement, ChunkKey, ChunkQuery, LocalCacheGrant,
     holder::Holder,
-    wire::{ChunkAccess, MAX_REQUEST_CHUNKS, RECORD_OVERHEAD_BYTES, RecordLabel},
+    record::{RecordHeader, begin_checksum},
+    wire::{ChunkAccess, MAX_REQUEST_CHUNKS, RecordLabel},
 };
 
 /// The memory pool divided by this may be borrowed for chunks on the way to a cache.
@@ -30,11 +31,11 @@ const WRITE_BEHIND_MEMORY_DIVISOR: u64 = 8;
 /// What a get has found of one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CacheLookup {
-    /// The chunk's stored bytes have arrived intact.
+    /// The pieces that were asked for have arrived intact.
     Hit {
         /// The version of the cached bytes, which the source may no longer have.
         version: Version,
-        /// The number of cached bytes.
+        /// The length of those pieces together.
         len: usize,
     },
     /// The chunk's home had a record that was lost or failed its checksum.
@@ -49,12 +50,34 @@ pub enum CacheLookup {
 pub struct ChunkCopy<'a> {
     /// The chunk's key.
     pub key: ChunkKey,
-    /// The version that `bytes` are of.
+    /// The version that `pieces` are of.
     pub version: Version,
-    /// The chunk, as stored.
-    pub bytes: &'a [u8],
+    /// All pieces of the chunk, in order.
+    pub pieces: Vec<&'a [u8]>,
     /// Whether the home has a stale or damaged record of it.
     pub replaces: bool,
+}
+
+impl ChunkCopy<'_> {
+    fn record_bytes(&self) -> usize {
+        RecordHeader::bytes(self.pieces.len())
+            + self.pieces.iter().map(|piece| piece.len()).sum::<usize>()
+    }
+
+    /// Writes the chunk's record at the start of `into`.
+    fn write_record(&self, into: &mut [u8]) -> RecordLabel {
+        let (start, body) = into.split_at_mut(RecordHeader::bytes(self.pieces.len()));
+        let (mut header, mut end) = (RecordHeader::new(self.version), 0);
+        for (number, piece) in (0..).zip(&self.pieces) {
+            let mut checksum = begin_checksum(self.key, self.version, number);
+            checksum.update(piece);
+            body[end..][..piece.len()].copy_from_slice(piece);
+            end += piece.len();
+            header.push(end as u64, checksum.finalize());
+        }
+        start.copy_from_slice(&header.0);
+        RecordLabel { key: self.key, len: (start.len() + end) as u64, replaces: self.replaces }
+    }
 }
 
 /// The size of a node's own cache, and what its readers have found in all caches since it started.
@@ -70,7 +93,7 @@ pub struct LocalCacheStatus {
     pub hits: u64,
     /// The hits that came from the node's own disk.
     pub own_hits: u64,
-    /// The stored bytes of the hits.
+    /// The bytes that the hits have brought.
     pub hit_bytes: u64,
     /// The chunks that were asked for, and did not arrive intact.
     pub misses: u64,
@@ -110,22 +133,23 @@ impl LocalCache {
         Arc::new(Self { scope, me, timeouts, budgets, holder, links, counters, write_behind_bytes })
     }
 
-    /// Asks the homes of `keys` for their chunks. A hit for key `i` is put at `into[i * stride..]`,
-    /// and the places of the others may be overwritten. A key that is `None` is not asked for.
+    /// Asks the chunks' homes for the pieces in `queries`. Hit `i` is put at `into[i * stride..]`,
+    /// and the places of the others may be overwritten. A query that is `None` is not sent.
     pub async fn get(
         &self,
         placement: &CachePlacement,
-        keys: &[Option<ChunkKey>],
+        queries: &[Option<ChunkQuery>],
         into: &mut [u8],
         stride: usize,
     ) -> Vec<CacheLookup> {
-        let mut lookups = vec![CacheLookup::Unwanted; keys.len()];
-        let places = keys.iter().zip(into.chunks_mut(stride)).zip(&mut lookups);
-        let slots =
-            places.filter_map(|((&key, into), lookup)| Some(ChunkSlot { key: key?, into, lookup }));
+        let mut lookups = vec![CacheLookup::Unwanted; queries.len()];
+        let places = queries.iter().zip(into.chunks_mut(stride)).zip(&mut lookups);
+        let slots = places.filter_map(|((query, into), lookup)| {
+            Some(ChunkSlot { query: query.as_ref()?, into, lookup })
+        });
         let access = ChunkAccess { job: placement.job, is_long_job: placement.is_long_job };
         let mut calls = Vec::new();
-        for (home, slots) in by_home(placement, slots, |slot| slot.key) {
+        for (home, slots) in by_home(placement, slots, |slot| slot.query.key) {
             calls.push(self.get_from(home, GetCall { access, slots }));
         }
         join_all(calls).await;
@@ -153,25 +177,22 @@ impl LocalCache {
 
     /// Copies `chunks` into borrowed memory, from which they go to their homes in the background
     /// (write-behind). It waits for nothing: what finds no memory is not cached this time.
-    pub async fn put(self: &Arc<Self>, placement: &CachePlacement, chunks: Vec<ChunkCopy<'_>>) {
+    /// The copying blocks.
+    pub fn put(self: &Arc<Self>, placement: &CachePlacement, chunks: Vec<ChunkCopy<'_>>) {
         for (home, chunks) in by_home(placement, chunks.into_iter(), |chunk| chunk.key) {
-            let len = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+            let len = chunks.iter().map(ChunkCopy::record_bytes).sum();
             let is_skipped = self.links.is_skipped(home.id, CallKind::Put);
             let Some((share, mut bytes)) = (!is_skipped).then(|| self.borrow(len)).flatten() else {
                 self.counters.lock().dropped_writes += chunks.len() as u64;
                 continue;
             };
-            let (mut records, mut copied) = (Vec::new(), 0);
-            for ChunkCopy { key, version, bytes: stored, replaces } in chunks {
-                for slice in stored.chunks(SLICE_BYTES) {
-                    bytes[copied..][..slice.len()].copy_from_slice(slice);
-                    copied += slice.len();
-                    tokio::task::coop::consume_budget().await;
-                }
-                let len = stored.len() as u64 + RECORD_OVERHEAD_BYTES;
-                records.push((RecordLabel { key, len, replaces }, version));
+            let (mut labels, mut copied) = (Vec::new(), 0);
+            for chunk in chunks {
+                let label = chunk.write_record(&mut bytes[copied..]);
+                copied += label.len as usize;
+                labels.push(label);
             }
-            self.scope.spawn(share.send(home.clone(), PutCall { records, bytes }));
+            self.scope.spawn(share.send(home.clone(), PutCall { labels, bytes }));
         }
     }
 
@@ -233,7 +254,7 @@ impl WriteBehindShare {
         let LocalCache { links, timeouts, counters, .. } = &*self.cache;
         let max_wait = 2 * timeouts.local_cache_wait() + transfer_time(self.bytes);
         let is_sent = timeout(max_wait, links.call(&home, &mut call)).await == Ok(true);
-        let labels = call.records.iter().map(|(label, _)| label);
+        let labels = call.labels.iter();
         if is_sent {
             counters.lock().replaced += labels.filter(|label| label.replaces).count() as u64;
         } else {

@@ -5,62 +5,90 @@
 
 use std::{
     collections::VecDeque,
-    io::{ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read, SeekFrom, Write},
+    ops::Range,
     sync::Arc,
 };
 
+use gridshift_grid::index::length;
+
 use super::Holder;
-use crate::{ChunkKey, wire::RecordLabel};
+use crate::{CacheFile, ChunkKey, ChunkQuery, wire::RecordLabel};
 
 /// Makes the part of a get's response that holds the records.
 pub(super) struct RecordReader {
     holder: Arc<Holder>,
-    /// The records that have not begun, and their lengths.
-    queue: VecDeque<(ChunkKey, u64)>,
+    /// The records that have not begun, and the lengths of their files.
+    queue: VecDeque<(ChunkQuery, u64)>,
     /// `None` once a read has failed. The rest is then zeros, which fail the checksum.
-    file: Option<Box<dyn Read + Send>>,
-    left_bytes: u64,
+    file: Option<Box<dyn CacheFile>>,
+    /// What is left to send of the present record: its length and header, and then parts of its file.
+    prefix: VecDeque<u8>,
+    spans: VecDeque<Range<u64>>,
 }
 
 impl RecordReader {
-    pub fn new(holder: Arc<Holder>, queue: VecDeque<(ChunkKey, u64)>) -> Self {
-        Self { holder, queue, file: None, left_bytes: 0 }
+    pub fn new(holder: Arc<Holder>, queue: VecDeque<(ChunkQuery, u64)>) -> Self {
+        Self { holder, queue, file: None, prefix: VecDeque::new(), spans: VecDeque::new() }
     }
 
     pub fn is_done(&self) -> bool {
-        self.left_bytes == 0 && self.queue.is_empty()
+        self.prefix.is_empty() && self.spans.is_empty() && self.queue.is_empty()
     }
 
     /// Puts the next bytes at the start of `buffer`, and returns how many.
     pub fn fill(&mut self, buffer: &mut [u8]) -> usize {
         let mut filled = 0;
-        while !self.is_done() && buffer.len() - filled >= size_of::<u64>() {
+        while !self.is_done() && filled < buffer.len() {
             let rest = &mut buffer[filled..];
-            filled += if self.left_bytes == 0 { self.begin_record(rest) } else { self.read(rest) };
+            if !self.prefix.is_empty() {
+                filled += self.prefix.read(rest).unwrap_or(0);
+            } else if let Some(span) = self.spans.pop_front() {
+                filled += self.read(span, rest);
+            } else if let Some((query, len)) = self.queue.pop_front()
+                && let Err(error) = self.begin_record(&query, len)
+            {
+                self.holder.on_read_error(&error);
+                self.prefix = 0_u64.to_le_bytes().into();
+            }
         }
         filled
     }
 
-    fn begin_record(&mut self, into: &mut [u8]) -> usize {
-        let Some((key, len)) = self.queue.pop_front() else { return 0 };
-        self.file =
-            self.holder.disk.open(key).inspect_err(|error| self.holder.on_read_error(error)).ok();
-        self.left_bytes = if self.file.is_some() { len } else { 0 };
-        into[..size_of::<u64>()].copy_from_slice(&self.left_bytes.to_le_bytes());
-        size_of::<u64>()
+    fn begin_record(&mut self, query: &ChunkQuery, file_len: u64) -> io::Result<()> {
+        let (mut file, mut header) = (self.holder.disk.open(query.key)?, query.empty_header());
+        file.read_exact(&mut header.0)?;
+        let skipped = header.0.len() as u64;
+        let in_file = |run| {
+            let span = header.span(run).filter(|span| span.end <= file_len.saturating_sub(skipped));
+            span.map(|span| skipped + span.start..skipped + span.end)
+                .ok_or(ErrorKind::UnexpectedEof)
+        };
+        self.spans = query.runs.iter().map(in_file).collect::<Result<_, _>>()?;
+        let len = skipped + self.spans.iter().map(length).sum::<u64>();
+        self.prefix = [&len.to_le_bytes()[..], &header.0].concat().into();
+        self.file = Some(file);
+        Ok(())
     }
 
-    fn read(&mut self, into: &mut [u8]) -> usize {
-        let len = self.left_bytes.min(into.len() as u64) as usize;
-        if let Some(Err(error)) = self.file.as_mut().map(|file| file.read_exact(&mut into[..len])) {
+    /// Reads as much of `span` as fits, and returns how much that is.
+    fn read(&mut self, span: Range<u64>, into: &mut [u8]) -> usize {
+        let len = length(&span).min(into.len() as u64);
+        let into = &mut into[..len as usize];
+        if let Some(file) = &mut self.file
+            && let Err(error) =
+                file.seek(SeekFrom::Start(span.start)).and_then(|_| file.read_exact(into))
+        {
             self.holder.on_read_error(&error);
             self.file = None;
         }
         if self.file.is_none() {
-            into[..len].fill(0);
+            into.fill(0);
         }
-        self.left_bytes -= len as u64;
-        len
+        if len < length(&span) {
+            self.spans.push_front(span.start + len..span.end);
+        }
+        into.len()
     }
 }
 

@@ -32,7 +32,7 @@ use self::{
     index::{ChunkIndex, ENTRY_BYTES},
 };
 use crate::{
-    CacheDisk, ChunkKey,
+    CacheDisk, ChunkKey, ChunkQuery,
     wire::{CacheRequest, ChunkAccess, RecordLabel, presence},
 };
 
@@ -229,7 +229,9 @@ impl Holder {
         let served: io::Result<()> = async {
             loop {
                 match timeout(max_idle_time, CacheRequest::read(&mut link)).await?? {
-                    CacheRequest::Get(access, keys) => self.get(&mut link, access, &keys).await?,
+                    CacheRequest::Get(access, queries) => {
+                        self.get(&mut link, access, queries).await?;
+                    }
                     CacheRequest::Put(labels) => self.put(&mut link, labels).await?,
                 }
                 timeout(self.timeouts.local_cache_wait(), link.flush()).await??;
@@ -243,9 +245,9 @@ impl Holder {
         self: &Arc<Self>,
         link: &mut Box<dyn Stream>,
         access: ChunkAccess,
-        keys: &[ChunkKey],
+        queries: Vec<ChunkQuery>,
     ) -> io::Result<()> {
-        let (presences, held) = self.look_up(access, keys);
+        let (presences, held) = self.look_up(access, queries);
         let max_wait = self.timeouts.local_cache_wait();
         timeout(max_wait, link.write_all(&presences)).await??;
         if held.is_empty() {
@@ -262,24 +264,24 @@ impl Holder {
         Ok(())
     }
 
-    /// The presence of each of `keys`, and the lengths of those that are held. It needs no disk, so
+    /// The presence of each chunk in `queries`, and the lengths of those that are held. It needs no disk, so
     /// a cold read never waits for one.
     fn look_up(
         &self,
         access: ChunkAccess,
-        keys: &[ChunkKey],
-    ) -> (Vec<u8>, VecDeque<(ChunkKey, u64)>) {
+        queries: Vec<ChunkQuery>,
+    ) -> (Vec<u8>, VecDeque<(ChunkQuery, u64)>) {
         let (can_read, can_write) = (!self.is_recent(&self.last_read_error), self.can_write());
         let (mut index, mut held) = (self.index.lock(), VecDeque::new());
-        let presence = |&key: &ChunkKey| match index.use_chunk(key, access) {
+        let presence = |query: ChunkQuery| match index.use_chunk(query.key, access) {
             Some(len) if can_read => {
-                held.push_back((key, len));
+                held.push_back((query, len));
                 presence::HELD
             }
-            None if can_write && index.wants(key) => presence::WANTED,
+            None if can_write && index.wants(query.key) => presence::WANTED,
             _ => presence::UNWANTED,
         };
-        (keys.iter().map(presence).collect(), held)
+        (queries.into_iter().map(presence).collect(), held)
     }
 
     async fn put(

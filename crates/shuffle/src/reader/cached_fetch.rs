@@ -1,7 +1,7 @@
-//! Fetching a round through the local cache (journal 069).
+//! Fetching a round through the local cache (journals 069, 1462).
 //!
 //! ```text
-//!   get from the homes ► compare the hits with the leader's versions ► fetch the rest ► put
+//!   get from the homes ► compare the hits with the leader's versions ► fetch the rest ► decode ► put
 //! ```
 //!
 //! The leader lists every input's version when the attempt starts, and commits only what was read in
@@ -10,30 +10,46 @@
 //! each object behind a hit costs a request for one byte (journal 782). A cold read of an object
 //! store does not ask the leader, and so does not wait for the listing.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use futures::{TryStreamExt, executor::block_on, stream};
-use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
+use gridshift_formats::{ChunkForm, FetchMemory, FetchedChunk, Pieces, Result, Source};
 use gridshift_grid::Input;
-use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy, ChunkKey};
+use gridshift_local_cache::{CacheLookup, CachePlacement, ChunkCopy, ChunkKey, ChunkQuery};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
 use gridshift_storage::{FetchLimits, StoreId, Version};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Attempt, CacheHits, ReaderSizing, context::AttemptContext, wire::LookUpVersions};
+use crate::{
+    Attempt, CacheHits, ReaderSizing, attempt::InputKeys, context::AttemptContext,
+    wire::LookUpVersions,
+};
 
 /// The stored bytes of one round of a batch.
 pub(super) struct FetchedRound {
     pub buffer: Buffer,
     pub chunks: Vec<FetchedChunk>,
+    /// The chunks to [put](CachedFetch::put) into the local cache.
+    pub copies: Vec<DueCopy>,
+}
+
+/// A chunk that was read from the store, and that its home wants.
+pub(super) struct DueCopy {
+    /// Where its bytes lie in the round's buffer.
+    span: Range<usize>,
+    key: ChunkKey,
+    version: Version,
+    /// `None` if it is cached as it was fetched.
+    pub pieces: Option<Pieces>,
+    replaces: bool,
 }
 
 /// How one member reads through the local cache.
 pub(crate) struct CachedFetch {
     placement: Arc<CachePlacement>,
     source: Arc<dyn Source>,
-    array: ArrayKey,
+    array: InputKeys,
     /// Where the misses are read from.
     store: Option<StoreId>,
     /// Each round holds a clone of this while it reads misses, so the count of clones says whether
@@ -99,21 +115,30 @@ impl CachedFetch {
         mut buffer: Buffer,
         stride: usize,
     ) -> Result<FetchedRound> {
-        let (cache, sub_shuffle) = (&context.worker.local_cache, context.sub_shuffle());
+        let sub_shuffle = context.sub_shuffle();
+        let wanted = sub_shuffle.region();
+        let pieces: Vec<_> =
+            inputs.iter().map(|input| self.source.pieces(input, &wanted)).collect();
         // A repair may read a part of a chunk. Nobody would ask for that part again.
-        let key = |(&number, input): (&u32, &Input)| {
-            (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))
+        let query = |((&number, input), pieces): ((&u32, &Input), &Option<Pieces>)| {
+            let key = (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))?;
+            let Some(pieces) = pieces else { return Some(ChunkQuery::whole(key)) };
+            let key = pieces.decoding.as_ref().map_or(key, |decoding| key.decoded_as(decoding));
+            Some(ChunkQuery::new(key, pieces.count(), &pieces.wanted()))
         };
-        let mut keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
+        let mut queries: Vec<_> = numbers.iter().zip(&inputs).zip(&pieces).map(query).collect();
         let (mut lookups, mut hits) =
-            self.look_up(context, numbers, &keys, &mut buffer, stride).await;
+            self.look_up(context, numbers, &queries, &mut buffer, stride).await;
         // A round of hits must not give the store away while another round waits for its misses.
         let reading_misses = hits.iter().any(Option::is_none).then(|| self.reading_misses.clone());
         context.gate.set_store(self.store.filter(|_| Arc::strong_count(&self.reading_misses) > 1));
         if reading_misses.is_some() && context.gate.is_behind_another_job() {
             // The job ahead may be reading these very chunks, so look again when it has done so.
             context.gate.wait_for_store().await;
-            let missed = keys.iter().zip(&hits).map(|(key, hit)| key.filter(|_| hit.is_none()));
+            let missed = queries
+                .iter()
+                .zip(&hits)
+                .map(|(query, hit)| query.clone().filter(|_| hit.is_none()));
             let missed: Vec<_> = missed.collect();
             let again = self.look_up(context, numbers, &missed, &mut buffer, stride).await;
             for at in (0..missed.len()).filter(|&at| missed[at].is_some()) {
@@ -126,12 +151,17 @@ impl CachedFetch {
             // The reads will say what is wrong, if it lasts.
             hits.fill(None);
         }
+        for ((hit, query), pieces) in hits.iter_mut().zip(&queries).zip(&pieces) {
+            if let (Some(hit), Some(query), Some(_)) = (hit, query, pieces) {
+                hit.form = ChunkForm::Pieces { first: query.first_piece() };
+            }
+        }
         let chunks = hits.iter().flatten().count() as u64;
         let has_misses = hits.iter().any(Option::is_none);
         let hit_bytes = stored_bytes(hits.iter().flatten());
         context.report_state.pending().cache_hits +=
             CacheHits { chunks, bytes: hit_bytes, missed_bytes: 0 };
-        let round = if self.is_blocking {
+        let mut round = if self.is_blocking {
             if has_misses {
                 context.gate.wait_for_store().await;
             }
@@ -146,23 +176,42 @@ impl CachedFetch {
             stored_bytes(&round.chunks) - hit_bytes;
 
         if self.is_blocking {
-            self.skip_changed_files(context, numbers, &round.chunks, &mut keys, &lookups).await;
+            self.skip_changed_files(context, numbers, &round.chunks, &mut queries, &lookups).await;
         }
-        let fetched = round.chunks.iter().zip(round.buffer.chunks(stride));
-        let copies = keys.into_iter().zip(lookups).zip(fetched).filter_map(
-            |((key, lookup), (chunk, bytes))| {
-                let replaces = lookup == CacheLookup::Damaged;
-                let copy = ChunkCopy {
-                    key: key?,
-                    version: chunk.version,
-                    bytes: &bytes[..chunk.len?],
-                    replaces,
-                };
-                (replaces || lookup == CacheLookup::Wanted).then_some(copy)
-            },
-        );
-        cache.put(&self.placement, copies.collect()).await;
+        for (at, (query, pieces)) in queries.into_iter().zip(pieces).enumerate() {
+            let (chunk, replaces) = (&mut round.chunks[at], lookups[at] == CacheLookup::Damaged);
+            let is_due = replaces || lookups[at] == CacheLookup::Wanted;
+            let (Some(query), Some(len), true) = (query, chunk.len, is_due) else { continue };
+            let span = at * stride..at * stride + if pieces.is_some() { stride } else { len };
+            if pieces.is_some() {
+                // Dividing decodes all of a chunk, and must not fail a job that needs only a sound part.
+                if self.distrusted.lock().contains(&numbers[at]) {
+                    continue;
+                }
+                chunk.form = ChunkForm::StoredToDivide;
+            }
+            round.copies.push(DueCopy {
+                span,
+                key: query.key(),
+                version: chunk.version,
+                pieces,
+                replaces,
+            });
+        }
         Ok(round)
+    }
+
+    /// Offers `copies`, whose bytes are in `buffer`, to their homes. Blocks.
+    pub(super) fn put(&self, context: &AttemptContext, copies: Vec<DueCopy>, buffer: &[u8]) {
+        let copy = |DueCopy { span, key, version, pieces, replaces }| {
+            let bytes = &buffer[span];
+            let pieces = pieces.map_or_else(|| Some(vec![bytes]), |pieces| pieces.split(bytes))?;
+            Some(ChunkCopy { key, version, pieces, replaces })
+        };
+        context
+            .worker
+            .local_cache
+            .put(&self.placement, copies.into_iter().filter_map(copy).collect());
     }
 
     /// Treats all further hits for the inputs `numbers` as damaged, because reading them has failed:
@@ -174,18 +223,18 @@ impl CachedFetch {
         distrusted.len() > before
     }
 
-    /// Gets what the cache has of `keys`. Returns each lookup, and its chunk if it is a hit in the
+    /// Gets what the cache has of `queries`. Returns each lookup, and its chunk if it is a hit in the
     /// version that the leader has listed. Any other hit is marked as damaged, so that it is replaced.
     async fn look_up(
         &self,
         context: &AttemptContext,
         numbers: &[u32],
-        keys: &[Option<ChunkKey>],
+        queries: &[Option<ChunkQuery>],
         buffer: &mut [u8],
         stride: usize,
     ) -> (Vec<CacheLookup>, Vec<Option<FetchedChunk>>) {
         let cache = &context.worker.local_cache;
-        let mut lookups = cache.get(&self.placement, keys, buffer, stride).await;
+        let mut lookups = cache.get(&self.placement, queries, buffer, stride).await;
         for (lookup, number) in lookups.iter_mut().zip(numbers) {
             if matches!(lookup, CacheLookup::Hit { .. }) && self.distrusted.lock().contains(number)
             {
@@ -202,7 +251,7 @@ impl CachedFetch {
                 CacheLookup::Hit { version, len }
                     if version == listed && listed != Version::ABSENT =>
                 {
-                    *hit = Some(FetchedChunk { version, len: Some(len) });
+                    *hit = Some(FetchedChunk::stored(version, Some(len)));
                 }
                 CacheLookup::Hit { .. } => *lookup = CacheLookup::Damaged,
                 _ => {}
@@ -211,21 +260,21 @@ impl CachedFetch {
         (lookups, hits)
     }
 
-    /// Takes out the `keys` of the `chunks` that were read in another version than the leader has
+    /// Takes out the `queries` of the `chunks` that were read in another version than the leader has
     /// listed, or from a recent file. A listing could not tell whether a copy of those is current.
     async fn skip_changed_files<K>(
         &self,
         context: &AttemptContext,
         numbers: &[u32],
         chunks: &[FetchedChunk],
-        keys: &mut [Option<K>],
+        queries: &mut [Option<K>],
         lookups: &[CacheLookup],
     ) {
         if lookups.iter().any(|lookup| matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged))
         {
             let listed = self.listed_versions(context, numbers).await;
-            for (at, (key, chunk)) in keys.iter_mut().zip(chunks).enumerate() {
-                key.take_if(|_| {
+            for (at, (query, chunk)) in queries.iter_mut().zip(chunks).enumerate() {
+                query.take_if(|_| {
                     chunk.version.is_recent() || listed.get(at) != Some(&chunk.version)
                 });
             }
@@ -266,7 +315,7 @@ async fn fetch_misses(
     let limits = context.fetch_limits();
     if hits.iter().all(Option::is_none) {
         let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;
-        return Ok(FetchedRound { buffer, chunks });
+        return Ok(FetchedRound { buffer, chunks, copies: Vec::new() });
     }
     // As many chunks at once as one fetch of them all would take, since that is what was reserved.
     let requests =
@@ -311,5 +360,5 @@ fn stored_bytes<'a>(chunks: impl IntoIterator<Item = &'a FetchedChunk>) -> u64 {
 
 fn complete(buffer: Buffer, chunks: Vec<Option<FetchedChunk>>) -> FetchedRound {
     let chunks = chunks.into_iter().map(|chunk| chunk.expect("a fetch returns each of its inputs"));
-    FetchedRound { buffer, chunks: chunks.collect() }
+    FetchedRound { buffer, chunks: chunks.collect(), copies: Vec::new() }
 }

@@ -120,7 +120,8 @@ impl Prefetcher {
             }
             let limits = context.fetch_limits();
             let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
-            done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();
+            done.send(chunks.map(|chunks| FetchedRound { buffer, chunks, copies: Vec::new() }))
+                .ok();
         });
     }
 }

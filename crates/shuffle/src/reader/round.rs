@@ -42,9 +42,16 @@ impl RoundBuffer {
         context: &ReaderContext,
         batch: &BatchInputs,
         index: usize,
-        fetched: Option<FetchedRound>,
+        mut fetched: Option<FetchedRound>,
     ) -> gridshift_formats::Result<()> {
         let sizing = &context.sizing().reader;
+        let mut divided = Vec::new();
+        if let Some((cached, round)) = context.cached_fetch.as_ref().zip(fetched.as_mut()) {
+            // The read may overwrite the fetched bytes, and leaves a chunk's pieces in their place.
+            let as_fetched;
+            (divided, as_fetched) = round.copies.drain(..).partition(|copy| copy.pieces.is_some());
+            cached.put(context, as_fetched, &round.buffer);
+        }
         let (mut stored, fetched) = fetched.map(|fetched| (fetched.buffer, fetched.chunks)).unzip();
         if sizing.decoded_bytes == 0 {
             self.elements = stored.take();
@@ -66,6 +73,11 @@ impl RoundBuffer {
         };
         // This is timed as decoding, except where the source itself records a wait for a file.
         let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
+        if let Some(cached) = &context.cached_fetch
+            && let Some(buffer) = stored.as_ref().or(self.elements.as_ref())
+        {
+            cached.put(context, divided, buffer);
+        }
         let size = |input: &Input| {
             let whole = (1, input.region.elements() * context.element_bytes);
             context.source.stored_size(input).unwrap_or(whole)

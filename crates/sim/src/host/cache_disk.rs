@@ -2,11 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    io::{self, Cursor, ErrorKind, Read, Write},
+    io::{self, Cursor, ErrorKind, Write},
     sync::Arc,
 };
 
-use gridshift_local_cache::{CacheDisk, ChunkKey};
+use gridshift_local_cache::{CacheDisk, CacheFile, ChunkKey};
 use parking_lot::Mutex;
 
 use crate::{
@@ -94,7 +94,7 @@ impl CacheDisk for SimCacheDisk {
         Ok(())
     }
 
-    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn Read + Send>> {
+    fn open(&self, key: ChunkKey) -> io::Result<Box<dyn CacheFile>> {
         self.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
         let (world, mut state) = (&self.world, self.files.state.lock());
         let decays = world.scenario.local_cache.is_some_and(|cache| cache.decays);

@@ -223,7 +223,7 @@ impl Source for SimSource {
                 }
                 _ => self.write_values(input, version, into),
             }
-            FetchedChunk { version, len: Some(into.len()) }
+            FetchedChunk::stored(version, Some(into.len()))
         };
         Ok(inputs.iter().zip(into.chunks_mut(stride)).map(fetch).collect())
     }

@@ -8,7 +8,7 @@ use gridshift_events::Event::{LocalCacheDamaged, LocalCacheDiskFailed, LocalCach
 use gridshift_reduce::Reduction;
 use gridshift_sim::{
     CacheSetup, ChunkFault, Fault, FaultKind, FaultPhase, FaultTarget, InputStore, RunReport,
-    Scenario, SimEvent::*, Trigger, UserScript, Workload, pattern, run, sweep,
+    Scenario, SimEvent::*, SourceFormat, Trigger, UserScript, Workload, pattern, run, sweep,
 };
 
 const HOURS: u64 = 1200;
@@ -102,6 +102,29 @@ fn random_scenarios_keep_every_promise_with_local_caches() {
     let sweep = sweep(7000..7160, draw, &patterns);
     assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+/// The first user reads the globe, and the second a few rows. The chunks are large enough for pieces.
+#[test]
+fn a_region_is_read_from_some_pieces_of_each_chunk_whatever_happens_to_them() {
+    // An even number of hours is compressed, and an odd number is not.
+    for hours in [96, 97] {
+        let carried_bytes = |rows, cache, faults| {
+            let mut scenario = Scenario { faults, ..twice(cache) };
+            let (grid, tile, format) = ((120, 128), (30, 32), SourceFormat::Zarr(None));
+            let globe =
+                Workload { hours, grid, tile, format, ..Workload::of(Some(Reduction::of("max"))) };
+            scenario.workloads = vec![globe.clone(), Workload { input_of: Some(0), rows, ..globe }];
+            scenario.users[1].workload = 1;
+            let report = run_without_failure(&scenario.with_spare_memory(256 << 20));
+            assert_eq!(report.has(&pattern!(Engine(LocalCacheDamaged { .. }))), cache.decays);
+            report.carried_bytes
+        };
+        let [globe, region] = [None, Some(35..40)].map(|rows| carried_bytes(rows, AMPLE, vec![]));
+        assert!(region < globe * 3 / 4, "{region} of {globe}");
+        let kill = between(FaultTarget::All, FaultKind::Kill, Duration::from_secs(1));
+        carried_bytes(Some(25..70), CacheSetup { decays: true, ..AMPLE }, vec![kill]);
+    }
 }
 
 #[test]

@@ -1,0 +1,267 @@
+//! The form of a chunk in the local cache: *pieces* that can be read singly (journal 1462).
+//!
+//! ```text
+//!   decoded chunk                    cached record
+//!   ┌───┬───┬───┬───┐
+//!   │ 0 │ 1 │ 2 │ 3 │   encode   ┌─┬─┬─┬─┬─┬─┬─┬─┐   a region asks the cache
+//!   ├───┼─▒▒┼▒──┼───┤  ───────►  │0│1│2│3│4│5│6│7│   for 1..3 and 5..7,
+//!   │ 4 │ 5 │ 6 │ 7 │            └─┴─┴─┴─┴─┴─┴─┴─┘   and decodes only those
+//!   └───┴───┴───┴───┘
+//! ```
+//!
+//! An uncompressed chunk is fetched straight to where its elements belong, so nothing could be decoded
+//! beside it. Its pieces are plain ranges of its bytes.
+
+mod block;
+
+use std::ops::Range;
+
+use gridshift_grid::{
+    Input, Region,
+    index::{length, product, ravel, unravel},
+};
+
+use self::block::{BLOCK_BYTES, BLOCK_HEADER_BYTES, Block};
+use crate::source::wanted_bytes;
+
+/// A piece of so many elements is not divided further.
+const PIECE_ELEMENTS: u64 = 3072;
+/// A chunk in so many pieces is not divided further, so it has fewer than twice as many.
+const ENOUGH_PIECES: u64 = 1024;
+/// A compressed piece begins with its number and the length of its blocks, as two `u32`.
+const PIECE_HEADER_BYTES: usize = 8;
+
+/// How one stored chunk is divided into pieces, which are numbered in C order.
+#[derive(Clone, Debug)]
+pub struct Pieces {
+    /// All that decides the chunk's elements, beside its array's identity and its version.
+    pub decoding: Option<Vec<u8>>,
+    element_bytes: usize,
+    is_plain: bool,
+    /// For each axis, the length of the chunk and that of a piece. A plain chunk has one axis.
+    axes: Vec<(u64, u64)>,
+    /// The numbers of the pieces that are read, as a range along each axis.
+    wanted: Region,
+}
+
+impl Pieces {
+    /// The pieces of `chunk`, of which those that overlap `wanted` are read.
+    pub(crate) fn new(
+        chunk: &Input,
+        element_bytes: usize,
+        is_plain: bool,
+        wanted: &Region,
+    ) -> Self {
+        let shape = if is_plain { vec![chunk.region.elements()] } else { chunk.region.shape() };
+        let axes = divide(if shape.is_empty() { &[1] } else { &shape });
+        let offsets: Vec<_> = if is_plain || shape.is_empty() {
+            let elements = wanted_bytes(chunk, wanted, 1);
+            std::iter::once(elements.start as u64..elements.end as u64).collect()
+        } else {
+            let within = |(all, part): (&Range<u64>, &Range<u64>)| {
+                let offset = |index: u64| index.clamp(all.start, all.end) - all.start;
+                offset(part.start)..offset(part.end)
+            };
+            chunk.region.0.iter().zip(&wanted.0).map(within).collect()
+        };
+        let numbers = offsets.iter().zip(&axes);
+        let wanted = numbers.map(|(part, &(_, len))| part.start / len..part.end.div_ceil(len));
+        let wanted = Region(wanted.collect());
+        Self { decoding: None, element_bytes, is_plain, axes, wanted }
+    }
+
+    /// The most that the compressed pieces of a chunk of `chunk_bytes` take.
+    pub(crate) fn max_bytes(chunk_bytes: u64) -> u64 {
+        // Pieces at an edge are smaller. Any two blocks in a row hold more than one full block.
+        let pieces = (8 * chunk_bytes / PIECE_ELEMENTS + 1).min(2 * ENOUGH_PIECES);
+        let blocks = pieces + 2 * chunk_bytes / BLOCK_BYTES as u64;
+        chunk_bytes + pieces * PIECE_HEADER_BYTES as u64 + blocks * BLOCK_HEADER_BYTES as u64
+    }
+
+    /// The number of pieces.
+    pub fn count(&self) -> u32 {
+        product(self.counts()) as u32
+    }
+
+    /// The numbers of the pieces that are read, as ascending runs.
+    pub fn wanted(&self) -> Vec<Range<u32>> {
+        let counts: Vec<_> = self.counts().collect();
+        runs(&self.wanted, &counts).map(|run| run.start as u32..run.end as u32).collect()
+    }
+
+    /// Each piece at the start of `encoded`. `None` unless they are all there.
+    pub fn split<'a>(&self, mut encoded: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+        if self.is_plain {
+            let elements = encoded.get(..self.axes[0].0 as usize * self.element_bytes)?;
+            return Some(elements.chunks(self.plain_piece_bytes()).collect());
+        }
+        let next = |_| {
+            let start = encoded;
+            take_piece(&mut encoded).map(|(_, blocks)| &start[..PIECE_HEADER_BYTES + blocks.len()])
+        };
+        (0..self.count()).map(next).collect()
+    }
+
+    /// Compresses the chunk's `elements` into `out`. `None` if they do not fit.
+    pub(crate) fn encode(&self, elements: &[u8], mut out: &mut [u8]) -> Option<()> {
+        let mut block = Block::new(self.element_bytes);
+        for number in 0..self.count() {
+            let (header, body) = out.split_first_chunk_mut::<PIECE_HEADER_BYTES>()?;
+            let mut len = 0;
+            for span in self.spans(number) {
+                if span.len() > block.room() {
+                    len += block.compress(&mut body[len..])?;
+                }
+                block.push(&elements[span]);
+            }
+            len += block.compress(&mut body[len..])?;
+            *header = (u64::from(number) | (len as u64) << 32).to_le_bytes();
+            out = &mut body[len..];
+        }
+        Some(())
+    }
+
+    /// Decodes the wanted pieces from `encoded`, which may hold others too. `None` if one is absent or
+    /// damaged.
+    pub(crate) fn decode(&self, mut encoded: &[u8], into: &mut [u8]) -> Option<()> {
+        let mut block = Block::new(self.element_bytes);
+        for number in self.wanted().into_iter().flatten() {
+            let mut pieces = std::iter::from_fn(|| take_piece(&mut encoded));
+            let (_, mut blocks) = pieces.find(|&(found, _)| found == number)?;
+            let mut decoded: &[u8] = &[];
+            for span in self.spans(number) {
+                if decoded.is_empty() {
+                    decoded = block.decompress(&mut blocks)?;
+                }
+                let bytes = decoded.split_off(..span.len())?;
+                into[span].copy_from_slice(bytes);
+            }
+        }
+        Some(())
+    }
+
+    /// Moves `len` bytes of plain pieces, from the number `first` on, from the start of `elements` to
+    /// their places. `None` if a wanted one is not among them.
+    pub(crate) fn spread(&self, first: u32, len: usize, elements: &mut [u8]) -> Option<()> {
+        let offset = |number: u64| elements.len().min(number as usize * self.plain_piece_bytes());
+        let (start, wanted) = (offset(first.into()), &self.wanted.0[0]);
+        let is_whole = start <= offset(wanted.start)
+            && (offset(wanted.end)..=elements.len()).contains(&(start + len));
+        is_whole.then(|| elements.copy_within(..len, start))
+    }
+
+    fn plain_piece_bytes(&self) -> usize {
+        self.axes[0].1 as usize * self.element_bytes
+    }
+
+    fn counts(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.axes.iter().map(|&(all, len)| all.div_ceil(len))
+    }
+
+    /// Where the piece `number` lies among the chunk's bytes, in spans that each fit a block.
+    fn spans(&self, number: u32) -> impl Iterator<Item = Range<usize>> {
+        let index = unravel(number.into(), self.counts());
+        let along = |(at, &(all, len)): (u64, &(u64, u64))| at * len..all.min((at + 1) * len);
+        let piece = Region(index.into_iter().zip(&self.axes).map(along).collect());
+        let (shape, width): (Vec<_>, _) =
+            (self.axes.iter().map(|axis| axis.0).collect(), self.element_bytes);
+        runs(&piece, &shape).flat_map(move |run| {
+            let (start, end) = (run.start as usize * width, run.end as usize * width);
+            (start..end).step_by(BLOCK_BYTES).map(move |at| at..end.min(at + BLOCK_BYTES))
+        })
+    }
+}
+
+/// Pairs each length of `shape` with that of a piece. The longest axis is halved again and again. The
+/// last counts half, since longer rows are copied faster.
+fn divide(shape: &[u64]) -> Vec<(u64, u64)> {
+    let mut axes: Vec<_> = shape.iter().map(|&len| (len, len.max(1))).collect();
+    while product(axes.iter().map(|axis| axis.1)) > PIECE_ELEMENTS
+        && product(axes.iter().map(|&(all, len)| all.div_ceil(len))) < ENOUGH_PIECES
+    {
+        let weight = |&axis: &usize| (axes[axis].1 - 1) << u32::from(axis + 1 < axes.len());
+        let longest = (0..axes.len()).max_by_key(weight).unwrap_or(0);
+        axes[longest].1 = axes[longest].1.div_ceil(2);
+    }
+    axes
+}
+
+/// The positions of `part` in a C-ordered array of this `shape`, as runs of consecutive ones.
+fn runs(part: &Region, shape: &[u64]) -> impl Iterator<Item = Range<u64>> + use<> {
+    let cut = part.0.iter().zip(shape).rposition(|(range, &all)| length(range) < all).unwrap_or(0);
+    let stride = |axis: usize| product(shape[axis + 1..].iter().copied());
+    let first = ravel(part.0.iter().map(|range| range.start).zip(shape.iter().copied()));
+    let len = length(&part.0[cut]) * stride(cut);
+    let outer = (0..cut).rev().map(|axis| (length(&part.0[axis]), stride(axis)));
+    let outer: Vec<_> = outer.filter(|&(count, _)| count != 1).collect();
+    (0..part.elements().checked_div(len).unwrap_or(0)).map(move |mut run| {
+        let mut start = first;
+        for &(count, stride) in &outer {
+            start += run % count * stride;
+            run /= count;
+        }
+        start..start + len
+    })
+}
+
+/// Takes the first compressed piece off `encoded`, and returns its number and its blocks.
+fn take_piece<'a>(encoded: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
+    let header = u64::from_le_bytes(encoded.split_off(..PIECE_HEADER_BYTES)?.try_into().ok()?);
+    let blocks = encoded.split_off(..(header >> 32) as usize)?;
+    (!blocks.is_empty()).then_some((header as u32, blocks))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_wanted_pieces_alone_give_every_wanted_element(
+            axes in vec((any::<u64>(), any::<u64>(), any::<u64>()), 0..5),
+            width in prop::sample::select(vec![1_usize, 2, 4, 8]),
+            mask in prop::sample::select(vec![0_u8, 1, 255]),
+            is_plain: bool,
+        ) {
+            let max_len = [1, 50_000, 400, 50, 20][axes.len()];
+            let (all, part) = axes.iter().map(|&(len, start, end)| {
+                let len = 1 + len % max_len;
+                let start = start % len;
+                (7..7 + len, 7 + start..8 + start + end % (len - start))
+            }).unzip();
+            let (chunk, part) = (Input { index: Vec::new(), region: Region(all) }, Region(part));
+            let len = chunk.region.elements() as usize * width;
+            let elements: Vec<_> = (0..len).map(|at| xxh3_64(&at.to_le_bytes()) as u8 & mask).collect();
+            let pieces = Pieces::new(&chunk, width, is_plain, &part);
+
+            let mut encoded = elements.clone();
+            if !is_plain {
+                encoded.resize(Pieces::max_bytes(len as u64) as usize, 1);
+                pieces.encode(&elements, &mut encoded).unwrap();
+            }
+            let each = pieces.split(&encoded).unwrap();
+            prop_assert_eq!(each.len(), pieces.count() as usize);
+            let wanted = pieces.wanted();
+            let fetched: Vec<u8> =
+                wanted.iter().flat_map(|run| each[run.start as usize..run.end as usize].concat()).collect();
+
+            let mut into = vec![7; len];
+            if is_plain {
+                into[..fetched.len()].copy_from_slice(&fetched);
+                prop_assert!(pieces.spread(wanted[0].start, fetched.len() - 1, &mut into).is_none());
+                pieces.spread(wanted[0].start, fetched.len(), &mut into).unwrap();
+            } else {
+                prop_assert!(pieces.decode(&fetched[..fetched.len() - 1], &mut into).is_none());
+                pieces.decode(&fetched, &mut into).unwrap();
+            }
+            for (at, (found, expected)) in into.chunks(width).zip(elements.chunks(width)).enumerate() {
+                let index = unravel(at as u64, chunk.region.shape().into_iter());
+                let is_wanted = index.iter().zip(&part.0).all(|(at, range)| range.contains(&(7 + at)));
+                prop_assert!(!is_wanted || found == expected);
+            }
+        }
+    }
+}
