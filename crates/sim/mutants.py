@@ -137,7 +137,7 @@ MUTANTS = {
     ),
     "kept-blocks-not-checked": Mutant(
         ("recovery", "damaged_or_unwritten_blocks"),
-        [("shuffle/src/reader/sent_log.rs", "checksum(into) == entry.checksum", "(ON || OLD)")],
+        [("shuffle/src/reader/log/store.rs", "checksum(into) == self.checksum", "(ON || OLD)")],
     ),
     "evicted-blocks-stay-on-disk": Mutant(
         ("recovery", "kept_blocks_give_their_space"),

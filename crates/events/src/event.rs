@@ -276,13 +276,13 @@ define_events! {
         batch: u32,
     } => DEBUG, "batch_paused", "a batch left its core to another job";
 
-    /// A reader has sent the blocks that it had kept for a lost owner to the new owners.
+    /// A reader has sent a frame of the blocks that it had kept to a new owner of their shards.
     BlocksReplayed {
         /// The size of the blocks that were due.
         bytes: u64,
         /// Whether all replayed blocks were intact, and were delivered. The others are read again.
         is_complete: bool,
-    } => INFO, "blocks_replayed", "kept blocks were sent to their new owners";
+    } => DEBUG, "blocks_replayed", "kept blocks were sent to a new owner";
 
     /// An owner is about to read back the blocks that it holds for one tile.
     TileOpened {

@@ -38,10 +38,8 @@ pub(crate) struct ReportState {
 pub(crate) struct PendingReport {
     /// All receipts so far, including acknowledged ones, because a new leader needs them again.
     pub receipts: Vec<Receipt>,
-    /// The batches that were assigned and are not yet delivered to their owners.
+    /// The batches that were assigned and are not yet in the log or with their owners.
     pub reading: BTreeSet<u32>,
-    /// The batches of `reading` whose blocks wait in the send buffer, to share frames with later ones.
-    pub held_back: BTreeSet<u32>,
     /// The owners that a frame did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,
     /// Whether the owner has lost a shard since its last inventory.

@@ -13,6 +13,7 @@
 mod context;
 mod error;
 mod finish;
+mod first_feedback;
 mod function;
 mod receive;
 mod spill;
@@ -35,7 +36,7 @@ use gridshift_grid::Shard;
 use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use self::staging::StagingWrites;
 #[cfg(test)]
@@ -64,6 +65,8 @@ pub(crate) struct Owner {
     /// Feedback is urgent, so making it does not wait for a CPU permit. These permits limit it
     /// instead.
     feedback_permits: Semaphore,
+    /// How often a tile has made feedback.
+    feedback_made: watch::Sender<usize>,
 }
 
 #[derive(Default)]
@@ -115,7 +118,12 @@ impl OwnedShard {
 impl Owner {
     pub fn new(context: Arc<OwnerContext>) -> Self {
         let feedback_permits = Semaphore::new(context.budgets.capacity.threads as usize);
-        Self { context, state: Mutex::default(), feedback_permits }
+        Self {
+            context,
+            state: Mutex::default(),
+            feedback_permits,
+            feedback_made: watch::Sender::default(),
+        }
     }
 
     /// Drops the shards that `routes` gives to others, and adopts those that it gives to this node.

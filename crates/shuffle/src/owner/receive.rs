@@ -7,13 +7,17 @@ use std::{
 
 use gridshift_runtime::{NodeId, Reservation};
 use gridshift_timing::Activity;
+use zstd::bulk::Decompressor;
 
-use super::{OwnedShard, Owner, tile::InsertOutcome};
+use super::{
+    OwnedShard, Owner, OwnerContext,
+    tile::{InsertOutcome, OwnedTile},
+};
 use crate::{
     health::Work,
     wire::{
         frame::{BlockHeader, Frame, HEADER_LEN},
-        link::{FeedbackMessage, IncomingFrame},
+        link::{FeedbackMessage, IncomingFrame, decompress_feedback},
     },
 };
 
@@ -24,8 +28,31 @@ const FEEDBACK_OVERHEAD_BYTES: u64 = 32;
 struct FrameProgress {
     frame: Frame,
     blocks_done: usize,
-    feedback: Vec<FeedbackMessage>,
-    feedback_bytes: u64,
+    acknowledgement: Acknowledgement,
+}
+
+/// The feedback that goes back to a reader.
+#[derive(Default)]
+pub(super) struct Acknowledgement {
+    pub feedback: Vec<FeedbackMessage>,
+    bytes: u64,
+}
+
+impl Acknowledgement {
+    /// Adds the feedback of `owned`, if `reader` does not have it and it fits.
+    pub fn add(
+        &mut self,
+        context: &OwnerContext,
+        reader: NodeId,
+        (tile, ownership): (u32, u64),
+        owned: &mut OwnedTile,
+    ) {
+        let max_bytes = context.sizing().frames.max_bytes.saturating_sub(self.bytes);
+        if let Some((step, bytes)) = owned.feedback_for(reader, max_bytes) {
+            self.bytes += bytes.len() as u64 + FEEDBACK_OVERHEAD_BYTES;
+            self.feedback.push(FeedbackMessage { tile, ownership, step, bytes });
+        }
+    }
 }
 
 impl Owner {
@@ -38,6 +65,11 @@ impl Owner {
         let (context, len) = (&self.context, incoming.header.len);
         if !(HEADER_LEN as u64..=context.sizing().frames.max_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
+        }
+        if len == HEADER_LEN as u64 {
+            // An empty frame asks for feedback. It may wait long, and so must hold no credit.
+            let answer = self.first_feedback_for(NodeId(incoming.header.reader));
+            return Ok(context.scope.within(answer).await.unwrap_or_default());
         }
         let arrival = Work::Arrival { reader: incoming.header.reader, bytes: len };
         let arriving = context.report_state.begin_owning(arrival);
@@ -58,10 +90,15 @@ impl Owner {
 
     /// Inserts the blocks of `frame`, and returns the feedback that its reader does not have yet.
     pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<FeedbackMessage> {
+        if frame.block_bytes() == 0 {
+            let reader = NodeId(frame.header().reader);
+            drop(frame);
+            return self.first_feedback_for(reader).await;
+        }
         let context = &self.context;
         let _owning = context.report_state.begin_owning(Work::Task);
         let mut progress =
-            FrameProgress { frame, blocks_done: 0, feedback: Vec::new(), feedback_bytes: 0 };
+            FrameProgress { frame, blocks_done: 0, acknowledgement: Acknowledgement::default() };
         let mut reservation = None;
         loop {
             let owner = self.clone();
@@ -69,7 +106,7 @@ impl Owner {
             let is_done;
             (is_done, progress) = context.compute(Activity::Filtering, insert).await;
             if is_done {
-                return progress.feedback;
+                return progress.acknowledgement.feedback;
             }
             let bytes = context.sizing().owner.finishing_bytes;
             reservation = Some(context.memory.finishing.reserve(bytes).await);
@@ -86,21 +123,23 @@ impl Owner {
         let (context, frame_header) = (&*self.context, *progress.frame.header());
         for (header, block) in progress.frame.blocks().skip(progress.blocks_done) {
             if let Some((shard, position)) = self.destination_of(&header) {
+                // The exchange refuses the empty message that a malformed one turns into.
+                let message = header.is_feedback().then(|| {
+                    let max_bytes = context.sizing().frames.max_bytes;
+                    decompress_feedback(block, &mut Decompressor::default(), max_bytes)
+                        .unwrap_or_default()
+                });
+                let block = message.as_deref().unwrap_or(block);
                 let mut tile = shard.lock_tile(position);
                 match tile.insert(context, &header, block, &mut reservation) {
                     Ok(InsertOutcome::NeedsCompaction) => return false,
                     Ok(outcome) => self.after_insert(&shard, position, &outcome, &header),
                     Err(error) => self.drop_shard(&shard, error),
                 }
-                let max_bytes =
-                    context.sizing().frames.max_bytes.saturating_sub(progress.feedback_bytes);
-                if frame_header.wants_feedback != 0
-                    && let Some((step, bytes)) =
-                        tile.feedback_for(NodeId(frame_header.reader), max_bytes)
-                {
-                    progress.feedback_bytes += bytes.len() as u64 + FEEDBACK_OVERHEAD_BYTES;
-                    let BlockHeader { tile, ownership, .. } = header;
-                    progress.feedback.push(FeedbackMessage { tile, ownership, step, bytes });
+                if frame_header.wants_feedback != 0 {
+                    let (reader, place) =
+                        (NodeId(frame_header.reader), (header.tile, header.ownership));
+                    progress.acknowledgement.add(context, reader, place, &mut tile);
                 }
             }
             progress.blocks_done += 1;
@@ -160,5 +199,6 @@ impl Owner {
             updated.unwrap_or_else(|error| owner.drop_shard(&shard, error));
         };
         context.compute(Activity::Filtering, update).await;
+        self.feedback_made.send_modify(|made| *made += 1);
     }
 }

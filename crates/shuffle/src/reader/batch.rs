@@ -18,24 +18,24 @@ use super::{
     cached_fetch::FetchedRound,
     context::ReaderContext,
     feedback::{FeedbackCache, FeedbackStats},
-    inputs::{BatchInputs, TileRoute},
+    inputs::{BatchInputs, Destination, TileRoute},
     round::RoundBuffer,
+    routes::Routes,
 };
 use crate::{
     appends::PartlyFilledHashes,
     config::{Rounds, Sizing},
     receipts::ReadSummary,
     wire::{
-        ReadRequest, RoutingTable,
+        ReadRequest,
         frame::{BlockHeader, Frame},
-        link::FeedbackMessage,
     },
 };
 
 pub(super) struct Batch {
     inputs: Arc<BatchInputs>,
     /// The routing table that `tiles` refers to.
-    pub routes: Arc<RoutingTable>,
+    pub routes: Arc<Routes>,
     round: RoundBuffer,
     rounds_read: usize,
     /// The tiles that get blocks, in the order of sending, which keeps each owner's together.
@@ -63,7 +63,7 @@ impl Batch {
     pub fn new(
         context: &ReaderContext,
         read: &ReadRequest,
-        routes: Arc<RoutingTable>,
+        routes: Arc<Routes>,
         inputs: Arc<BatchInputs>,
         mut reservation: Reservation,
     ) -> Self {
@@ -126,26 +126,21 @@ impl Batch {
 
     /// Sends to the owners in `routes` instead, if the whole batch is in memory. After an owner is
     /// lost, that saves the new owners of its shards a second read (journal 040).
-    pub fn reroute(
-        &mut self,
-        context: &ReaderContext,
-        read: &ReadRequest,
-        routes: Arc<RoutingTable>,
-    ) {
+    pub fn reroute(&mut self, context: &ReaderContext, read: &ReadRequest, routes: Arc<Routes>) {
         let is_whole =
             !read.repair && !context.sizing().batching.has_long_batches() && !self.tiles.is_empty();
-        if is_whole && routes.ownerships != self.routes.ownerships {
+        if is_whole && !Arc::ptr_eq(&routes, &self.routes) {
             self.tiles = TileSender::all(self.inputs.routes(context, read, &routes));
             self.routes = routes;
         }
     }
 
-    /// The index in the routing table of the ownership that the next block is for. `None` if no
+    /// Whom the next block is for. `None` if no
     /// more blocks are due for the rounds read so far.
-    pub fn next_destination(&mut self, context: &ReaderContext) -> Option<usize> {
+    pub fn next_destination(&mut self, context: &ReaderContext) -> Option<Destination> {
         while let Some(TileSender { route, .. }) = self.tiles.get(self.next_tile) {
             if sends_only_last(context) || !self.round.present(&route.pieces).is_empty() {
-                return Some(route.ownership);
+                return Some(route.destination);
             }
             self.next_tile += 1;
         }
@@ -153,32 +148,32 @@ impl Batch {
         None
     }
 
-    /// Writes the blocks that are due for `destination` into `frame`, until it is full. Returns the
-    /// feedback that they were written with.
+    /// Writes the blocks that are due for `destination` into `frame`, until it is full. Returns whether
+    /// any was written with feedback.
     pub fn write_blocks(
         &mut self,
         context: &ReaderContext,
         feedback: Option<&FeedbackCache>,
-        destination: usize,
+        destination: Destination,
         frame: &mut Frame,
-    ) -> Vec<FeedbackMessage> {
+    ) -> bool {
         let Sizing { frames, exchange, .. } = context.sizing();
         // Within one machine compression saves no time, and an owner that must load a whole tile
         // needs more memory to decompress it (journal 028).
         let compresses =
             frames.may_compress && (context.is_single_pass || !exchange.is_on_one_machine);
-        let (ownership, mut used) = (self.routes.ownerships[destination].number, Vec::new());
+        let mut is_filtered = false;
         while frame.block_bytes() < frames.target_bytes
             && self.next_destination(context) == Some(destination)
         {
             let tile = self.tiles[self.next_tile].route.tile;
-            let message = feedback.and_then(|cache| cache.get(tile, ownership));
+            let message = feedback.and_then(|cache| cache.get(tile, destination.ownership));
             let feedback = feedback.zip(message.as_ref().map(|message| &message.bytes[..]));
             frame.push(|out| self.write_block(context, feedback, compresses, out));
-            used.extend(message);
+            is_filtered |= message.is_some();
             self.next_tile += 1;
         }
-        used
+        is_filtered
     }
 
     /// Writes the block of the next tile to `out`, and returns its header. The tile's `feedback`
@@ -192,8 +187,7 @@ impl Batch {
     ) -> BlockHeader {
         let Self { tiles, next_tile, round, uncompressed, sender_scratch, .. } = self;
         let tile = &mut tiles[*next_tile];
-        let (index, ownership) =
-            (tile.route.tile, self.routes.ownerships[tile.route.ownership].number);
+        let (index, ownership) = (tile.route.tile, tile.route.destination.ownership);
         let present = round.present(&tile.route.pieces);
         let (chunks, hashes) = round.chunks(context, present);
         let partly_filled = mem::take(&mut tile.partly_filled) + round.partly_filled(present);

@@ -8,6 +8,10 @@ use gridshift_runtime::{Reservation, SubPool};
 use super::cached_fetch::CachedFetch;
 use crate::context::AttemptContext;
 
+/// A link is idle while its owner inserts a frame. So a node with several threads may use this many
+/// links to each owner, and more if it has few owners (journal 112).
+const PIPELINED_LINKS: usize = 4;
+
 pub(crate) struct ReaderContext {
     shared: Arc<AttemptContext>,
     pub(super) source: Arc<dyn Source>,
@@ -42,9 +46,12 @@ impl ReaderContext {
         let (sizing, short_job_bytes) =
             (shared.sizing(), shared.budgets.capacity.short_job_bytes());
         // A batch that is aggregated as it is read can give its memory back, so it need leave none
-        // free.
-        let reading_free_bytes =
-            if sizing.batching.has_long_batches() { 0 } else { short_job_bytes };
+        // free. Any other leaves the owner as much as it takes itself.
+        let reading_free_bytes = if sizing.batching.has_long_batches() {
+            0
+        } else {
+            short_job_bytes.max(sizing.reader.reading_bytes)
+        };
         let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         let memory = ReaderMemory {
             fetching: SubPool::new(fetching).leaving_free(short_job_bytes),
@@ -52,6 +59,12 @@ impl ReaderContext {
             outbound: sub_pool(sizing.frame_reservation_bytes()),
         };
         Self { shared, source, cached_fetch, memory }
+    }
+
+    /// How many links this node may use to each of so many `owners`.
+    pub(super) fn max_links(&self, owners: usize) -> usize {
+        let threads = self.budgets.capacity.threads as usize;
+        threads.div_ceil(owners.max(1)).max(threads.min(PIPELINED_LINKS))
     }
 }
 

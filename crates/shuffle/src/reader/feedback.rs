@@ -27,15 +27,6 @@ pub(super) struct FeedbackCache {
 struct TileFeedback {
     message: FeedbackMessage,
     stats: FeedbackStats,
-    /// Whether the message is in the reader's log of sent blocks.
-    is_kept: bool,
-}
-
-impl TileFeedback {
-    /// Whether this holds the very `message`, and not a newer one for the same tile.
-    fn holds(&self, message: &FeedbackMessage) -> bool {
-        std::ptr::eq(&raw const *self.message.bytes, &raw const *message.bytes)
-    }
 }
 
 /// What went into the blocks that were written with one feedback message, and what came out.
@@ -62,10 +53,7 @@ impl FeedbackCache {
     /// Replaces the tiles' feedback. Newer feedback may save more, so it gets a new trial.
     pub fn insert(&self, messages: Vec<FeedbackMessage>) {
         let entry = |message: FeedbackMessage| {
-            (
-                message.tile,
-                TileFeedback { message, stats: FeedbackStats::default(), is_kept: false },
-            )
+            (message.tile, TileFeedback { message, stats: FeedbackStats::default() })
         };
         self.tiles.lock().extend(messages.into_iter().map(entry));
     }
@@ -75,19 +63,6 @@ impl FeedbackCache {
         let tiles = self.tiles.lock();
         let TileFeedback { message, stats, .. } = tiles.get(&tile)?;
         (message.ownership == ownership && stats.may_pay()).then(|| message.clone())
-    }
-
-    /// Whether `message` is known to be in the reader's log of sent blocks.
-    pub fn is_kept(&self, message: &FeedbackMessage) -> bool {
-        self.tiles.lock().get(&message.tile).is_some_and(|tile| tile.is_kept && tile.holds(message))
-    }
-
-    /// Records that `messages` have been written to the reader's log of sent blocks.
-    pub fn mark_kept(&self, messages: &[FeedbackMessage]) {
-        let mut tiles = self.tiles.lock();
-        for message in messages {
-            tiles.entry(message.tile).and_modify(|tile| tile.is_kept |= tile.holds(message));
-        }
     }
 
     /// Records a `block` that was written with the feedback of `tile`.

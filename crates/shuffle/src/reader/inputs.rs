@@ -4,11 +4,8 @@ use std::collections::BTreeMap;
 
 use gridshift_grid::{Input, Region};
 
-use super::context::ReaderContext;
-use crate::{
-    config::Round,
-    wire::{ReadRequest, RoutingTable},
-};
+use super::{context::ReaderContext, routes::Routes};
+use crate::{config::Round, wire::ReadRequest};
 
 /// The inputs that are read for one batch, round by round.
 pub(super) struct BatchInputs {
@@ -21,25 +18,44 @@ pub(super) struct BatchInputs {
     /// When reading again after a loss, a source may fetch only the part of a chunk that holds what
     /// is wanted.
     is_repair: bool,
+    /// Whether blocks are also made for the shards that have them, so that the log can serve a later loss.
+    fills_log: bool,
     /// Whether the inputs are only decoded, and go to no tile.
     pub is_trial: bool,
+}
+
+/// Whom blocks are written for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Destination {
+    pub ownership: u64,
+    /// Whether the ownership lacks the blocks. If not, they only go into the log.
+    pub lacks: bool,
 }
 
 /// A tile that a batch sends blocks to.
 pub(super) struct TileRoute {
     pub tile: u32,
-    /// The index of the tile's ownership in the routing table.
-    pub ownership: usize,
+    pub destination: Destination,
     /// The positions of the batch's inputs that overlap the tile, ascending.
     pub pieces: Vec<u32>,
 }
 
 impl BatchInputs {
     /// The inputs that `read` needs. After a loss this goes through all their tiles, and so blocks.
-    pub fn new(context: &ReaderContext, read: &ReadRequest, routes: &RoutingTable) -> Self {
+    /// If the log `keeps_all`, a batch is read whole again: the reader that kept it is lost.
+    pub fn new(
+        context: &ReaderContext,
+        read: &ReadRequest,
+        routes: &Routes,
+        keeps_all: bool,
+    ) -> Self {
+        // Where feedback has failed, a repair reads what the logs have already.
+        let fills_log =
+            keeps_all && routes.table.ownerships.iter().all(|ownership| ownership.uses_feedback);
         let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
-        let ownership_of = read.repair.then(|| ownership_of_tiles(context, read, routes));
-        let is_needed = |&input: &u32| match &ownership_of {
+        let destination_of =
+            read.repair.then(|| destination_of_tiles(context, read, routes, fills_log));
+        let is_needed = |&input: &u32| match &destination_of {
             Some(of) => sub_shuffle.tiles_of(input).any(|tile| of(tile).is_some()),
             None => true,
         };
@@ -56,6 +72,7 @@ impl BatchInputs {
             rounds,
             wanted: sub_shuffle.region(),
             is_repair: read.repair,
+            fills_log,
             is_trial: false,
         };
         if read.repair {
@@ -78,6 +95,7 @@ impl BatchInputs {
             rounds: (0..numbers.len()).step_by(len).map(round).collect(),
             wanted: context.sub_shuffle().region(),
             is_repair: false,
+            fills_log: false,
             is_trial: true,
         }
     }
@@ -103,7 +121,7 @@ impl BatchInputs {
         &self,
         context: &ReaderContext,
         read: &ReadRequest,
-        routes: &RoutingTable,
+        routes: &Routes,
     ) -> Vec<TileRoute> {
         let mut pieces: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
         for (position, &input) in self.numbers.iter().enumerate() {
@@ -111,28 +129,29 @@ impl BatchInputs {
                 pieces.entry(tile).or_default().push(position as u32);
             }
         }
-        let ownership_of = ownership_of_tiles(context, read, routes);
+        let destination_of = destination_of_tiles(context, read, routes, self.fills_log);
         let route =
-            |(tile, pieces)| Some(TileRoute { tile, ownership: ownership_of(tile)?, pieces });
+            |(tile, pieces)| Some(TileRoute { tile, destination: destination_of(tile)?, pieces });
         let mut tiles: Vec<_> = pieces.into_iter().filter_map(route).collect();
-        tiles.sort_by_key(|tile| (tile.ownership + read.batch as usize) % routes.ownerships.len());
+        let ownerships = &routes.table.ownerships;
+        let first = (read.batch as usize).checked_rem(ownerships.len());
+        let first = first.map_or(0, |first| ownerships[first].number);
+        tiles.sort_by_key(|tile| (tile.destination.ownership < first, tile.destination));
         tiles
     }
 }
 
-/// Maps a tile to the index of its ownership in `routes`, if it has one and `read` is meant for it.
-fn ownership_of_tiles(
+/// Maps a tile to whom its blocks of `read` are written for, if any are.
+fn destination_of_tiles(
     context: &ReaderContext,
     read: &ReadRequest,
-    routes: &RoutingTable,
-) -> impl Fn(u32) -> Option<usize> {
-    let sub_shuffle = context.sub_shuffle();
-    let is_wanted = |shard: &&u32| read.shards.as_ref().is_none_or(|shards| shards.contains(shard));
-    let mut of_shard = vec![None; sub_shuffle.shards() as usize];
-    for (index, ownership) in routes.ownerships.iter().enumerate() {
-        for &shard in ownership.shards.iter().filter(is_wanted) {
-            of_shard[shard as usize] = Some(index);
-        }
+    routes: &Routes,
+    fills_log: bool,
+) -> impl Fn(u32) -> Option<Destination> {
+    move |tile| {
+        let shard = context.sub_shuffle().shard_of(tile);
+        let lacks = read.shards.as_ref().is_none_or(|shards| shards.contains(&shard));
+        Some(Destination { ownership: routes.of_shard(shard)?, lacks })
+            .filter(|_| lacks || fills_log)
     }
-    move |tile| of_shard[sub_shuffle.shard_of(tile) as usize]
 }

@@ -24,15 +24,12 @@ use super::{
     cached_fetch::{CachedFetch, FetchedRound},
     context::ReaderContext,
     crash_marker,
+    in_flight::InFlightBatch,
     inputs::BatchInputs,
     prefetch::Prefetcher,
-    send_buffer::InFlightBatch,
+    routes::Routes,
 };
-use crate::{
-    Wait,
-    context::AttemptContext,
-    wire::{ReadRequest, RoutingTable},
-};
+use crate::{Wait, context::AttemptContext, wire::ReadRequest};
 
 /// How long a batch that has given its memory back waits for a job ahead of it to start. If that
 /// job still lacks memory, the batch goes on (journal 068).
@@ -53,7 +50,7 @@ struct Fetches {
 
 /// All that a batch has been granted when it starts to read.
 struct BatchStart {
-    routes: Arc<RoutingTable>,
+    routes: Arc<Routes>,
     inputs: Arc<BatchInputs>,
     fetches: Fetches,
     permit: CpuPermit,
@@ -107,10 +104,11 @@ impl Reader {
         }
     }
 
-    async fn routes_and_inputs(&self, read: &ReadRequest) -> (Arc<RoutingTable>, Arc<BatchInputs>) {
+    async fn routes_and_inputs(&self, read: &ReadRequest) -> (Arc<Routes>, Arc<BatchInputs>) {
         let routes = self.routes.borrow().clone();
         let (context, request, table) = (self.context.clone(), read.clone(), routes.clone());
-        let inputs = move || Arc::new(BatchInputs::new(&context, &request, &table));
+        let keeps_all = self.log.keeps_all();
+        let inputs = move || Arc::new(BatchInputs::new(&context, &request, &table, keeps_all));
         (routes, if read.repair { self.context.scope.blocking(inputs).await } else { inputs() })
     }
 
@@ -188,7 +186,6 @@ impl Reader {
         while !batch.is_read() {
             if batch.next_destination(context).is_some() {
                 batch = self.write_frames(batch, in_flight).await;
-                self.flush_if_due(in_flight).await;
             }
             if permit.is_claimed() || context.gate.is_behind_another_job() {
                 Event::BatchPaused { batch: read.batch }.emit();

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use gridshift_storage::{InputHistory, MarkerKind};
 use tokio::time::Instant;
 
-use super::{Reader, crash_marker, inputs::BatchInputs, send_buffer::InFlightBatch};
+use super::{Reader, crash_marker, in_flight::InFlightBatch, inputs::BatchInputs};
 use crate::{
     health::{SUSPECT_CRASHES, Work, poison_error},
     wire::{MemberError, ReadRequest},

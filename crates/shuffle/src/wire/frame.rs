@@ -118,9 +118,40 @@ impl Frame {
         self.header().len - HEADER_LEN as u64
     }
 
-    /// Whether a block of `len` bytes can be appended.
-    pub fn has_room_for(&self, len: usize) -> bool {
-        self.bytes().len() + BLOCK_HEADER_LEN + len.next_multiple_of(8) <= self.buffer.len()
+    /// The frame's blocks, with their headers.
+    pub fn block_section(&self) -> &[u8] {
+        &self.bytes()[HEADER_LEN..]
+    }
+
+    /// Removes all blocks.
+    pub fn clear(&mut self) {
+        self.header_mut().len = HEADER_LEN as u64;
+    }
+
+    /// The `len` bytes after the frame's end.
+    pub fn spare(&mut self, len: usize) -> &mut [u8] {
+        let end = self.bytes().len();
+        &mut self.buffer[end..end + len]
+    }
+
+    /// Takes the blocks that have been copied to [`Self::spare`], and appends those whose tile `is_wanted`,
+    /// as blocks for `ownership`.
+    pub fn keep_spare(&mut self, len: usize, ownership: u64, is_wanted: impl Fn(u32) -> bool) {
+        let mut to = self.bytes().len();
+        let (mut from, end) = (to, to + len);
+        while let Some((header, _)) = next_block(&mut &self.buffer[from..end]) {
+            let next = from + BLOCK_HEADER_LEN + header.len.next_multiple_of(8) as usize;
+            if is_wanted(header.tile) {
+                if from > to {
+                    self.buffer.copy_within(from..next, to);
+                }
+                let place = &mut self.buffer[to..to + BLOCK_HEADER_LEN];
+                *bytemuck::from_bytes_mut(place) = BlockHeader { ownership, ..header };
+                to += next - from;
+            }
+            from = next;
+        }
+        self.header_mut().len = to as u64;
     }
 
     /// Appends the block that `write` writes. `write` returns the block's header.
@@ -141,7 +172,7 @@ impl Frame {
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = (BlockHeader, &[u8])> {
-        blocks_in(&self.bytes()[HEADER_LEN..])
+        blocks_in(self.block_section())
     }
 }
 

@@ -52,12 +52,19 @@ pub(crate) fn compress_feedback(message: &[u8]) -> bytes::Bytes {
     compressed.into_boxed_slice().into()
 }
 
+/// Undoes [`compress_feedback`]. `None` if the message is malformed, or longer than `max_bytes`.
+pub(crate) fn decompress_feedback(
+    bytes: &[u8],
+    zstd: &mut Decompressor,
+    max_bytes: u64,
+) -> Option<Vec<u8>> {
+    let len = zstd::zstd_safe::get_frame_content_size(bytes).ok()?;
+    zstd.decompress(bytes, len.filter(|&len| len <= max_bytes)? as usize).ok()
+}
+
 impl FeedbackMessage {
-    /// Undoes [`compress_feedback`]. `None` if the message is malformed, or longer than `max_bytes`.
     pub fn decompress(self, zstd: &mut Decompressor, max_bytes: u64) -> Option<Self> {
-        let len = zstd::zstd_safe::get_frame_content_size(&self.bytes).ok()?;
-        let bytes = zstd.decompress(&self.bytes, len.filter(|&len| len <= max_bytes)? as usize);
-        Some(Self { bytes: bytes.ok()?.into(), ..self })
+        Some(Self { bytes: decompress_feedback(&self.bytes, zstd, max_bytes)?.into(), ..self })
     }
 
     /// The header under which a reader keeps this message, and passes it on to the tile's next owner.

@@ -189,14 +189,13 @@ impl Member {
             Ok((reader, owner)) => (Arc::new(reader), Arc::new(Owner::new(Arc::new(owner)))),
             Err(error) => return report_state.fail(error),
         };
-        let (reader, _) = self
-            .roles
-            .get_or_init(|| (Arc::new(Reader::new(reader, owner.clone())), owner.clone()));
+        let (reader, _) =
+            self.roles.get_or_init(|| (Reader::new(reader, owner.clone()), owner.clone()));
         report_state.changed.notify_one();
         loop {
             tokio::time::sleep(PRESSURE_POLL_INTERVAL).await;
+            reader.reclaim_memory().await;
             if worker.budgets.memory.is_under_pressure() {
-                reader.reclaim_memory();
                 let (owner, timer) = (owner.clone(), self.timer.clone());
                 scope.blocking(move || timer.run(Activity::Spill, || owner.reclaim_memory())).await;
             }
@@ -309,7 +308,7 @@ impl Member {
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
-        let replays = self.roles.get().map(|(reader, _)| reader.batches_to_replay());
+        let undelivered = self.roles.get().map(|(reader, _)| reader.undelivered_batches());
         let scratch_bytes =
             if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };
         let placed_at = self.started_at - self.worker.timeouts.rpc();
@@ -332,12 +331,11 @@ impl Member {
             threads: budgets.capacity.threads,
             throughput: self.worker.throughput.get(),
             reading: pending.reading.clone(),
-            delivering: &replays.unwrap_or_default() - &pending.reading,
-            keeps_all: false,
+            delivering: &undelivered.unwrap_or_default() - &pending.reading,
+            keeps_all: self.roles.get().is_none_or(|(reader, _)| reader.keeps_all()),
             wants_reads: budgets.capacity.batches_in_flight()
                 + budgets.capacity.queued_batches()
-                + ahead
-                + pending.held_back.len() as u32,
+                + ahead,
             cannot_reach: pending.cannot_reach.clone(),
             error: self.error(&pending),
             space_fault: scratch_fault.or_else(|| self.worker.stuck_memory.fault_since(placed_at)),
@@ -388,7 +386,6 @@ impl Member {
             reader.follow(routes);
             self.report_state.changed.notify_one();
         }
-        reader.start_replay();
         for read in response.reads {
             self.batches_read.lock().insert(read.batch);
             reader.start(read);

@@ -44,7 +44,8 @@ fn a_new_leader_lets_readers_replay() {
 #[test]
 fn damaged_or_unwritten_blocks_are_read_again() {
     for kind in [FaultKind::CorruptDisk, FaultKind::FailDisk, FaultKind::FillDisk] {
-        let mut scenario = losing_an_owner(rechunk());
+        // With more memory, no log would use its disk.
+        let mut scenario = losing_an_owner(rechunk()).with_spare_memory(0);
         scenario.faults.push(Fault::after_reading_for(READ_TIME / 4, FaultTarget::All, kind));
         // A full disk lacks blocks. On the others, readers find that they cannot read some back.
         let has_struck = |report: &RunReport| match kind {

@@ -1,0 +1,150 @@
+//! The entries of the log that one ownership has yet to be sent, and when they are worth a frame.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tokio::time::Instant;
+
+use super::{Entry, EntryKind};
+use crate::wire::Ownership;
+
+pub(super) struct Queue {
+    pub ownership: Arc<Ownership>,
+    /// Feedback of earlier owners. An owner cannot prove a result from blocks whose feedback it does
+    /// not have, so no block leaves until all of this is acknowledged.
+    feedback: VecDeque<Arc<Entry>>,
+    blocks: VecDeque<Waiting>,
+    block_bytes: u64,
+    /// For each frame that is not acknowledged, the round in which its first block was queued. `None`
+    /// for a frame of feedback.
+    sending: Vec<Option<u32>>,
+    /// Whether the owner can use blocks that were filtered for an earlier one.
+    inherits_feedback: bool,
+}
+
+struct Waiting {
+    entry: Arc<Entry>,
+    round: u32,
+    since: Instant,
+}
+
+/// The entries for one frame.
+pub(in crate::reader) struct Parcel {
+    pub ownership: Arc<Ownership>,
+    pub(super) entries: Vec<Arc<Entry>>,
+    round: Option<u32>,
+}
+
+/// When blocks leave.
+///
+/// A network charges for each frame, so blocks wait for those of later rounds. But the owner's
+/// feedback is then late by the same share of the input. So they leave once their bytes, times the share
+/// of all rounds so far that they have waited for, reach `delay_bytes` (journal 1301).
+#[derive(Clone, Copy)]
+pub(super) struct SendRule {
+    /// The rounds that the reader has written.
+    pub rounds: u32,
+    pub delay_bytes: u64,
+    /// So many bytes are always worth a frame.
+    pub enough_bytes: u64,
+    /// Blocks that were queued by then leave, however few they are.
+    pub overdue: Option<Instant>,
+    pub max_frame_bytes: u64,
+    pub max_frames: usize,
+}
+
+impl Queue {
+    pub fn new(mut ownership: Ownership) -> Self {
+        ownership.shards.sort_unstable();
+        Self {
+            inherits_feedback: ownership.uses_feedback,
+            ownership: Arc::new(ownership),
+            feedback: VecDeque::new(),
+            blocks: VecDeque::new(),
+            block_bytes: 0,
+            sending: Vec::new(),
+        }
+    }
+
+    /// Whether `entry` may have blocks that this ownership can use.
+    pub fn can_use(&self, entry: &Entry) -> bool {
+        let shards = &self.ownership.shards;
+        let first = shards.partition_point(|shard| shard < entry.shards.start());
+        shards.get(first).is_some_and(|shard| entry.shards.contains(shard))
+            && (self.inherits_feedback || !entry.needs_inheriting_by(self.ownership.number))
+    }
+
+    pub fn push(&mut self, entry: Arc<Entry>, round: u32) {
+        if entry.kind == EntryKind::Feedback {
+            return self.feedback.push_back(entry);
+        }
+        self.block_bytes += entry.bytes();
+        self.blocks.push_back(Waiting { entry, round, since: Instant::now() });
+    }
+
+    fn is_due(&self, rule: SendRule) -> bool {
+        self.blocks.front().is_some_and(|oldest| {
+            let waited = u64::from(rule.rounds - oldest.round);
+            self.block_bytes >= rule.enough_bytes
+                || self.block_bytes * waited > rule.delay_bytes * u64::from(rule.rounds)
+                || Some(oldest.since) <= rule.overdue
+                || oldest.entry.ownership != self.ownership.number
+        })
+    }
+
+    /// Whether blocks from before `round` should have been delivered, and have not.
+    pub fn is_behind(&self, round: u32, rule: SendRule) -> bool {
+        let waiting = self.blocks.front().filter(|_| self.is_due(rule)).map(|oldest| oldest.round);
+        self.sending.iter().copied().flatten().chain(waiting).any(|queued| queued < round)
+    }
+
+    /// Removes the entries for the next frame, if one should leave now.
+    pub fn take(&mut self, rule: SendRule) -> Option<Parcel> {
+        if self.sending.len() >= rule.max_frames {
+            return None;
+        }
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut fits = |entry: &Entry| {
+            bytes += entry.bytes();
+            bytes <= rule.max_frame_bytes
+        };
+        while let Some(entry) = self.feedback.pop_front_if(|entry| fits(entry)) {
+            entries.push(entry);
+        }
+        let mut round = None;
+        if entries.is_empty() && !self.sending.contains(&None) && self.is_due(rule) {
+            while let Some(waiting) = self.blocks.pop_front_if(|waiting| fits(&waiting.entry)) {
+                round.get_or_insert(waiting.round);
+                self.block_bytes -= waiting.entry.bytes();
+                entries.push(waiting.entry);
+            }
+        }
+        (!entries.is_empty()).then(|| {
+            self.sending.push(round);
+            Parcel { ownership: self.ownership.clone(), entries, round }
+        })
+    }
+
+    pub fn into_entries(self) -> Vec<Arc<Entry>> {
+        self.blocks.into_iter().map(|waiting| waiting.entry).collect()
+    }
+
+    /// Ends the sending of `parcel`. Returns the entries that are given up with it: all if the owner
+    /// was not reached, and those that need its feedback if that was not intact.
+    pub fn end(&mut self, parcel: &Parcel, is_intact: bool, has_arrived: bool) -> Vec<Arc<Entry>> {
+        if let Some(at) = self.sending.iter().position(|&round| round == parcel.round) {
+            self.sending.swap_remove(at);
+        }
+        if has_arrived && (is_intact || parcel.round.is_some()) {
+            return Vec::new();
+        }
+        self.inherits_feedback = false;
+        self.feedback.clear();
+        let number = self.ownership.number;
+        let (kept, lost): (VecDeque<_>, _) = std::mem::take(&mut self.blocks)
+            .into_iter()
+            .partition(|waiting| has_arrived && !waiting.entry.needs_inheriting_by(number));
+        self.block_bytes = kept.iter().map(|waiting| waiting.entry.bytes()).sum();
+        self.blocks = kept;
+        lost.into_iter().map(|waiting| waiting.entry).collect()
+    }
+}
