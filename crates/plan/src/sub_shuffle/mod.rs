@@ -219,6 +219,23 @@ impl SubShuffle {
         tiles.filter(move |tile| none_empty || self.inputs_of(*tile).next().is_some())
     }
 
+    /// An upper bound on the tiles that so many consecutive `inputs` overlap together.
+    pub fn max_tiles_of_consecutive(&self, inputs: u64) -> u64 {
+        let tiles = u64::from(self.tiles());
+        // Consecutive inputs lie close together only along the first axis that has several.
+        let outer = self.slices.iter().find(|slice| slice.inputs.count() > 1);
+        let Some(outer) = outer.filter(|slice| slice.tiles.count() > 1 && self.joined.is_empty())
+        else {
+            return tiles;
+        };
+        let count = outer.inputs.count();
+        let steps = inputs.saturating_sub(1).div_ceil((u64::from(self.inputs()) / count).max(1));
+        let steps = steps.min(count - 1);
+        let overlapped =
+            |first| outer.tiles_of(first + steps).end.saturating_sub(outer.tiles_of(first).start);
+        (0..count - steps).map(overlapped).max().unwrap_or(0) * (tiles / outer.tiles.count())
+    }
+
     /// The inputs that overlap `tile`, ascending.
     pub fn inputs_of(&self, tile: u32) -> impl Iterator<Item = u32> + use<> {
         let point = self.tile_point(tile);

@@ -34,7 +34,8 @@ pub(crate) struct AccumulatorArgs<'a> {
 ///   break ties by position. The law suite checks this of every registered reduction.
 /// - Skip NaNs. Valid values are counted for you.
 /// - Merging the state of a cell that has had no value must change nothing.
-/// - Encode the state as [columns](super::column) of 64-bit words.
+/// - Encode the state as [columns](super::column) of 64-bit words. Like the result, these must not
+///   depend on the order or the grouping of updates.
 /// - A page may come damaged. Then return an error or a wrong result, but do not panic.
 ///
 /// `registry/functions/min_max.rs` is a short example, and `docs/extending.md` has a whole one.

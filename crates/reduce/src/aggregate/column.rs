@@ -1,84 +1,222 @@
-//! The columns in which accumulators travel: one 64-bit word for each cell of a page.
+//! The columns in which accumulators are packed: one 64-bit word for each cell of a page.
 //!
 //! ```text
-//!   packed   width (0 to 7) │ shift │ base (8 bytes) │ (word - base) >> shift, `width` bytes each
-//!   raw      8              │ the words
+//!   packed   bits (0 to 63) │ shift │ base (8 bytes) │ (word - base) >> shift, in `bits` each
+//!   raw      64             │ the words
+//!   sparse   65             │ bitmap of the words that are not zero │ those, packed or raw
 //! ```
 //!
-//! This is frame-of-reference coding in whole bytes. Neighbouring cells have similar sums and
-//! nearly equal counts, so a mean of `float32` takes about five bytes a cell (journal 054).
+//! This is frame-of-reference coding. Neighbouring cells have similar sums and nearly equal counts,
+//! so a mean of `float32` takes about four bytes a cell (journal 1380). Words lie in rows of eight,
+//! and each of the eight lanes is packed by itself, so that the loops are vectorised.
+
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::BAD_STATE;
-use crate::Error;
+use crate::{
+    Error,
+    simd::{InstructionSet, vectorised},
+};
 
 /// Accumulators are encoded and merged in pages of this many consecutive cells. The last page of a
 /// tile may be shorter.
 pub(crate) const PAGE_CELLS: usize = 64;
 /// The most bytes that a column takes for one cell, with its share of the header.
 pub(crate) const MAX_CELL_BYTES: usize = 9;
+/// A column also takes at most this for each cell, plus [`MAX_CELL_BYTES`] for each that is not zero.
+pub(super) const MAX_ZERO_BYTES: usize = 3;
 
-const RAW_WIDTH: usize = 8;
-/// The shift and the base of a packed column.
-const FRAME_BYTES: usize = 9;
+const RAW: u8 = 64;
+const SPARSE: u8 = 65;
+/// The bits, the shift and the base of a packed column.
+const HEADER_BYTES: usize = 10;
+const ROW_WORDS: usize = 8;
 
-/// Room for a raw column. Words are moved eight bytes at a time, whatever their width.
-type Staging = [u8; PAGE_CELLS * RAW_WIDTH];
+type Row = [u64; ROW_WORDS];
+type Words = [u64; PAGE_CELLS];
+
+/// The frame of reference of some words.
+#[derive(Clone, Copy)]
+struct Frame {
+    base: u64,
+    shift: u32,
+    bits: usize,
+}
+
+impl Frame {
+    #[inline(always)]
+    fn new(base: u64, greatest: u64, differing_bits: u64) -> Self {
+        let shift = differing_bits.trailing_zeros() % u64::BITS;
+        let bits = u64::BITS - (greatest.saturating_sub(base) >> shift).leading_zeros();
+        Self { base, shift, bits: bits as usize }
+    }
+
+    /// The length of `len` packed words, without the header.
+    #[inline(always)]
+    fn packed_bytes(self, len: usize) -> usize {
+        (len.div_ceil(ROW_WORDS) * self.bits).div_ceil(8) * ROW_WORDS
+    }
+
+    /// The length of a column of `len` words, packed or raw.
+    #[inline(always)]
+    fn column_bytes(self, len: usize) -> usize {
+        (HEADER_BYTES + self.packed_bytes(len)).min(1 + 8 * len)
+    }
+
+    /// Appends the first `len` of `words`, packed or raw. The other words must be zero.
+    #[inline(always)]
+    fn put(self, words: &Words, len: usize, page: &mut Vec<u8>) {
+        let Self { base, shift, bits } = self;
+        if self.column_bytes(len) == 1 + 8 * len {
+            page.push(RAW);
+            return page.extend_from_slice(cast_slice(&words[..len]));
+        }
+        page.extend([bits as u8, shift as u8]);
+        page.extend(base.to_le_bytes());
+        let (mut pending, mut filled): (Row, _) = ([0; _], 0);
+        for row in &words.as_chunks::<ROW_WORDS>().0[..len.div_ceil(ROW_WORDS)] {
+            let codes = zip(*row, *row, |word, _| word.saturating_sub(base) >> shift);
+            pending = zip(pending, codes, |pending, code| pending | code << filled);
+            filled += bits;
+            if filled >= 64 {
+                filled -= 64;
+                page.extend_from_slice(bytes_of(&pending));
+                pending = zip(codes, codes, |code, _| code >> (bits - filled));
+            }
+        }
+        if filled.div_ceil(8) == size_of::<u64>() {
+            return page.extend_from_slice(bytes_of(&pending));
+        }
+        // The lanes' last bits follow in rows of one byte from each.
+        for byte in 0..filled.div_ceil(8) {
+            page.extend_from_slice(&pending.map(|lane| (lane >> (8 * byte)) as u8));
+        }
+    }
+
+    /// Unpacks the [`packed_bytes`](Self::packed_bytes) of `len` words.
+    #[inline(always)]
+    fn unpack(self, packed: &[u8], len: usize, words: &mut Words) {
+        let Self { base, shift, bits } = self;
+        let (whole, tail) = packed.as_chunks::<{ size_of::<Row>() }>();
+        let mut last: Row = [0; _];
+        for (byte, bytes) in tail.as_chunks::<ROW_WORDS>().0.iter().enumerate() {
+            last = zip(last, bytes.map(u64::from), |lane, more| lane | more << (8 * byte));
+        }
+        for (index, row) in
+            words.as_chunks_mut().0[..len.div_ceil(ROW_WORDS)].iter_mut().enumerate()
+        {
+            let (first, skipped) = (index * bits / 64, index * bits % 64);
+            let low = whole.get(first).map_or(last, |row| pod_read_unaligned(row));
+            let high = whole.get(first + 1).map_or(last, |row| pod_read_unaligned(row));
+            *row = zip(low, high, |low, high| {
+                let code = (low >> skipped | high << 1 << (63 - skipped)) & ((1 << bits) - 1);
+                base.wrapping_add(code.wrapping_shl(shift))
+            });
+        }
+    }
+}
+
+#[inline(always)]
+fn zip(mut a: Row, b: Row, join: impl Fn(u64, u64) -> u64) -> Row {
+    for lane in 0..ROW_WORDS {
+        a[lane] = join(a[lane], b[lane]);
+    }
+    a
+}
 
 /// Appends a column of at most [`PAGE_CELLS`] words to `page`.
-pub(crate) fn put(words: impl Iterator<Item = u64> + Clone, page: &mut Vec<u8>) {
-    let (first, mut len) = (words.clone().next().unwrap_or(0), 0);
-    let (mut base, mut greatest, mut differing_bits) = (first, first, 0);
-    for word in words.clone() {
-        (base, greatest) = (base.min(word), greatest.max(word));
-        differing_bits |= word ^ first;
-        len += 1;
+#[inline]
+pub(crate) fn put(words: impl Iterator<Item = u64>, page: &mut Vec<u8>) {
+    let (mut all, mut len) = ([0; PAGE_CELLS], 0);
+    for (place, word) in all.iter_mut().zip(words) {
+        (*place, len) = (word, len + 1);
     }
-    let mut shift = differing_bits.trailing_zeros() % u64::BITS;
-    let mut width = (u64::BITS - ((greatest - base) >> shift).leading_zeros()).div_ceil(8) as usize;
-    if FRAME_BYTES + len * width < len * RAW_WIDTH {
-        page.extend([width as u8, shift as u8]);
-        page.extend(base.to_le_bytes());
-    } else {
-        (base, shift, width) = (0, 0, RAW_WIDTH);
-        page.push(RAW_WIDTH as u8);
-    }
-    if width > 0 {
-        let mut staging: Staging = [0; _];
-        for (index, word) in words.enumerate() {
-            let offset = (word - base) >> shift;
-            staging[index * width..][..RAW_WIDTH].copy_from_slice(&offset.to_le_bytes());
+    put_first(&all, len, page);
+}
+
+/// Appends a column of the first `len` of `words`. The other words must be zero.
+pub(super) fn put_first(words: &Words, len: usize, page: &mut Vec<u8>) {
+    vectorised!(InstructionSet::best(), |_simd| {
+        // Subtracting 1 keeps zeros out of the least word.
+        let (mut below_least, mut greatest, mut in_all, mut in_any) = (u64::MAX, 0, u64::MAX, 0);
+        let mut others = 0;
+        for &word in words {
+            (below_least, greatest) = (below_least.min(word.wrapping_sub(1)), greatest.max(word));
+            in_all &= if word == 0 { u64::MAX } else { word };
+            in_any |= word;
+            others += usize::from(word != 0);
         }
-        page.extend_from_slice(&staging[..len * width]);
-    }
+        let without_zeros = Frame::new(below_least.wrapping_add(1), greatest, in_all ^ in_any);
+        let dense = if others == len { without_zeros } else { Frame::new(0, greatest, in_any) };
+        if dense.column_bytes(len) <= 1 + len.div_ceil(8) + without_zeros.column_bytes(others) {
+            return dense.put(words, len, page);
+        }
+        let (mut bitmap, mut kept) = (0, [0; PAGE_CELLS]);
+        for (cell, &word) in words.iter().enumerate() {
+            bitmap |= u64::from(word != 0) << cell;
+        }
+        kept.iter_mut().zip(cells_of(bitmap)).for_each(|(place, cell)| *place = words[cell]);
+        page.push(SPARSE);
+        put_bitmap(bitmap, len, page);
+        without_zeros.put(&kept, others, page);
+    });
 }
 
 /// Takes a column of `len` words from the start of `page`. The words beyond `len` are zero.
-pub(crate) fn take(page: &mut &[u8], len: usize) -> Result<[u64; PAGE_CELLS], Error> {
-    let (width, shift, base) = match take_bytes(page)? {
-        [width] if usize::from(width) == RAW_WIDTH => (RAW_WIDTH, 0, 0),
-        [width @ 0..8] => {
-            let [shift] = take_bytes(page)?;
-            (usize::from(width), u32::from(shift), u64::from_le_bytes(take_bytes(page)?))
-        }
-        _ => return Err(BAD_STATE),
-    };
-    let mut words = [0; PAGE_CELLS];
-    if width == 0 {
-        words[..len].fill(base);
-        return Ok(words);
-    }
-    let Some(bytes) = page.split_off(..len * width) else { return Err(BAD_STATE) };
-    let mut staging: Staging = [0; _];
-    staging[..bytes.len()].copy_from_slice(bytes);
-    let mask = u64::MAX >> (64 - 8 * width);
-    for (index, word) in words[..len].iter_mut().enumerate() {
-        let offset: u64 = bytemuck::pod_read_unaligned(&staging[index * width..][..RAW_WIDTH]);
-        *word = base.wrapping_add((u64::from_le(offset) & mask).wrapping_shl(shift));
-    }
+pub(crate) fn take(page: &mut &[u8], len: usize) -> Result<Words, Error> {
+    let Some(rest) = page.strip_prefix(&[SPARSE]) else { return take_dense(page, len) };
+    *page = rest;
+    let bitmap = take_bitmap(page, len)?;
+    let (kept, mut words) = (take_dense(page, bitmap.count_ones() as usize)?, [0; PAGE_CELLS]);
+    cells_of(bitmap).zip(&kept).for_each(|(cell, &word)| words[cell] = word);
     Ok(words)
 }
 
+fn take_dense(page: &mut &[u8], len: usize) -> Result<Words, Error> {
+    vectorised!(InstructionSet::best(), |_simd| {
+        let mut words = [0; PAGE_CELLS];
+        match take_bytes(page)? {
+            [RAW] => {
+                let Some(raw) = page.split_off(..8 * len) else { return Err(BAD_STATE) };
+                cast_slice_mut(&mut words[..len]).copy_from_slice(raw);
+            }
+            [bits @ ..RAW] => {
+                let ([shift], base) = (take_bytes(page)?, u64::from_le_bytes(take_bytes(page)?));
+                let frame = Frame { base, shift: shift.into(), bits: bits.into() };
+                let packed = page.split_off(..frame.packed_bytes(len));
+                let Some(packed) = packed else { return Err(BAD_STATE) };
+                frame.unpack(packed, len, &mut words);
+                words[len..].fill(0);
+            }
+            _ => return Err(BAD_STATE),
+        }
+        Ok(words)
+    })
+}
+
+/// Appends a set of the first `len` cells of a page.
+pub(super) fn put_bitmap(bitmap: u64, len: usize, page: &mut Vec<u8>) {
+    page.extend_from_slice(&bitmap.to_le_bytes()[..len.div_ceil(8)]);
+}
+
+/// Takes what [`put_bitmap`] wrote from the start of `page`.
+pub(super) fn take_bitmap(page: &mut &[u8], len: usize) -> Result<u64, Error> {
+    let Some(bytes) = page.split_off(..len.div_ceil(8)) else { return Err(BAD_STATE) };
+    let bitmap = bytes.iter().rev().fold(0, |bitmap, &byte| bitmap << 8 | u64::from(byte));
+    if bitmap.unbounded_shr(len as u32) == 0 { Ok(bitmap) } else { Err(BAD_STATE) }
+}
+
+/// The cells in `bitmap`, ascending.
+pub(super) fn cells_of(mut bitmap: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let cell = (bitmap != 0).then(|| bitmap.trailing_zeros() as usize)?;
+        bitmap &= bitmap - 1;
+        Some(cell)
+    })
+}
+
 /// Takes `N` bytes from the start of `page`.
+#[inline(always)]
 pub(super) fn take_bytes<const N: usize>(page: &mut &[u8]) -> Result<[u8; N], Error> {
     let Some((bytes, rest)) = page.split_first_chunk() else { return Err(BAD_STATE) };
     *page = rest;
@@ -93,17 +231,23 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_column_comes_back_and_keeps_to_its_bound(
-            offsets in prop::collection::vec(any::<u64>(), 1..=PAGE_CELLS),
+        fn a_column_comes_back_and_keeps_to_its_bounds(
+            offsets in prop::collection::vec(any::<(u64, u8)>(), 1..=PAGE_CELLS),
             (base, dropped_bits, shift) in (any::<u64>(), 0..=64u32, 0..64u32),
+            zeros_in_256 in prop_oneof![Just(0), any::<u8>()],
         ) {
-            let word = |offset: &u64| base.wrapping_add(offset.unbounded_shr(dropped_bits) << shift);
+            let word = |&(offset, draw): &(u64, u8)| {
+                base.wrapping_add(offset.unbounded_shr(dropped_bits) << shift) * u64::from(draw >= zeros_in_256)
+            };
             let (words, mut page) = (offsets.iter().map(word).collect::<Vec<_>>(), Vec::new());
             put(words.iter().copied(), &mut page);
+            let others = words.iter().filter(|&&word| word != 0).count();
             assert!(page.len() <= words.len() * MAX_CELL_BYTES);
+            assert!(page.len() <= words.len() * MAX_ZERO_BYTES + others * MAX_CELL_BYTES);
             let mut rest = &page[..];
-            assert_eq!(take(&mut rest, words.len()).unwrap()[..words.len()], words);
-            assert!(rest.is_empty());
+            let taken = take(&mut rest, words.len()).unwrap();
+            assert_eq!(taken[..words.len()], words);
+            assert!(rest.is_empty() && taken[words.len()..].iter().all(|&word| word == 0));
         }
     }
 }

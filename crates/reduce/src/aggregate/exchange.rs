@@ -6,7 +6,7 @@ use gridshift_grid::Tile;
 
 use super::{Aggregates, PartialAggregate};
 use crate::{
-    BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Chunk, Error, Exchange,
+    BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
     Feedback, LinearBytes, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{
         BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES,
@@ -28,12 +28,14 @@ const MIN_WORK_BYTES: usize = 2 << 20;
 /// Readers send partial aggregates, or else values that the owners aggregate.
 #[derive(Debug)]
 pub(crate) struct PartialAggregation {
-    aggregates: Aggregates,
+    aggregates: Arc<Aggregates>,
     decoder: ValueDecoder,
     codec: BitPacking,
     outputs: Outputs,
     /// Whether readers aggregate. Owners take blocks of either kind.
     pub at_readers: bool,
+    /// [`ExchangeOptions::partial_memory_ppm`](crate::ExchangeOptions::partial_memory_ppm).
+    memory_ppm: Option<u32>,
 }
 
 impl PartialAggregation {
@@ -42,8 +44,10 @@ impl PartialAggregation {
         decoder: ValueDecoder,
         outputs: Outputs,
         at_readers: bool,
+        memory_ppm: Option<u32>,
     ) -> Self {
-        Self { aggregates, codec: BitPacking(decoder.clone()), decoder, outputs, at_readers }
+        let codec = BitPacking(decoder.clone());
+        Self { aggregates: aggregates.into(), decoder, codec, outputs, at_readers, memory_ppm }
     }
 
     /// The costs for a tile, if the [`BlockSet`] in a reader's partial aggregate has `number_words`
@@ -53,13 +57,17 @@ impl PartialAggregation {
         let cell_bytes = aggregates.cell_bytes(decoder).encoded;
         let memory_bytes = aggregates.memory_bytes(decoder, cells.count);
         let work_bytes = with_check(memory_bytes.min(MIN_WORK_BYTES)..memory_bytes);
+        let (pages_bytes, packed_bytes) = (cells.count * cell_bytes, self.max_packed_bytes(cells));
+        let (kept_bytes, round_bytes) = match packed_bytes {
+            Some(packed) => (packed, memory_bytes + pages_bytes + packed),
+            None => (memory_bytes, 0),
+        };
         let partial = || PartialCosts {
-            memory_bytes: memory_bytes as u64,
+            memory_bytes: (PartialAggregate::overhead_bytes(cells) + kept_bytes) as u64,
+            work_bytes: round_bytes as u64,
             block_bytes: max_partial_bytes(cells, cell_bytes, number_words),
-            expected_block_bytes: (PREAMBLE_BYTES
-                + NUMBER_WORD_BYTES
-                + cells.count * aggregates.usual_encoded_bytes(decoder))
-                as u64,
+            expected_block_bytes: self.expected_block_bytes(cells) as u64,
+            may_flush: packed_bytes.is_some_and(|packed| packed < pages_bytes),
         };
         TileCosts {
             values: (!self.at_readers).then(|| LinearBytes {
@@ -72,6 +80,18 @@ impl PartialAggregation {
             streamed_work_bytes: work_bytes,
             ..TileCosts::default()
         }
+    }
+
+    fn expected_block_bytes(&self, cells: &Cells) -> usize {
+        let cell_bytes = self.aggregates.cell_bytes(&self.decoder).usual_encoded;
+        PREAMBLE_BYTES + NUMBER_WORD_BYTES + cells.count * cell_bytes
+    }
+
+    /// The most that a reader keeps of a tile's pages, if it keeps its accumulators packed.
+    fn max_packed_bytes(&self, cells: &Cells) -> Option<usize> {
+        let share = f64::from(self.memory_ppm?) / 1e6;
+        let pages_bytes = cells.count * self.aggregates.cell_bytes(&self.decoder).encoded;
+        Some(pages_bytes.min((share * self.expected_block_bytes(cells) as f64) as usize))
     }
 
     /// The size of one element of all the reductions' arguments together.
@@ -92,7 +112,8 @@ impl PartialAggregation {
 
     /// Empty accumulators for a reader.
     pub fn partial(&self, cells: Cells) -> PartialAggregate {
-        PartialAggregate::new(&self.aggregates, self.decoder.clone(), cells)
+        let packed_bytes = self.max_packed_bytes(&cells);
+        PartialAggregate::new(self.aggregates.clone(), self.decoder.clone(), cells, packed_bytes)
     }
 
     /// Merges `blocks` into one partial aggregate, and returns its length.
@@ -175,16 +196,6 @@ impl Exchange for PartialAggregation {
 
     fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
         ForTile::boxed(self, tile)
-    }
-}
-
-impl BlockSender for PartialAggregate {
-    fn add(&mut self, chunks: &[Chunk]) {
-        PartialAggregate::add(self, chunks);
-    }
-
-    fn write(&mut self, round: &BlockInputs, _: &mut [u8], out: &mut [u8]) -> WrittenBlock {
-        self.pack(&BlockSet::from_iter([round.number]), out)
     }
 }
 

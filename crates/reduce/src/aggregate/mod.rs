@@ -5,17 +5,20 @@
 //!   owner    result chunks ◄ finish ◄ Accumulators ◄ merge ◄──────────────┘
 //! ```
 //!
-//! Where a reader's memory is too small for the state of all tiles, it sends the values, and the
-//! owner adds those to the same accumulators. No state is ever rounded, so the result is the same.
+//! A reader with little memory keeps its state packed, and flushes what does not fit. Where partial
+//! aggregates would save too little, it sends the values, and the owner adds those to the same
+//! accumulators. No state is ever rounded, so the result is the same.
 
 // `&` and `|` on booleans keep the inner loops free of branches, so that they are vectorised.
 #![allow(clippy::needless_bitwise_bool)]
 
 mod accumulator;
+mod add;
 pub(crate) mod column;
 mod exchange;
-mod partial;
+mod page;
 mod presum;
+mod sender;
 mod state;
 mod superaccumulator;
 
@@ -23,7 +26,7 @@ use self::{accumulator::BAD_STATE, column::PAGE_CELLS, state::DecodeBuffer};
 pub(crate) use self::{
     accumulator::{Accumulator, AccumulatorArgs, CellBytes, Scalar, Values},
     exchange::PartialAggregation,
-    partial::PartialAggregate,
+    sender::PartialAggregate,
     state::Accumulators,
     superaccumulator::{ExactSum, Superaccumulators},
 };
@@ -34,6 +37,14 @@ use crate::{
 
 /// What the structures of one accumulator take, apart from its cells.
 const ACCUMULATOR_OVERHEAD_BYTES: usize = 1024;
+
+/// Zeros that have been written. Fresh pages that are read before they are written, as sums are,
+/// fault twice: the second time to copy the kernel's page of zeros, which stops all threads.
+fn zeros<T: Clone + Default>(len: usize) -> Vec<T> {
+    let mut zeros = Vec::with_capacity(len);
+    zeros.resize(len, std::hint::black_box(T::default()));
+    zeros
+}
 
 /// The reductions of a request that have accumulators, each with the index of its output array.
 /// There may be none: valid values are always counted.
@@ -60,11 +71,6 @@ impl Aggregates {
     /// The size of one cell, with its count and all its accumulators.
     pub fn cell_bytes(&self, decoder: &ValueDecoder) -> CellBytes {
         Accumulators::cell_bytes(&self.accumulators(decoder, 0))
-    }
-
-    /// A guess at the encoded length of one cell, for deciding whether readers should aggregate.
-    pub fn usual_encoded_bytes(&self, decoder: &ValueDecoder) -> usize {
-        self.cell_bytes(decoder).usual_encoded
     }
 
     /// The most memory that the accumulators of so many `cells` take.

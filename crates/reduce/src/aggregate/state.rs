@@ -1,8 +1,4 @@
-//! The accumulators of consecutive cells, and their encoding in a block.
-//!
-//! ```text
-//!   page   length (4 bytes) │ a column of counts │ what each accumulator encodes
-//! ```
+//! The accumulators of consecutive cells, and their encoding as [pages](super::page).
 
 use std::ops::Range;
 
@@ -10,14 +6,17 @@ use gridshift_grid::NumericLabel;
 use smallvec::SmallVec;
 
 use super::{
-    Accumulator, Aggregates, BAD_STATE, CellBytes, Scalar, Values,
+    Accumulator, Aggregates, CellBytes, Scalar, Values,
     column::{self, PAGE_CELLS},
+    page::{self, Page},
+    zeros,
 };
 use crate::{
     Error,
     block::{Block, BlockBody, RUN, append},
     layout::cells::{Cells, Direction},
     output::ResultWriter,
+    simd::{InstructionSet, vectorised},
     values::decode::ValueDecoder,
 };
 
@@ -52,9 +51,9 @@ pub(crate) struct Accumulators {
 }
 
 impl Accumulators {
-    /// The size of a cell with `each` accumulator, its count, and its share of a page's length.
+    /// The size of a cell with `each` accumulator, its count, and its share of a page's header.
     pub(super) fn cell_bytes(each: &[Box<dyn Accumulator>]) -> CellBytes {
-        let encoded = column::MAX_CELL_BYTES + size_of::<u32>();
+        let encoded = column::MAX_CELL_BYTES + page::HEADER_BYTES;
         let count = CellBytes { memory: 8, encoded, usual_encoded: 1 };
         each.iter().fold(count, |sum, accumulator| sum + accumulator.cell_bytes())
     }
@@ -65,7 +64,17 @@ impl Accumulators {
         range: Range<usize>,
     ) -> Self {
         let each = aggregates.accumulators(decoder, range.len());
-        Accumulators { counts: vec![0; range.len()], range, each, inputs: aggregates.inputs() }
+        Accumulators { counts: zeros(range.len()), range, each, inputs: aggregates.inputs() }
+    }
+
+    /// The first of these cells in their tile.
+    pub(super) fn first_cell(&self) -> usize {
+        self.range.start
+    }
+
+    /// The number of valid values in all cells.
+    pub(super) fn valid(&self) -> u64 {
+        self.counts.iter().sum()
     }
 
     /// Decodes at most [`RUN`] `stored` elements of each input into its buffer, and adds them.
@@ -135,36 +144,74 @@ impl Accumulators {
 
     /// Adds these cells' part of the pages of a whole tile.
     fn merge(&mut self, mut pages: &[u8]) -> Result<(), Error> {
-        let mut next_page = || {
-            let len = u32::from_le_bytes(column::take_bytes(&mut pages)?);
-            pages.split_off(..len as usize).ok_or(BAD_STATE)
-        };
-        for _ in 0..self.range.start / PAGE_CELLS {
-            next_page()?;
-        }
-        for cells in self.pages() {
-            let mut page = next_page()?;
-            let counts = column::take(&mut page, cells.len())?;
-            for (count, more) in self.counts[cells.clone()].iter_mut().zip(counts) {
-                *count = count.saturating_add(more);
+        while !pages.is_empty() {
+            let page = Page::take(&mut pages)?;
+            if page.first_cell >= self.range.end {
+                break;
+            } else if page.first_cell >= self.range.start {
+                self.merge_page(page)?;
             }
-            self.each.iter_mut().try_for_each(|each| each.merge(cells.clone(), &mut page))?;
         }
         Ok(())
+    }
+
+    /// Adds a page that lies among these cells.
+    fn merge_page(&mut self, page: Page) -> Result<(), Error> {
+        let (first, mut columns) = (page.first_cell - self.range.start, page.columns());
+        let cells = first..self.range.len().min(first + PAGE_CELLS);
+        let counts = &column::take(&mut columns, cells.len())?;
+        vectorised!(InstructionSet::best(), |_simd| {
+            for (count, &more) in self.counts[cells.clone()].iter_mut().zip(counts) {
+                *count = count.saturating_add(more);
+            }
+        });
+        self.each.iter_mut().try_for_each(|each| each.merge(cells.clone(), &mut columns))
+    }
+
+    fn has_values(&self, cells: Range<usize>) -> bool {
+        self.counts[cells].iter().any(|&count| count != 0)
+    }
+
+    fn encode_page(&self, cells: &Range<usize>, pages: &mut Vec<u8>) {
+        Page::put(self.range.start + cells.start, pages, |page| {
+            column::put(self.counts[cells.clone()].iter().copied(), page);
+            self.each.iter().for_each(|accumulator| accumulator.encode(cells.clone(), page));
+        });
     }
 
     /// Writes the pages, and returns their length if they fit.
     pub fn encode(&self, mut out: &mut [u8]) -> Option<usize> {
         let page_bytes = self.range.len().min(PAGE_CELLS) * Self::cell_bytes(&self.each).encoded;
         let (mut page, mut len) = (Vec::with_capacity(page_bytes), 0);
-        for cells in self.pages() {
+        for cells in self.pages().filter(|cells| self.has_values(cells.clone())) {
             page.clear();
-            column::put(self.counts[cells.clone()].iter().copied(), &mut page);
-            self.each.iter().for_each(|accumulator| accumulator.encode(cells.clone(), &mut page));
-            len += append(&mut out, &(page.len() as u32).to_le_bytes())?;
+            self.encode_page(&cells, &mut page);
             len += append(&mut out, &page)?;
         }
         Some(len)
+    }
+
+    /// The pages of these accumulators together with `earlier` ones of any cells of the tile, which
+    /// this process has written. A page that gains no value is not unpacked.
+    pub(super) fn merged_with(mut self, earlier: &[u8]) -> Vec<u8> {
+        let max_own_bytes = self.range.len() * Self::cell_bytes(&self.each).encoded;
+        let mut merged = Vec::with_capacity(earlier.len() + max_own_bytes);
+        let mut earlier = Page::each(earlier).peekable();
+        for cells in self.pages() {
+            if !self.has_values(cells.clone()) {
+                continue;
+            }
+            let first_cell = self.range.start + cells.start;
+            while let Some(page) = earlier.next_if(|page| page.first_cell < first_cell) {
+                merged.extend_from_slice(page.bytes);
+            }
+            if let Some(page) = earlier.next_if(|page| page.first_cell == first_cell) {
+                self.merge_page(page).expect("the pages are intact");
+            }
+            self.encode_page(&cells, &mut merged);
+        }
+        earlier.for_each(|page| merged.extend_from_slice(page.bytes));
+        merged
     }
 
     /// The cells of each page, counted from the first of these cells.

@@ -22,6 +22,9 @@ use crate::{
 pub struct ExchangeOptions {
     /// Whether readers may keep partial results for all tiles in memory.
     pub aggregates_at_readers: bool,
+    /// The memory for those partial results, in millionths of their expected size in a block. They
+    /// are then kept packed, and what does not fit is flushed. `None` reserves enough for any values.
+    pub partial_memory_ppm: Option<u32>,
     /// Whether owners may send feedback to readers.
     pub uses_feedback: bool,
     /// Whether all nodes share a machine, where CPU time costs more than bytes sent.
@@ -70,7 +73,8 @@ impl<'a> Computation<'a> {
         let (mut groups, aggregates) = self.split(options);
         let has_aggregates = !aggregates.0.is_empty();
         let aggregation = |at_readers| {
-            PartialAggregation::new(aggregates, self.decoder(false), outputs.clone(), at_readers)
+            let (decoder, memory_ppm) = (self.decoder(false), options.partial_memory_ppm);
+            PartialAggregation::new(aggregates, decoder, outputs.clone(), at_readers, memory_ppm)
         };
         if groups.is_empty() {
             return Arc::new(aggregation(options.aggregates_at_readers));

@@ -74,10 +74,36 @@ impl std::ops::Add for LinearBytes {
 pub struct PartialCosts {
     /// The memory that the sender holds until its batch ends.
     pub memory_bytes: u64,
-    /// What the partial result adds to the sender's last block.
+    /// The further memory that the sender needs during a call. A batch makes one call at a time.
+    pub work_bytes: u64,
+    /// What the partial result adds to the sender's last block, or if it may flush, to any block.
     pub block_bytes: u64,
-    /// A guess at what the partial result usually adds.
+    /// A guess at what the partial result usually adds, if it has values for all cells.
     pub expected_block_bytes: u64,
+    /// Whether `memory_bytes` may be too little, so that the sender must write a block each round.
+    pub may_flush: bool,
+}
+
+impl PartialCosts {
+    /// The memory that a batch needs for the partial results of so many `tiles`.
+    pub fn reader_bytes(self, tiles: u64) -> u64 {
+        self.memory_bytes.saturating_mul(tiles).saturating_add(self.work_bytes)
+    }
+}
+
+impl std::ops::Add for PartialCosts {
+    type Output = Self;
+
+    /// The costs of two senders that are called in turn, and write parts of one block.
+    fn add(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes + other.memory_bytes,
+            work_bytes: self.work_bytes.max(other.work_bytes),
+            block_bytes: self.block_bytes + other.block_bytes,
+            expected_block_bytes: self.expected_block_bytes + other.expected_block_bytes,
+            may_flush: self.may_flush || other.may_flush,
+        }
+    }
 }
 
 /// The sizes of one tile's feedback. An exchange with feedback gets its inputs in a random order.

@@ -196,6 +196,7 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
 /// | `Some` | `None` | The batch has one round, which is given to `write`. |
 /// | `None` | `Some` | Every round is given to `add`. Then `write` is called, without chunks. |
 /// | `Some` | `Some` | Every round that overlaps the tile is given to `write`. |
+/// | `None` | [may flush](PartialCosts::may_flush) | The same. |
 ///
 /// A batch may be read again, and the owner may then keep some blocks of each reading. So what a
 /// block stands for must depend only on the batch's chunks, and never on feedback.

@@ -135,6 +135,13 @@ impl Cells {
         self.axes.iter().map(|axis| axis.len as u64).product()
     }
 
+    /// The most memory that this geometry has allocated.
+    pub fn heap_bytes(&self) -> usize {
+        let ends = self.axes.iter().filter_map(|axis| axis.ends.as_ref());
+        size_of::<CellAxis>() * self.axes.capacity()
+            + size_of::<usize>() * ends.map(SmallVec::capacity).sum::<usize>()
+    }
+
     /// The box of the whole tile.
     pub fn whole(&self) -> TileBox {
         self.axes.iter().map(|axis| 0..axis.len).collect()
@@ -190,6 +197,22 @@ impl Cells {
             let inside = |index: u64| (index.saturating_sub(axis.start) as usize).min(axis.len);
             inside(range.start)..inside(range.end)
         })
+    }
+
+    /// A range of cells that has all those to which the input `chunks` contribute.
+    pub fn touched_by<'a>(&self, chunks: impl Iterator<Item = &'a Region>) -> Range<usize> {
+        let (mut start, mut end) = (self.count, 0);
+        let pieces = chunks.map(|chunk| self.clip(chunk).collect::<TileBox>());
+        for piece in pieces.filter(|piece| !piece.iter().any(Range::is_empty)) {
+            self.for_each_slice(&piece, |slice| {
+                let kept =
+                    self.axes.iter().zip(&slice.extent).filter(|(axis, _)| axis.ends.is_none());
+                let span: usize =
+                    kept.map(|(axis, range)| (range.len() - 1) * axis.cell_stride).sum();
+                (start, end) = (start.min(slice.first_cell), end.max(slice.first_cell + span + 1));
+            });
+        }
+        start.min(end)..end
     }
 
     /// A piece's first and last element in C order of the tile: 16 bytes, however many axes.

@@ -57,11 +57,7 @@ impl Exchange for Branches {
         let each: Vec<_> = self.each.iter().map(costs).collect();
         let table_bytes = self.format.table_bytes() as u64;
         let values = each.iter().filter_map(|costs| costs.values).reduce(|a, b| a + b);
-        let partial = each.iter().filter_map(|costs| costs.partial).reduce(|a, b| PartialCosts {
-            memory_bytes: a.memory_bytes + b.memory_bytes,
-            block_bytes: a.block_bytes + b.block_bytes,
-            expected_block_bytes: a.expected_block_bytes + b.expected_block_bytes,
-        });
+        let partial = each.iter().filter_map(|costs| costs.partial).reduce(|a, b| a + b);
         // Branches are worked on one after another.
         let largest = |work: fn(&TileCosts) -> &Range<u64>| {
             each.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))

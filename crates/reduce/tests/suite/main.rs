@@ -6,6 +6,7 @@ mod bitpack;
 mod bounds;
 mod composite;
 mod coverage;
+mod flushing;
 mod laws;
 mod memory;
 mod numpy;

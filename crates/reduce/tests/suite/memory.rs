@@ -55,10 +55,23 @@ fn a_partial_aggregate_stays_within_its_bound() {
         let case = worst_case(dtype, &op, [4, 5000, 4]);
         let mut run = Run::new(&case);
         run.options.aggregates_at_readers = true;
-        let (exchange, (region, bits)) = (run.exchange(), &case.inputs[0]);
-        let chunk = Chunk { region, bytes: bytemuck::cast_slice(bits) };
-        let peak = measure(|| exchange.sender(&case.tile).add(&[chunk])).bytes_max;
-        assert!(peak <= run.costs().partial.unwrap().memory_bytes, "{op:?} of {dtype:?}: {peak}");
+        for ppm in [None, Some(0), Some(1_500_000), Some(u32::MAX)] {
+            run.options.partial_memory_ppm = ppm;
+            let (exchange, (region, bits)) = (run.exchange(), &case.inputs[0]);
+            let chunks = [Chunk { region, bytes: bytemuck::cast_slice(bits) }];
+            let round = BlockInputs { is_last: false, ..BlockInputs::whole_batch(0, &chunks) };
+            let costs = run.costs().partial.unwrap();
+            let (mut out, mut kept) = (vec![0; costs.block_bytes as usize], None);
+            let used = measure(|| {
+                let sender = kept.insert(exchange.clone().sender(&case.tile));
+                for number in 0..3 {
+                    sender.write(&BlockInputs { number, ..round }, &mut [], &mut out);
+                }
+            });
+            let context = format!("{op:?} of {dtype:?}: {used:?} with {costs:?}");
+            assert!(used.bytes_max <= costs.reader_bytes(1), "{context}");
+            assert!(used.bytes_current as u64 <= costs.memory_bytes, "{context}");
+        }
     }
 }
 

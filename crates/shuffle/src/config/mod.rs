@@ -11,6 +11,7 @@
 
 mod batches;
 mod limits;
+mod long_batches;
 mod owner;
 mod reader;
 mod sizer;

@@ -51,7 +51,9 @@ impl ReaderSizing {
         });
         let buffers =
             [decoded_bytes, uncompressed_bytes, sender_scratch_bytes, read_memory.scratch_bytes];
-        let partial_bytes = costs.partial.map_or(0, |partial| partial.memory_bytes * sizer.tiles);
+        let partial_bytes = costs
+            .partial
+            .map_or(0, |partial| partial.reader_bytes(sizer.tiles_per_batch(costs, flow.batching)));
         let per_tile_bytes =
             costs.feedback.map_or(0, |feedback| feedback.message_bytes + FEEDBACK_ENTRY_BYTES);
         Self {

@@ -4,19 +4,14 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_grid::Tile;
-use gridshift_reduce::{Exchange, ExchangeOptions, MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts};
+use gridshift_reduce::{Exchange, ExchangeOptions, TileCosts};
 
 use super::{
-    Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds, Sizing,
+    Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
+    Sizing, long_batches::GroupOrder,
 };
 use crate::{Task, wire::frame};
 
-/// Readers that aggregate take batches long enough to send this many times less than they read, as
-/// long as every reader still gets one (journal 054).
-const PARTIAL_AGGREGATION_GAIN: u64 = 32;
-/// Readers that aggregate read at least this many input chunks at once, if memory is ample, so that
-/// one pass over their accumulators serves them all (journal 054).
-const MIN_ROUND_INPUTS: u64 = 4;
 /// The input that a batch should have for each owner in a wide gang, and the target length of its
 /// frames if there is no feedback (journal 028).
 const WIDE_FRAME_TARGET_BYTES: u64 = 3 << 20;
@@ -44,22 +39,13 @@ const RAMP_BATCH_BYTES: u64 = 1 << 20;
 const MIN_BATCH_BYTES: u64 = 256 << 10;
 /// A batch takes at most a node's memory divided by this, and by its CPU permits up to
 /// `max_batches_sharing_memory`.
-const BATCH_MEMORY_DIVISOR: u64 = 8;
+pub(super) const BATCH_MEMORY_DIVISOR: u64 = 8;
 /// More CPU permits than this do not shrink a node's batches further.
 const MAX_BATCHES_SHARING_MEMORY: u64 = 4;
 /// In a wide gang, a node's batches may take its memory divided by this (journal 030).
 pub(crate) const WIDE_BATCH_MEMORY_DIVISOR: u64 = 4;
 /// There are at least this many batches for each CPU permit, so that all readers end together.
-/// Readers with partial results get at most this many.
 pub(crate) const BATCHES_PER_PERMIT: u64 = 4;
-/// Readers keep partial results only if those of all tiles take at most a node's memory divided by
-/// this (journal 049).
-const PARTIAL_MEMORY_DIVISOR: u64 = 3;
-/// Readers keep partial results only if one tile's block takes at most a node's memory divided by
-/// this.
-const PARTIAL_BLOCK_DIVISOR: u64 = 24;
-/// Readers keep partial results only if sending them takes at most this share of the input's bytes.
-const MAX_PARTIAL_SHARE_SENT: f64 = 0.5;
 
 /// The facts about a task and its gang that a [`Sizing`] is worked out from.
 pub(super) struct Sizer<'a> {
@@ -75,7 +61,8 @@ pub(super) struct Sizer<'a> {
     /// The decoded size of the largest input chunk.
     pub chunk_bytes: u64,
     /// The decoded size of all selected elements.
-    selected_bytes: u64,
+    pub selected_bytes: u64,
+    pub group_order: GroupOrder,
     /// The exchanges that could be used, those that send least first. The last one needs neither
     /// feedback nor partial results, so it can always be used.
     candidates: Vec<Candidate>,
@@ -87,6 +74,13 @@ pub(super) struct Candidate {
     pub exchange: Arc<dyn Exchange>,
     /// The costs of the largest tile.
     pub costs: TileCosts,
+}
+
+impl Candidate {
+    pub fn new(task: &Task, options: ExchangeOptions, largest_tile: &Tile) -> Self {
+        let exchange = task.exchange(options);
+        Self { options, costs: exchange.costs(largest_tile), exchange }
+    }
 }
 
 /// How data flows from readers to owners. Their memory follows from this.
@@ -102,11 +96,12 @@ pub(super) struct Flow<'a> {
 impl<'a> Sizer<'a> {
     pub fn new(task: &'a Task, source: &'a dyn Source, gang: Gang) -> Self {
         let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.pipeline.element_bytes());
-        let tile_inputs = (0..sub_shuffle.tiles()).map(|tile| sub_shuffle.pieces_of(tile));
         let (largest_tile, max_tile_inputs) =
-            (sub_shuffle.largest_tile(), tile_inputs.max().unwrap_or(0));
-        Self {
-            candidates: candidates(task, gang, &largest_tile, max_tile_inputs),
+            (sub_shuffle.largest_tile(), sub_shuffle.max_pieces_per_tile());
+        let unpacked = candidates(task, gang, &largest_tile, max_tile_inputs);
+        let mut sizer = Self {
+            candidates: Vec::new(),
+            group_order: GroupOrder::of(&sub_shuffle.tile(0)),
             task,
             source,
             gang,
@@ -116,7 +111,12 @@ impl<'a> Sizer<'a> {
             tiles: sub_shuffle.tiles().into(),
             chunk_bytes: sub_shuffle.largest_input_elements() * element_bytes,
             selected_bytes: sub_shuffle.elements() * element_bytes,
+        };
+        for candidate in unpacked {
+            let packed = sizer.packed(&candidate);
+            sizer.candidates.extend([candidate].into_iter().chain(packed));
         }
+        sizer
     }
 
     /// A sizing in which each part takes a modest share of `memory_bytes`, or else the least that
@@ -127,11 +127,16 @@ impl<'a> Sizer<'a> {
         let Flow { candidate, batching, blocks, frames, batches, sent_bytes } = flow;
         let owner = OwnerSizing::new(self, &flow, memory_bytes, compaction);
         let sub_shuffle = &self.task.sub_shuffle;
-        let shards = (0..sub_shuffle.shards()).map(|shard| {
-            blocks.shard_bytes(sub_shuffle, &*candidate.exchange, shard, owner.compaction)
+        let shards = sub_shuffle.shard_shapes().into_iter().map(|shape| {
+            let exchange = &*candidate.exchange;
+            (
+                blocks.shard_bytes(sub_shuffle, exchange, shape.example, owner.compaction),
+                shape.count,
+            )
         });
-        let (shard_bytes, total_bytes) =
-            shards.fold((0, 0), |(largest, total), bytes| (bytes.max(largest), total + bytes));
+        let (shard_bytes, total_bytes) = shards.fold((0, 0), |(largest, total), (bytes, count)| {
+            (bytes.max(largest), total + bytes * count)
+        });
         Sizing {
             exchange: candidate.options,
             batching,
@@ -149,15 +154,16 @@ impl<'a> Sizer<'a> {
     /// `None` if the candidate's partial results or its feedback do not fit or do not pay.
     fn flow<'c>(&self, candidate: &'c Candidate, memory_bytes: u64) -> Option<Flow<'c>> {
         let costs = &candidate.costs;
-        let short = self.short_batches(costs, memory_bytes);
         let (batching, partial_bytes) = match costs.partial {
-            Some(partial) => self.long_batches(short, costs, partial, memory_bytes)?,
-            None => (short, 0),
+            Some(partial) => self.long_batches(candidate, partial, memory_bytes)?,
+            None => (self.short_batches(costs, memory_bytes), 0),
         };
         let batches = batching.batches(self.inputs as u32);
+        let max_blocks = u64::from(batches) * u64::from(batching.blocks_per_batch());
+        let may_flush = costs.partial.is_some_and(|partial| partial.may_flush);
         let blocks = BlockLimits {
-            max_blocks: u64::from(batches) * u64::from(batching.blocks_per_batch()),
-            max_partials: batches.into(),
+            max_blocks,
+            max_partials: if may_flush { max_blocks } else { batches.into() },
             max_pieces: batching.max_block_inputs().into(),
             max_piece_elements: self.task.sub_shuffle.largest_piece_elements(),
         };
@@ -192,7 +198,7 @@ impl<'a> Sizer<'a> {
 
     /// Batches that are read in one round. Each should fill a frame for every owner, fit in memory,
     /// and leave enough batches for every reader.
-    fn short_batches(&self, costs: &TileCosts, memory_bytes: u64) -> Batching {
+    pub fn short_batches(&self, costs: &TileCosts, memory_bytes: u64) -> Batching {
         let (width, permits) =
             (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
         let filling_frames = (width * self.input_per_owner_bytes(costs))
@@ -218,56 +224,6 @@ impl<'a> Sizer<'a> {
             ramps_up: costs.feedback.is_some(),
             rounds: Rounds::One,
         }
-    }
-
-    /// Batches so long that their partial results are worth sending, which are read in rounds like
-    /// the `short` batches. Also returns the expected bytes of all partial results. `None` if those
-    /// do not fit in memory or save too little.
-    fn long_batches(
-        &self,
-        short: Batching,
-        costs: &TileCosts,
-        partial: PartialCosts,
-        memory_bytes: u64,
-    ) -> Option<(Batching, u64)> {
-        let (width, permits) =
-            (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
-        let per_batch_bytes = partial.expected_block_bytes * self.tiles;
-        let wanted = self.selected_bytes / PARTIAL_AGGREGATION_GAIN / per_batch_bytes.max(1);
-        // A last wave of batches that used only some of the CPU permits would leave the others idle.
-        let wave = width * permits;
-        let batches = if self.max_tile_inputs <= wanted.max(2) {
-            // A tile gets no more partial results than it has inputs, however many batches there are.
-            BATCHES_PER_PERMIT * wave
-        } else if wanted > wave {
-            (wanted / wave).min(BATCHES_PER_PERMIT) * wave
-        } else if width == 1 && 4 * wanted.max(1) < permits {
-            // A lone node sends nothing over the network, and daily sums would use one core (journal 166).
-            wave
-        } else {
-            wanted.max(width)
-        };
-        let mut inputs = self.inputs.div_ceil(batches).max(short.max_inputs.into());
-        // Each round is a pass over all partial results, which are several times as large as an input.
-        let affordable = memory_bytes / (BATCH_MEMORY_DIVISOR * permits) / self.chunk_bytes;
-        let round = MIN_ROUND_INPUTS.min(affordable).min(inputs).max(short.max_inputs.into());
-        let rounds = if costs.values.is_some() {
-            // Half of the blocks are left for the first rounds, which are shorter.
-            inputs = inputs.min(round * u64::from(MAX_BLOCKS_PER_BATCH / 2));
-            Rounds::SendEach { min_inputs: short.min_inputs, max_inputs: round as u32 }
-        } else {
-            Rounds::SendLast { inputs: round as u32 }
-        };
-        let partials = batches.max(self.inputs.div_ceil(inputs)).min(self.max_tile_inputs);
-        let sent_bytes = partials * per_batch_bytes;
-        let fits = partial.memory_bytes.checked_mul(self.tiles)?
-            <= memory_bytes / PARTIAL_MEMORY_DIVISOR
-            && partial.block_bytes <= memory_bytes / PARTIAL_BLOCK_DIVISOR;
-        let pays = sent_bytes as f64 <= self.selected_bytes as f64 * MAX_PARTIAL_SHARE_SENT;
-        let inputs = inputs as u32;
-        let batching =
-            Batching { min_inputs: inputs, max_inputs: inputs, ramps_up: false, rounds, ..short };
-        (fits && pays).then_some((batching, sent_bytes))
     }
 
     fn frames(&self, costs: &TileCosts, blocks: &BlockLimits, memory_bytes: u64) -> FrameSizing {
@@ -304,14 +260,19 @@ fn candidates(
     };
     let candidate = |(aggregates_at_readers, uses_feedback)| {
         let (is_on_one_machine, readers) = (gang.is_on_one_machine, gang.width);
-        let options =
-            ExchangeOptions { aggregates_at_readers, uses_feedback, is_on_one_machine, readers };
-        let exchange = task.exchange(options);
-        let costs = exchange.costs(largest_tile);
+        let options = ExchangeOptions {
+            aggregates_at_readers,
+            partial_memory_ppm: None,
+            uses_feedback,
+            is_on_one_machine,
+            readers,
+        };
+        let candidate = Candidate::new(task, options, largest_tile);
+        let Candidate { exchange, costs, .. } = &candidate;
         let is_usable = costs.partial.is_some() == aggregates_at_readers
             && costs.feedback.is_some() == uses_feedback
-            && (!uses_feedback || feedback_pays(&*exchange));
-        is_usable.then_some(Candidate { options, exchange, costs })
+            && (!uses_feedback || feedback_pays(&**exchange));
+        is_usable.then_some(candidate)
     };
     // Each pair is `(aggregates_at_readers, uses_feedback)`. Feedback alone comes first: its short
     // batches balance better, and less is read again when a node is lost.

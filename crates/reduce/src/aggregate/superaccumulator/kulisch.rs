@@ -45,8 +45,8 @@ impl DigitRange {
     #[inline(always)]
     pub fn holds(self, value: f64) -> bool {
         let (mantissa, exponent, _) = value.integer_decode();
-        let lowest_bit = i32::from(exponent) + mantissa.trailing_zeros() as i32;
-        value.is_finite() & ((mantissa == 0) | (lowest_bit >= self.exponent))
+        let bits_below = (i64::from(self.exponent) - i64::from(exponent)).clamp(0, 63);
+        value.is_finite() & (mantissa >> bits_below << bits_below == mantissa)
     }
 
     /// Adds `sign * magnitude * 2^exponent` to the `digits` of one cell.
@@ -107,6 +107,11 @@ impl KulischAccumulators {
         range.deposit(digits, x.2 * y.2, product as u64, exponent);
     }
 
+    /// Whether nothing has been added to any cell.
+    pub fn is_unused(&self) -> bool {
+        self.infinities.is_empty()
+    }
+
     /// Whether `cell` holds zero, and no infinity was added to it.
     #[inline]
     pub fn is_zero(&self, cell: usize) -> bool {
@@ -153,7 +158,7 @@ impl KulischAccumulators {
     }
 
     fn cell_mut(&mut self, cell: usize) -> (&mut [u32], &mut u8) {
-        if self.infinities.is_empty() {
+        if self.is_unused() {
             self.digits = vec![0; self.cells * self.range.len];
             self.infinities = vec![0; self.cells];
         }

@@ -10,19 +10,14 @@
 //! level 0, and most `f64` data never gets past level 1. A level takes no memory until a term
 //! reaches it (journal 054).
 
+mod encoding;
 mod exact_sum;
 mod kulisch;
 
-use std::ops::Range;
-
 pub(crate) use self::exact_sum::ExactSum;
 use self::kulisch::{DigitRange, KulischAccumulators};
-use super::{
-    BAD_STATE, CellBytes, Values,
-    column::{self, PAGE_CELLS},
-};
+use super::{CellBytes, Values, zeros};
 use crate::{
-    Error,
     layout::cells::Direction,
     simd::{InstructionSet, vectorised},
     values::decode::ValueRange,
@@ -31,8 +26,6 @@ use crate::{
 /// Terms are added in groups of at most 2 to this power.
 const GROUP_BITS: u64 = 7;
 const GROUP_LEN: usize = 1 << GROUP_BITS;
-/// An encoded page starts with its number of levels, or with this if it lists each cell's digits.
-const PAGE_OF_DIGITS: u8 = u8::MAX;
 
 /// An exact sum for each of some cells.
 pub(crate) struct Superaccumulators {
@@ -49,6 +42,7 @@ impl Superaccumulators {
     /// Sums of terms that lie in `range`, all zero. For sums of products, give the range of those.
     pub fn new(range: ValueRange, cells: usize) -> Self {
         // A usual sum is 16 bits longer than its terms, and a level's sign and exponent take 3 bytes.
+        // Neighbouring sums share their highest byte.
         let sum_bits = range.precision_bits + 16;
         let usual_levels = sum_bits.div_ceil(f64::MANTISSA_DIGITS as usize);
         Superaccumulators {
@@ -56,7 +50,7 @@ impl Superaccumulators {
             levels: Vec::new(),
             max_levels: 2 * usual_levels,
             overflow: KulischAccumulators::new(DigitRange::of(range), cells),
-            usual_encoded_bytes: sum_bits / 8 + 3 * (usual_levels - 1),
+            usual_encoded_bytes: sum_bits / 8 - 1 + 3 * (usual_levels - 1),
         }
     }
 
@@ -65,7 +59,7 @@ impl Superaccumulators {
         let (levels, digits) = (self.max_levels, self.overflow.range);
         CellBytes {
             memory: 8 * levels + digits.memory_bytes(),
-            encoded: 1 + digits.max_encoded_bytes().max(column::MAX_CELL_BYTES * levels),
+            encoded: self.max_encoded_bytes(),
             usual_encoded: self.usual_encoded_bytes,
         }
     }
@@ -206,7 +200,7 @@ impl Superaccumulators {
     #[inline(always)]
     fn level_mut(&mut self, level: usize) -> &mut [f64] {
         if level == self.levels.len() {
-            self.levels.push(vec![0.0; self.cells]);
+            self.levels.push(zeros(self.cells));
         }
         &mut self.levels[level]
     }
@@ -225,34 +219,6 @@ impl Superaccumulators {
             }
             _ => self.total(cell).divided_by(divisor),
         }
-    }
-
-    /// Appends the sums of one page of cells: a column for each level, if those hold everything.
-    pub fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
-        if !cells.clone().all(|cell| self.overflow.is_zero(cell)) {
-            page.push(PAGE_OF_DIGITS);
-            return cells.for_each(|cell| self.overflow.encode(&self.total(cell), page));
-        }
-        page.push(self.levels.len() as u8);
-        for level in &self.levels {
-            column::put(level[cells.clone()].iter().map(|sum| sum.to_bits()), page);
-        }
-    }
-
-    /// Adds the sums that [`encode`](Self::encode) wrote at the start of `page`.
-    pub fn merge(&mut self, mut cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
-        let [levels] = column::take_bytes(page)?;
-        if levels == PAGE_OF_DIGITS {
-            return cells.try_for_each(|cell| self.overflow.merge(cell, page));
-        }
-        for _ in 0..levels {
-            let mut terms: [f64; PAGE_CELLS] = bytemuck::cast(column::take(page, cells.len())?);
-            if !terms.iter().fold(true, |all, &term| all & self.overflow.range.holds(term)) {
-                return Err(BAD_STATE);
-            }
-            self.add_across(cells.start, &mut terms[..cells.len()]);
-        }
-        Ok(())
     }
 }
 

@@ -5,23 +5,22 @@ use std::sync::Arc;
 use super::{CompositeExchange, SHARED_PART};
 use crate::exchange::container::ContainerWriter;
 use crate::{
-    BlockInputs, BlockSender, BlockSet, WrittenBlock, aggregate::PartialAggregate,
+    BlockInputs, BlockSender, WrittenBlock, aggregate::PartialAggregate,
     block::writer::OUTPUT_FITS, layout::cells::Cells, quantile::Unfiltered,
 };
 
 pub(super) struct CompositeSender {
     exchange: Arc<CompositeExchange>,
     cells: Cells,
-    /// If readers aggregate: the accumulators, and the numbers of the rounds that are in them.
-    partial: Option<(PartialAggregate, BlockSet)>,
+    /// The accumulators, if readers aggregate.
+    partial: Option<PartialAggregate>,
 }
 
 impl CompositeSender {
     pub fn new(exchange: Arc<CompositeExchange>, cells: Cells) -> Self {
         let aggregation =
             exchange.aggregation.as_ref().filter(|aggregation| aggregation.at_readers);
-        let partial = aggregation
-            .map(|aggregation| (aggregation.partial(cells.clone()), BlockSet::default()));
+        let partial = aggregation.map(|aggregation| aggregation.partial(cells.clone()));
         Self { exchange, cells, partial }
     }
 }
@@ -79,13 +78,10 @@ impl BlockSender for CompositeSender {
             container.close_part(SHARED_PART, written.len);
             written
         };
-        if let Some((partial, numbers)) = &mut self.partial {
-            partial.add(round.chunks);
-            numbers.insert(round.number);
-            if round.is_last {
-                let len = partial.pack(numbers, container.rest()).len;
-                container.close_part(self.exchange.aggregation_part(), len);
-            }
+        if let Some(partial) = &mut self.partial
+            && let Some(part) = partial.write_if_due(round, container.rest())
+        {
+            container.close_part(self.exchange.aggregation_part(), part.len);
         }
         WrittenBlock { len: container.len, ..written }
     }

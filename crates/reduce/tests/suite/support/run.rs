@@ -119,7 +119,8 @@ impl<'a> Run<'a> {
         let (tile, costs) = (&self.case.tile, self.costs());
         let [mut sender, mut uninformed] = [(); 2].map(|()| self.exchange().sender(tile));
         let mut written_rounds = rounds;
-        if costs.values.is_none() {
+        let may_flush = costs.partial.is_some_and(|partial| partial.may_flush);
+        if costs.values.is_none() && !may_flush {
             for round in rounds {
                 sender.add(&self.chunks(round));
             }
@@ -133,8 +134,10 @@ impl<'a> Run<'a> {
             let (elements, pieces) =
                 (pieces.map(|piece| piece.elements()).sum(), round.len() as u64);
             let is_last = (number - first) as usize + 1 == written_rounds.len();
-            let partial_bytes =
-                costs.partial.filter(|_| is_last).map_or(0, |partial| partial.block_bytes);
+            let partial_bytes = costs
+                .partial
+                .filter(|_| is_last || may_flush)
+                .map_or(0, |partial| partial.block_bytes);
             let mut out =
                 dirty(costs.values.unwrap_or_default().bytes(elements, pieces) + partial_bytes);
             let mut scratch = dirty(
@@ -295,6 +298,9 @@ pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     let mut run = Run::new(case);
     run.options = ExchangeOptions {
         aggregates_at_readers: rng.random(),
+        partial_memory_ppm: *[None, Some(rng.random_range(0..2_000_000)), Some(u32::MAX)]
+            .choose(rng)
+            .unwrap(),
         uses_feedback: rng.random_ratio(3, 4),
         is_on_one_machine: rng.random(),
         readers: case.inputs.len() as u32,

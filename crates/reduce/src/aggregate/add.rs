@@ -1,4 +1,4 @@
-//! Partial aggregation at a reader, which Spark calls a map-side combine.
+//! Adding the elements of input chunks to accumulators.
 
 use smallvec::SmallVec;
 
@@ -8,8 +8,8 @@ use super::{
     state::{DecodeBuffer, RunStart},
 };
 use crate::{
-    BlockSet, Chunk, WrittenBlock,
-    block::{BlockBuilder, BlockKind, RUN, coverage::Coverage},
+    Chunk,
+    block::RUN,
     layout::{
         cells::{Cells, Direction},
         inputs::{ElementRun, Stacked, TileInputs},
@@ -21,62 +21,25 @@ use crate::{
 /// Shorter rows of one cell are joined into longer runs, and not summed first.
 const MIN_PRESUMMED_ROW: usize = 32;
 
-/// A tile's accumulators at a reader, which need not keep the input chunks that it has added.
-pub(crate) struct PartialAggregate {
-    decoder: ValueDecoder,
-    /// `None` unless the encoding and all reductions allow several values to be summed first.
-    presummer: Option<Presummer>,
-    uses_positions: bool,
-    cells: Cells,
-    accumulators: Accumulators,
-    coverage: Coverage,
-}
-
-impl PartialAggregate {
-    pub(crate) fn new(aggregates: &Aggregates, decoder: ValueDecoder, cells: Cells) -> Self {
-        let accumulators = Accumulators::new(aggregates, &decoder, 0..cells.count);
-        let is_additive = accumulators.each.iter().all(|each| each.is_additive());
-        let presummer = Presummer::new(&decoder).filter(|_| is_additive);
-        let (uses_positions, coverage) = (aggregates.use_positions(), Coverage::default());
-        PartialAggregate { decoder, presummer, uses_positions, cells, accumulators, coverage }
+/// Adds the elements of `chunks` that lie in a tile, which are its `inputs`. The accumulators must
+/// have all their cells. For reductions of several variables, the bytes of a chunk are those of each
+/// variable, one after the other.
+pub(super) fn add_chunks(
+    aggregates: &Aggregates,
+    decoder: &ValueDecoder,
+    (cells, chunks, inputs): (&Cells, &[Chunk], &TileInputs),
+    accumulators: &mut Accumulators,
+) {
+    if aggregates.use_positions() || accumulators.inputs > 1 {
+        return add_run_by_run(decoder, cells, chunks, accumulators);
     }
-
-    /// Adds the elements of `chunks` that lie in the tile. For reductions of several variables,
-    /// the bytes of a chunk are those of each variable, one after the other.
-    pub fn add(&mut self, chunks: &[Chunk]) {
-        let PartialAggregate { decoder, presummer, uses_positions, cells, accumulators, coverage } =
-            self;
-        let inputs = TileInputs::new(cells, chunks);
-        inputs.add_to(coverage);
-        if *uses_positions || accumulators.inputs > 1 {
-            return add_run_by_run(decoder, cells, chunks, accumulators);
-        }
-        let mut runs = RunBuffer::new(decoder);
-        match presummer {
-            Some(presummer) => add_presummed(&inputs, presummer, accumulators, &mut runs),
-            None => {
-                inputs.for_each_run(decoder.element_bytes(), |run| runs.push(&run, accumulators));
-            }
-        }
-        runs.flush(accumulators);
+    let is_additive = accumulators.each.iter().all(|each| each.is_additive());
+    let mut runs = RunBuffer::new(decoder);
+    match Presummer::new(decoder).filter(|_| is_additive) {
+        Some(presummer) => add_presummed(inputs, &presummer, accumulators, &mut runs),
+        None => inputs.for_each_run(decoder.element_bytes(), |run| runs.push(&run, accumulators)),
     }
-
-    /// Writes a block that stands for the blocks with these `numbers`. `out` must be as long as the
-    /// tile's longest merged block.
-    pub fn pack(&self, numbers: &BlockSet, out: &mut [u8]) -> WrittenBlock {
-        let len = self.write(numbers, out).expect("the output has room for a merged block");
-        let valid = self.accumulators.counts.iter().sum();
-        WrittenBlock { len, elements: self.coverage.elements, valid }
-    }
-
-    fn write(&self, numbers: &BlockSet, out: &mut [u8]) -> Option<usize> {
-        let mut builder = BlockBuilder::new(out, numbers.words())?;
-        // The two sections of top-k values stay empty.
-        builder.skip_sections(2);
-        let len = self.accumulators.encode(builder.rest())?;
-        builder.close_section(len)?;
-        Some(builder.seal(BlockKind::Partial, self.coverage))
-    }
+    runs.flush(accumulators);
 }
 
 /// Adds each run by itself, with its position and with the same elements of every variable.
@@ -99,7 +62,8 @@ fn add_run_by_run(
             let stored: SmallVec<[_; 2]> =
                 gathered.iter().map(|buffer| &buffer[..run.len * width]).collect();
             let position = cells.position_in_chunk(chunk.region, run.start_in(chunk) / width);
-            let start = RunStart { cell: run.cell, direction: run.direction, position };
+            let cell = run.cell - accumulators.first_cell();
+            let start = RunStart { cell, direction: run.direction, position };
             accumulators.add_run(decoder, &stored, start, &mut buffers);
         });
     }
@@ -144,7 +108,8 @@ impl<'a> RunBuffer<'a> {
     fn flush(&mut self, accumulators: &mut Accumulators) {
         let stored = &self.stored[..std::mem::take(&mut self.len) * self.decoder.element_bytes()];
         if !stored.is_empty() {
-            let start = RunStart { cell: self.cell, direction: self.direction, position: 0 };
+            let cell = self.cell - accumulators.first_cell();
+            let start = RunStart { cell, direction: self.direction, position: 0 };
             accumulators.add_run(self.decoder, &[stored], start, &mut self.decoded);
         }
     }
@@ -199,6 +164,10 @@ fn add_presums(
     (cell, len): (usize, usize),
     accumulators: &mut Accumulators,
 ) {
+    if len == 0 {
+        return;
+    }
+    let cell = cell - accumulators.first_cell();
     vectorised!(isa, |_simd| {
         for (count, &more) in accumulators.counts[cell..].iter_mut().zip(&sums.counts[..len]) {
             *count += u64::from(more);
