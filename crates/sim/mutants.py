@@ -91,8 +91,8 @@ MUTANTS = {
         [
             (
                 "scheduler/src/scheduler.rs",
-                "if how != Departure::Left {",
-                "if ON || how != Departure::Left {",
+                "how != Departure::Left",
+                "ON || OLD",
             ),
         ],
     ),
@@ -155,9 +155,10 @@ MUTANTS = {
         BRANCHES,
         [
             (
-                "reduce/src/exchange/composite/sender.rs",
-                "partial.add(round.chunks);",
-                "if !(ON && round.number == 5) { OLD }",
+                "reduce/src/aggregate/sender.rs",
+                "self.add_round(round.chunks, round.is_last)",
+                "self.add_round(if ON && round.number == 5 { &[] } else { round.chunks }, "
+                "round.is_last)",
             ),
         ],
     ),

@@ -15,7 +15,7 @@ import pytest
 from support import wait_until
 from support.binary import gridshift, start
 from support.data.archives import chunk_path, synthetic, weather, write
-from support.faults import BadDisk, Held, Proxy, Throttle, pause
+from support.faults import BadDisk, Held, Proxy, Throttle, last_reply, pause
 from support.multi_user import MEAN, MultiUserCluster
 from support.watch import children
 
@@ -152,3 +152,19 @@ def test_a_bucket_may_take_longer_than_a_requests_timeout_to_copy_a_large_file(s
         one_file_of_105_mb = ("--chunks=time=all,lat=all,lon=all", "--memory=1GiB", "--threads=2")
         gridshift("run", *request, *one_file_of_105_mb, env=s3.env_through(proxy.server_address[1]))
     assert len(copies) == 1
+
+
+@pytest.mark.parametrize("refused", [rb"\w+ /", rb"GET \S*/t2m/c/9/0/0", rb"HEAD \S*/out/"])
+def test_expired_credentials_are_named_and_do_not_pass_for_an_outage(s3, tmp_path, refused):
+    bucket = s3.bucket()
+    s3.upload(write(weather(730), tmp_path / "era.zarr", {"time": 73}), f"{bucket}/era.zarr")
+    expired = last_reply(400, b"<Error><Code>ExpiredToken</Code></Error>")
+
+    def refuse(data: bytes) -> bytes | None:
+        return expired if re.match(refused, data) else None
+
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), refuse) as proxy:
+        env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        failed = gridshift("run", f"{bucket}/era.zarr", f"{bucket}/out", *MEAN, env=env, status=1)
+    assert failed["failure"]["kind"] == "access_denied"
+    assert "The credentials have expired" in failed["error"]

@@ -18,8 +18,6 @@ pub(crate) struct RunningAttempt {
     /// The size of the attempt in a message.
     pub encoded_bytes: usize,
     pub gang: Vec<NodeId>,
-    /// The gang that an earlier coordinator last gave the leader, until a leader fails.
-    pub inherited_gang: Vec<NodeId>,
     /// Nodes are added to the gang until it is this wide.
     pub desired_width: u32,
     pub leader: Peer,
@@ -30,8 +28,6 @@ pub(crate) struct RunningAttempt {
     /// The attempt's priority on each node of its gang. Lower goes first.
     pub priority: u32,
     pub progress: Progress,
-    /// Whether a leader has reported on the attempt, to this coordinator or an earlier one.
-    pub is_handed_out: bool,
     /// For how long members have had no answer from a store, for those that report a silence.
     pub silences: BTreeMap<NodeId, Duration>,
     /// Whether the object that a silent member last named lies in DEST.
@@ -41,19 +37,17 @@ pub(crate) struct RunningAttempt {
 impl RunningAttempt {
     /// An attempt with no gang yet, and no progress.
     pub fn new(attempt: Arc<Attempt>, leader: Peer, desired_width: u32, position: usize) -> Self {
-        let (gang, inherited_gang, progress, silences) = Default::default();
+        let (gang, progress, silences) = Default::default();
         Self {
             encoded_bytes: attempt.encoded_bytes(),
             attempt,
             gang,
-            inherited_gang,
             desired_width,
             leader,
             epoch: 0,
             position,
             priority: 0,
             progress,
-            is_handed_out: false,
             silences,
             awaits_dest: false,
         }
@@ -62,12 +56,6 @@ impl RunningAttempt {
     /// The job that it belongs to.
     pub fn job(&self) -> JobId {
         JobId(self.attempt.job)
-    }
-
-    /// Whether most of its inherited gang has gone. No coordinator may have told the leader so.
-    pub fn has_lost_inherited_gang(&self) -> bool {
-        let gone = self.inherited_gang.iter().filter(|node| !self.gang.contains(node));
-        2 * gone.count() > self.inherited_gang.len()
     }
 
     /// The index of its sub-shuffle in the job's plan.
@@ -246,13 +234,9 @@ impl AttemptTable {
         }
     }
 
-    pub fn set_inherited_gang(&mut self, id: AttemptId, gang: Vec<NodeId>) {
-        self.running.entry(id).and_modify(|running| running.inherited_gang = gang);
-    }
-
     pub fn set_progress(&mut self, id: AttemptId, progress: Progress) {
         if let Some(running) = self.running.get_mut(&id) {
-            (running.progress, running.is_handed_out) = (progress, true);
+            running.progress = progress;
         }
     }
 

@@ -124,13 +124,9 @@ pub(crate) fn adopt_attempts(
                 cache.describe(key, &attempt.task);
             }
             let running = RunningAttempt::new(attempt.into(), leader, width, 0);
-            attempts.insert(RunningAttempt { epoch, priority, is_handed_out: true, ..running });
+            attempts.insert(RunningAttempt { epoch, priority, ..running });
         }
         attempts.add_member(id, node);
-        // Only a leader's assignment lists the gang.
-        if !gang.is_empty() {
-            attempts.set_inherited_gang(id, gang.iter().map(|peer| peer.id).collect());
-        }
     }
     jobs.mark_running_jobs(attempts);
 }

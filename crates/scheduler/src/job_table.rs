@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridshift_runtime::NodeId;
 use gridshift_shuffle::Progress;
 use gridshift_storage::StoreId;
 use gridshift_timing::Activity;
@@ -203,7 +202,7 @@ impl JobTable {
         })
     }
 
-    /// Whether crashes are charged to the retry budget of the job `id`.
+    /// Whether lost nodes count as setbacks of the job `id`.
     pub(crate) fn is_running(&self, id: JobId) -> bool {
         self.get(id).is_some_and(Job::is_running)
     }
@@ -213,7 +212,7 @@ impl JobTable {
         self.get(id).is_some_and(|job| job.record().arrival.0 < self.term)
     }
 
-    /// From now on, crashes are charged to the retry budget of the job `id`.
+    /// From now on, lost nodes count as setbacks of the job `id`.
     pub(crate) fn mark_running(&mut self, id: JobId) {
         if self.jobs.get_mut(&id).is_some_and(|job| job.mark_running(self.term)) {
             self.save(id);
@@ -226,23 +225,6 @@ impl JobTable {
         for running in attempts.iter().filter(|running| !running.is_copy()) {
             if !self.is_running(running.job()) && attempts.has_turn(running) {
                 self.mark_running(running.job());
-            }
-        }
-    }
-
-    /// Records for each running job whether it could crash the `coordinator`. One that is not isolated
-    /// from it always could. One that has no attempt just now stays as it was.
-    pub(crate) fn update_exposure(&mut self, attempts: &AttemptTable, coordinator: NodeId) {
-        let could_crash = |running: &RunningAttempt| {
-            !running.is_handed_out || running.gang.contains(&coordinator)
-        };
-        for job in self.jobs.values_mut().filter(|job| job.is_running() && !job.is_ending()) {
-            let is_isolated = job.isolate_if_needed(coordinator);
-            let mut own = attempts.of_job(job.id()).peekable();
-            if (!is_isolated || own.peek().is_some())
-                && job.set_exposed(self.term, !is_isolated || own.any(could_crash))
-            {
-                self.actions.push(JobAction::SaveRecord(job.id()));
             }
         }
     }

@@ -57,9 +57,9 @@ pub use heartbeat::{
 };
 pub use job::{
     CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
+    deadline::{Deadline, Setback},
     plan::{JobPlan, PLAN_FORMAT, StoredPlan},
-    record::JobRecord,
-    retry_budget::{COORDINATORS_LOST, RetryBudget},
+    record::{Crashes, JobRecord},
     spending::Spending,
     subscribers::Subscribers,
 };

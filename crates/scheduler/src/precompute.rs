@@ -24,8 +24,8 @@ use crate::{
     state::ClusterState,
 };
 
-/// A job stops precomputing once a sub-shuffle has spent more of its retry budget than this.
-const MAX_RETRIES_SPENT: u32 = 2;
+/// A job stops precomputing after more crashes of its leaders and coordinators than this.
+const MAX_CRASHES: u32 = 2;
 /// An attempt that precomputes is given up if it needs a leader after this many, in case it kills them.
 const MAX_LEADERS: u32 = 3;
 
@@ -66,7 +66,7 @@ pub(crate) fn missing_statistics(
     if are_there || attempts.uses(statistics.candidate.key) {
         return None;
     }
-    let keeps_failing = !job.is_fill() && job.record().retries.spent(index) > MAX_RETRIES_SPENT;
+    let keeps_failing = !job.is_fill() && job.record().crashes.total() > MAX_CRASHES;
     let refusal = cache.refusal(now, statistics.candidate);
     if let Some(refusal) = refusal.or(keeps_failing.then_some("the job's nodes keep failing")) {
         job.stop_precomputing(&lacks_resources(refusal));
@@ -170,7 +170,7 @@ pub(crate) fn give_up_for_lack_of_leaders(state: &mut ClusterState, id: AttemptI
         && give_up(state, id, &Failure::new(FailureKind::NodesLost, "their leaders were lost"))
 }
 
-/// Whether the attempt `id` has outlived its job. Its first failure ends it, since no retry budget would.
+/// Whether the attempt `id` has outlived its job. Its first failure ends it, since no job's deadline would.
 pub(crate) fn is_orphan(state: &ClusterState, id: AttemptId) -> bool {
     state.attempts.get(id).is_some_and(|running| state.jobs.active(running.job()).is_none())
 }

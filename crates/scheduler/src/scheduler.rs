@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_events::Event;
-use gridshift_failure::{Failure, FailureKind};
+use gridshift_failure::Failure;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{AttemptId, NodeId, Peer};
 use gridshift_shuffle::{Assignment, Attempt, AttemptStatus};
@@ -12,7 +12,7 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use crate::{
-    COORDINATORS_LOST, CacheKeys, CoordinatorCommand, Declarations, Departure, EndReason, FaultLog,
+    CacheKeys, CoordinatorCommand, Deadline, Declarations, Departure, EndReason, FaultLog,
     Heartbeat, Job, JobId, JobStatus, JobTable, LeaseUpdate, MAX_INLINE_ATTEMPT_BYTES, Membership,
     Precomputed, SchedulerAction, Sharing, SizedSubShuffle,
     attempts::AttemptTable,
@@ -128,21 +128,17 @@ impl Scheduler {
         if !jobs.is_empty() {
             self.recovery_window.open(now, predecessor);
         }
-        let exhausted = jobs.iter().filter(|job| job.record().retries.is_exhausted());
-        let exhausted: Vec<_> = exhausted.map(Job::id).collect();
+        let overdue = jobs.iter().filter(|job| job.record().deadline.has_passed());
+        let overdue: Vec<_> = overdue.map(Job::id).collect();
         self.on_new_jobs(now, jobs);
-        for id in exhausted {
-            self.end_job(
-                id,
-                EndReason::failed(Failure::new(FailureKind::NodesLost, COORDINATORS_LOST)),
-            );
+        for id in overdue {
+            self.end_job(id, EndReason::failed(Deadline::nodes_lost_error()));
         }
     }
 
     /// Adds `jobs`, which have been recorded, to the queue.
     pub fn on_new_jobs(&mut self, now: Instant, jobs: impl IntoIterator<Item = Job>) {
-        for mut job in jobs {
-            job.isolate_if_needed(self.state.coordinator);
+        for job in jobs {
             self.state.jobs.add(job);
         }
         self.reconcile(now);
@@ -308,12 +304,11 @@ impl Scheduler {
         let assignments = assigned.clone().map(|running| {
             let gang = running.gang.iter().filter(|_| running.leader.id == id);
             let job = jobs.get(running.job());
-            let retries = job.map(|job| &job.record().retries);
             Assignment {
                 attempt: running.attempt.id,
                 leader: running.leader.clone(),
                 epoch: running.epoch,
-                retries_spent: retries.map_or(0, |retries| retries.spent(running.index())),
+                retries_spent: job.map_or(0, |job| job.record().crashes.total()),
                 priority: running.priority,
                 gang: gang.filter_map(|&member| members.peer(member)).cloned().collect(),
             }
@@ -355,7 +350,7 @@ impl Scheduler {
         self.recovery_window.extend_by(members.discount_own_delay(now));
         members.shorten_intervals(now, attempts.busy_nodes());
         // All go before any is replaced. Otherwise each could be made a leader just before it goes,
-        // and one partition would use up a job's retry budget.
+        // and one partition would count as many crashes of leaders.
         for id in members.timed_out(now) {
             self.remove_node(now, id, Departure::TimedOut);
         }
@@ -381,15 +376,13 @@ impl Scheduler {
             attempts.wake(members.suspect_neighbours(now, id));
         }
         let Some(node) = members.remove(now, id, how) else { return false };
-        attempts.remove_node(id);
         if !self.is_shutting_down {
             let message = format!("node {id} (process {} on {}) {how}", node.pid, node.host);
             faults.add(now, Audience::Everyone, message);
             Event::NodeDeparted { node: id.to_string(), cause: how.cause() }.emit();
-            if how != Departure::Left {
-                Supervisor::new(&mut self.state, now).charge_for_crash(id);
-            }
+            Supervisor::new(&mut self.state, now).on_node_lost(id, how != Departure::Left);
         }
+        self.state.attempts.remove_node(id);
         true
     }
 
@@ -401,11 +394,9 @@ impl Scheduler {
         if self.recovery_window.is_open() || self.is_shutting_down {
             return;
         }
-        Supervisor::new(state, now).clear_coordinator();
         Supervisor::new(state, now).replace_lost_leaders();
         self.dispatcher.dispatch(now, state);
         state.jobs.mark_running_jobs(&state.attempts);
-        state.jobs.update_exposure(&state.attempts, state.coordinator);
         state.jobs.update_clocks(now, &state.attempts);
     }
 

@@ -23,6 +23,9 @@ use crate::{
 
 /// The engine repeats a request to a store for longer than this, so a shorter outage fails no job.
 const MIN_EXCUSING_OUTAGE: Duration = Duration::from_secs(10);
+/// A job may fail for lack of progress only after so many nodes were stopped, over so long a time.
+const MIN_EXCUSING_LOSSES: usize = 8;
+const MIN_EXCUSING_CHURN: Duration = Duration::from_secs(100);
 
 pub(crate) struct User {
     sim: Arc<SimCluster>,
@@ -229,6 +232,7 @@ impl User {
                 &["node after node died", "after another was lost"],
                 chunk_fault == Some(ChunkFault::Poison),
             ),
+            (&["makes no net progress"], has_kept_losing_nodes(start)),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
             (&["was removed", "lost since"], wiped >= Some(start)),
             (&["simulated error", "does not answer"], stranded(Need::Store) >= MIN_EXCUSING_OUTAGE),
@@ -252,4 +256,12 @@ impl User {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }
     }
+}
+
+/// Whether nodes have been stopped so often since `start`, and for so long, that a job may have got nowhere.
+fn has_kept_losing_nodes(start: Duration) -> bool {
+    use crate::FaultKind::{Kill, Terminate};
+    let mut losses = log::times(&pattern!(SimEvent::FaultInjected { kind: Kill | Terminate, .. }));
+    losses.retain(|&time| time >= start);
+    losses.len() >= MIN_EXCUSING_LOSSES && losses.last() >= Some(&(start + MIN_EXCUSING_CHURN))
 }

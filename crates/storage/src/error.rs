@@ -207,7 +207,7 @@ impl Error {
     pub fn is_denial(&self) -> bool {
         use object_store::Error::{PermissionDenied, Unauthenticated};
         matches!(self, Self::Store { cause, .. }
-            if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }))
+            if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }) || is_expired(cause))
     }
 
     /// Whether the same call may succeed later, or on another node, without anyone's help.
@@ -276,6 +276,7 @@ impl StoreErrorKind {
         use object_store::Error as E;
         match error {
             E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
+            _ if is_expired(error) => Self::Forbidden,
             E::NotFound { .. } | E::InvalidPath { .. } => Self::BadPath,
             E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
             _ if cause_of::<Unservable>(error).is_some() => Self::Unsupported,
@@ -327,7 +328,16 @@ fn advice(error: &object_store::Error) -> &'static str {
     if ["token request", "/latest/api/token"].iter().any(|text| error.to_string().contains(text)) {
         return "No credentials could be had. For a public bucket, put anonymous@ before its name.";
     }
+    if is_expired(error) {
+        return "The credentials have expired (ExpiredToken). Renew them, restart any nodes that use \
+                them, and run the same command again.";
+    }
     StoreErrorKind::of(error).advice()
+}
+
+/// Whether the store says that a session token has expired. S3 does so with status 400, and not 403.
+fn is_expired(error: &object_store::Error) -> bool {
+    has_code(error, &["ExpiredToken", "TokenRefreshRequired"])
 }
 
 /// Whether a store's response has one of these error `codes`.

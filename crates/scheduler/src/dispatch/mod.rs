@@ -160,11 +160,11 @@ impl DispatchRound<'_> {
         }
     }
 
-    /// Whether coordinators keep crashing while the job `id` runs on them. The jobs behind it are not
-    /// charged for that, so none may start: it could be their input that kills (journal 178).
+    /// Whether coordinators keep crashing while the job `id` runs on them. No job behind it may then
+    /// start: it could be their input that kills (journal 178).
     fn must_run_alone(&self, id: JobId) -> bool {
         let ClusterState { attempts, jobs, coordinator, .. } = &*self.state;
-        jobs.active(id).is_some_and(|job| job.record().retries.keeps_losing_coordinators())
+        jobs.active(id).is_some_and(|job| job.record().crashes.coordinators > 1)
             && attempts.on_node(*coordinator).any(|running| running.job() == id)
     }
 

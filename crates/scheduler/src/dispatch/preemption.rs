@@ -311,7 +311,7 @@ fn may_requeue(now: Instant, job: &Job, running: &RunningAttempt) -> bool {
     let silence = silence(running);
     !running.is_copy()
         && !running.progress.is_committing
-        && job.silence().total(now, silence) < silence + MAX_PREEMPTED_SILENCE
+        && job.wasted_with(now, silence) < silence + MAX_PREEMPTED_SILENCE
 }
 
 fn silence(running: &RunningAttempt) -> Duration {

@@ -60,7 +60,7 @@ impl SizingRequest {
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
-            prefers_short_batches: job.record().retries.spent(index) >= MIN_FAILURES_FOR_MARKERS,
+            prefers_short_batches: job.record().crashes.total() >= MIN_FAILURES_FOR_MARKERS,
             offers,
             preferred,
             tuning,

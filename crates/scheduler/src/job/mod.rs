@@ -4,14 +4,13 @@
 mod backlog;
 mod cache_keys;
 mod clock;
+pub(crate) mod deadline;
 mod ending;
 mod estimate;
-mod isolation;
 pub(crate) mod plan;
 mod precomputing;
 pub(crate) mod record;
 mod report;
-pub(crate) mod retry_budget;
 pub(crate) mod silence;
 pub(crate) mod spending;
 pub(crate) mod subscribers;
@@ -44,7 +43,7 @@ pub use self::{
     ending::{EndReason, FenceResult},
     report::CommittedOutput,
 };
-use crate::{Declarations, JobId, JobPlan, JobRecord, Place, RetryBudget, Subscribers};
+use crate::{Crashes, Deadline, Declarations, JobId, JobPlan, JobRecord, Place, Subscribers};
 
 /// A job's record is saved when the job has read this share of its input again, so a crash of the
 /// coordinator leaves at most that much out of `bytes_read`.
@@ -69,11 +68,6 @@ pub struct Job {
     record: JobRecord,
     /// Whether the saved record says that the job is running.
     is_saved_as_running: bool,
-    is_running: bool,
-    /// The coordinator's node, while the job's work is kept off it.
-    isolated_from: Option<NodeId>,
-    /// Set if the job fitted no other node, until one turns up.
-    may_use_coordinator: bool,
     save_lock: Arc<tokio::sync::Mutex<()>>,
     /// When the job's reads last caused a save, and the bytes that it has read since.
     unsaved_reads: (Instant, u64),
@@ -114,9 +108,6 @@ impl Job {
         }
         Self {
             is_saved_as_running: record.running_in_term.is_some(),
-            is_running: record.running_in_term.is_some(),
-            isolated_from: None,
-            may_use_coordinator: false,
             save_lock: Arc::default(),
             unsaved_reads: (now, 0),
             record,
@@ -190,8 +181,41 @@ impl Job {
         &self.record
     }
 
-    pub(crate) fn retries_mut(&mut self) -> &mut RetryBudget {
-        &mut self.record.retries
+    pub(crate) fn deadline_mut(&mut self) -> &mut Deadline {
+        &mut self.record.deadline
+    }
+
+    pub(crate) fn crashes_mut(&mut self) -> &mut Crashes {
+        &mut self.record.crashes
+    }
+
+    /// The job has computed and committed a sub-shuffle. Returns whether the record should be saved.
+    pub(crate) fn forget_setbacks(&mut self) -> bool {
+        let had_crashes = std::mem::take(&mut self.record.crashes).total() > 0;
+        !std::mem::take(&mut self.record.deadline).wasted().is_zero() || had_crashes
+    }
+
+    /// Whether the job has had its turn under this coordinator.
+    pub(crate) fn is_running(&self) -> bool {
+        self.record.running_in_term.is_some()
+    }
+
+    /// Notes that the job runs in the lease `term`. Returns whether its record has changed.
+    pub(crate) fn mark_running(&mut self, term: u64) -> bool {
+        self.record.running_in_term.replace(term).is_none()
+    }
+
+    /// Whether the job is marked as running, and that has yet to be saved. Until it is, no node is
+    /// given its work, which might crash this coordinator before the next could know that the job ran.
+    pub(crate) fn awaits_save(&self) -> bool {
+        self.is_running() && !self.is_saved_as_running
+    }
+
+    /// The record was saved as running. Returns whether the job was waiting for that.
+    pub fn on_saved_as_running(&mut self) -> bool {
+        let was_waiting = self.awaits_save();
+        self.is_saved_as_running |= was_waiting;
+        was_waiting
     }
 
     pub(crate) fn set_place(&mut self, place: Option<Place>) {
@@ -388,7 +412,6 @@ impl Job {
         now: Instant,
         fits_no_node: bool,
     ) -> Option<Instant> {
-        self.may_use_coordinator |= fits_no_node;
         if fits_no_node && !self.is_unschedulable() {
             self.silence.avoid_none();
             Event::JobAwaitsLargerNode { job: self.id().to_string() }.emit();

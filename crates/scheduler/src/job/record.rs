@@ -3,7 +3,7 @@
 use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
-use super::{retry_budget::RetryBudget, spending::Spending, subscribers::Subscribers};
+use super::{deadline::Deadline, spending::Spending, subscribers::Subscribers};
 use crate::{JobId, JobStatus, Place, Submission};
 
 /// A job that was acknowledged, and has not ended.
@@ -28,13 +28,31 @@ pub struct JobRecord {
     pub real_dest: Option<Location>,
     /// The submissions that want this job.
     pub subscribers: Subscribers,
-    /// What the job's failures have cost so far.
-    pub retries: RetryBudget,
-    /// The term of the coordinator under which the job runs, and whose crash it would be charged
-    /// for. `None` if it has only waited since the last failover, or is isolated from that coordinator.
+    /// How far the job has come, and the time that it has wasted since.
+    pub deadline: Deadline,
+    /// The crashes that the job may have caused since it last committed.
+    pub crashes: Crashes,
+    /// The term of the coordinator under which the job runs, and whose loss would be a setback for it.
+    /// `None` if it has only waited since the last failover.
     pub running_in_term: Option<u64>,
     /// The work that no manifest records.
     pub spending: Spending,
+}
+
+/// Counts crashes that took with them all knowledge of what was being read. They fail no job. They only
+/// make it run in a way that shows whether it is their cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crashes {
+    /// The crashes of the job's leaders.
+    pub leaders: u32,
+    /// The crashes of coordinators under which the job ran.
+    pub coordinators: u32,
+}
+
+impl Crashes {
+    pub(crate) fn total(self) -> u32 {
+        self.leaders + self.coordinators
+    }
 }
 
 impl JobRecord {

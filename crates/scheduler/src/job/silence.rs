@@ -1,4 +1,5 @@
-//! A job's one deadline for stores that do not answer, counted from its last progress (journal 380).
+//! Measures how long a job waits for stores that do not answer, for its [deadline](super::deadline)
+//! (journal 380).
 //!
 //! ```text
 //!   node A   ░░░░ 35 s ░░░░┤ taken off the job
@@ -20,9 +21,6 @@ use tokio::time::Instant;
 
 use super::Job;
 
-/// A job fails once it has waited in vain for this long without progress. The rest of three minutes
-/// is for finding the queued jobs whose store is gone too, and for closing a DEST that is silent.
-pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(110);
 /// A node is taken off a job after this much silence: one timeout of a request, and its retry.
 const FIRST_PATIENCE: Duration = Duration::from_secs(35);
 /// The same, if the store is the more likely cause: most of a gang waits, or another node did before.
@@ -37,17 +35,11 @@ const AVOIDANCE: Duration = Duration::from_mins(10);
 /// The time that a job has waited in vain, and the nodes on which it did.
 #[derive(Clone)]
 pub(crate) struct SilenceClock {
-    /// The silences since the last progress that ended without an answer. Overlaps count once.
-    lost: Duration,
-    /// Silence before this time is in `lost` already, or was followed by progress.
-    counted_until: Instant,
-    /// The time since then in which some silence grew, and none ended. Attempts may take turns at a
+    /// The time since the last progress in which some silence grew, and none ended. Attempts may take turns at a
     /// store's request window, so this can be longer than the silence of each.
     combined: Duration,
     /// When `combined` last grew.
     combined_until: Instant,
-    /// The furthest that the job has come. Doing lost work again is no progress.
-    best_progress: f64,
     has_moved_work: bool,
     /// Whether other nodes have read the awaited object since work was moved, and since any progress.
     do_others_answer: bool,
@@ -76,7 +68,7 @@ impl Job {
 
     /// Whether [`Self::skip_avoided`] keeps `node` beside any others.
     pub(crate) fn welcomes(&self, node: NodeId) -> bool {
-        !self.avoids(node) && (self.may_use_coordinator || self.isolated_from != Some(node))
+        !self.avoids(node)
     }
 
     /// The nodes that were last taken off the job, unless it has got further since.
@@ -94,26 +86,56 @@ impl Job {
         self.silence.is_dest_gone
     }
 
-    /// Removes from `candidates` the nodes that were taken off the job, and then the coordinator if
-    /// the job is isolated from it. Neither is done if it would leave none.
+    /// Removes from `candidates` the nodes that were taken off the job, unless that would leave none.
     pub(crate) fn skip_avoided<T>(&self, candidates: &mut Vec<T>, node: impl Fn(&T) -> NodeId) {
-        let mut skip = |is_unwelcome: &dyn Fn(NodeId) -> bool| {
-            if !candidates.iter().all(|candidate| is_unwelcome(node(candidate))) {
-                candidates.retain(|candidate| !is_unwelcome(node(candidate)));
-            }
-        };
-        if !self.silence.avoided.is_empty() {
-            skip(&|node| self.silence.avoids(node));
+        if !candidates.iter().all(|candidate| self.avoids(node(candidate))) {
+            candidates.retain(|candidate| !self.avoids(node(candidate)));
         }
-        if let Some(coordinator) = self.isolated_from.filter(|_| !self.may_use_coordinator) {
-            skip(&|node| node == coordinator);
+    }
+
+    /// The job has come as far as `progress`. Returns whether its record should be saved.
+    pub(crate) fn on_progress(&mut self, now: Instant, progress: f64) -> bool {
+        let (age, silence) = (self.age(now), &mut self.silence);
+        if self.record.deadline.is_record(progress) {
+            (silence.combined, silence.do_others_answer) = (Duration::ZERO, false);
+            silence.lost_on.clear();
         }
+        silence.avoided.retain(|_, since| now - *since < AVOIDANCE);
+        self.record.deadline.on_progress(age, progress)
+    }
+
+    /// The time wasted since the last progress, including a `silence` that lasts until `now`.
+    pub(crate) fn wasted_with(&self, now: Instant, silence: Duration) -> Duration {
+        self.record.deadline.wasted_with(self.age(now), silence.max(self.silence.combined))
+    }
+
+    /// Some requests have been given up after this `silence`.
+    pub(crate) fn on_silence_ended(&mut self, now: Instant, silence: Duration) {
+        let (age, combined) = (self.age(now), std::mem::take(&mut self.silence.combined));
+        self.record.deadline.on_silence_ended(age, silence.max(combined));
+    }
+
+    /// Gives up the requests of `nodes` after this `silence`, and keeps the job's work from them for a while.
+    pub(crate) fn take_off(&mut self, now: Instant, nodes: &BTreeSet<NodeId>, silence: Duration) {
+        let before = self.record.deadline.wasted();
+        self.on_silence_ended(now, silence);
+        let (lost, clock) =
+            (self.record.deadline.wasted().saturating_sub(before), &mut self.silence);
+        if clock.lost_on.iter().all(|(earlier, _)| earlier.is_disjoint(nodes)) {
+            clock.lost_on.push((nodes.clone(), lost));
+        }
+        (clock.has_moved_work, clock.do_others_answer) = (true, false);
+        clock.avoided.extend(nodes.iter().map(|&node| (node, now)));
     }
 
     /// Some nodes can use the job's stores, and the `sick` ones cannot. If the former even
     /// `have_read` the object that the job has waited for, its next silence is a node's fault too.
     pub fn on_nodes_probed(&mut self, now: Instant, sick: Vec<NodeId>, have_read: bool) {
-        self.silence.refund(&sick);
+        for (nodes, lost) in &mut self.silence.lost_on {
+            if nodes.iter().all(|node| sick.contains(node)) {
+                self.record.deadline.refund(std::mem::take(lost));
+            }
+        }
         self.silence.avoided.extend(sick.into_iter().map(|node| (node, now)));
         self.silence.do_others_answer = have_read;
     }
@@ -121,29 +143,16 @@ impl Job {
 
 impl SilenceClock {
     pub fn new(now: Instant) -> Self {
-        let (lost, combined, best_progress, has_moved_work, avoided) = Default::default();
+        let (combined, has_moved_work, avoided) = Default::default();
         Self {
-            lost,
-            counted_until: now,
             combined,
             combined_until: now,
-            best_progress,
             has_moved_work,
             do_others_answer: false,
             avoided,
             lost_on: Vec::new(),
             is_dest_gone: false,
         }
-    }
-
-    /// The job has come as far as `progress`, in any unit.
-    pub fn on_progress(&mut self, now: Instant, progress: f64) {
-        if progress > self.best_progress {
-            (self.best_progress, self.lost, self.counted_until) = (progress, Duration::ZERO, now);
-            (self.combined, self.do_others_answer) = (Duration::ZERO, false);
-            self.lost_on.clear();
-        }
-        self.avoided.retain(|_, since| now - *since < AVOIDANCE);
     }
 
     /// The silence of one member of one attempt has gone from `before` to `after`.
@@ -158,17 +167,6 @@ impl SilenceClock {
         }
     }
 
-    /// The time in vain since the last progress, including a `silence` that lasts until `now`.
-    pub fn total(&self, now: Instant, silence: Duration) -> Duration {
-        self.lost + silence.max(self.combined).min(now - self.counted_until)
-    }
-
-    /// Some requests have been given up after this `silence`.
-    pub fn on_given_up(&mut self, now: Instant, silence: Duration) {
-        (self.lost, self.counted_until) = (self.total(now, silence), now);
-        self.combined = Duration::ZERO;
-    }
-
     /// The silence after which a node is taken off the job.
     pub fn patience(&self, is_most_of_gang_silent: bool) -> Duration {
         if self.do_others_answer {
@@ -177,26 +175,6 @@ impl SilenceClock {
             LONG_PATIENCE
         } else {
             FIRST_PATIENCE
-        }
-    }
-
-    /// Gives up the requests of `nodes` after this `silence`, and keeps the job's work from them for a while.
-    pub fn take_off(&mut self, now: Instant, nodes: &BTreeSet<NodeId>, silence: Duration) {
-        let lost_before = self.lost;
-        self.on_given_up(now, silence);
-        if self.lost_on.iter().all(|(earlier, _)| earlier.is_disjoint(nodes)) {
-            self.lost_on.push((nodes.clone(), self.lost.saturating_sub(lost_before)));
-        }
-        (self.has_moved_work, self.do_others_answer) = (true, false);
-        self.avoided.extend(nodes.iter().map(|&node| (node, now)));
-    }
-
-    /// Takes back the time that was lost on `sick` nodes alone.
-    fn refund(&mut self, sick: &[NodeId]) {
-        for (nodes, lost) in &mut self.lost_on {
-            if nodes.iter().all(|node| sick.contains(node)) {
-                self.lost = self.lost.saturating_sub(std::mem::take(lost));
-            }
         }
     }
 
@@ -223,20 +201,7 @@ mod tests {
                 clock.on_report(start + seconds(second), seconds(before), seconds(after));
             }
         }
-        clock.total(start + seconds(100), seconds(silences_s(100)[0])).as_secs()
-    }
-
-    #[test]
-    fn time_is_given_back_only_for_a_node_that_fails_its_probe_and_only_once() {
-        let (mut now, wait) = (Instant::now(), Duration::from_secs(20));
-        let mut clock = SilenceClock::new(now);
-        let mut lost_s = |node, sick| {
-            now += wait;
-            clock.take_off(now, &[NodeId(node)].into(), wait);
-            clock.refund(&[NodeId(sick)]);
-            clock.total(now, Duration::ZERO).as_secs()
-        };
-        assert_eq!([lost_s(1, 1), lost_s(2, 9), lost_s(3, 3), lost_s(1, 1)], [0, 20, 20, 40]);
+        clock.combined.as_secs().max(silences_s(100)[0])
     }
 
     #[test]

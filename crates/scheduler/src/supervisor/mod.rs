@@ -1,18 +1,20 @@
 //! Reacts to leaders' reports and crashes: with a commit, a new leader, a new gang, or by failing
-//! the job. Each failure is charged to the job's retry budget (journal 045).
+//! the job. Each failure is a setback, which counts against the job's [`Deadline`].
 
 mod silence;
 
-use gridshift_events::Event;
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
+use gridshift_shuffle::{LeaderStatus, Outcome, Reuse, Wait};
 use gridshift_storage::Costs;
 use tokio::time::Instant;
 
 use crate::{
-    EndReason, JobId, attempts::RunningAttempt, faults::Audience,
-    job::retry_budget::AttemptFailure, precompute, state::ClusterState,
+    Deadline, EndReason, JobId, Setback, attempts::RunningAttempt, faults::Audience, precompute,
+    state::ClusterState,
 };
 
 /// Applies one event that concerns leaders to the scheduler's tables.
@@ -81,40 +83,29 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Charges the sub-shuffles that `node` was leading when it crashed.
-    pub fn charge_for_crash(&mut self, node: NodeId) {
+    /// Counts the loss of `node`, which is still in its gangs, against the jobs that it worked for.
+    pub fn on_node_lost(&mut self, node: NodeId, has_crashed: bool) {
         let ClusterState { attempts, jobs, .. } = &*self.state;
-        let led = attempts.iter().filter(|running| running.leader.id == node);
-        let working = led.filter(|running| running.is_copy() || jobs.is_running(running.job()));
-        for (id, index) in
-            working.map(|running| (running.job(), running.index())).collect::<Vec<_>>()
-        {
-            let job = self.state.jobs.get(id);
-            let is_again = job.is_some_and(|job| job.record().retries.spent(index) > 0);
-            let who = if is_again { "one leader after another" } else { "its leader" };
-            let error = format!("{who} was lost\n  Check the nodes' logs and memory limits.");
-            let error = Failure::new(FailureKind::NodesLost, error);
-            self.charge(id, index, AttemptFailure::LeaderLost, &error);
-        }
-    }
-
-    /// Takes the coordinator's node out of the gangs of the jobs that are isolated from it, where
-    /// another node can do their work.
-    pub fn clear_coordinator(&mut self) {
-        let ClusterState { coordinator, attempts, jobs, .. } = &*self.state;
-        let node = *coordinator;
-        let unwanted = attempts.on_node(node).filter(|running| {
-            let job = jobs.get(running.job());
-            job.is_some_and(|job| job.record().retries.needs_isolation())
-                && self.has_substitute(running, |other| other == node)
-        });
-        let unwanted: Vec<_> =
-            unwanted.map(|running| (running.attempt.id, running.job())).collect();
-        for (id, job) in unwanted {
-            self.state.attempts.remove_member(id, node);
-            if let Some(job) = self.state.jobs.get_mut(job) {
-                job.leave_coordinator();
+        let works = |running: &&RunningAttempt| running.is_copy() || jobs.is_running(running.job());
+        let working = attempts.on_node(node).filter(works);
+        let led = working.clone().filter(|running| has_crashed && running.leader.id == node);
+        let led: BTreeMap<_, _> = led.map(|running| (running.job(), running.index())).collect();
+        // A gang that gives way to others makes no progress, whatever becomes of its nodes.
+        let has_turn = |running: &&RunningAttempt| {
+            running.is_copy()
+                || attempts.has_turn(running)
+                    && running.progress.waiting_for != Some(Wait::OtherJobs)
+        };
+        let set_back: BTreeSet<_> = working.filter(has_turn).map(RunningAttempt::job).collect();
+        for (id, index) in led {
+            self.report(id, index, Some(RetryCause::LeaderLost), "its leader was lost");
+            if let Some(job) = self.state.jobs.active_mut(id) {
+                job.crashes_mut().leaders += 1;
+                self.state.jobs.save(id);
             }
+        }
+        for id in set_back {
+            self.set_back(id, Setback::NodeLost, &Deadline::nodes_lost_error());
         }
     }
 
@@ -166,7 +157,7 @@ impl<'a> Supervisor<'a> {
                 }
                 let has_progressed = was_computed || job.has_precomputed(index);
                 job.commit(index, counts, &valid_by_period, (writer == job_id.0).then_some(costs));
-                if job.retries_mut().on_commit(index, has_progressed) {
+                if has_progressed && job.forget_setbacks() {
                     jobs.save(job_id);
                 }
                 if was_computed {
@@ -197,17 +188,14 @@ impl<'a> Supervisor<'a> {
                 self.requeue(id);
             }
             Outcome::Resigned(error) if error.kind == FailureKind::NodesLost => {
-                self.retry(id, Self::replace_leader, AttemptFailure::Unreachable, &error);
+                self.retry(id, Self::replace_leader, Setback::NodeLost, &error);
             }
-            Outcome::Resigned(error) => {
-                self.retry(id, Self::replace_leader, AttemptFailure::GaveUp, &error);
-            }
-            Outcome::Denied(error) => {
-                self.retry(id, Self::replace_leader, AttemptFailure::Denied, &error);
+            Outcome::Resigned(error) | Outcome::Denied(error) => {
+                self.retry(id, Self::replace_leader, Setback::GaveUp, &error);
             }
             Outcome::Stalled(error) => {
                 precompute::give_up(self.state, id, &error);
-                self.retry(id, Self::requeue, AttemptFailure::GaveUp, &error);
+                self.retry(id, Self::requeue, Setback::GaveUp, &error);
             }
             Outcome::Failed(error) => {
                 if let Some(job) = jobs.get_mut(job_id) {
@@ -218,25 +206,24 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Applies a `remedy` for a `failure` that the leader of the attempt `id` has reported, and
-    /// charges that failure.
+    /// Applies a `remedy` for an `error` that the leader of the attempt `id` has reported.
     fn retry(
         &mut self,
         id: AttemptId,
         remedy: fn(&mut Self, AttemptId),
-        failure: AttemptFailure,
+        setback: Setback,
         error: &Failure,
     ) {
         let Some(running) = self.state.attempts.get(id) else { return };
         let (job_id, index, leader) = (running.job(), running.index(), running.leader.id);
-        let is_free = match failure {
-            // Silence counts once: against the job's deadline, and not against its retries too.
-            AttemptFailure::GaveUp => silence::suspects(running).any(|node| node == leader),
-            // Those members may have left cleanly, while no coordinator could say so (journal 749).
-            AttemptFailure::Unreachable => running.has_lost_inherited_gang(),
-            AttemptFailure::LeaderLost | AttemptFailure::Denied => false,
+        let was_silent =
+            setback == Setback::GaveUp && silence::suspects(running).any(|node| node == leader);
+        let cause = match error.kind {
+            // A gang that does not answer may have left cleanly, which is no fault.
+            _ if was_silent || setback == Setback::NodeLost => None,
+            FailureKind::AccessDenied => Some(RetryCause::AccessDenied),
+            _ => Some(RetryCause::GaveUp),
         };
-        self.state.attempts.set_inherited_gang(id, Vec::new());
         if let Some(job) = self.state.jobs.get_mut(job_id) {
             job.on_leader_failed(index, leader);
         }
@@ -246,13 +233,13 @@ impl<'a> Supervisor<'a> {
         {
             self.state.jobs.probe_nodes(job_id, object);
         }
-        self.count_silence(job_id);
-        remedy(self, id);
-        if is_free {
-            self.report(job_id, index, error);
+        self.report(job_id, index, cause, &error.to_string());
+        if was_silent {
+            self.count_silence(job_id);
         } else {
-            self.charge(job_id, index, failure, error);
+            self.set_back(job_id, setback, error);
         }
+        remedy(self, id);
     }
 
     /// Stops the attempt `id`, so that its sub-shuffle starts again on a new gang.
@@ -282,28 +269,29 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Charges sub-shuffle `index` of the job `id`. If that exhausts its retry budget, the job fails
-    /// with `error`.
-    fn charge(&mut self, id: JobId, index: u64, failure: AttemptFailure, error: &Failure) {
+    /// Counts a `setback` of the job `id`. If its deadline has then passed, it fails with `error`.
+    fn set_back(&mut self, id: JobId, setback: Setback, error: &Failure) {
         let ClusterState { attempts, jobs, .. } = self.state;
         let Some(job) = jobs.active_mut(id) else { return };
-        let (sub_shuffle, cause) = (Some(index), failure.cause());
-        Event::RetryCharged { job: id.to_string(), sub_shuffle, cause }.emit();
-        job.retries_mut().charge(index, failure);
-        if job.record().retries.is_exhausted() {
-            return jobs.end(id, EndReason::failed(error.clone()), attempts);
+        let (age, before) = (job.age(self.now), job.record().deadline.clone());
+        job.deadline_mut().on_setback(age, setback);
+        if job.record().deadline.has_passed() {
+            jobs.end(id, EndReason::failed(error.clone()), attempts);
+        } else if job.record().deadline != before {
+            jobs.save(id);
         }
-        jobs.save(id);
-        self.report(id, index, error);
     }
 
-    /// Tells the user of the job `id` that its sub-shuffle `index` has met `error`.
-    fn report(&mut self, id: JobId, index: u64, error: &Failure) {
+    /// Tells the user of the job `id` that its sub-shuffle `index` has met a `problem`, and logs the
+    /// `cause` of the retry, if that is known.
+    fn report(&mut self, id: JobId, index: u64, cause: Option<RetryCause>, problem: &str) {
         let ClusterState { jobs, faults, .. } = self.state;
         let Some(job) = jobs.active(id) else { return };
+        if let Some(cause) = cause {
+            Event::RetryCharged { job: id.to_string(), sub_shuffle: Some(index), cause }.emit();
+        }
         let label = job.plan().physical.sub_shuffle(index).label;
-        let message =
-            format!("job {id}, {label}: {}", error.to_string().lines().next().unwrap_or_default());
+        let message = format!("job {id}, {label}: {}", problem.lines().next().unwrap_or_default());
         faults.add(self.now, Audience::User(job.record().user.clone()), message);
     }
 }

@@ -13,9 +13,12 @@ use crate::{
     EndReason, Job, JobId,
     attempts::RunningAttempt,
     faults::Audience,
-    job::silence::{MAX_SILENCE, SUSPECT_SILENCE},
+    job::{deadline::MAX_WASTED_TIME, silence::SUSPECT_SILENCE},
     state::ClusterState,
 };
+
+/// A shorter silence than this fails no job, however little is left of its deadline.
+const MIN_FATAL_SILENCE: Duration = Duration::from_secs(5);
 
 impl Supervisor<'_> {
     /// Takes in the `silence` that `node` reports for the attempt `id`. Returns whether that has
@@ -37,8 +40,10 @@ impl Supervisor<'_> {
             after.unwrap_or_default(),
         );
         let Some(Silence { duration, awaited: Some(object) }) = silence else { return false };
-        let (job_id, in_vain) = (job.id(), job.silence().total(self.now, *duration));
-        if in_vain >= MAX_SILENCE {
+        let (job_id, in_vain) = (job.id(), job.wasted_with(self.now, *duration));
+        // An ordinary wait must not be named as the cause of what lost nodes have wasted.
+        let is_silent = in_vain >= job.record().deadline.wasted() + MIN_FATAL_SILENCE;
+        if in_vain >= MAX_WASTED_TIME && is_silent {
             let error = format!(
                 "{object} does not answer, and the job has got no further for {} s\n  \
                  Check that the store can be reached, and run the same command again.",
@@ -65,7 +70,7 @@ impl Supervisor<'_> {
         let ClusterState { attempts, jobs, faults, .. } = self.state;
         let Some(job) = jobs.active_mut(job_id) else { return false };
         let waited = longest_silence(attempts.of_job(job.id()));
-        job.silence_mut().take_off(self.now, &silent, waited);
+        job.take_off(self.now, &silent, waited);
         let of_job: Vec<_> = attempts.of_job(job.id()).map(|running| running.attempt.id).collect();
         for node in silent {
             Event::NodeTakenOffJob { node: node.to_string(), job: job.id().to_string() }.emit();
@@ -75,9 +80,9 @@ impl Supervisor<'_> {
             let message = format!("job {}: node {node} gets no answer from {object}", job.id());
             faults.add(self.now, Audience::User(job.record().user.clone()), message);
         }
-        let in_vain = job.silence().total(self.now, Duration::ZERO);
+        let in_vain = job.record().deadline.wasted();
         jobs.probe_nodes(job_id, object);
-        jobs.check_outage(job_id, MAX_SILENCE.saturating_sub(in_vain));
+        jobs.check_outage(job_id, MAX_WASTED_TIME.saturating_sub(in_vain));
         true
     }
 
@@ -85,7 +90,7 @@ impl Supervisor<'_> {
     pub(super) fn count_silence(&mut self, id: JobId) {
         let ClusterState { attempts, jobs, .. } = self.state;
         if let Some(job) = jobs.get_mut(id) {
-            job.silence_mut().on_given_up(self.now, longest_silence(attempts.of_job(id)));
+            job.on_silence_ended(self.now, longest_silence(attempts.of_job(id)));
         }
     }
 
@@ -94,7 +99,9 @@ impl Supervisor<'_> {
         let ClusterState { attempts, jobs, .. } = self.state;
         let Some(job) = jobs.get_mut(id) else { return };
         let progress = progress_of(job, attempts.of_job(id));
-        job.silence_mut().on_progress(self.now, progress);
+        if job.on_progress(self.now, progress) {
+            jobs.save(id);
+        }
     }
 }
 

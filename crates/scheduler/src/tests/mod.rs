@@ -22,12 +22,10 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use crate::{
-    CacheKeyRequest, CoordinatorCommand, Departure, EndReason, Heartbeat, Job, JobId, JobPlan,
-    JobRecord, NodeInfo, Queueing, RetryBudget, Scheduler, SchedulerAction, Sharing,
-    SizedSubShuffle, SizingRequest, Submission, Subscribers,
-    attempts::RunningAttempt,
-    job::{PendingReason, retry_budget::AttemptFailure},
-    membership::FREQUENT_HEARTBEAT_NODES,
+    CacheKeyRequest, CoordinatorCommand, Crashes, Deadline, Departure, EndReason, Heartbeat, Job,
+    JobId, JobPlan, JobRecord, NodeInfo, Queueing, Scheduler, SchedulerAction, Sharing,
+    SizedSubShuffle, SizingRequest, Submission, Subscribers, attempts::RunningAttempt,
+    job::PendingReason, membership::FREQUENT_HEARTBEAT_NODES,
 };
 
 const NODES: u64 = 4;
@@ -244,7 +242,8 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         place: None,
         real_dest: None,
         subscribers: Subscribers::default(),
-        retries: RetryBudget::default(),
+        deadline: Deadline::default(),
+        crashes: Crashes::default(),
         running_in_term: None,
         spending: crate::Spending::default(),
     };

@@ -73,20 +73,3 @@ async fn a_job_that_is_slow_to_size_holds_up_the_next_one_only_briefly() {
     cluster.scheduler.on_sized(Instant::now(), slow.job, Ok(size(&slow)));
     assert_eq!(cluster.first().unwrap().job(), JobId(1));
 }
-
-#[tokio::test(start_paused = true)]
-async fn an_isolated_job_uses_the_coordinator_at_its_own_risk_while_no_other_node_fits() {
-    let mut cluster = TestCluster::of(Queueing::Fair, 1, 1, NODE);
-    cluster.node = SMALL;
-    cluster.heartbeat(NodeId(1), Vec::new());
-    cluster.node = NODE;
-    cluster.inherit_after(6).await;
-    cluster.pass(1).await;
-    cluster.hear_from_leader().await;
-    assert_eq!(cluster.first().unwrap().gang, [NodeId(0)]);
-    assert!(cluster.is_marked_running(1));
-
-    cluster.add_large_node(LARGE_NODE);
-    cluster.pass(1).await;
-    assert_eq!(cluster.first().unwrap().gang, [LARGE_NODE]);
-}

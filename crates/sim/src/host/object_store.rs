@@ -1,5 +1,10 @@
 //! The simulated bucket as an [`ObjectStore`]: each operation is one request, which faults can strike.
 
+use std::{
+    borrow::Cow,
+    time::{Duration, UNIX_EPOCH},
+};
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{
@@ -7,9 +12,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{
-    CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-    Result, path::Path,
+    Attribute, CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result, path::Path,
 };
 
 use crate::{
@@ -22,9 +27,21 @@ use crate::{
     world::condition::Condition,
 };
 
+/// The simulated time at which a lease or a job's record was written. Coordinators compare those.
+const WRITTEN_NS: Attribute = Attribute::Metadata(Cow::Borrowed("written-ns"));
+
 #[async_trait]
 impl ObjectStore for SimStore {
-    async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        key: &Path,
+        data: PutPayload,
+        mut how: PutOptions,
+    ) -> Result<PutResult> {
+        if ["cluster/jobs/", "cluster/lease/"].iter().any(|folder| key.as_ref().starts_with(folder))
+        {
+            how.attributes.insert(WRITTEN_NS, self.world.now().as_nanos().to_string().into());
+        }
         // Copy the bytes, because the caller's buffer holds a reservation of the node's memory.
         let bytes = Bytes::copy_from_slice(&Bytes::from(data));
         self.fire_triggers(key, bytes.len());
@@ -64,7 +81,15 @@ impl ObjectStore for SimStore {
 
     async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
         let list = |this: &Self, folder: &Path| {
-            resolve_now(this.bucket.objects.list_with_delimiter(Some(folder)))
+            let mut listing = resolve_now(this.bucket.objects.list_with_delimiter(Some(folder)))?;
+            for object in &mut listing.objects {
+                let attributes = resolve_now(this.bucket.objects.get(&object.location))?.attributes;
+                if let Some(written_ns) = attributes.get(&WRITTEN_NS) {
+                    let written = Duration::from_nanos(written_ns.parse().expect("a number"));
+                    object.last_modified = (UNIX_EPOCH + written).into();
+                }
+            }
+            Ok(listing)
         };
         self.request(&folder.cloned().unwrap_or_default(), list).await
     }

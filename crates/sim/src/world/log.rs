@@ -54,8 +54,14 @@ pub(crate) fn gang_leader() -> Pid {
 
 /// The simulated time of the latest event that matches `pattern`.
 pub(crate) fn last_time(pattern: &EventPattern) -> Option<Duration> {
+    times(pattern).pop()
+}
+
+/// The times of all events so far that match `pattern`.
+pub(crate) fn times(pattern: &EventPattern) -> Vec<Duration> {
     LOG.with_borrow(|log| {
-        log.events.iter().rfind(|(_, event)| pattern.matches(event)).map(|(time, _)| *time)
+        let matching = log.events.iter().filter(|(_, event)| pattern.matches(event));
+        matching.map(|(time, _)| *time).collect()
     })
 }
 

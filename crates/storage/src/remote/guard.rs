@@ -286,6 +286,16 @@ impl GuardedClient {
         Err(unservable("the server redirects in a circle"))
     }
 
+    /// The answer to a HEAD request has no body, so only a GET shows why a bucket has rejected one.
+    async fn read_from_bucket(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let head = (request.method() == Method::HEAD).then(|| request.clone());
+        let response = self.read(request).await?;
+        match head.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
+            Some(head) => self.head_by_get(head).await,
+            None => Ok(response),
+        }
+    }
+
     /// Reads from a web server, which may do less than a bucket.
     async fn read_from_web(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let url = Url::parse(&request.uri().to_string());
@@ -364,7 +374,7 @@ impl HttpService for GuardedClient {
         let response = match (self.rules.service, is_read) {
             (Service::Web, true) => self.read_from_web(request).await?,
             (Service::Web, false) => return Err(unservable("a web server cannot list or write")),
-            (_, true) => self.read(request).await?,
+            (_, true) => self.read_from_bucket(request).await?,
             (_, false) if is_upload => self.upload(request).await?,
             (_, false) => self.send(request).await?,
         };

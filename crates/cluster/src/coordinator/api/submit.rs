@@ -14,7 +14,7 @@ use std::{
 use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_scheduler::{Job, JobPlan, JobRecord, RetryBudget, Spending, Subscribers};
+use gridshift_scheduler::{Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscribers};
 use gridshift_storage::{Claim, Destination, Location, ReadAccess, ResultMetadata, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -362,7 +362,8 @@ impl SubmissionPipeline {
             arrival: (term, self.arrivals.fetch_add(1, Relaxed)),
             real_dest: Some(real_dest),
             subscribers: Subscribers::default(),
-            retries: RetryBudget::default(),
+            deadline: Deadline::default(),
+            crashes: Crashes::default(),
             running_in_term: self.would_start_at_once().then_some(term),
             spending: Spending::default(),
         };

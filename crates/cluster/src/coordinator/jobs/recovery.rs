@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::Capacity;
-use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobRecord};
+use gridshift_scheduler::{Deadline, EndReason, Job, JobRecord, Setback};
 use gridshift_storage::panics;
 use parking_lot::Mutex;
 use tokio::{
@@ -259,9 +259,9 @@ impl JobRecovery {
             self.load_later(UnloadedJob::new(&record, age, bytes, (now, since_saved)));
             return Ok(None);
         }
-        self.charge_for_failover(&mut record).await?;
-        let plan = if record.retries.is_far_overspent() {
-            Err(Error::failed(FailureKind::NodesLost, COORDINATORS_LOST))
+        self.count_failover(&mut record, age + since_saved).await?;
+        let plan = if record.deadline.has_long_passed() {
+            Err(Error::failed(FailureKind::NodesLost, Deadline::nodes_lost_error().message))
         } else {
             decode_plan(&plan, &record.submission, self.context.scope.host().stores())
         };
@@ -280,20 +280,20 @@ impl JobRecovery {
         saved.map(|()| (!is_taken_back).then_some(job))
     }
 
-    /// Charges the retry budget of a job that was running under a coordinator which crashed. A
-    /// coordinator that released its lease, as on a clean exit, costs nothing.
-    async fn charge_for_failover(&self, record: &mut JobRecord) -> Result<(), Error> {
+    /// Counts the loss of the last coordinator as a setback, if the job of this `age` ran under it.
+    async fn count_failover(&self, record: &mut JobRecord, age: Duration) -> Result<(), Error> {
         let CoordinatorContext { store, timeouts, lease, .. } = &*self.context;
         // The record names this coordinator's own term if this is not its first try at recovery.
-        if let Some(term) = record.running_in_term.filter(|&term| term != lease.term())
-            && !Lease::was_released(store, term, lease.term(), *timeouts).await?
-        {
-            let (job, cause) = (record.id.to_string(), RetryCause::CoordinatorLost);
-            Event::RetryCharged { job, sub_shuffle: None, cause }.emit();
-            record.retries.charge_coordinator_crash();
+        if let Some(term) = record.running_in_term.filter(|&term| term != lease.term()) {
+            record.deadline.on_setback(age, Setback::NodeLost);
+            if !Lease::was_released(store, term, lease.term(), *timeouts).await? {
+                let (job, cause) = (record.id.to_string(), RetryCause::CoordinatorLost);
+                Event::RetryCharged { job, sub_shuffle: None, cause }.emit();
+                record.crashes.coordinators += 1;
+            }
         }
-        // A job with no budget left is about to be ended, and even that may crash this coordinator.
-        record.running_in_term = record.retries.is_exhausted().then_some(lease.term());
+        // An overdue job is about to be ended, and even that may crash this coordinator.
+        record.running_in_term = record.deadline.has_passed().then_some(lease.term());
         Ok(())
     }
 

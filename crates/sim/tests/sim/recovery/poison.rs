@@ -148,10 +148,8 @@ fn a_poison_chunk_that_kills_leaders_ends_no_more_than_six_nodes() {
     assert!(crashes <= 6, "{crashes} nodes were lost");
 }
 
-/// One batch takes minutes, and the chunk is named only when an inventory has ended (journal 727).
-/// Here its crashes also end leaders, which forget them, so the job outlasts its deadline.
+/// One batch takes minutes, and the chunk's crashes also end leaders (journal 727).
 #[test]
-#[should_panic(expected = "a job has not ended")]
 fn a_poison_chunk_among_slow_batches_fails_its_job_soon_after_the_last_crash() {
     let report = run(&Scenario::draw_on_shared_stores(31_401_566));
     assert_eq!(report.violation, None);

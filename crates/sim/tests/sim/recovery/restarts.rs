@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// Twenty graceful restarts in the middle of reads: more than a retry budget allows crashes.
+/// Twenty graceful restarts in the middle of reads.
 fn restarting(target: FaultTarget, scenario: Scenario) -> Scenario {
     Scenario {
         sequential_faults: vec![
@@ -32,7 +32,7 @@ fn is_refused(report: &RunReport) -> bool {
     report.has(&pattern!(JobRefused { .. }))
 }
 
-/// Every run is also checked for charges to a retry budget or an input that no crash explains.
+/// Every run is also checked for charges to a job or an input that no crash explains.
 #[test]
 fn graceful_restarts_fail_no_job() {
     for target in
@@ -137,7 +137,7 @@ fn many_unreachable_leaders_fail_no_job() {
         fault(FaultTarget::Third, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
     let workload = Workload { hours: 200, ..rechunk() };
     let blocked = Scenario { nodes: 6, ..scenario(workload, &[blocked; 3]) };
-    let gave_up = pattern!(Engine(RetryCharged { cause: RetryCause::GaveUp, .. }));
+    let gave_up = pattern!(Engine(LeaderFailed { .. }));
     let draw = |seed| Scenario { seed, ..blocked.clone() };
     let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(&draw(seed))).collect();
     assert_eq!(runs.iter().find_map(|run| run.violation.as_ref()), None);
