@@ -1,10 +1,11 @@
 //! What one tile's quantile sends, holds and costs: `quantile float32 0.9 HOURS_PER_BLOCK READERS FILE`.
 //!
-//! The file has the hours of a tile of 75 x 75. Bounds take effect as soon as they are due, so a
-//! cluster sends a little more. `bench/speed/quantile_bytes.py` makes the files.
+//! The file has the hours of a tile of 75 x 75. Readers take turns. They wait for the first bounds,
+//! and get later ones in answer to a block. `bench/speed/quantile_bytes.py` makes the files.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use gridshift_grid::{Dtype, Encoding, Region, Tile};
 use gridshift_reduce::{
     BlockInputs, BlockSet, Blocks, Chunk, Computation, Error, Exchange, ExchangeOptions, Feedback,
@@ -15,20 +16,21 @@ use rustix::time::{ClockId, clock_gettime};
 
 const SIDE: u64 = 75;
 /// The shuffle adds a header of this length to each block.
-const BLOCK_HEADER_BYTES: usize = 48;
+const BLOCK_HEADER_BYTES: usize = 64;
 const REPEATS: u64 = 5;
 
 /// The bytes that were sent and held, and the CPU seconds of each side.
 #[derive(Default)]
 struct Costs {
     sent_bytes: usize,
-    /// What one reader is sent.
     feedback_bytes: usize,
     /// The most that the owner had, as it is stored.
     held_bytes: usize,
     versions: usize,
     reader_s: f64,
     owner_s: f64,
+    /// The part of `owner_s` that comes after the last block.
+    finish_s: f64,
 }
 
 struct Owner<'a> {
@@ -51,20 +53,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let exchange = Computation::new(&Encoding::plain(dtype), &reductions).exchange(options);
     let (hours_per_block, mut workspace) = (hours_per_block.parse()?, vec![1; 3 * values.len()]);
     let runs =
-        (0..REPEATS).map(|seed| run(&exchange, &hours, hours_per_block, seed, &mut workspace));
+        (0..REPEATS).map(|seed| run(&exchange, &hours, hours_per_block, readers as usize, seed, &mut workspace));
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
     let mean = |figure: fn(&Costs) -> usize| {
         runs.iter().map(figure).sum::<usize>() as f64 / REPEATS as f64
     };
     let least = |figure: fn(&Costs) -> f64| runs.iter().map(figure).fold(f64::MAX, f64::min);
     println!(
-        r#"{{"sent": {}, "feedback": {}, "held": {}, "versions": {}, "reader_s": {}, "owner_s": {}}}"#,
+        r#"{{"sent": {}, "feedback": {}, "held": {}, "versions": {}, "reader_s": {}, "owner_s": {}, "finish_s": {}}}"#,
         mean(|costs| costs.sent_bytes) / values.len() as f64,
-        mean(|costs| costs.feedback_bytes) * f64::from(readers) / values.len() as f64,
+        mean(|costs| costs.feedback_bytes) / values.len() as f64,
         mean(|costs| costs.held_bytes) / values.len() as f64,
         mean(|costs| costs.versions),
         least(|costs| costs.reader_s),
         least(|costs| costs.owner_s),
+        least(|costs| costs.finish_s),
     );
     Ok(())
 }
@@ -74,6 +77,7 @@ fn run(
     exchange: &Arc<dyn Exchange>,
     hours: &[&[u8]],
     hours_per_block: usize,
+    readers: usize,
     seed: u64,
     workspace: &mut [u8],
 ) -> Result<Costs, Error> {
@@ -88,10 +92,11 @@ fn run(
         Owner { exchange: &**exchange, tile: &tile, blocks: Vec::new(), feedback: None, workspace };
     let [mut block, mut packed, mut scratch] =
         [0; 3].map(|_| vec![0; (2 * hours_per_block + 8) * hours[0].len()]);
+    let (mut known, mut message_bytes) = (vec![None::<Bytes>; readers], 0);
     for (number, regions) in (0..).zip(order.chunks(hours_per_block)) {
         let chunk = |region| Chunk { region, bytes: hours[region.0[0].start as usize] };
         let chunks: Vec<_> = regions.iter().map(chunk).collect();
-        let feedback = owner.feedback.as_ref().map(|feedback| &feedback.message[..]);
+        let feedback = known[number as usize % readers].as_deref();
         let round = BlockInputs { feedback, ..BlockInputs::whole_batch(number, &chunks) };
         let sent = timed(&mut costs.reader_s, || {
             let len = exchange.clone().sender(&tile).write(&round, &mut scratch, &mut block).len;
@@ -107,12 +112,20 @@ fn run(
             timed(&mut costs.owner_s, || owner.update_feedback(len))?;
             // The shuffle compresses messages in the same way.
             let message = &owner.feedback.as_ref().expect("it has just been made").message;
-            costs.feedback_bytes += zstd::bulk::compress(message, 1).map_or(0, |sent| sent.len());
+            message_bytes = zstd::bulk::compress(message, 1).map_or(0, |sent| sent.len());
+        }
+        let newest = owner.feedback.as_ref().map(|feedback| feedback.message.clone());
+        for (reader, known) in known.iter_mut().enumerate() {
+            if (known.is_none() || reader == number as usize % readers) && *known != newest {
+                known.clone_from(&newest);
+                costs.feedback_bytes += message_bytes;
+            }
         }
     }
     costs.held_bytes = costs.held_bytes.max(owner.held_bytes());
     let expected = (0..hours.len().div_ceil(hours_per_block) as u32).collect();
-    timed(&mut costs.owner_s, || owner.finish(&expected))?;
+    timed(&mut costs.finish_s, || owner.finish(&expected))?;
+    costs.owner_s += costs.finish_s;
     Ok(costs)
 }
 
