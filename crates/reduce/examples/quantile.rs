@@ -52,8 +52,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let reductions = [Reduction::quantile([level.parse()?])];
     let exchange = Computation::new(&Encoding::plain(dtype), &reductions).exchange(options);
     let (hours_per_block, mut workspace) = (hours_per_block.parse()?, vec![1; 3 * values.len()]);
-    let runs =
-        (0..REPEATS).map(|seed| run(&exchange, &hours, hours_per_block, readers as usize, seed, &mut workspace));
+    let runs = (0..REPEATS).map(|seed| {
+        run(&exchange, &hours, hours_per_block, readers as usize, seed, &mut workspace)
+    });
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
     let mean = |figure: fn(&Costs) -> usize| {
         runs.iter().map(figure).sum::<usize>() as f64 / REPEATS as f64

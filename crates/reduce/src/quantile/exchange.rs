@@ -9,7 +9,7 @@ use super::{
     bounds::{Bounds, version_of, write_version},
     filter::{Unfiltered, write_filtered},
     quantize, schedule,
-    select::{self, Selection},
+    select::{self, Selection, Tightened},
     top_k::TopKWriter,
 };
 use crate::{
@@ -224,16 +224,21 @@ impl OrderStatistics {
             pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
         }
         let selection = self.selection(cells, previous.state, work_bytes)?;
-        let ((mut state, has_missed), quantize): (_, fn(Bounds, u32) -> _) = if self
-            .decoder
-            .has_wide_keys()
-        {
-            (selection.tighten::<i64>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i64>)
-        } else {
-            (selection.tighten::<i32>(draws, &mut checked, &mut pruned)?, quantize::quantize::<i32>)
-        };
+        let (Tightened { mut state, widths, has_missed }, quantize): (_, fn(Bounds, &_, u32) -> _) =
+            if self.decoder.has_wide_keys() {
+                (
+                    selection.tighten::<i64>(draws, &mut checked, &mut pruned)?,
+                    quantize::quantize::<i64>,
+                )
+            } else {
+                (
+                    selection.tighten::<i32>(draws, &mut checked, &mut pruned)?,
+                    quantize::quantize::<i32>,
+                )
+            };
         let bounds_version = self.write_version(&mut state);
-        let mut message = quantize(self.parse_bounds(cells, &state)?, self.options.readers);
+        let mut message =
+            quantize(self.parse_bounds(cells, &state)?, &widths, self.options.readers);
         let versions =
             [previous.versions, &[self.write_version(&mut message), bounds_version]].concat();
         // Pruning is filtering by the new bounds, so the block names their version.

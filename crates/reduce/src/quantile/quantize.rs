@@ -9,8 +9,7 @@
 //! input chunk (journal 063). But a lower bound that is a little too low only lets a few more values
 //! through. So it is rounded down to `base + (code - 1 << shift)`, and only the owner keeps the
 //! exact one. The more readers must be sent each bit, the coarser the step, and the better the codes
-//! compress (journal 156). Where it pays, neighbouring cells also share the lowest of their codes
-//! (journal 1401).
+//! compress (journal 156).
 //!
 //! A group's least bound is kept exactly, as code 0: that of a dry or a missing cell lies far below
 //! its neighbours', and would coarsen the scale.
@@ -27,14 +26,11 @@ use crate::{
 const GROUP_CELLS: usize = 256;
 /// The number of codes above code 0.
 const STEPS: u64 = u8::MAX as u64;
-/// About so many bytes of one cell's values are sent while one message is in use (journal 1401).
-const PASSING_BYTES: f32 = 300.0;
-/// The longest step, as a share of the distance between a cell's bounds.
-const MAX_STEP_SHARE: f32 = 0.25;
-/// The numbers of consecutive cells that may share a code.
-const SHARING_CELLS: [usize; 4] = [1, 8, 32, GROUP_CELLS];
-/// What zstd takes for a run of equal codes.
-const RUN_BYTES: f32 = 1.5;
+/// A step may be the distance between a cell's bounds, times the number of readers, divided by this.
+/// Halving it would then cost more in messages than it saves in values (journal 156).
+const STEP_DIVISOR: f32 = 600.0;
+/// More readers than this do not coarsen the step further.
+const MAX_COUNTED_READERS: u32 = 225;
 
 const fn head_bytes(key_bytes: usize) -> usize {
     2 * key_bytes + 1
@@ -51,77 +47,56 @@ fn flips<K: SortKey>() -> [K; 2] {
     [K::zeroed(), !K::zeroed()]
 }
 
+/// For each group of cells, how wide a range of keys passes their bounds. What rounding costs a cell
+/// is inverse to its width, so this keeps the harmonic mean.
+pub(super) struct Widths {
+    /// For each group, the number of widths and the sum of their inverses.
+    groups: Vec<(f32, f32)>,
+}
+
+impl Widths {
+    pub fn new(cells: usize) -> Self {
+        Self { groups: vec![(0.0, 0.0); cells.div_ceil(GROUP_CELLS)] }
+    }
+
+    /// Adds a cell whose keys above `lower` reach up to `greatest`, unless they are all equal. At its
+    /// bounds they have `density` times their average density.
+    pub fn add<K: SortKey>(&mut self, cell: usize, lower: K, greatest: K, density: f32) {
+        if K::NO_LOWER_BOUND < lower && lower < greatest.predecessor() {
+            let (count, inverses) = &mut self.groups[cell / GROUP_CELLS];
+            *count += 1.0;
+            *inverses += density / greatest.as_().wrapping_sub(lower.as_()) as f32;
+        }
+    }
+
+    /// For each group, the shift that is fine enough for so many `readers`. 0 if it has no widths.
+    fn ample_shifts(&self, readers: u32) -> impl Iterator<Item = u32> {
+        let share = readers.min(MAX_COUNTED_READERS) as f32 / STEP_DIVISOR;
+        let steps = self.groups.iter().map(move |(count, inverses)| share * count / inverses);
+        steps.map(|step| (step as u64).checked_ilog2().unwrap_or(0))
+    }
+}
+
 /// Rounds `bounds` outwards to a byte each, for so many `readers`.
-pub(super) fn quantize<K: SortKey>(bounds: Bounds, readers: u32) -> Vec<u8> {
-    let (mut out, group_bytes) = (bytes_of(&bounds.version).to_vec(), GROUP_CELLS * size_of::<K>());
-    let sides = [(bounds.lower, bounds.upper), (bounds.upper, bounds.lower)];
-    for ((side, opposite), flip) in sides.into_iter().zip(flips::<K>()) {
-        let mut opposite = unaligned::<K>(opposite).map(|key| key ^ flip);
-        for group in side.chunks(group_bytes) {
+pub(super) fn quantize<K: SortKey>(bounds: Bounds, widths: &Widths, readers: u32) -> Vec<u8> {
+    let mut out = bytes_of(&bounds.version).to_vec();
+    for (side, flip) in [bounds.lower, bounds.upper].into_iter().zip(flips::<K>()) {
+        let groups = side.chunks(GROUP_CELLS * size_of::<K>());
+        for (group, ample_shift) in groups.zip(widths.ample_shifts(readers)) {
             let lower_bounds = || unaligned::<K>(group).map(|key| key ^ flip);
             let least = lower_bounds().min().expect("no chunk is empty");
             let base = lower_bounds().filter(|&lower| lower > least).min().unwrap_or(least);
-            let to_round = |lower: K| {
-                let upper = opposite.next().filter(|&upper| upper < !K::NO_LOWER_BOUND);
-                let width = upper.map(|upper| upper.max(lower).as_().wrapping_sub(lower.as_()));
-                ToRound {
-                    above_least: lower.as_().wrapping_sub(least.as_()),
-                    bytes_per_key: width.map_or(0.0, |width| PASSING_BYTES / width.max(1) as f32),
-                }
-            };
-            let group: Vec<_> = lower_bounds().map(to_round).collect();
-            let (shift, codes) =
-                round(&group, base.as_().wrapping_sub(least.as_()), readers as f32);
+            let above_base = |lower: K| lower.as_().wrapping_sub(base.as_());
+            let spread = above_base(lower_bounds().fold(base, K::max));
+            let shift = ample_shift.max(u64::BITS - (spread / STEPS).leading_zeros());
             out.extend(bytes_of(&[least, base]));
             out.push(shift as u8);
-            out.extend(codes);
+            let code = |lower| if lower == least { 0 } else { 1 + (above_base(lower) >> shift) };
+            out.extend(lower_bounds().map(|lower| code(lower) as u8));
         }
     }
     out.shrink_to_fit();
     out
-}
-
-/// A lower bound, and what it costs to lower it.
-struct ToRound {
-    /// How far it lies above the least bound of its group.
-    above_least: u64,
-    /// The bytes of values that are sent in addition if it falls by one. 0 if that is not known.
-    bytes_per_key: f32,
-}
-
-/// The shift and the codes of a `group` whose `base` lies so far above its least bound. They balance
-/// the bytes of the messages to all `readers` with those of the values that rounding lets through.
-fn round(group: &[ToRound], base: u64, readers: f32) -> (u32, Vec<u8>) {
-    let rounded = || group.iter().filter(|cell| cell.above_least > 0);
-    let spread = rounded().map(|cell| cell.above_least - base).max().unwrap_or(0);
-    let costs = || rounded().map(|cell| cell.bytes_per_key).filter(|&bytes| bytes > 0.0);
-    // Halving the step costs each reader a bit, and on average raises a bound by a quarter of a step.
-    let step_bytes = (readers / 2.0).min(MAX_STEP_SHARE * PASSING_BYTES);
-    let step = step_bytes * costs().count() as f32 / costs().sum::<f32>();
-    let ample_shift = (step as u64).checked_ilog2().unwrap_or(0);
-    let shift = ample_shift.max(u64::BITS - (spread / STEPS).leading_zeros());
-    let code = |cell: &ToRound| match cell.above_least {
-        0 => 0,
-        above_least => 1 + ((above_least - base) >> shift) as u8,
-    };
-    let shared_by = |cells: usize| {
-        let mut codes: Vec<u8> = group.iter().map(code).collect();
-        for (codes, cells) in codes.chunks_mut(cells).zip(group.chunks(cells)) {
-            if cells.iter().all(|cell| cell.bytes_per_key > 0.0) {
-                codes.fill(codes.iter().fold(u8::MAX, |least, &code| least.min(code)));
-            }
-        }
-        let lost_bytes = |(cell, &code): (&ToRound, &u8)| {
-            let kept = code.checked_sub(1).map_or(0, |steps| base + (u64::from(steps) << shift));
-            (cell.above_least - kept) as f32 * cell.bytes_per_key
-        };
-        let code_bits = ((spread >> shift) as f32 + 2.0).log2();
-        let runs = codes.chunk_by(u8::eq).count() as f32;
-        let message_bytes = (runs * RUN_BYTES).min(codes.len() as f32 * code_bits / 8.0);
-        (group.iter().zip(&codes).map(lost_bytes).sum::<f32>() + readers * message_bytes, codes)
-    };
-    let cheapest = SHARING_CELLS.into_iter().map(shared_by).min_by(|a, b| a.0.total_cmp(&b.0));
-    (shift, cheapest.expect("there are choices").1)
 }
 
 /// Fills `out` with bounds that are no tighter than those that were quantised. The length of
@@ -161,9 +136,16 @@ mod tests {
     use super::*;
 
     fn round_trip<K: SortKey>(lower_bounds: &[K], upper_bounds: &[K], readers: u32) -> Vec<K> {
+        let mut widths = Widths::new(lower_bounds.len());
+        for (cell, (&lower, &upper)) in lower_bounds.iter().zip(upper_bounds).enumerate() {
+            widths.add(cell, lower, upper, 1.0);
+        }
         let (lower_bounds, upper_bounds) = (cast_slice(lower_bounds), cast_slice(upper_bounds));
-        let quantized =
-            quantize::<K>(Bounds { version: 7, lower: lower_bounds, upper: upper_bounds }, readers);
+        let quantized = quantize::<K>(
+            Bounds { version: 7, lower: lower_bounds, upper: upper_bounds },
+            &widths,
+            readers,
+        );
         assert_eq!(quantized.len(), bytes(lower_bounds.len() / size_of::<K>(), size_of::<K>(), 2));
         let mut out = vec![0xa5; Bounds::bytes(lower_bounds.len(), 2)];
         dequantize::<K>(InstructionSet::best(), &quantized, 2, &mut out);

@@ -13,9 +13,9 @@ const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 const SELECTION_COST_BYTES: f64 = 100.0;
 /// The same where nodes share a machine, so that bytes cost less.
 const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
-/// The cost of sending one bound to one reader: about three bits in a wide gang, where it matters.
-/// A byte of values is packed to half of one (journal 156).
-const MESSAGE_COST_BYTES: f64 = 0.8;
+/// The cost of sending one bound to one reader: under a bit in a wide gang, where it matters. A byte
+/// of values is packed to half of one (journal 1401).
+const MESSAGE_COST_BYTES: f64 = 0.15;
 /// The number of sample shares to choose from. Their odds grow geometrically, from 0.004 to 7.4.
 const CHOICES: usize = 31;
 
@@ -47,29 +47,40 @@ pub(crate) fn sample_shares(
     let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
     let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
     let bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;
-    let (cost, shares) = cheapest_schedule(&choices, bounds_cost);
+    // A reader learns of new bounds in the answer to a block that it filtered by the old ones.
+    let lag = f64::from(options.readers) / draws as f64;
+    let (cost, shares) = cheapest_schedule(&choices, bounds_cost, lag);
     // Several groups must beat what they would send as separate requests, so any saving counts.
     let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
     if options.uses_feedback && cost <= max_cost { shares } else { Vec::new() }
 }
 
 /// The least cost of any schedule, and its sample shares, by dynamic programming. Costs are in shares
-/// of the tile's bytes.
-fn cheapest_schedule(choices: &[Choice; CHOICES], bounds_cost: f64) -> (f64, Vec<f64>) {
+/// of the tile's bytes. New bounds take effect once a further `lag` of the tile has arrived.
+fn cheapest_schedule(choices: &[Choice; CHOICES], bounds_cost: f64, lag: f64) -> (f64, Vec<f64>) {
     // For each choice: the least cost of the rest of the tile after it, and the next choice on that way.
     let mut best = [(0.0, None); CHOICES];
     let cheapest = |best: &[(f64, Option<usize>)], Choice { share, passing }, first: usize| {
         let via = |next: usize| {
-            ((choices[next].share - share) * passing + bounds_cost + best[next].0, Some(next))
+            let used_until = (choices[next].share + lag).min(1.0);
+            ((used_until - share) * passing + bounds_cost + best[next].0, Some(next))
         };
         let stop = ((1.0 - share) * passing, None);
         (first..CHOICES).map(via).fold(stop, |a, b| if b.0 < a.0 { b } else { a })
     };
     for at in (0..CHOICES).rev() {
-        best[at] = cheapest(&best, choices[at], at + 1);
+        let late = Choice { share: (choices[at].share + lag).min(1.0), ..choices[at] };
+        best[at] = cheapest(&best, late, at + 1);
     }
-    let (cost, first) = cheapest(&best, Choice { share: 0.0, passing: 1.0 }, 0);
-    (cost, std::iter::successors(first, |&at| best[at].1).map(|at| choices[at].share).collect())
+    // Readers wait for the first bounds, so those do not lag.
+    let from = |first: usize| {
+        let (rest, second) = cheapest(&best, choices[first], first + 1);
+        (choices[first].share + bounds_cost + rest, first, second)
+    };
+    let (cost, first, second) =
+        (1..CHOICES).map(from).fold(from(0), |a, b| if b.0 < a.0 { b } else { a });
+    let steps = [first].into_iter().chain(std::iter::successors(second, |&at| best[at].1));
+    (cost, steps.map(|at| choices[at].share).collect())
 }
 
 /// The share of the input's bytes that `group` sends with bounds that were made from a `sample_share`, for

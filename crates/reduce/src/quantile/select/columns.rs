@@ -89,6 +89,17 @@ impl<K: SortKey> Column<'_, K> {
         &self.keys[..self.len]
     }
 
+    /// The greatest key, or `MISSING` if there is none.
+    pub fn greatest(&self) -> K {
+        vectorised!(self.isa, |_simd| {
+            let mut greatest = K::MISSING;
+            for &key in self.keys() {
+                greatest = greatest.max(key);
+            }
+            greatest
+        })
+    }
+
     /// Drops the keys that are not above `lower`, and counts and drops those above `upper`. Of the keys
     /// just above `lower` it keeps one, as the last, and returns how many others there are.
     pub fn prune(&mut self, lower: K, upper: K) -> u64 {

@@ -20,6 +20,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use self::columns::Column;
+pub(super) use self::tighten::Tightened;
 use super::{
     Neighbours, Quantiles, Statistic,
     bounds::Bounds,

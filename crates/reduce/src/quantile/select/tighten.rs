@@ -9,6 +9,7 @@ use crate::{
     block::check::CheckedBlocks,
     quantile::{
         bounds::{Bounds, VERSION_BYTES, safe_share},
+        quantize::Widths,
         top_k::TopKWriter,
     },
     values::key::{SortKey, key_of},
@@ -18,6 +19,8 @@ use crate::{
 const LOWER_SIDE: usize = 0;
 /// The number of the query for a cell's upper bound, if its quantiles have one.
 const UPPER_SIDE: usize = 1;
+/// The keys of a tail lie about this much denser at its lower bound than on average.
+const TAIL_DENSITY: f32 = 3.0;
 
 /// Queries each cell's sample for the keys at the ranks that [`safe_share`] gives, which become its
 /// lower and upper bound.
@@ -38,6 +41,16 @@ struct BoundQueries<'a, 'o> {
     /// Whether the sample's own quantile lay outside the old bounds in any cell. For a random sample
     /// that is less likely than a miss (journal 155).
     has_missed: bool,
+    widths: Widths,
+}
+
+/// New bounds, and what else their sample has shown.
+pub(in crate::quantile) struct Tightened {
+    /// The bytes of the bounds, without a version.
+    pub state: Vec<u8>,
+    pub widths: Widths,
+    /// Whether the old bounds have probably missed.
+    pub has_missed: bool,
 }
 
 impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
@@ -92,10 +105,14 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
         let is_outside = |rank| column.at_ranks_from_top([rank; 2]).is_none();
         self.has_missed =
             self.has_missed || self.doubtful_ranks.into_iter().flatten().any(is_outside);
-        let Some(pruned) = self.pruned else { return };
         let bound = |side: usize| key_of(self.keys, side * self.selection.cells.count + cell);
         let lower = bound(LOWER_SIDE).expect("every cell has a lower bound");
         let ties = column.prune(lower, bound(UPPER_SIDE).unwrap_or(K::MAX));
+        match bound(UPPER_SIDE).filter(|&upper| upper < K::MAX) {
+            Some(upper) => self.widths.add(cell, lower, upper, 1.0),
+            None => self.widths.add(cell, lower, column.greatest(), TAIL_DENSITY),
+        }
+        let Some(pruned) = self.pruned else { return };
         if pruned.push(column.keys(), column.valid, column.above, ties).is_none() {
             *self.pruned = None;
         }
@@ -103,16 +120,15 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
 }
 
 impl Selection<'_> {
-    /// Returns the bytes of tighter bounds, without a version, from the blocks so far, and whether
-    /// the old ones have probably missed. `draws` is the number of the tile's
-    /// input chunks along the reduced axes. The keys between the bounds go to `pruned`, which
-    /// becomes `None` if they cannot replace the blocks.
+    /// Makes tighter bounds from the blocks so far. `draws` is the number of the tile's input chunks
+    /// along the reduced axes. The keys between the bounds go to `pruned`, which becomes `None` if
+    /// they cannot replace the blocks.
     pub(in crate::quantile) fn tighten<K: SortKey>(
         &self,
         draws: u64,
         checked: &mut CheckedBlocks,
         pruned: &mut Option<TopKWriter>,
-    ) -> Result<(Vec<u8>, bool), Error> {
+    ) -> Result<Tightened, Error> {
         let side_bytes = self.cells.count * size_of::<K>();
         let mut bytes = vec![0; Bounds::bytes(side_bytes, self.quantiles.band.sides())];
         let keys = &mut bytes[VERSION_BYTES..];
@@ -127,9 +143,10 @@ impl Selection<'_> {
             pruned,
             doubtful_ranks: [None; 2],
             has_missed: false,
+            widths: Widths::new(self.cells.count),
         };
         self.answer::<K>(checked, &mut queries)?;
-        let has_missed = queries.has_missed;
-        Ok((bytes, has_missed))
+        let BoundQueries { widths, has_missed, .. } = queries;
+        Ok(Tightened { state: bytes, widths, has_missed })
     }
 }
