@@ -218,12 +218,10 @@ impl OrderStatistics {
         out: &mut [u8],
     ) -> Result<(Feedback, Option<usize>), Error> {
         let mut checked = self.check(cells, blocks, None, previous);
-        let mut pruned = None;
-        if !checked.is_streamed() {
-            let builder = BlockBuilder::new(out, checked.totals()?.0.words());
-            pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
-        }
-        let selection = self.selection(cells, previous.state, work_bytes)?;
+        let mut selection = self.selection(cells, previous.state, work_bytes)?;
+        selection.fit_columns(&mut checked)?;
+        let builder = BlockBuilder::new(out, checked.totals()?.0.words());
+        let mut pruned = builder.map(|builder| TopKWriter::new(builder, cells.count));
         let (Tightened { mut state, widths, has_missed }, quantize): (_, fn(Bounds, &_, u32) -> _) =
             if self.decoder.has_wide_keys() {
                 (
@@ -258,8 +256,11 @@ impl OrderStatistics {
         work_bytes: u64,
         writer: &mut ResultWriter,
     ) -> Result<u64, Error> {
-        let selection = self.selection(cells, bounds.state, work_bytes)?;
+        let mut selection = self.selection(cells, bounds.state, work_bytes)?;
         let mut checked = self.check(cells, blocks, Some(expected), bounds);
+        if selection.bounds.is_some() {
+            selection.fit_columns(&mut checked)?;
+        }
         selection.finish(&mut checked, writer)?;
         Ok(checked.totals()?.1.elements)
     }
@@ -276,7 +277,14 @@ impl OrderStatistics {
     ) -> Result<Selection<'a>, Error> {
         let Self { quantiles, decoder, .. } = self;
         let bounds = bounds.map(|bytes| self.parse_bounds(cells, bytes)).transpose()?;
-        Ok(Selection { quantiles, decoder, cells, bounds, work_bytes: beside_check(work_bytes) })
+        Ok(Selection {
+            quantiles,
+            decoder,
+            cells,
+            bounds,
+            work_bytes: beside_check(work_bytes),
+            column_len: cells.max_rows(),
+        })
     }
 }
 
@@ -332,7 +340,8 @@ impl Exchange for OrderStatistics {
             return None;
         }
         let work_bytes = work_bytes as usize;
-        let selection = Selection { quantiles, decoder, cells, bounds: None, work_bytes };
+        let selection =
+            Selection { quantiles, decoder, cells, bounds: None, work_bytes, column_len: 0 };
         let k = selection.list_len(table)?;
         Some(outputs.write(cells, out, |writer| {
             if decoder.has_wide_keys() {

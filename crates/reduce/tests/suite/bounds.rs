@@ -1,7 +1,7 @@
 //! Bounds save bytes on any data read in a random order, and never change an answer.
 
 use gridshift_grid::{Dtype, Encoding};
-use gridshift_reduce::{Error, InstructionSet, Reduction};
+use gridshift_reduce::{BlockVisitor, Blocks, Error, InstructionSet, Received, Reduction};
 use rand::prelude::*;
 
 use crate::{
@@ -118,6 +118,25 @@ fn an_owner_that_prunes_holds_a_fraction_of_what_it_was_sent() {
         assert!(2 * most_held < run.sent.len, "{most_held} of {} for {q}", run.sent.len);
         assert_eq!(run.finish(), Run::plain(&case).finish());
     }
+}
+
+/// The memory holds the columns of two cells, if each has room for a whole year.
+#[test]
+fn streamed_blocks_are_pruned_in_two_passes() {
+    let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
+    let mut run = Run::new(&case);
+    shuffled(&case)[..400].chunks(10).for_each(|batch| run.send(batch));
+    let mut passes = 0;
+    let mut replay = |visit: BlockVisitor| {
+        passes += 1;
+        run.blocks.iter().try_for_each(|block| visit(block))
+    };
+    let sample =
+        Received { blocks: Blocks::Streamed(&mut replay), feedback: None, work_bytes: 420_000 };
+    let mut out = vec![0; run.sent.len];
+    let (_, len) = run.exchange().receiver(&case.tile).feedback(sample, HOURS, &mut out).unwrap();
+    run.update_feedback(HOURS).unwrap();
+    assert_eq!((passes, &out[..len.unwrap()]), (2, &run.blocks[0][..]));
 }
 
 /// The cells range from always wet to nearly always dry, so some answers lie at the edge of the ties.

@@ -21,6 +21,8 @@ const FINISHING_MEMORY_DIVISOR: u64 = 4;
 const RUNS_PER_TILE: u64 = 8;
 /// The last, partly filled runs of all tiles take at most a node's memory divided by this.
 const RUN_MEMORY_DIVISOR: u64 = 2;
+/// The same for tiles that are pruned. They may then fit in memory, so none of it should be wasted.
+const PRUNED_RUN_MEMORY_DIVISOR: u64 = 16;
 /// The longest run in which an owner buffers blocks: one huge page.
 const MAX_RUN_BYTES: u64 = 2 << 20;
 /// An owner's bookkeeping for one tile, without its block numbers, runs and feedback.
@@ -44,6 +46,8 @@ pub struct OwnerSizing {
     pub run_bytes: u64,
     /// The reservation for finishing one shard, compacting one tile or making its feedback.
     pub finishing_bytes: u64,
+    /// The longest pruned block that can still be read back within `finishing_bytes`.
+    pub max_pruned_bytes: u64,
     /// The reservation for one child that runs a user's function.
     pub function_bytes: u64,
     /// The reservation for what an owner knows about its tiles, their feedback included.
@@ -56,6 +60,7 @@ struct TileSizes {
     /// The most that the tile's blocks take.
     tile_bytes: u64,
     run_bytes: u64,
+    longest_run_bytes: u64,
     /// The buffer in which the tile's blocks are read back one run at a time.
     streaming_bytes: u64,
     /// The buffer in which all the tile's blocks are read back at once.
@@ -78,10 +83,12 @@ impl OwnerSizing {
         let fits = compaction == Compaction::Eager
             || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
         let tile = if saves && fits { compacted } else { kept };
+        let (finishing_bytes, max_pruned_bytes) = finishing_bytes(sizer, flow, &tile, memory_bytes);
         Self {
             compaction: tile.compaction,
             run_bytes: tile.run_bytes,
-            finishing_bytes: finishing_bytes(sizer, flow, &tile, memory_bytes),
+            finishing_bytes,
+            max_pruned_bytes,
             function_bytes: child_bytes(sizer.task, &sizer.largest_tile),
             bookkeeping_bytes: bookkeeping_bytes(sizer, flow, &tile),
         }
@@ -93,8 +100,9 @@ impl TileSizes {
         let costs = &flow.candidate.costs;
         let tile_bytes =
             flow.blocks.tile_bytes(&sizer.largest_tile, costs, sizer.max_tile_inputs, compaction);
-        let run_bytes = (tile_bytes / RUNS_PER_TILE)
-            .min(memory_bytes / (RUN_MEMORY_DIVISOR * max_owned_tiles(sizer)));
+        let divisor = costs.feedback.map_or(RUN_MEMORY_DIVISOR, |_| PRUNED_RUN_MEMORY_DIVISOR);
+        let run_bytes =
+            (tile_bytes / RUNS_PER_TILE).min(memory_bytes / (divisor * max_owned_tiles(sizer)));
         let run_bytes: u64 = 1 << run_bytes.clamp(PAGE_BYTES, MAX_RUN_BYTES).ilog2();
         // A block that is too long for a run makes a run by itself.
         let compacted_bytes = compaction.compacted_bytes(costs);
@@ -109,6 +117,7 @@ impl TileSizes {
             compaction,
             tile_bytes,
             run_bytes,
+            longest_run_bytes,
             streaming_bytes: longest_run_bytes + staging_bytes,
             loading_bytes,
             compacting_bytes: compacted_bytes.map_or(0, |bytes| {
@@ -123,19 +132,26 @@ fn max_owned_tiles(sizer: &Sizer) -> u64 {
     (2 * sizer.tiles.div_ceil(sizer.gang.width.into())).min(sizer.tiles)
 }
 
-fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u64) -> u64 {
+/// [`OwnerSizing::finishing_bytes`] and [`OwnerSizing::max_pruned_bytes`].
+fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u64) -> (u64, u64) {
     let (task, costs, largest) = (sizer.task, &flow.candidate.costs, &sizer.largest_tile);
     let optional_bytes = memory_bytes / FINISHING_MEMORY_DIVISOR;
     if StreamMemory::suits(task, &*flow.candidate.exchange, &sizer.gang.tuning) {
-        return StreamMemory::min(task, largest, tile.streaming_bytes)
-            .reservation_bytes(optional_bytes);
+        return (
+            StreamMemory::min(task, largest, tile.streaming_bytes)
+                .reservation_bytes(optional_bytes),
+            0,
+        );
     }
     let (fields, shard_tiles) = (task.pipeline.outputs(), task.sub_shuffle.shard(0).tiles.len());
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
     let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
     let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes);
-    (result_bytes + ample_bytes.max(min_bytes)).max(tile.compacting_bytes)
+    // A block is read back beside its decompressed form, in a buffer whose size class adds an eighth.
+    let max_pruned_bytes = tile.longest_run_bytes - RECORD_OVERHEAD_BYTES
+        + ample_bytes.saturating_sub(min_bytes) / 9 * 4;
+    ((result_bytes + ample_bytes.max(min_bytes)).max(tile.compacting_bytes), max_pruned_bytes)
 }
 
 fn bookkeeping_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes) -> u64 {

@@ -24,6 +24,9 @@ use crate::{
     },
 };
 
+/// Memory that stands in for a file is locked in stripes of this length, so that many threads can use it.
+const STRIPE_BYTES: u64 = 8 << 20;
+
 /// Why spilled bytes are lost.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SpillError {
@@ -42,8 +45,9 @@ pub(super) enum Spill {
         _reservation: Reservation,
         budgets: Arc<Budgets>,
     },
-    /// Memory stands in for the file on a node whose scratch budget is too small.
-    Memory(RwLock<Buffer>),
+    /// Memory stands in for the file on a node whose scratch budget is too small. Each buffer has
+    /// [`STRIPE_BYTES`] of it, but the last.
+    Memory(Vec<RwLock<Buffer>>),
 }
 
 /// One run of blocks in a spill file, with its checksum.
@@ -88,8 +92,14 @@ impl Spill {
                 budgets: budgets.clone(),
             },
             Backing::Memory => {
-                let reservation = budgets.memory.try_reserve(size_class(bytes), 0)?;
-                Self::Memory(RwLock::new(budgets.buffer_pool.buffer(reservation, bytes as usize)))
+                let mut reservation = budgets.memory.try_reserve(
+                    bytes - bytes % STRIPE_BYTES + size_class(bytes % STRIPE_BYTES),
+                    0,
+                )?;
+                let stripe = |(_, part): (_, Range<usize>)| {
+                    RwLock::new(budgets.buffer_pool.carve(&mut reservation, part.len() as u64))
+                };
+                Self::Memory(stripes_of(0..bytes).map(stripe).collect())
             }
         })
     }
@@ -109,7 +119,12 @@ impl Spill {
                 context.report_state.pending().costs.bytes_spilled += bytes.len() as u64;
             }
             Self::Memory(memory) => {
-                memory.write()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+                let mut done = 0;
+                for (stripe, part) in stripes_of(offset..offset + bytes.len() as u64) {
+                    done += part.len();
+                    memory[stripe].write()[part.clone()]
+                        .copy_from_slice(&bytes[done - part.len()..done]);
+                }
             }
         }
         Ok(())
@@ -135,11 +150,24 @@ impl Spill {
                 during(Activity::Spill, || budgets.on_scratch(read))?;
             }
             Self::Memory(memory) => {
-                into.copy_from_slice(&memory.read()[range.start as usize..range.end as usize]);
+                let mut done = 0;
+                for (stripe, part) in stripes_of(range) {
+                    done += part.len();
+                    into[done - part.len()..done].copy_from_slice(&memory[stripe].read()[part]);
+                }
             }
         }
         Ok(into)
     }
+}
+
+/// The stripes that `range` touches, each with the part of it that the range covers.
+fn stripes_of(range: Range<u64>) -> impl Iterator<Item = (usize, Range<usize>)> {
+    (range.start / STRIPE_BYTES..range.end.div_ceil(STRIPE_BYTES)).map(move |stripe| {
+        let within =
+            |offset: u64| offset.saturating_sub(stripe * STRIPE_BYTES).min(STRIPE_BYTES) as usize;
+        (stripe as usize, within(range.start)..within(range.end))
+    })
 }
 
 fn opened(file: &io::Result<Box<dyn SpillFile>>) -> io::Result<&dyn SpillFile> {

@@ -19,6 +19,10 @@ use crate::{
     },
 };
 
+/// Rather than spill, a tile is pruned again once it has grown by this share of what pruning left
+/// (journal 1402).
+const MIN_GROWTH_TO_PRUNE: f64 = 0.5;
+
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum InsertOutcome {
@@ -54,6 +58,8 @@ pub(super) struct OwnedTile {
     feedback: Option<Feedback>,
     /// The step of the message in `feedback`, which an earlier owner may have made. 0 without one.
     step: u8,
+    /// The bytes that the blocks took after the last attempt to prune them, if there was one.
+    pruned_bytes: Option<u64>,
     /// The readers that have already received the current feedback.
     informed: BTreeSet<NodeId>,
 }
@@ -84,6 +90,7 @@ impl OwnedTile {
             feedback_due_at,
             feedback: None,
             step: 0,
+            pruned_bytes: None,
             informed: BTreeSet::new(),
         }
     }
@@ -111,7 +118,11 @@ impl OwnedTile {
         }
         match self.try_insert(context, header, block)? {
             InsertOutcome::NeedsCompaction if let Some(reservation) = reservation.take() => {
-                self.compact(context, reservation)?;
+                if self.is_worth_pruning(context) {
+                    self.tighten(context, reservation)?;
+                } else {
+                    self.compact(context, reservation)?;
+                }
                 Ok(self.try_insert(context, header, block)?)
             }
             outcome => Ok(outcome),
@@ -168,13 +179,25 @@ impl OwnedTile {
         })
     }
 
-    /// Compaction is due when the tile's reservation is used up, or when it would free at least half
-    /// of the tile's memory and so avoid a spill.
+    /// Compaction is due when the tile's reservation is used up, or when it would free so much of the
+    /// tile's memory that it beats a spill.
     fn should_compact_before(&mut self, context: &OwnerContext, block: &[u8]) -> bool {
-        context.sizing().owner.compaction != Compaction::Never
-            && (!self.buffer.has_room_for(context.exchange.codec(), block)
-                || !self.buffer.make_room_in_memory(context, block)
-                    && self.buffer.resident_bytes() > 2 * self.compacted_bytes(context) + 64)
+        let can_compact = context.sizing().owner.compaction != Compaction::Never;
+        if !self.buffer.has_room_for(context.exchange.codec(), block) {
+            return can_compact;
+        }
+        let resident_bytes = self.buffer.resident_bytes();
+        !self.buffer.make_room_in_memory(context, block)
+            && (self.is_worth_pruning(context)
+                || can_compact && resident_bytes > 2 * self.compacted_bytes(context) + 64)
+    }
+
+    fn is_worth_pruning(&self, context: &OwnerContext) -> bool {
+        self.pruned_bytes.is_some_and(|bytes| {
+            let growth_bytes = (bytes as f64 * MIN_GROWTH_TO_PRUNE) as u64;
+            self.buffer.resident_bytes()
+                > bytes + growth_bytes.max(context.sizing().owner.run_bytes)
+        })
     }
 
     fn costs(&self, context: &OwnerContext) -> TileCosts {
@@ -261,19 +284,37 @@ impl OwnedTile {
         context.budgets.buffer_pool.buffer(reservation, len as usize)
     }
 
-    /// Makes new feedback from all the blocks so far. If `reservation` has memory to spare, the blocks
-    /// are also pruned to what the new feedback leaves of them (journal 116).
+    /// Makes the feedback that the schedule asks for, unless the tile has it already.
     pub fn update_feedback(
         &mut self,
         context: &OwnerContext,
-        mut reservation: Reservation,
+        reservation: Reservation,
     ) -> Result<(), ShardError> {
         if self.is_complete() || self.due_step() <= self.step {
             return Ok(());
         }
+        let message = self.tighten(context, reservation)?;
+        self.feedback.get_or_insert_default().message = compress_feedback(&message);
+        self.step = self.due_step();
+        self.informed.clear();
+        Ok(())
+    }
+
+    /// Makes a new state of the feedback from all the blocks so far, and prunes them to what it leaves
+    /// of them (journal 116). Returns its message, which readers need not get.
+    fn tighten(
+        &mut self,
+        context: &OwnerContext,
+        mut reservation: Reservation,
+    ) -> Result<Bytes, ShardError> {
+        let max_len =
+            self.buffer.max_replacement_bytes().min(context.sizing().owner.max_pruned_bytes);
+        // The pruned block gets what is spare. If that is little, streaming the blocks makes more.
+        let min_bytes = size_class(self.buffer.streaming_bytes()) + self.work_bytes(context).start;
+        let spare_bytes = (reservation.bytes().saturating_sub(min_bytes) / 2)
+            .min(max_len)
+            .max(reservation.bytes().saturating_sub(self.workspace_bytes(context)));
         // Lengths are powers of two, so that the buffer pool can reuse one buffer for many tiles.
-        let spare_bytes = reservation.bytes().saturating_sub(self.workspace_bytes(context));
-        let max_len = self.buffer.max_replacement_bytes();
         let len =
             spare_bytes.checked_ilog2().map_or(0, |log| 1 << log).min(max_len.next_power_of_two());
         let mut pruned =
@@ -287,18 +328,19 @@ impl OwnedTile {
                 let sample = Received { blocks, feedback, work_bytes };
                 context.exchange.receiver(&self.tile).feedback(sample, draws, &mut pruned[..len])
             })?;
-        if newer.has_missed {
+        // Until the next step is due, the old feedback may be inherited from a larger sample.
+        if newer.has_missed && self.due_step() > self.step {
             // The sooner the tile starts again, the less must be read twice (journal 155).
             return Err(gridshift_reduce::Error::FeedbackFailed.into());
         }
-        self.feedback = Some(Feedback { message: compress_feedback(&newer.message), ..newer });
-        self.step = self.due_step();
-        self.informed.clear();
+        let message = self.feedback.take().unwrap_or_default().message;
+        self.feedback = Some(Feedback { message, ..newer });
         if let Some(len) = pruned_len {
             Event::TilePruned { tile: self.index.into(), bytes: len }.emit();
             self.replace_blocks(context, &pruned[..len], &mut workspace)?;
         }
-        Ok(())
+        self.pruned_bytes = Some(self.buffer.stored_bytes());
+        Ok(newer.message)
     }
 
     /// The current step and its message, if `reader` has not received it and it fits in `max_bytes`.

@@ -139,6 +139,11 @@ impl TileBuffer {
         self.resident_bytes
     }
 
+    /// What the blocks take in memory and in the spill together.
+    pub fn stored_bytes(&self) -> u64 {
+        self.resident_bytes + self.spilled_bytes()
+    }
+
     /// Whether all blocks would still fit the tile's spill range if `block` were added.
     pub fn has_room_for(&self, codec: &dyn BlockCodec, block: &[u8]) -> bool {
         self.held_bytes + counted_bytes(codec, block) <= self.limit_bytes

@@ -123,8 +123,10 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             });
         }
         let pruned_len = pruned.and_then(|mut container| {
-            let Blocks::Resident(blocks) = sample.blocks else { return None };
-            self.compact_aggregation(blocks, sample.work_bytes, &mut container).ok()?;
+            if exchange.aggregation.is_some() {
+                let Blocks::Resident(blocks) = sample.blocks else { return None };
+                self.compact_aggregation(blocks, sample.work_bytes, &mut container).ok()?;
+            }
             Some(container.len)
         });
         Ok((Feedback { state, versions, message: message.into(), has_missed }, pruned_len))

@@ -205,7 +205,8 @@ impl Selection<'_> {
         mut visit: impl FnMut(usize, Column<K>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (isa, rows) = (self.decoder.isa, self.cells.max_rows());
-        let mut columns = Columns::new(isa, slab_cells.min(self.cells.count).max(1), stride(rows));
+        let mut columns =
+            Columns::new(isa, slab_cells.min(self.cells.count).max(1), stride(self.column_len));
         let mut scratch = vec![K::zeroed(); columns.stride];
         let mut table = self.row_table::<K>(checked, columns.ends.len())?;
         for slab in self.cells.slabs(columns.ends.len()) {
@@ -226,7 +227,7 @@ impl Selection<'_> {
                 let mut len = columns.ends[place] - place * columns.stride;
                 filtered_rows += more;
                 valid += filtered_rows as u64;
-                if valid > rows as u64 || len as u64 + ties > valid {
+                if valid > rows as u64 || len > self.column_len || len as u64 + ties > valid {
                     return Err(Error::Malformed("a cell has more values than rows"));
                 }
                 if filtered_rows > 0 {

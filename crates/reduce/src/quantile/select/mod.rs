@@ -8,6 +8,7 @@
 
 mod bits;
 mod columns;
+mod lengths;
 mod quickselect;
 mod radix;
 mod rows;
@@ -111,6 +112,8 @@ pub(super) struct Selection<'a> {
     pub bounds: Option<Bounds<'a>>,
     /// The most that may be allocated.
     pub work_bytes: usize,
+    /// The most keys that the blocks have for one cell.
+    pub column_len: usize,
 }
 
 impl Selection<'_> {
@@ -180,7 +183,7 @@ impl Selection<'_> {
         checked: &mut CheckedBlocks,
         queries: &mut impl RankQueries<K>,
     ) -> Result<(), Error> {
-        let (rows, count) = (self.cells.max_rows(), self.cells.count);
+        let (rows, count) = (self.column_len, self.cells.count);
         let column_cells =
             columns::slab_cells(rows, size_of::<K>(), checked.is_streamed(), self.work_bytes);
         let radix_cells = radix::slab_cells(queries.count(), self.work_bytes);

@@ -19,6 +19,9 @@ use crate::{
 const LOWER_SIDE: usize = 0;
 /// The number of the query for a cell's upper bound, if its quantiles have one.
 const UPPER_SIDE: usize = 1;
+/// Bounds leave a margin for at least this share of the sample to be still undrawn. The last inputs
+/// to arrive are the slowest to read, and may differ from the others (journal 155).
+const MIN_UNDRAWN_SHARE: f64 = 0.125;
 /// The keys of a tail lie about this much denser at its lower bound than on average.
 const TAIL_DENSITY: f32 = 3.0;
 
@@ -63,7 +66,7 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_, '_> {
             (&mut self.rank_cache[valid as usize % 64], self.selection.quantiles.band);
         if rank_cache.0 != valid {
             let draws = valid as f64 * self.draws_per_row;
-            let others = (self.all_draws - draws).max(1.0);
+            let others = (self.all_draws - draws).max(draws * MIN_UNDRAWN_SHARE).max(1.0);
             // Interpolation may need the two ranks beyond the quantile's share as well.
             let safe =
                 |share: f64| (safe_share(share, draws, others) * valid as f64).ceil() as u64 + 2;
