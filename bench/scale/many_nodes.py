@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from bench.common.measures import cpu_s, require_same_bytes
-from support import MAIN_JOB, Cluster, S3Server, gridshift, wait_until
+from support import MAIN_JOB, Cluster, S3Server, wait_until
 from support.events import log_filter, read_events
 from support.watch import resident_bytes
 
@@ -37,12 +37,14 @@ def resource_use(pid: int) -> tuple[int, int, int]:
 
 
 class LargeCluster(Cluster):
-    """A cluster that one `up` starts."""
+    """A cluster whose nodes have an address each, so that each counts as a machine."""
 
     def up(self, nodes: int, *options):
         began, self.faulty = time.monotonic(), set()
-        options += ("--threads=1", "--cache=0", f"--scratch={self.scratch}")
-        gridshift("up", self.location, f"--nodes={nodes}", *options, env=self.env | LOGS)
+        for number in range(nodes):
+            listen = f"--listen=127.1.{number // 250}.{number % 250 + 1}:0"
+            self.launch("--threads=1", listen, *options, env=LOGS)
+        wait_until(lambda: self._have_joined(self.nodes), "the nodes to join")
         print(f"{nodes} nodes are ready in {time.monotonic() - began:.1f} s")
 
     def pids(self) -> tuple[int, list[int]]:
@@ -105,9 +107,6 @@ class LargeCluster(Cluster):
         os.kill(pid, signal.SIGSTOP if pause else signal.SIGKILL)
         if pause:
             subprocess.Popen(["sh", "-c", f"sleep {PAUSE_S}; kill -CONT {pid}"])
-
-    def __exit__(self, *_):
-        gridshift("down", self.location, env=self.env)
 
 
 def main():
