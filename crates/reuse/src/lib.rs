@@ -24,6 +24,7 @@
 
 #![allow(clippy::result_large_err, reason = "an `Outcome` ends an attempt, so errors are rare")]
 
+mod access;
 mod copier;
 mod derive;
 mod description;
@@ -34,6 +35,7 @@ mod service;
 mod staging;
 
 pub use self::{
+    access::CHECKED_INPUTS_PER_NODE,
     description::ResultDescription,
     precompute::{Declaration, combined_task},
     service::CacheService,

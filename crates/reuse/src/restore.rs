@@ -11,13 +11,14 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use gridshift_events::Event;
-use gridshift_runtime::{Peer, Rpc};
+use gridshift_runtime::Peer;
 use gridshift_shuffle::{Inputs, Outcome};
 use gridshift_storage::{Claim, Costs, Counts, Destination, Manifest, VersionDigest};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
+    access::AccessChecks,
     copier::ShardCopier,
     entries::CachedEntries,
     staging::{CopiedShards, CopyShards},
@@ -29,6 +30,7 @@ const BATCHES_PER_NODE: usize = 2;
 /// A leader's copy from the cache.
 pub(crate) struct CacheRestore<'a> {
     pub copier: ShardCopier,
+    pub access: &'a AccessChecks,
     pub gang: &'a watch::Sender<Vec<Peer>>,
     pub dest: Option<(&'a Destination, Claim)>,
 }
@@ -50,9 +52,13 @@ impl CacheRestore<'_> {
     /// Stages all files, if the cache has their values for the `inputs` as they are now.
     pub async fn stage(&self, inputs: &Inputs<'_>) -> Result<Manifest, Outcome> {
         let ShardCopier { cache, scope, attempt, .. } = &self.copier;
-        let (entries, versions) =
-            futures::join!(CachedEntries::load(&self.copier), inputs.versions());
-        let (versions, entries) = (versions?, entries?);
+        let (access, entries, versions) = futures::join!(
+            self.access.check_on_gang(&self.copier, self.gang),
+            CachedEntries::load(&self.copier),
+            inputs.versions()
+        );
+        // The user can read staged files, so nothing is staged before access is confirmed.
+        let ((), versions, entries) = (access?, versions?, entries?);
         let settled = entries.check_versions(&self.copier, inputs, &versions).await?;
 
         let CopiedShards { files, valid_by_period } = self.stage_all(&entries).await?;
@@ -134,20 +140,10 @@ impl CacheRestore<'_> {
     /// Has `peer` stage batches until none is waiting, or it fails or leaves the gang. Its failure
     /// may be its own, so only the leader's failure ends the copy.
     async fn work_on(&self, peer: &Peer, digests: &[VersionDigest], queue: &CopyQueue) {
-        let ShardCopier { worker, scope, attempt, .. } = &self.copier;
-        let mut gang = self.gang.subscribe();
         while let Some(shards) = queue.take() {
             let (first, digests) = (shards.start, digests.to_vec());
-            let request = CopyShards { attempt: attempt.id, shards, digests };
-            let call = request.call(scope.host(), &peer.address, worker.timeouts.copy_batch());
-            let copied = tokio::select! {
-                biased;
-                _ = gang.wait_for(|gang| gang.iter().all(|member| member.id != peer.id)) => None,
-                response = call => {
-                    response.inspect_err(|error| worker.note_failure(peer.id, error)).ok().flatten()
-                }
-            };
-            let Some(copied) = copied else {
+            let request = CopyShards { attempt: self.copier.attempt.id, shards, digests };
+            let Some(copied) = self.copier.call(self.gang, peer, &request).await.flatten() else {
                 Event::CopyReassigned { node: peer.id.to_string() }.emit();
                 return queue.waiting.lock().push_back(request.shards);
             };

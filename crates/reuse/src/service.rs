@@ -1,48 +1,69 @@
 //! A node's side of the result cache: what its worker calls, and what its peers call.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_plan::SubShuffle;
-use gridshift_runtime::Rpc;
+use gridshift_runtime::{AttemptId, Rpc};
 use gridshift_shuffle::{Outcome, RestoreRequest, ResultCache, Task, Worker};
 use gridshift_storage::{Cache, CacheKey, Manifest, Version};
 use tokio::sync::oneshot;
 
 use crate::{
     ResultDescription,
+    access::{AccessChecks, CheckInputs},
     copier::ShardCopier,
     entries,
     restore::CacheRestore,
-    staging::{CopiedShards, CopyShards},
+    staging::CopyShards,
 };
 
 /// The [`ResultCache`] that lies in CLUSTER.
 pub struct CacheService {
     cache: Cache,
+    access: Arc<AccessChecks>,
 }
 
 impl CacheService {
     /// A service that keeps its results in `cache`.
     pub fn new(cache: Cache) -> Self {
-        Self { cache }
+        Self { cache, access: Arc::default() }
     }
 
     /// Handles a leader's call to `worker`'s node. `None` if `request` is for another method.
     pub async fn handle_rpc(&self, worker: &Worker, request: &[u8]) -> Option<Bytes> {
-        let request = CopyShards::decode_request(request)?;
-        Some(CopyShards::encode_response(&self.copy_shards(worker, request).await))
+        if let Some(CheckInputs { attempt, inputs }) = CheckInputs::decode_request(request) {
+            let access = self.access.clone();
+            let check = |copier| async move { access.check_here(&copier, inputs).await };
+            let checked = self.work_for_leader(worker, attempt, check).await;
+            return Some(CheckInputs::encode_response(&checked.is_some()));
+        }
+        let CopyShards { attempt, shards, digests } = CopyShards::decode_request(request)?;
+        let stage =
+            |copier: ShardCopier| async move { copier.stage_for_leader(&digests, shards).await };
+        Some(CopyShards::encode_response(&self.work_for_leader(worker, attempt, stage).await))
     }
 
-    /// Stages shards for the leader of an attempt, inside that attempt's scope.
-    async fn copy_shards(&self, worker: &Worker, request: CopyShards) -> Option<CopiedShards> {
-        let copier = ShardCopier::new(&self.cache, worker.copy_context(request.attempt).await?);
+    /// Does `work` for the leader of `attempt`, inside that attempt's scope.
+    async fn work_for_leader<T: Send + 'static, F>(
+        &self,
+        worker: &Worker,
+        attempt: AttemptId,
+        work: impl FnOnce(ShardCopier) -> F,
+    ) -> Option<T>
+    where
+        F: Future<Output = Result<T, Outcome>> + Send + 'static,
+    {
+        let copier = ShardCopier::new(&self.cache, worker.copy_context(attempt).await?);
         // The work stops if the leader stops waiting for it.
         let ((scope, _guard), (done, receiver)) = (copier.scope.child(), oneshot::channel());
+        let work = work(copier);
         scope.spawn(async move {
-            done.send(copier.stage_for_leader(&request.digests, request.shards).await).ok();
+            done.send(work.await).ok();
         });
         let outcome = receiver.await.ok()?;
-        outcome.inspect_err(|why| tracing::debug!(?why, "shards were not copied")).ok()
+        outcome.inspect_err(|why| tracing::debug!(?why, "a leader's request failed")).ok()
     }
 }
 
@@ -66,7 +87,8 @@ impl ResultCache for CacheService {
         request: RestoreRequest<'a>,
     ) -> BoxFuture<'a, Result<Manifest, Outcome>> {
         let RestoreRequest { context, gang, dest, inputs } = request;
-        let restore = CacheRestore { copier: ShardCopier::new(&self.cache, context), gang, dest };
+        let copier = ShardCopier::new(&self.cache, context);
+        let restore = CacheRestore { copier, access: &self.access, gang, dest };
         Box::pin(async move { restore.stage(inputs).await })
     }
 
@@ -95,6 +117,8 @@ mod schemas {
         SchemaSnapshot::default()
             .with::<CopyShards>(&format!("call {}", CopyShards::METHOD))
             .with::<<CopyShards as Rpc>::Response>("answer")
+            .with::<CheckInputs>(&format!("call {}", CheckInputs::METHOD))
+            .with::<<CheckInputs as Rpc>::Response>("answer")
             .with::<ResultDescription>("description of a cached result")
             .check("messages", WireFormat::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
     }

@@ -1,6 +1,8 @@
 //! Starts the sub-shuffles that need no gang, because the cache or DEST holds their results.
 
-use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
+use gridshift_reuse::{
+    CHECKED_INPUTS_PER_NODE, COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription,
+};
 use gridshift_shuffle::{Reuse, Sizing, Task};
 use gridshift_storage::CacheKey;
 
@@ -17,7 +19,7 @@ const COPIES_PER_NODE: usize = 4;
 /// How many further copies each node may make for jobs that would otherwise wait for the copies of
 /// a job behind them (journal 049).
 const EXTRA_COPIES_PER_NODE: usize = 4;
-/// The most nodes that one sub-shuffle is copied by. Each gets at least two batches.
+/// The most nodes that one sub-shuffle is copied by.
 const MAX_COPY_NODES: usize = 64;
 
 impl DispatchRound<'_> {
@@ -141,10 +143,15 @@ impl DispatchRound<'_> {
     }
 }
 
-/// How many nodes copy the result of `task` from the cache: one for every two batches of shards.
+/// How many nodes copy the result of `task` from the cache: one for every two batches of shards,
+/// or as many as check its inputs in a bucket in one round trip.
 fn copy_width(task: &Task) -> usize {
     let batches = (task.max_result_bytes() / COPY_BATCH_BYTES)
         .max(task.result_files() / COPY_BATCH_FILES as u64)
         .min(task.sub_shuffle.shards().into());
-    (batches as usize / 2).clamp(1, MAX_COPY_NODES)
+    let mut locations = task.arrays.iter().map(|array| array.location());
+    let is_remote = locations.any(|at| at.as_path().is_none() && at.as_synthetic().is_none());
+    let checked = if is_remote { task.sub_shuffle.inputs() } else { 0 };
+    let checkers = checked.div_ceil(CHECKED_INPUTS_PER_NODE) as usize;
+    (batches as usize / 2).max(checkers).clamp(1, MAX_COPY_NODES)
 }

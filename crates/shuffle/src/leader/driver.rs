@@ -250,7 +250,6 @@ impl LeaderDriver {
         inputs: &Inputs<'_>,
         dest: Option<(&Destination, Claim)>,
     ) -> Result<Manifest, Outcome> {
-        inputs.check_readable().await?;
         let (context, gang) = (self.copy_context(), &self.gang);
         self.worker.cache.restore(RestoreRequest { context, gang, dest, inputs }).await
     }

@@ -1,6 +1,7 @@
 //! Looking up the versions of a sub-shuffle's input chunks, and checking that they have not changed.
 
 use std::{
+    ops::Range,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -34,8 +35,6 @@ const MAX_HASHING_THREADS: usize = 8;
 const INPUTS_PER_PERMIT: usize = 16;
 /// How many inputs are opened at once, to see whether they are there.
 const CONCURRENT_PROBES: usize = 8;
-/// How many groups of inputs are checked for read access at once. Each has several requests in flight.
-const CONCURRENT_ACCESS_CHECKS: usize = 4;
 /// How often the inputs' versions are looked up while a long read lasts (journal 386).
 const RECHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// The pause after such a lookup is at least this many times as long as the lookup took.
@@ -53,7 +52,7 @@ pub struct Inputs<'a> {
 
 impl<'a> Inputs<'a> {
     /// The inputs of `task`, among which files count as recent from `recent_since` on.
-    pub(super) fn open(
+    pub fn open(
         worker: &'a WorkerContext,
         scope: &'a Scope,
         task: &'a Task,
@@ -208,11 +207,10 @@ impl<'a> Inputs<'a> {
         checks.buffered(CONCURRENT_PROBES).try_collect().await
     }
 
-    /// Fails if the store denies reading any input, which a listing does not show (journal 1163).
-    pub(super) async fn check_readable(&self) -> Result<()> {
-        let check = |inputs: Vec<Input>| async move { self.source.check_readable(&inputs).await };
-        let groups = self.in_groups(UNRESERVED_VERSION_LOOKUPS as usize / CONCURRENT_ACCESS_CHECKS);
-        stream::iter(groups).map(Ok).try_for_each_concurrent(CONCURRENT_ACCESS_CHECKS, check).await
+    /// Fails if the store denies reading an input with one of these `numbers`.
+    pub async fn check_readable(&self, numbers: Range<u32>) -> Result<()> {
+        let inputs: Vec<_> = numbers.map(|input| self.task.sub_shuffle.input(input)).collect();
+        self.source.check_readable(&inputs).await
     }
 
     /// All inputs in order, `len` at a time.
