@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Caller, coordinator::jobs::Quota};
 
-const MAX_JOBS: u64 = 2000;
+const MAX_JOBS: u64 = 4000;
 const MAX_JOBS_PER_USER: u64 = 200;
 
 /// The limits on open jobs, as they apply to one submission.
@@ -65,9 +65,9 @@ mod tests {
     #[test]
     fn however_many_users_flood_each_of_the_others_can_submit() {
         let quota = Quota::of(Capacity { memory_bytes: 8 << 30, scratch_bytes: 0, threads: 1 });
-        let users: BTreeSet<_> = (0..15).map(|number| format!("user{number:02}")).collect();
+        let users: BTreeSet<_> = (0..31).map(|number| format!("user{number:02}")).collect();
         // First the number of jobs is the limit, and then their memory.
-        for (bytes, expected) in [(1, 62), (1 << 20, 8)] {
+        for (bytes, expected) in [(1, 62), (1 << 19, 8)] {
             let (mut open, mut counts) = (Vec::new(), Vec::new());
             let callers = users.iter().map(|user| (Caller::User(user.clone()), user.as_str()));
             for (caller, name) in callers.chain([(Caller::Operator, "operator")]) {
