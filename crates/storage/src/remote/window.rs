@@ -11,9 +11,10 @@
 //! it by a factor, after which it grows by only one for each round trip (journal 053).
 //!
 //! A reply also begins late if it stands in a queue behind other nodes' replies, and more requests
-//! would only lengthen that queue. So, as in TCP Vegas, the window shrinks while the mean delay is
-//! several times the lowest mean seen. That baseline expires, as in BBR, once the window has stayed
-//! at its floor for a while: a delay that the smallest window does not cure is not this node's doing.
+//! would only lengthen that queue. A job that arrives must wait for all of it. So, as in LEDBAT and TCP
+//! Vegas, the window does not grow for a reply that is clearly later than the lowest mean delay seen,
+//! and it shrinks while the mean is several times that (journal 1441). This baseline expires, as in
+//! BBR, once replies have been late at the smallest window for a while: that is not this node's doing.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -31,6 +32,8 @@ const MAX_STORE_LATENCY: Duration = Duration::from_millis(500);
 /// If responses take this many times as long to begin as their baseline, they are in a queue, so
 /// the request window shrinks (journal 053).
 const MAX_DELAY_FACTOR: f64 = 4.0;
+/// A response that takes this much longer to begin than the baseline does not make the window grow.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(25);
 /// The share of the request window that is left after a "slow down" response.
 const THROTTLE_WINDOW_FACTOR: f64 = 0.7;
 /// For this long after a "slow down" response, the request window grows additively and may stay
@@ -40,6 +43,15 @@ const THROTTLE_RECOVERY_TIME: Duration = Duration::from_secs(5);
 const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long delays may keep the window at its floor before their baseline is measured anew.
 const BASELINE_EXPIRY: Duration = Duration::from_secs(2);
+/// A window of up to this many times the smallest counts as at its floor. Chance lets a few replies
+/// come early, and each of those adds one.
+const NEAR_FLOOR_FACTOR: u32 = 4;
+/// What a reply adds to the window once its baseline has expired. The baselines of all nodes expire
+/// together, and doubling every window would double the queue before any reply showed it.
+const GROWTH_AFTER_EXPIRY: f64 = 0.25;
+/// Each expiry lets a queue of other nodes' replies grow, so the next takes twice as long, up to this
+/// many times over.
+const MAX_EXPIRY_DOUBLINGS: u32 = 4;
 
 /// Limits the requests in flight to one bucket, and serves those that wait in order of arrival.
 #[derive(Debug, Default)]
@@ -59,8 +71,11 @@ struct WindowState {
     last_trim: Option<Instant>,
     /// The baseline, and a moving average of the time that a reply takes to begin.
     delays: Option<(Duration, Duration)>,
+    first_reply_at: Option<Instant>,
     /// Since when long delays have kept the window at its floor.
     at_floor_since: Option<Instant>,
+    /// How often the baseline has expired since the window was last idle.
+    expiries: u32,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
 }
@@ -97,7 +112,9 @@ impl BucketTraffic {
                 && state.last_used.is_none_or(|at| at.elapsed() > WINDOW_IDLE_TIMEOUT)
             {
                 state.size = if state.is_throttled() { state.size } else { 0.0 };
-                (state.last_trim, state.delays) = (None, None);
+                (state.last_trim, state.at_floor_since, state.expiries) = (None, None, 0);
+                // The baseline stays, since the store may by now be busy with other nodes' requests.
+                state.delays = state.delays.map(|(baseline, _)| (baseline, baseline));
             }
             state.resize(0.0);
             state.grant(self);
@@ -131,7 +148,11 @@ impl WindowState {
 
     /// How much the window changes for a reply that has just begun, `delay` after its request.
     fn change_for_reply(&mut self, delay: Duration) -> f64 {
-        let is_queued = self.record_delay(delay);
+        let (baseline, mean) = self.record_delay(delay);
+        let is_queued = mean > baseline.mul_f64(MAX_DELAY_FACTOR) || delay > MAX_STORE_LATENCY;
+        // The first requests were sent together, so their delays cannot be compared with each other.
+        let is_first_round = self.first_reply_at.get_or_insert_with(Instant::now).elapsed() < delay;
+        let is_late = is_first_round || delay > baseline + TARGET_QUEUE_DELAY;
         let excess = self.transferring.saturating_sub(self.max_transfers());
         if excess > 0 {
             let congested_since = *self.congested_since.get_or_insert_with(Instant::now);
@@ -149,29 +170,31 @@ impl WindowState {
             // No request has been sent since the window shrank, so the next round trip starts later.
             self.last_trim = self.last_trim.map(|_| Instant::now());
             0.0
-        } else if self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
+        } else if is_late || self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
             0.0
         } else if self.is_throttled() {
             self.size.recip()
         } else if self.last_trim.is_some() {
             f64::from(self.max_transfers()) / self.size
+        } else if self.expiries > 0 {
+            GROWTH_AFTER_EXPIRY
         } else {
             1.0
         }
     }
 
-    /// Records that a reply began after `delay`. Returns whether replies are held up by a queue,
-    /// and not only by the store's distance.
-    fn record_delay(&mut self, delay: Duration) -> bool {
-        let (baseline, mean) = self.delays.unwrap_or((delay, delay));
+    /// Records that a reply began after `delay`. Returns the baseline, and the mean delay.
+    fn record_delay(&mut self, delay: Duration) -> (Duration, Duration) {
+        let (mut baseline, mean) = self.delays.unwrap_or((delay, delay));
         let mean = (15 * mean + delay.min(MAX_STORE_LATENCY)) / 16;
-        let is_queued = mean > baseline.mul_f64(MAX_DELAY_FACTOR);
-        let is_at_floor = is_queued && self.size as u32 <= self.max_transfers();
+        let is_late = mean > baseline.mul_f64(MAX_DELAY_FACTOR).min(baseline + TARGET_QUEUE_DELAY);
+        let is_at_floor = is_late && self.size as u32 <= NEAR_FLOOR_FACTOR * self.max_transfers();
         self.at_floor_since = self.at_floor_since.or(Some(Instant::now())).filter(|_| is_at_floor);
-        let has_expired = self.at_floor_since.is_some_and(|at| at.elapsed() > BASELINE_EXPIRY);
-        // Half of the mean, since some of it may still be a queue of other nodes' replies.
-        self.delays = Some((if has_expired { mean / 2 } else { baseline.min(mean) }, mean));
-        is_queued || delay > MAX_STORE_LATENCY
+        let expiry = BASELINE_EXPIRY * (1 << self.expiries.min(MAX_EXPIRY_DOUBLINGS));
+        if self.at_floor_since.take_if(|since| since.elapsed() > expiry).is_some() {
+            (baseline, self.expiries) = (mean, self.expiries + 1);
+        }
+        *self.delays.insert((baseline.min(mean), mean))
     }
 
     fn is_throttled(&self) -> bool {
@@ -298,6 +321,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn nodes_that_first_meet_a_store_behind_each_other_do_not_double_its_queue() {
+        let (link, nodes, service) = (tokio::sync::Mutex::new(()), 16, Duration::from_millis(2));
+        let node = async |_| {
+            let traffic = Arc::<BucketTraffic>::default();
+            let request = |_| async {
+                let (mut permit, sent) = (traffic.admit(ample_limits()).await, Instant::now());
+                let _link = link.lock().await;
+                sleep(service).await;
+                permit.reply_began(sent.elapsed());
+                sent.elapsed()
+            };
+            stream::iter(0..200).map(request).buffer_unordered(200).collect::<Vec<_>>().await
+        };
+        let delays = futures::future::join_all((0..nodes).map(node)).await;
+        let longest = delays.into_iter().flatten().max().unwrap();
+        let at_floor = nodes * TRANSFERS_PER_CORE * service;
+        assert!(longest < 2 * at_floor, "{longest:?}, and {at_floor:?} at the smallest windows");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_window_recovers_from_replies_that_came_unusually_fast() {
         let patterns: [fn(u32) -> bool; 3] = [|n| n == 0, |n| n % 100 == 50, |n| n < 300];
         for is_fast in patterns {
@@ -312,6 +355,19 @@ mod tests {
             let sizes: Vec<u32> = stream::iter(0..3000).map(request).buffered(200).collect().await;
             assert!(sizes[2500] >= 100, "{}", sizes[2500]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_grows_on_a_distant_store_whose_delays_vary() {
+        let (traffic, began) = (Arc::<BucketTraffic>::default(), Instant::now());
+        let request = async |number: u64| {
+            let mut permit = traffic.admit(ample_limits()).await;
+            let delay = Duration::from_millis(100 + number * 77 % 200);
+            sleep(delay).await;
+            permit.reply_began(delay);
+        };
+        stream::iter(0..5000).for_each_concurrent(200, request).await;
+        assert!(began.elapsed() < Duration::from_secs(9), "{:?}, and 5 s at best", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
