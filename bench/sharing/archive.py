@@ -6,6 +6,7 @@ cost of HTTP requests, which is nothing beside a real chunk of 1 GB.
 
 import json
 import multiprocessing
+import os
 from concurrent.futures import ProcessPoolExecutor
 from datetime import date
 from pathlib import Path
@@ -22,7 +23,7 @@ VARIABLES = ("t2m", "d2m", "sst")
 # The last three are percentiles that no archive precomputes.
 QUANTILES = {f"p{n:02}": n / 100 for n in (5, 10, 25, 50, 75, 90, 95, 99, 33, 67, 88)}
 HOURS_PER_CHUNK = 24
-DEFAULT_GRID = "30x60"
+DEFAULT_GRID = "18x36"
 
 
 class Archive:
@@ -52,13 +53,19 @@ class Archive:
         return self.stored_bytes(VARIABLES[0], YEARS[-2:])
 
     def expected(self, variable: str, days: range) -> dict[str, np.ndarray]:
-        """Each statistic of these days, for the whole globe. Those of whole years are stored."""
+        """Each statistic of these days, for the whole globe. They are stored once known."""
         if (path := answers_path(self.folder, variable, days)).exists():
             with np.load(path) as answers:
                 return dict(answers)
         chunks = (chunk_path(self.folder, variable, day).read_bytes() for day in days)
         decoded = b"".join(numcodecs.Zstd().decode(chunk) for chunk in chunks)
-        return statistics_of(np.frombuffer(decoded, "f4").reshape(-1, *self.grid))
+        values = np.frombuffer(decoded, "f4").reshape(-1, *self.grid)
+        rows = [statistics_of(row) for row in np.split(values, self.grid[0], axis=1)]
+        answers = {name: np.concatenate([row[name] for row in rows]) for name in rows[0]}
+        # Another run may be reading the same archive, so the file appears whole.
+        np.savez(partial := path.with_suffix(f".{os.getpid()}.npz"), **answers)
+        partial.replace(path)
+        return answers
 
 
 def answers_path(folder: Path, variable: str, days: range) -> Path:

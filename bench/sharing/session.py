@@ -45,6 +45,7 @@ VARIANTS = {
     "both": Variant(0.25, precomputes=True),
     "baseline": Variant(is_baseline=True),
     "baseline-cache": Variant(0.25, is_baseline=True),
+    "baseline-both": Variant(0.25, precomputes=True, is_baseline=True),
 }
 
 
@@ -90,7 +91,10 @@ class Session:
 
     def store_counts(self) -> dict:
         """What the store has served of the present source."""
-        url = f"{os.environ['AWS_ENDPOINT_URL']}/counts/{self.source_name}"
+        return self.ask_store(f"counts/{self.source_name}")
+
+    def ask_store(self, path: str) -> dict:
+        url = f"{os.environ['AWS_ENDPOINT_URL']}/{path}"
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as reply:
             return json.load(reply)
 
@@ -108,7 +112,8 @@ class Session:
             *(f"--user={request.user}", f"--var={request.variable}", f"--codec={codec}"),
             f"--sel=time={request.years[0]}-{first:02}..{request.years[-1]}-{last:02}",
             *(f"--isel=lat={rows.start}:{rows.stop}", f"--isel=lon={columns.start}:{columns.stop}"),
-            *(f"--chunks=time=year,lat={tile},lon={tile}", f"--by={request.by}"),
+            f"--chunks={'time=year,' if request.by else ''}lat={tile},lon={tile}",
+            f"--by={request.by}" if request.by else "--over=time",
             *reduce_flags(request.statistics),
             *flags,
             timeout_s=REQUEST_TIMEOUT_S,
@@ -128,7 +133,11 @@ class Session:
         return statistics.median(waits_s[1:])
 
     def check(self, response: Response):
-        """Requires every label, count and value to equal NumPy's, bit for bit."""
+        """Requires every label, count and value to equal NumPy's, bit for bit. Of a cancelled job,
+        it checks the periods that are committed."""
+        is_cancelled = response.status["state"] == "cancelled"
+        if is_cancelled and not response.status["sub_shuffles_committed"]:
+            return
         request, result = response.request, xr.open_zarr(response.dest, chunks=None).load()
         region = request.slices(self.archive.grid)
 
@@ -137,7 +146,15 @@ class Session:
                 raise AssertionError(f"wrong {what} in {response.dest}: {request}")
 
         labels, periods = zip(*request.periods(), strict=True)
-        require(result["time"], np.array(labels, "datetime64[ns]"), "dates")
+        if request.by:
+            require(result["time"], np.array(labels, "datetime64[ns]"), "dates")
+        else:
+            result = result.expand_dims("time")
+        if is_cancelled:
+            counts = select_statistic(result, request.variable, "count")
+            (present,) = np.nonzero((counts >= 0).any(["lat", "lon"]).values)
+            require(len(present), response.status["sub_shuffles_committed"], "number of periods")
+            result, periods = result.isel(time=present), [periods[at] for at in present]
         for (dim, labels), part in zip(coordinates(self.archive.grid).items(), region, strict=True):
             require(result[dim], labels[part], dim)
         answers = [self.archive.expected(request.variable, days) for days in periods]
@@ -162,7 +179,7 @@ def add_options(parser: argparse.ArgumentParser, variants: list[str]):
     """The options that `open_session` needs."""
     add = parser.add_argument
     add("archive", type=Path, help="a folder; the archive is written there if it is not yet")
-    add("--grid", default=DEFAULT_GRID, help="of a new archive, which by default takes 6 GB")
+    add("--grid", default=DEFAULT_GRID, help="of a new archive, which by default takes 2 GB")
     add("--json", type=Path, help="where to save the figures")
     add("--variants", nargs="+", choices=VARIANTS, default=variants)
     add = parser.add_argument_group("on local nodes").add_argument

@@ -9,8 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bench.sharing.session import Session, add_options, open_session, parse_options
-from bench.sharing.traffic import Request
-from bench.sharing.workload import USERS
+from bench.sharing.traffic import USERS, Request
 
 QUANTILES = ("p90", "p95", "p50", "p99", "p10", "p75")
 

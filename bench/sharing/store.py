@@ -1,7 +1,8 @@
 """A read-only S3 server for the archive, with a cap on its total bandwidth.
 
 The archive appears as s3://archive/NAME for every NAME, so a new name is a source that no cache has
-seen. `GET /counts/NAME` gives what was served under it. Chunks wait for the link in one FIFO queue.
+seen. `GET /counts/NAME` gives what was served under it, and `GET /speedup/N` multiplies the cap.
+Chunks wait for the link in one FIFO queue.
 Metadata and listings do not, since beside chunks of 1 GB they weigh nothing.
 
 Signatures are not checked: listen only on a network that you trust.
@@ -42,6 +43,7 @@ class Store(ThreadingHTTPServer):
         self.sizes = {path.removeprefix(f"{folder}/"): os.stat(path).st_size for path in paths}
         self.keys = sorted(self.sizes)
         self.counts = collections.defaultdict(collections.Counter)
+        self.speedup = 1.0
         self._lock, self._link_free_at = threading.Lock(), 0.0
 
     def count(self, name: str, **amounts):
@@ -50,8 +52,8 @@ class Store(ThreadingHTTPServer):
 
     def wait_for_link(self, size: int, _key: str):
         with self._lock:
-            now = time.monotonic()
-            sent_at = self._link_free_at = max(self._link_free_at, now) + size / self.bytes_per_s
+            now, takes_s = time.monotonic(), size / self.bytes_per_s / self.speedup
+            sent_at = self._link_free_at = max(self._link_free_at, now) + takes_s
         time.sleep(sent_at - now)
 
     def handle_error(self, request, client_address):
@@ -66,12 +68,25 @@ class Handler(BaseHTTPRequestHandler):
     server: Store
     upstream: http.client.HTTPConnection | None = None
 
+    def parse_request(self) -> bool:
+        """The library's parser of headers would take half of this server's one core."""
+        self.command, self.path, self.request_version = self.raw_requestline.decode().split()
+        self.requestline, self.headers = self.path, {}
+        while line := self.rfile.readline().decode().strip():
+            name, _, value = line.partition(":")
+            self.headers[name.title()] = value.strip()
+        self.close_connection = self.headers.get("Connection") == "close"
+        return True
+
     def route(self):
         url = urlsplit(self.path)
         bucket, name, key = [*unquote(url.path).split("/", 3), "", ""][1:4]
         if bucket == "counts":
             counts = {"bytes_per_s": self.server.bytes_per_s, "chunk_bytes": 0, "requests": 0}
             self.reply(200, json.dumps(counts | self.server.counts[name]).encode())
+        elif bucket == "speedup":
+            self.server.speedup = float(name)
+            self.reply(200, b"{}")
         elif bucket != BUCKET:
             self.forward()
         elif self.command not in ("GET", "HEAD"):
@@ -97,10 +112,12 @@ class Handler(BaseHTTPRequestHandler):
         if self.command == "GET" and CHUNK_KEY.fullmatch(key):
             self.server.count(name, chunk_bytes=len(span))
             self.server.wait_for_link(len(span), key)
-        self.reply(206 if wanted else 200, headers=headers | {"Content-Length": len(span)})
+        body = b""
         if self.command == "GET":
-            with open(self.server.folder / key, "rb", buffering=0) as file:
-                self.connection.sendfile(file, span.start, len(span))
+            file = os.open(f"{self.server.folder}/{key}", os.O_RDONLY)
+            body = os.pread(file, len(span), span.start)
+            os.close(file)
+        self.reply(206 if wanted else 200, body, headers | {"Content-Length": len(span)})
 
     def list_objects(self, query: dict[str, str]):
         """ListObjectsV2, for a prefix that begins with a NAME."""

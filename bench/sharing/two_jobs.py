@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench.sharing.archive import VARIABLES, YEARS, Archive
+from bench.sharing.archive import YEARS, Archive
 from bench.sharing.session import (
     VARIANTS,
     Session,
@@ -28,11 +28,11 @@ from support.faults import SlowStore
 LONG_YEARS = YEARS[:30]
 # How long the long job has run when the request comes, over the request's time alone.
 HEAD_START = 0.3
-# The long job's flags, and the request.
+# The long job, and the request.
 CASES = {
-    "by year": ("--by=year", Request()),
-    "whole": ("--over=time", Request()),
-    "within": ("--by=year", Request(years=LONG_YEARS[:2])),
+    "by year": (Request(years=LONG_YEARS, user="long"), Request()),
+    "whole": (Request(years=LONG_YEARS, user="long", by=None), Request()),
+    "within": (Request(years=LONG_YEARS, user="long"), Request(years=LONG_YEARS[:2])),
 }
 
 
@@ -71,22 +71,10 @@ def open_file_session(options: argparse.Namespace, variant_name: str):
         yield FileSession(store, bytes_per_s, archive, location, results, variant)
 
 
-def start_long_job(session: Session, grouping: str) -> str:
-    tiles, codec = Request().layout
-    tile = session.archive.grid[0] // tiles
-    time_chunks = "time=year," if grouping == "--by=year" else ""
-    return gridshift(
-        *("run", session.source, f"{session.results}/{session.source_name}-long"),
-        *(f"--cluster={session.cluster}", "--user=long", f"--var={VARIABLES[0]}", "--detach"),
-        *(f"--sel=time={LONG_YEARS[0]}..{LONG_YEARS[-1]}", grouping, "--reduce=quantile:0.9"),
-        *(f"--chunks={time_chunks}lat={tile},lon={tile}", f"--codec={codec}"),
-    )["id"]
-
-
 def measure(session: Session, case: str, alone_s: float) -> dict:
-    grouping, request = CASES[case]
+    long_request, request = CASES[case]
     session.use_new_source()
-    long_job = start_long_job(session, grouping)
+    long_job = session.run(long_request, "--detach").status["id"]
     time.sleep(HEAD_START * alone_s)
     before, began = session.store_counts(), time.monotonic()
     response = session.run(request)
