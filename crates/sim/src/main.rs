@@ -39,6 +39,8 @@ enum Draw {
     Blocks,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
+    /// Nodes that join, and nodes that are replaced in a group or one after the other.
+    Churn,
     /// One fault that never ends, of a node or a store.
     LastingFault,
     /// Many short faults, with slow links, hung disks and silent sources.
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Some(Draw::Gaps) => Scenario::draw_with_gaps,
         Some(Draw::Windows) => Scenario::draw_with_windows,
         Some(Draw::Blocks) => Scenario::draw_with_blocks,
+        Some(Draw::Churn) => Scenario::draw_with_churn,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {

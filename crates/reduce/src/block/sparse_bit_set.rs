@@ -70,6 +70,14 @@ impl SparseBitSet {
         other.words().for_each(|(index, word)| *self.words.entry(index).or_default() |= word);
     }
 
+    /// Removes the numbers that `other` does not have.
+    pub fn intersect_with(&mut self, other: &SparseBitSet) {
+        self.words.retain(|index, word| {
+            *word &= other.words.get(index).unwrap_or(&0);
+            *word != 0
+        });
+    }
+
     pub(crate) fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
         self.words.iter().map(|(&index, &word)| (index, word))
     }

@@ -60,4 +60,28 @@ impl Scenario {
         scenario.other_sizes.clear();
         scenario.with_spare_memory(pick(rng, [1 << 20, 4 << 20, 48 << 20]))
     }
+
+    /// Like [`Self::draw_with_lost_owners`], but the cluster may also start small and grow, and up to
+    /// eight more nodes are replaced: in a group, or one after the other.
+    pub fn draw_with_churn(seed: u64) -> Self {
+        use FaultKind::{Destroy, Join, Kill, Terminate};
+        let mut scenario = Self::draw_with_lost_owners(seed);
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
+        if rng.random() {
+            scenario.nodes = pick(rng, [1, 2, 3]);
+            for _ in 0..pick(rng, [1, 2]) {
+                let delay = Duration::from_millis(rng.random_range(0..1500));
+                scenario.faults.push(Fault::after_reading_for(delay, FaultTarget::All, Join));
+            }
+        }
+        let start = Duration::from_millis(rng.random_range(500..4000));
+        let gap = Duration::from_millis(pick(rng, [0, 20, 200, 1000]));
+        for turn in 0..pick(rng, [0, 2, 4, 8]) {
+            let kind = pick(rng, [Kill, Kill, Terminate, Destroy]);
+            let loss = Fault::after_reading_for(start + gap * turn, FaultTarget::Member, kind);
+            scenario.faults.push(Fault { duration: Duration::from_millis(500), ..loss });
+        }
+        scenario.tuning.max_batch_inputs = 32;
+        scenario
+    }
 }

@@ -8,6 +8,10 @@ use std::{
 
 use crate::{ShardSpace, wire::Backing};
 
+/// The shards of one lost owner go to at most this many others, if they fit. Each further ownership
+/// lengthens the routing table, and gets short frames.
+const OWNERS_PER_LOSS: u64 = 16;
+
 /// What a shard costs its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ShardSize {
@@ -50,8 +54,6 @@ impl OwnerCandidate {
 
 /// The owner of each of `shards` that fits somewhere, as an index into `candidates` and a backing.
 ///
-/// The largest shard goes first, each to the candidate with space for it that would finish soonest.
-///
 /// Shards that are assigned in the middle of a pass have to catch up with all that was read, and
 /// the gang waits for that. So they are spread even if one candidate owns nothing (journal 111).
 pub(super) fn assign_shards(
@@ -61,18 +63,37 @@ pub(super) fn assign_shards(
 ) -> BTreeMap<u32, (usize, Backing)> {
     let owned: u64 = candidates.iter().map(|candidate| candidate.owned_elements).sum();
     let mean_owned = owned / candidates.len().max(1) as u64;
+    let mut by_load: Vec<_> = (0..candidates.len()).collect();
+    by_load.sort_by_key(|&at| candidates[at].load_with(ShardSize { elements: 1, need_bytes: 0 }));
     for candidate in &mut candidates {
         candidate.owned_elements = candidate.owned_elements.max(mean_owned);
     }
+    let elements: u64 = shards.iter().map(|&shard| shard_sizes[shard as usize].elements).sum();
+    let enough = elements.div_ceil((mean_owned / OWNERS_PER_LOSS).max(1)) as usize;
+    if mean_owned > 0 && enough < candidates.len() {
+        let assigned =
+            assign_among(&mut shards, shard_sizes, candidates.clone(), &by_load[..enough]);
+        if assigned.len() == shards.len() {
+            return assigned;
+        }
+    }
+    assign_among(&mut shards, shard_sizes, candidates, &by_load)
+}
+
+/// Assigns `shards` to the `chosen` of the `candidates`. The largest shard goes first, each to the
+/// candidate with space for it that would finish soonest.
+fn assign_among(
+    shards: &mut [u32],
+    shard_sizes: &[ShardSize],
+    mut candidates: Vec<OwnerCandidate>,
+    chosen: &[usize],
+) -> BTreeMap<u32, (usize, Backing)> {
     let size = |shard: &u32| shard_sizes[*shard as usize];
     shards.sort_by_key(|shard| Reverse((size(shard).elements, size(shard).need_bytes)));
     let mut assigned = BTreeMap::new();
     for same_size in shards.chunk_by(|a, b| size(a) == size(b)) {
         let each = size(&same_size[0]);
-        let loads = candidates
-            .iter()
-            .enumerate()
-            .map(|(at, candidate)| Reverse((candidate.load_with(each), at)));
+        let loads = chosen.iter().map(|&at| Reverse((candidates[at].load_with(each), at)));
         let mut by_load: BinaryHeap<_> = loads.collect();
         let mut owners = Vec::new();
         while owners.len() < same_size.len()

@@ -25,8 +25,8 @@ pub(super) struct InventoryRound {
     pub number: u64,
     /// When the round began, or when the queue last had batches, if that is later.
     pub idle_since: Instant,
-    /// The version of the routing table when the round began.
-    pub routes_version: u64,
+    /// Whether readers have got routes since, for which they may have kept blocks or not.
+    pub has_new_owners: bool,
     /// Whether inventories have come that the routes and the queue do not reflect.
     pub has_news: bool,
 }
@@ -43,10 +43,10 @@ impl Leader {
         self.round = InventoryRound {
             number: self.round.number + 1,
             idle_since: now,
-            routes_version: self.routes.version,
+            has_new_owners: self.round.has_new_owners && !self.do_all_follow_routes(),
             has_news: true,
         };
-        self.is_repairing |= std::mem::take(&mut self.has_new_loss);
+        self.is_repairing |= std::mem::take(&mut self.has_new_loss) && self.queue.has_deliveries();
         self.notify_members();
     }
 
@@ -77,16 +77,18 @@ impl Leader {
             return false;
         }
         let is_drained = self.queue.is_empty() && self.members.in_hand().next().is_none();
-        let has_new_owners = self.is_repairing && self.routes.version > self.round.routes_version;
-        let follows_routes = |member: &MemberState| {
-            !member.is_ready() || member.follows_since(self.routes.version).is_some()
-        };
-        let is_idle =
-            self.queue.is_empty() && now - self.round.idle_since > self.timeouts.report_interval();
+        let is_idle = self.queue.is_empty()
+            && self.summary.batches_being_read == 0
+            && now - self.round.idle_since > self.timeouts.report_interval();
         is_idle
-            || (is_drained || has_new_owners)
-                && self.members.all().iter().all(follows_routes)
+            || (is_drained || self.round.has_new_owners)
+                && self.do_all_follow_routes()
                 && self.is_round_answered()
+    }
+
+    fn do_all_follow_routes(&self) -> bool {
+        let mut readers = self.members.all().iter().filter(|member| member.is_ready());
+        readers.all(|member| member.follows_since(self.routes.version).is_some())
     }
 
     /// Whether readers have a route to any shard that is still owned.
@@ -113,6 +115,7 @@ impl Leader {
         self.has_unrouted_shards = !self.ownerships.are_all_adopted();
         if std::mem::take(&mut self.ownerships.has_new_routes) {
             let ownerships: Vec<_> = self.ownerships.adopted().cloned().collect();
+            self.round.has_new_owners = self.queue.has_deliveries();
             self.routed_shards = ownerships.iter().map(|ownership| ownership.shards.len()).sum();
             self.routes = Arc::new(RoutingTable { version: self.routes.version + 1, ownerships });
             self.notify_members();
@@ -134,6 +137,10 @@ impl Leader {
                 }
             }
         }
+        let mut common =
+            self.missing.first().map(|group| group.batches.clone()).unwrap_or_default();
+        self.missing.iter().for_each(|group| common.intersect_with(&group.batches));
+        self.lacked_by_all = (common, self.missing.iter().map(|group| group.shards.len()).sum());
         let (in_hand, was_empty): (BatchSet, _) =
             (self.members.in_hand().collect(), self.queue.is_empty());
         let mut lacking = BatchSet::default();

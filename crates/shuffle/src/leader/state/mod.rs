@@ -18,12 +18,15 @@
 mod assign;
 mod inventory;
 mod members;
+mod moves;
 mod ownership;
 mod ownership_table;
 mod queue;
 mod reads;
 mod stragglers;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -52,7 +55,7 @@ use crate::{
     CacheHits, Wait,
     health::PoisonTracker,
     receipts::Receipt,
-    wire::{MissingBatches, Report, ReportResponse, RoutingTable},
+    wire::{BatchSet, MissingBatches, Report, ReportResponse, RoutingTable},
 };
 
 /// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
@@ -109,6 +112,8 @@ pub(super) struct Leader {
     round: InventoryRound,
     /// What the shards in `routes` lacked at their owners' last inventories.
     missing: Vec<MissingBatches>,
+    /// The batches that every group of `missing` lacks, and the number of shards in all the groups.
+    lacked_by_all: (BatchSet, usize),
     queue: BatchQueue,
     /// Whether a member or a shard has been lost since the last round began.
     has_new_loss: bool,
@@ -163,10 +168,11 @@ impl Leader {
             round: InventoryRound {
                 number: 0,
                 idle_since: now,
-                routes_version: 0,
+                has_new_owners: false,
                 has_news: false,
             },
             missing: Vec::new(),
+            lacked_by_all: Default::default(),
             queue: BatchQueue::default(),
             has_new_loss: false,
             staged_elements: 0,
@@ -302,9 +308,12 @@ impl Leader {
         }
         self.mitigate_stragglers(now);
         self.advance(now);
-        // An owner that is slow to answer, or is dead, delays the others by one tick at most.
-        if matches!(self.phase, LeaderPhase::Running) && self.round.has_news {
-            self.apply_inventories();
+        if matches!(self.phase, LeaderPhase::Running) {
+            // An owner that is slow to answer, or is dead, delays the others by one tick at most.
+            if self.round.has_news {
+                self.apply_inventories();
+            }
+            self.move_shards(now);
         }
     }
 

@@ -48,6 +48,15 @@ impl BatchQueue {
         self.repeats.retain(|&batch| batches.contains(batch));
     }
 
+    pub fn has_deliveries(&self) -> bool {
+        !self.deliveries.is_empty()
+    }
+
+    /// The last reader of each batch that has been delivered.
+    pub fn readers(&self) -> impl Iterator<Item = NodeId> {
+        self.deliveries.values().map(|delivery| delivery.reader)
+    }
+
     pub fn record_delivery(&mut self, batch: u32, delivery: Delivery) {
         self.deliveries.insert(batch, delivery);
     }

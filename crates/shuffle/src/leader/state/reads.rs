@@ -23,8 +23,8 @@ impl Leader {
 
     /// How many more batches `member` should get now.
     ///
-    /// A reader holds no more than its share, by its speed, of all the batches that are left. So
-    /// the last batches of slow and fast readers end together.
+    /// A reader that is slower than the mean holds no more than its share, by its speed, of all the
+    /// batches that are left. So the last batches of slow and fast readers end together.
     fn batches_due(&self, member: &MemberState) -> usize {
         // An owner that is behind leaves the reading to the others, if there are any.
         let rests = member.pace.was_behind && self.summary.has_punctual_reader;
@@ -37,9 +37,10 @@ impl Leader {
         }
         let wanted = (u64::from(report.wants_reads) * report.throughput.percent()).div_ceil(100);
         let left = (self.queue.len() + self.summary.batches_being_read) as f64;
-        let by_speed = member.read_rate().map_or(u64::MAX, |rate| {
-            ((left * rate / self.summary.read_rate).round() as u64).max(report.threads.into())
-        });
+        let speed_share = member.read_rate().map(|rate| rate / self.summary.read_rate);
+        let by_speed = speed_share
+            .filter(|share| share * (self.summary.active as f64) < 1.0)
+            .map_or(u64::MAX, |share| ((left * share) as u64).max(report.threads.into()));
         let fair_share = self.queue.len().div_ceil(self.summary.active.max(1));
         (wanted.min(by_speed) as usize).saturating_sub(report.reading.len()).min(fair_share)
     }
@@ -77,12 +78,13 @@ impl Leader {
     /// The request to read `batch` for the shards that lack it.
     fn read_request(&self, batch: u32) -> ReadRequest {
         let groups = self.missing.iter().filter(|group| group.batches.contains(batch));
-        let lacking: Vec<_> = groups.map(|group| &group.shards).collect();
-        let count: usize = lacking.iter().map(|shards| shards.len()).sum();
+        let lacking = groups.map(|group| &group.shards);
+        let (common, all) = &self.lacked_by_all;
+        let count = if common.contains(batch) { *all } else { lacking.clone().map(Vec::len).sum() };
         let is_partial = count < self.routed_shards;
         ReadRequest {
             batch,
-            shards: is_partial.then(|| lacking.into_iter().flatten().copied().collect()),
+            shards: is_partial.then(|| lacking.flatten().copied().collect()),
             repair: self.is_repairing && count < self.ownerships.shard_sizes.len(),
             needs_crash_marker: self.poison.needs_crash_markers,
             needs_trial: self.poison.is_suspect(batch),

@@ -85,13 +85,23 @@ fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<
     for (seed, report) in runs.iter().enumerate() {
         let all_injected = report.count(&pattern!(FaultInjected { .. }))
             == scenario.faults.len() + scenario.sequential_faults.len();
-        let RunReport { violation, log, reads, carried_bytes, .. } = report;
-        assert!(
-            violation.is_none() && all_injected && holds(report),
-            "seed {seed} of {scenario:?}\n{log}\n{violation:?}, {reads} reads, {carried_bytes} bytes"
+        assert_run(
+            seed as u64,
+            scenario,
+            report,
+            all_injected && report.violation.is_none() && holds(report),
         );
     }
     runs
+}
+
+/// Fails with the run's log, unless it has kept every promise and the test's own condition `holds`.
+fn assert_run(seed: u64, scenario: &Scenario, report: &RunReport, holds: bool) {
+    let RunReport { violation, log, reads, carried_bytes, .. } = report;
+    assert!(
+        violation.is_none() && holds,
+        "seed {seed} of {scenario:?}\n{log}\nthe run failed: {violation:?}, {reads} reads, {carried_bytes} bytes"
+    );
 }
 
 /// A cluster of slow one-thread nodes with this scratch and spare memory. Each of `starts` is a

@@ -1,0 +1,74 @@
+//! Moving shards to members that have joined a running gang (journal 1321).
+//!
+//! To the protocol a move is a loss: the old ownership ends, and readers send the new owner what
+//! they have kept. So shards move only while the readers keep all that has been read.
+
+use gridshift_events::Event;
+use tokio::time::Instant;
+
+use super::{
+    Leader,
+    assign::{OwnerCandidate, assign_shards},
+};
+
+/// An owner gives shards away only if its remaining work exceeds a fair share by this factor.
+const MIN_EXCESS: f64 = 1.25;
+
+impl Leader {
+    /// Gives members that own nothing their fair share, from the owners that have more than theirs.
+    pub(super) fn move_shards(&mut self, now: Instant) {
+        if self.queue.is_empty() || self.open_shards() > 0 || self.has_unrouted_shards {
+            return;
+        }
+        let candidates = self.candidates().filter(|(_, candidate)| !candidate.is_last_resort);
+        let (takers, owners): (Vec<_>, Vec<_>) =
+            candidates.partition(|(_, candidate)| candidate.owned_elements == 0);
+        let throughput = |members: &[(_, OwnerCandidate)]| {
+            members.iter().map(|(_, member)| member.throughput as f64).sum::<f64>()
+        };
+        let owned: u64 = owners.iter().map(|(_, owner)| owner.owned_elements).sum();
+        let fair_load = owned as f64 / (throughput(&takers) + throughput(&owners));
+
+        let (mut moved, mut room) = (Vec::new(), fair_load * throughput(&takers));
+        for (peer, owner) in &owners {
+            let report = self.members.get(peer.id).and_then(|member| member.report.as_ref());
+            let (mut kept, fair) =
+                (owner.owned_elements as f64, fair_load * owner.throughput as f64);
+            // Receiving a shard is taken to be half of the work, and finishing it the other half.
+            let remaining = kept - report.map_or(0.0, |report| report.held_elements as f64) / 2.0;
+            if room <= 0.0 || remaining < MIN_EXCESS * fair {
+                continue;
+            }
+            for shard in self.ownerships.shards_of(peer.id).into_iter().rev() {
+                let elements = self.ownerships.elements(shard) as f64;
+                if kept - elements >= fair && elements <= room {
+                    (kept, room) = (kept - elements, room - elements);
+                    moved.push(shard);
+                }
+            }
+        }
+        if moved.is_empty() || !self.do_readers_keep_all() {
+            return;
+        }
+        moved.sort_unstable();
+        let (peers, candidates): (Vec<_>, _) = takers.into_iter().unzip();
+        let assigned = assign_shards(moved, &self.ownerships.shard_sizes, candidates);
+        if !assigned.is_empty() {
+            Event::ShardsAssigned { shards: assigned.len(), deferred: 0 }.emit();
+            self.ownerships.release(&assigned.keys().copied().collect::<Vec<_>>());
+            self.offer(assigned, &peers);
+            self.reset_paces(false);
+            self.begin_round(now);
+        }
+    }
+
+    /// Whether a new owner could get all that has been read so far without another read.
+    fn do_readers_keep_all(&self) -> bool {
+        let keeps_all = |reader| {
+            let member = self.members.get(reader).filter(|member| member.is_awaited());
+            member.and_then(|member| member.report.as_ref()).is_some_and(|report| report.keeps_all)
+        };
+        let busy = self.members.active().filter(|member| !member.in_hand.is_empty());
+        busy.map(|member| member.peer.id).chain(self.queue.readers()).all(keeps_all)
+    }
+}

@@ -1,0 +1,191 @@
+//! The state machine with a model of a gang at full size, which the simulation is too slow for.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use gridshift_runtime::{AttemptId, NodeId, Peer};
+use gridshift_tuning::Timeouts;
+use tokio::time::Instant;
+
+use super::{Leader, LeaderAction, ShardSize};
+use crate::{
+    ShardSpace,
+    health::{PoisonTracker, RelativeThroughput},
+    wire::{BatchSet, Inventory, MissingBatches, PollLeader, Report},
+};
+
+const MEMBERS: u64 = 600;
+const SHARDS: usize = 45_000;
+const BATCHES: u32 = 8_760;
+const STEP: Duration = Duration::from_millis(125);
+/// The fastest reader takes this many steps for a batch, and the slowest twice as many.
+const FASTEST_STEPS: u64 = 16;
+
+/// A member that reads one batch at a time, delivers at once, and keeps all that it has read.
+struct ModelMember {
+    report: Report,
+    is_report_due: bool,
+    steps_per_batch: u64,
+    steps_into_batch: u64,
+    assigned: VecDeque<u32>,
+    kept: Vec<u32>,
+    routed_ownerships: BTreeSet<u64>,
+}
+
+struct ModelGang {
+    leader: Leader,
+    now: Instant,
+    members: Vec<ModelMember>,
+    /// The batches that each adopted ownership lacks.
+    lacking: BTreeMap<u64, BatchSet>,
+    reads: u32,
+    steps: u64,
+    have_reads_ended: bool,
+}
+
+impl ModelMember {
+    fn new(index: u64) -> Self {
+        // After a report's names, zeros stand for an empty rest.
+        let names = PollLeader { attempt: AttemptId(1), node: NodeId(index) };
+        let bytes = [postcard::to_stdvec(&names).unwrap(), vec![0; 1024]].concat();
+        let report = Report {
+            term: 1,
+            member: index,
+            space: Some(ShardSpace { scratch_bytes: u64::MAX, memory_bytes: 0 }),
+            threads: 1,
+            throughput: RelativeThroughput::AVERAGE,
+            wants_reads: 4,
+            keeps_all: true,
+            ..postcard::from_bytes(&bytes).unwrap()
+        };
+        Self {
+            report,
+            is_report_due: true,
+            steps_per_batch: FASTEST_STEPS + index % (FASTEST_STEPS + 1),
+            steps_into_batch: 0,
+            assigned: VecDeque::new(),
+            kept: Vec::new(),
+            routed_ownerships: BTreeSet::new(),
+        }
+    }
+}
+
+impl ModelGang {
+    fn new() -> Self {
+        let (now, timeouts) = (Instant::now(), Timeouts::new(32 * STEP));
+        let sizes = vec![ShardSize { elements: 1, need_bytes: 1 }; SHARDS];
+        let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, PoisonTracker::after(0));
+        let members = (0..MEMBERS).map(ModelMember::new).collect();
+        let lacking = BTreeMap::new();
+        let mut gang =
+            Self { leader, now, members, lacking, reads: 0, steps: 0, have_reads_ended: false };
+        gang.announce_members();
+        gang
+    }
+
+    fn announce_members(&mut self) {
+        let peer = |member: &ModelMember| Peer {
+            id: member.report.node,
+            address: "10.0.100.100:40000".into(),
+        };
+        self.leader.on_gang(self.now, &self.members.iter().map(peer).collect::<Vec<_>>());
+    }
+
+    fn report(&mut self, position: usize) {
+        let member = &mut self.members[position];
+        member.report.reading = member.assigned.iter().copied().collect();
+        let report = Report { inventory: member.report.inventory.take(), ..member.report.clone() };
+        let response = self.leader.on_report(self.now, report).unwrap();
+        member.is_report_due = response.routes.is_some() || response.owned.is_some();
+        member.assigned.extend(response.reads.iter().map(|read| read.batch));
+        if let Some(routes) = response.routes {
+            member.report.routes_version = routes.version;
+            let numbers: BTreeSet<_> =
+                routes.ownerships.iter().map(|ownership| ownership.number).collect();
+            for number in numbers.difference(&member.routed_ownerships) {
+                let lacking =
+                    self.lacking.get_mut(number).expect("it is routed before it is adopted");
+                member.kept.iter().for_each(|&batch| lacking.remove(batch));
+            }
+            member.routed_ownerships = numbers;
+        }
+        if let Some(owned) = response.owned {
+            let missing = owned.ownerships.iter().filter_map(|ownership| {
+                let batches =
+                    self.lacking.entry(ownership.number).or_insert_with(|| (0..BATCHES).collect());
+                (!batches.is_empty()).then(|| MissingBatches {
+                    shards: ownership.shards.clone(),
+                    batches: batches.clone(),
+                })
+            });
+            let (missing, holds) = (missing.collect(), owned.ownerships);
+            member.report.inventory = Some(Inventory { holds, missing, ..Inventory::default() });
+            member.report.inventory_round = owned.version;
+        }
+    }
+
+    fn step(&mut self) {
+        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        assert!(self.steps < 2_000, "the reads do not end");
+        for member in &mut self.members {
+            member.is_report_due |= self.steps.is_multiple_of(5);
+            member.steps_into_batch += u64::from(!member.assigned.is_empty());
+            if member.steps_into_batch == member.steps_per_batch {
+                let batch = member.assigned.pop_front().unwrap();
+                for number in &member.routed_ownerships {
+                    self.lacking.get_mut(number).unwrap().remove(batch);
+                }
+                member.kept.push(batch);
+                (member.steps_into_batch, member.is_report_due) = (0, true);
+                self.reads += 1;
+            }
+        }
+        self.leader.on_tick(self.now);
+        for action in std::mem::take(&mut self.leader.actions) {
+            self.have_reads_ended |= action == LeaderAction::ReadsEnded;
+            self.members.iter_mut().for_each(|member| member.is_report_due = true);
+        }
+        for position in 0..self.members.len() {
+            if self.members[position].is_report_due {
+                self.report(position);
+            }
+        }
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        while !is_done(self) {
+            self.step();
+        }
+    }
+}
+
+#[test]
+fn unequal_readers_end_within_one_slow_batch_of_the_ideal() {
+    let mut gang = ModelGang::new();
+    gang.run_until(|gang| gang.reads == BATCHES);
+    let rate: f64 = gang.members.iter().map(|member| 1.0 / member.steps_per_batch as f64).sum();
+    let (steps, ideal) = (gang.steps, (f64::from(BATCHES) / rate) as u64);
+    assert!(steps <= ideal + 2 * FASTEST_STEPS, "{steps} steps, and ideally {ideal}");
+    gang.run_until(|gang| gang.have_reads_ended);
+    assert_eq!(gang.reads, BATCHES);
+}
+
+/// The leader hears of each loss late, so it gives shards to members that are dead already.
+#[test]
+fn a_quarter_lost_over_two_seconds_costs_just_what_it_had_read() {
+    for reads_before in [BATCHES / 10, BATCHES / 2, BATCHES * 19 / 20] {
+        let (mut gang, mut lost_reads) = (ModelGang::new(), 0);
+        gang.run_until(|gang| gang.reads >= reads_before);
+        for _ in 0..15 {
+            gang.announce_members();
+            let lost = gang.members.split_off(gang.members.len() - 10);
+            lost_reads += lost.iter().map(|member| member.kept.len() as u32).sum::<u32>();
+            gang.step();
+        }
+        gang.announce_members();
+        gang.run_until(|gang| gang.have_reads_ended);
+        assert_eq!(gang.reads, BATCHES + lost_reads);
+    }
+}
