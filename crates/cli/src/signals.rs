@@ -1,11 +1,21 @@
 //! The ways in which a process is asked to stop.
 
-use std::io;
+use std::{
+    io,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::output::ExitState;
+
+static WAS_TERMINATED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the request to stop was SIGTERM, which is how a batch system ends an allocation.
+pub fn was_terminated() -> bool {
+    WAS_TERMINATED.load(SeqCst)
+}
 
 /// A token that is cancelled by Ctrl-C, by SIGTERM, and, if `with_stdin`, when stdin closes. The
 /// kernel closes that pipe however the parent ends. A further Ctrl-C exits at once. A further
@@ -16,7 +26,10 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
     let mut terminate = signal(SignalKind::terminate())?;
     let on_signal = stop.clone();
     tokio::spawn(async move {
-        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => WAS_TERMINATED.store(true, SeqCst),
+        }
         on_signal.cancel();
         interrupt.recv().await;
         std::process::exit(ExitState::Failed as i32);

@@ -328,6 +328,32 @@ define_events! {
         bytes: usize,
     } => DEBUG, "tile_pruned", "a tile's blocks were pruned";
 
+    /// A member has saved a checkpoint in DEST.
+    CheckpointSaved {
+        /// The shards in it, staged ones included.
+        shards: usize,
+        /// The size of its data files.
+        bytes: u64,
+        /// Whether the node is about to leave.
+        is_leaving: bool,
+    } => INFO, "checkpoint_saved", "a checkpoint was saved";
+
+    /// A new owner has taken a shard from a checkpoint.
+    ShardRestored {
+        /// The shard's index.
+        shard: u32,
+        /// The input elements that need not be read again.
+        elements: u64,
+        /// Whether the shard was staged already.
+        is_staged: bool,
+    } => DEBUG, "shard_restored", "a shard was restored from a checkpoint";
+
+    /// A checkpoint, or its part for one shard, is not used.
+    CheckpointDiscarded {
+        /// What is wrong with it.
+        reason: String,
+    } => WARN, "checkpoint_discarded", "a checkpoint is not used, so its input is read again";
+
     /// An owner has dropped a shard, whose input must be read again.
     ShardLost {
         /// The shard's index.

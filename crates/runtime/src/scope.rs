@@ -91,6 +91,27 @@ impl Scope {
         }));
     }
 
+    /// Starts `work` at once in a task that outlives the scope, and holds `guard` until its result
+    /// has been sent.
+    pub fn run_detached<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+        guard: impl Send + 'static,
+    ) -> impl Future<Output = T> {
+        let (done, outcome) = oneshot::channel();
+        self.spawn_detached(async move {
+            done.send(work.await).ok();
+            drop(guard);
+        });
+        async {
+            match outcome.await {
+                Ok(outcome) => outcome,
+                // The host is shutting down, or a panic has ended the scope.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
     /// Awaits `work`, unless the scope ends first.
     pub async fn within<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {

@@ -168,6 +168,14 @@ impl Reuse {
     }
 }
 
+/// What decides the order of an attempt's inputs, if its exchange needs a random one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputOrder {
+    pub(crate) seed: u64,
+    /// The caches by whose homes the inputs are grouped into batches.
+    pub(crate) grouped_by: Option<Arc<CachePlacement>>,
+}
+
 /// The fixed part of an attempt at a sub-shuffle. [`Assignment`] is the part that changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt<T = Task> {
@@ -192,6 +200,8 @@ pub struct Attempt<T = Task> {
     pub recent_since: RecentSince,
     /// The nodes that cache input chunks, in the gang or outside it. `None` if there are none.
     pub local_cache: Option<Arc<CachePlacement>>,
+    /// Set if an earlier attempt has left checkpoints. This one then reads in the same order.
+    pub resumed_order: Option<InputOrder>,
     /// The coordinator's settings, which hold for the whole gang.
     pub tuning: Tuning,
 }
@@ -210,12 +220,19 @@ impl<T> Attempt<T> {
             sizing: self.sizing.clone(),
             recent_since: self.recent_since,
             local_cache: self.local_cache.clone(),
+            resumed_order: self.resumed_order.clone(),
             tuning: self.tuning,
         }
     }
 }
 
 impl Attempt {
+    /// What decides the order of the attempt's inputs.
+    pub(crate) fn input_order(&self) -> InputOrder {
+        let fresh = || InputOrder { seed: self.id.0, grouped_by: self.local_cache.clone() };
+        self.resumed_order.clone().unwrap_or_else(fresh)
+    }
+
     /// The size of the attempt in a message.
     pub fn encoded_bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).expect("an attempt is plain data")

@@ -37,6 +37,7 @@
 //! | `context` | What a node's attempts share, and what the reader and the owner of one attempt share. |
 //! | `wire` | Frames, links and control messages. |
 //! | `leader` | Assigns shards and batches, recovers from losses, and commits. |
+//! | `checkpoint` | What owners save in DEST, so that other nodes can go on from it. |
 //! | `result_cache` | The interface to the result cache, which `gridshift-reuse` implements. |
 //! | `receipts` | The exactly-once check before a commit. |
 //! | `appends` | The hash that tells an append to a partly filled chunk from a correction. |
@@ -49,6 +50,7 @@
 
 mod appends;
 mod attempt;
+mod checkpoint;
 mod config;
 mod context;
 mod health;
@@ -62,7 +64,8 @@ mod task_plan;
 mod wire;
 mod worker;
 
-pub use attempt::{Assignment, Attempt, Reuse, Task};
+pub use attempt::{Assignment, Attempt, InputOrder, Reuse, Task};
+pub use checkpoint::FoundCheckpoint;
 pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,

@@ -18,6 +18,7 @@
 
 mod access;
 mod cache;
+mod cipher;
 mod commit;
 mod crash_markers;
 mod error;
@@ -39,11 +40,12 @@ mod web_aliases;
 
 pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
+pub use cipher::Cipher;
 pub use commit::{
-    BOOKKEEPING, Claim, Committed, Costs, Counts, Deletion, Destination, INTERMEDIATES, Manifest,
-    ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
-    RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
-    is_bookkeeping,
+    BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs, Counts, Deletion,
+    Destination, INTERMEDIATES, Manifest, ManifestLimits, ManifestSummary, MetadataFormat, Problem,
+    ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile, ResultMetadata, Slot, Staged,
+    SubShuffleReport, VerifyReport, is_bookkeeping,
 };
 pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};

@@ -75,6 +75,12 @@ timeouts! {
     unreachable_owner_backoff = 8;
     /// How long a leader waits for another node to copy a batch of shards from the cache.
     copy_batch = 4;
+    /// How often a member considers saving a checkpoint. A shorter attempt saves none by itself.
+    checkpoint_interval = 30;
+    /// How long DEST may take to list its checkpoints before an attempt does without them.
+    checkpoint_lookup = 2;
+    /// How long a leaving member waits for batches to be delivered, or shards to be staged.
+    last_deliveries = 1;
 
     // A node and its coordinator.
     /// How often a node sends a heartbeat. Large clusters add to it (journal 020).

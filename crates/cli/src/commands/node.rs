@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use gridshift_cluster::{NodeOptions, run_node};
+use gridshift_cluster::{Node, NodeOptions, run_node};
 use gridshift_storage::Location;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
@@ -65,7 +65,7 @@ impl NodeCommand {
         }
         let overdue = async {
             leave.cancelled().await;
-            tokio::time::sleep(DEREGISTER_TIMEOUT).await;
+            tokio::time::sleep(Node::HAND_OVER_TIMEOUT + DEREGISTER_TIMEOUT).await;
         };
         let serve = async {
             if let Some(launch) = &self.launch {

@@ -251,7 +251,10 @@ impl Coordinator {
     }
 
     /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
-    async fn size(self: Arc<Self>, request: SizingRequest) {
+    async fn size(self: Arc<Self>, mut request: SizingRequest) {
+        let looking = request.look_for_checkpoint(self.context.scope.host().stores());
+        let looking = panics::catch_async(Box::pin(looking));
+        tokio::time::timeout(self.context.timeouts.checkpoint_lookup(), looking).await.ok();
         let (job, sources) = (request.job, self.sources.clone());
         let size = move || {
             request.run(|task| {

@@ -22,6 +22,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{CacheFolder, LocalCacheGrant};
@@ -52,6 +53,9 @@ use crate::{
         Relay,
     },
 };
+
+/// How long a node may take to save its work for `gridshift drain`.
+const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Runs a node on this machine until `leave` is cancelled or the cluster is shut down. Once `drain`
 /// is ready, the node takes no new work, and leaves when it has none.
@@ -136,9 +140,15 @@ pub struct Node {
     /// leaves.
     reported_to: Mutex<Option<Lease>>,
     is_draining: AtomicBool,
+    /// Cancelled by `gridshift drain`.
+    hand_over: CancellationToken,
 }
 
 impl Node {
+    /// How long a node may take to save its work when it is told to stop. Slurm and Kubernetes kill a
+    /// process 30 s after SIGTERM.
+    pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
+
     /// A node that does nothing until it is [run](Self::run).
     pub fn new(
         host: Arc<impl Host + SourceOpener>,
@@ -177,13 +187,28 @@ impl Node {
             assignments: Mutex::default(),
             reported_to: Mutex::default(),
             is_draining: AtomicBool::default(),
+            hand_over: CancellationToken::new(),
         }))
     }
 
-    /// Takes part in the cluster until `leave` is cancelled or the cluster is shut down, and then
-    /// says that it is leaving. Fails if the cluster runs another version of the protocol.
+    /// Takes part in the cluster until `leave` is cancelled or the cluster is shut down. Then it saves
+    /// its work, and says that it is leaving. Fails if the cluster runs another version of the protocol.
     pub async fn run(&self, leave: &CancellationToken) -> Result<(), Error> {
-        let outcome = leave.run_until_cancelled(Follower::new(self).run()).await;
+        let mut following = Box::pin(Follower::new(self).run().fuse());
+        let (outcome, notice) = tokio::select! {
+            biased;
+            () = leave.cancelled() => (None, Self::HAND_OVER_TIMEOUT),
+            () = self.hand_over.cancelled() => (None, DRAIN_TIMEOUT),
+            outcome = &mut following => (Some(outcome), Self::HAND_OVER_TIMEOUT),
+        };
+        self.is_draining.store(true, Relaxed);
+        self.worker.status_changed().notify_one();
+        // Heartbeats go on, so that the node keeps its shards until their checkpoint is complete.
+        tokio::select! {
+            biased;
+            () = self.worker.hand_over(notice) => {}
+            never = following.then(|_| std::future::pending::<Infallible>()) => match never {},
+        }
         let (leader_deadline, deadline) = if matches!(outcome, Some(Ok(()))) {
             (Duration::ZERO, self.timeouts.cluster_shutdown())
         } else {
@@ -261,9 +286,10 @@ impl Node {
         self.on_job_end.get_or_init(|| observer);
     }
 
-    /// Whether this node has just stepped down as the coordinator, and so must not be elected.
+    /// Whether this node is leaving or has just stepped down, and so must not be elected.
     fn abstains(&self) -> bool {
-        self.coordinator.lock().as_ref().is_some_and(|last| last.lease().abstains())
+        self.worker.is_leaving()
+            || self.coordinator.lock().as_ref().is_some_and(|last| last.lease().abstains())
     }
 
     /// Starts a coordinator for a `lease` that names this node, unless that was done before.

@@ -376,7 +376,7 @@ pub struct Received<'a, 'b> {
 }
 
 /// What an owner has learnt about a tile that lets readers send less.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Feedback {
     /// The bytes that stay at the owner.
     pub state: Vec<u8>,

@@ -138,7 +138,8 @@ impl DispatchRound<'_> {
         nodes.truncate(if only_checks { 1 } else { copy_width(&task) });
         self.copies += 1;
         reuse.cached_sources().iter().for_each(|&key| self.state.cache.touch(key));
-        self.launch(next, task, Sizing::default(), reuse, &nodes, 1);
+        let attempt = self.new_attempt(next, task, Sizing::default(), reuse);
+        self.launch(next, attempt, &nodes, 1);
         Ok(())
     }
 }

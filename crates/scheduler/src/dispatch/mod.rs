@@ -280,8 +280,13 @@ impl DispatchRound<'_> {
         let gang = self.find_gang(next, statistics);
         self.limit_wait_for_larger_node(next, gang == Err(PendingReason::NoNodeFits));
         let gang = gang?;
-        let Some(SizedSubShuffle { task, precomputes, desired_width, sizing: Some(sizing) }) =
-            self.dispatcher.sizings.take(next.job)
+        let Some(SizedSubShuffle {
+            task,
+            precomputes,
+            desired_width,
+            sizing: Some(sizing),
+            checkpoint,
+        }) = self.dispatcher.sizings.take(next.job)
         else {
             unreachable!("a gang is found only for a sub-shuffle that is sized");
         };
@@ -299,7 +304,11 @@ impl DispatchRound<'_> {
                 candidate.filter(|&candidate| cache.reserve(candidate, |key| attempts.uses(key)));
             cached.map_or(Reuse::Never, |candidate| Reuse::Keep(candidate.key))
         };
-        self.launch(next, task, sizing, reuse, &gang, desired_width);
+        let mut attempt = self.new_attempt(next, task, sizing, reuse);
+        if let Some(checkpoint) = checkpoint {
+            checkpoint.resume_in(&mut attempt);
+        }
+        self.launch(next, attempt, &gang, desired_width);
         Ok(())
     }
 
@@ -336,6 +345,7 @@ impl DispatchRound<'_> {
         let mut request =
             SizingRequest::new(job, next.index, offers.clone(), preferred, state.tuning);
         request.precomputation = statistics;
+        request.may_resume |= state.jobs.is_inherited(next.job);
         let sized = match self.dispatcher.sizings.get(self.now, request) {
             SizingState::Ready(sized) => sized,
             _ if is_unschedulable => return Err(PendingReason::NoNodeFits),
@@ -373,23 +383,20 @@ impl DispatchRound<'_> {
         }
     }
 
-    /// Creates an attempt, and assigns it to `gang`.
-    fn launch(
+    fn new_attempt(
         &mut self,
         next: NextSubShuffle,
         task: Task,
         sizing: Sizing,
         reuse: Reuse,
-        gang: &[NodeId],
-        desired_width: u32,
-    ) {
+    ) -> Attempt {
         if let Some(key) = reuse.kept_under() {
             self.state.cache.describe(key, &task);
         }
         let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
         let reads_stored_chunks = !reuse.needs_no_gang() && !task.pipeline.is_dependent();
         let local_cache = if reads_stored_chunks { self.cache_placement(next) } else { None };
-        let attempt = Attempt {
+        Attempt {
             id,
             job: next.job.0,
             task,
@@ -400,11 +407,23 @@ impl DispatchRound<'_> {
             sizing,
             recent_since: RecentSince::ago(self.dispatcher.settle_time),
             local_cache: local_cache.map(Into::into),
+            resumed_order: None,
             tuning: self.state.tuning,
-        };
+        }
+    }
+
+    /// Assigns `attempt` to `gang`.
+    fn launch(
+        &mut self,
+        next: NextSubShuffle,
+        attempt: Attempt,
+        gang: &[NodeId],
+        desired_width: u32,
+    ) {
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
         let leader = leader.expect("a gang has live nodes").clone();
+        let id = attempt.id;
         attempts.insert(RunningAttempt::new(attempt.into(), leader, desired_width, next.position));
         for &node in gang {
             attempts.add_member(id, node);

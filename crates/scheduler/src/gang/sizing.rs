@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
-use gridshift_shuffle::{Gang, Sizing, Task};
+use gridshift_shuffle::{FoundCheckpoint, Gang, Sizing, Task};
+use gridshift_storage::{Claim, Location, StoreProvider};
 use gridshift_tuning::Tuning;
 
 use super::{GangDemand, Offer, placement::effective_nodes};
@@ -19,6 +20,7 @@ pub struct SizedSubShuffle {
     pub(crate) desired_width: u32,
     /// `None` if no node is large enough.
     pub(crate) sizing: Option<Sizing>,
+    pub(crate) checkpoint: Option<FoundCheckpoint>,
 }
 
 /// All that is needed to size a sub-shuffle outside the scheduler's lock.
@@ -30,6 +32,10 @@ pub struct SizingRequest {
     /// The statistics to compute in place of the sub-shuffle, if they fit the nodes.
     pub(crate) precomputation: Option<WiderTask>,
     plan: Arc<JobPlan>,
+    /// Whether an earlier attempt may have left checkpoints, so that DEST is worth asking.
+    pub(crate) may_resume: bool,
+    dest: Option<(Location, Claim)>,
+    checkpoint: Option<FoundCheckpoint>,
     /// How many sub-shuffles the job has left.
     uncommitted: u64,
     /// Whether readers may filter values by quantile bounds.
@@ -58,6 +64,9 @@ impl SizingRequest {
             index,
             precomputation: None,
             plan: job.plan().clone(),
+            may_resume: job.record().claim.is_some_and(|claim| claim.generation > 0),
+            dest: job.record().claim.map(|claim| (job.record().submission.dest.clone(), claim)),
+            checkpoint: None,
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
             prefers_short_batches: job.record().crashes.total() >= MIN_FAILURES_FOR_MARKERS,
@@ -70,6 +79,15 @@ impl SizingRequest {
     /// The nodes that the result depends on: all offers, and then the preferred ones.
     pub(crate) fn nodes(&self) -> impl Iterator<Item = &Offer> {
         self.offers.iter().chain(&self.preferred)
+    }
+
+    /// Looks in DEST for a checkpoint, whose batches the sizing then takes over.
+    pub async fn look_for_checkpoint(&mut self, stores: &dyn StoreProvider) {
+        let Some((dest, claim)) = self.dest.as_ref().filter(|_| self.may_resume) else { return };
+        let found = async {
+            FoundCheckpoint::look_up(&stores.destination(dest)?, *claim, self.index).await
+        };
+        self.checkpoint = found.await.ok().flatten();
     }
 
     /// Sizes the sub-shuffle. This goes through every tile several times, and can take seconds.
@@ -99,7 +117,8 @@ impl SizingRequest {
         if sizing.is_none() && self.preferred.len() < self.offers.len() {
             (desired_width, sizing) = size_for(&self.offers);
         }
-        Ok(SizedSubShuffle { task, precomputes: None, desired_width, sizing })
+        let checkpoint = self.checkpoint.clone();
+        Ok(SizedSubShuffle { task, precomputes: None, desired_width, sizing, checkpoint })
     }
 
     /// Sizes the statistics that contain `request`. `None` unless one read of the input is enough.
@@ -127,6 +146,7 @@ impl SizingRequest {
             precomputes,
             desired_width,
             sizing: Some(sizing),
+            checkpoint: self.checkpoint.clone(),
         })
     }
 
@@ -169,7 +189,9 @@ impl SizingRequest {
                     is_on_one_machine,
                     tuning: self.tuning,
                 };
-                let sizing = Sizing::new(task, source, gang);
+                let fresh = Sizing::new(task, source, gang);
+                let resume = |found: &FoundCheckpoint| found.sizing(task, source, gang, &fresh);
+                let sizing = self.checkpoint.as_ref().and_then(resume).unwrap_or(fresh);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
             let (owners, sizing) = size(desired_width)?;

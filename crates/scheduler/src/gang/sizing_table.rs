@@ -51,11 +51,13 @@ pub(crate) struct SizingTable {
     finished: BTreeMap<JobId, FinishedSizing>,
     /// The requests that have yet to be handed to a thread.
     requests: Vec<SizingRequest>,
+    /// The highest sub-shuffle of each job that has had an attempt, and so may have checkpoints.
+    last_started: BTreeMap<JobId, u64>,
 }
 
 impl SizingTable {
     /// The result of `request`, if there is one for these nodes. If not, one is asked for.
-    pub fn get(&mut self, now: Instant, request: SizingRequest) -> SizingState<'_> {
+    pub fn get(&mut self, now: Instant, mut request: SizingRequest) -> SizingState<'_> {
         let (job, fingerprint) = (request.job, fingerprint(&request));
         let is_usable = self.finished.get_mut(&job).is_some_and(|finished| {
             let was_tried = std::mem::replace(&mut finished.was_tried, true);
@@ -69,6 +71,7 @@ impl SizingTable {
         self.finished.remove(&job);
         if !self.pending.contains_key(&job) && self.pending.len() < MAX_CONCURRENT_SIZINGS {
             self.pending.insert(job, (now, fingerprint));
+            request.may_resume |= self.last_started.get(&job) >= Some(&request.index);
             self.requests.push(request);
         }
         match self.pending.get(&job) {
@@ -92,12 +95,16 @@ impl SizingTable {
 
     /// Removes and returns the result for `job`.
     pub fn take(&mut self, job: JobId) -> Option<SizedSubShuffle> {
-        self.finished.remove(&job).map(|finished| finished.sized)
+        let sized = self.finished.remove(&job)?.sized;
+        let last = self.last_started.entry(job).or_default();
+        *last = sized.task.sub_shuffle.index.max(*last);
+        Some(sized)
     }
 
     /// Drops the results of the jobs that are no longer active.
     pub fn retain(&mut self, is_active: impl Fn(JobId) -> bool) {
         self.finished.retain(|&job, _| is_active(job));
+        self.last_started.retain(|&job, _| is_active(job));
     }
 
     pub fn take_requests(&mut self) -> Vec<SizingRequest> {

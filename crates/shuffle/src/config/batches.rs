@@ -11,13 +11,14 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc};
 
+use gridshift_local_cache::CachePlacement;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::BlockSet;
 use gridshift_runtime::{NodeId, Scope};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
-use crate::Attempt;
+use crate::{Attempt, InputOrder};
 
 /// While batches and rounds grow, those in flight have at most the inputs before them divided by this
 /// (journal 117).
@@ -154,22 +155,31 @@ pub(crate) struct Batches {
 
 impl Batches {
     pub fn new(attempt: &Attempt) -> Self {
-        let mut order: Vec<u32> = (0..attempt.task.sub_shuffle.inputs()).collect();
-        if attempt.sizing.exchange.uses_feedback {
-            // Feedback is made from the first inputs, so they must be a random sample.
-            order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(attempt.id.0));
-        }
         let (task, batching) = (&attempt.task, attempt.sizing.batching);
-        let Some(placement) = &attempt.local_cache else {
+        let homes_under = |placement: &CachePlacement| {
+            let array = task.array_key();
+            let inputs = (0..task.sub_shuffle.inputs()).map(|input| task.sub_shuffle.input(input));
+            placement.homes(inputs.map(|input| array.chunk(&input)))
+        };
+        let home_of_input = attempt.local_cache.as_deref().map(homes_under);
+        let mut order: Vec<u32> = (0..task.sub_shuffle.inputs()).collect();
+        // Feedback is made from the first inputs, so they must be a random sample. Other exchanges
+        // keep neighbours together, because a batch then overlaps few tiles and cells.
+        if attempt.sizing.exchange.uses_feedback {
+            let InputOrder { seed, grouped_by } = attempt.input_order();
+            order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+            let homes = if grouped_by == attempt.local_cache {
+                home_of_input.clone()
+            } else {
+                grouped_by.as_deref().map(homes_under)
+            };
+            if let Some(homes) = homes {
+                order = group_by_home(&order, &homes, batching);
+            }
+        }
+        let (Some(placement), Some(home_of_input)) = (&attempt.local_cache, home_of_input) else {
             return Self::in_order(order, batching);
         };
-        let array = task.array_key();
-        let inputs = (0..task.sub_shuffle.inputs()).map(|input| task.sub_shuffle.input(input));
-        let home_of_input = placement.homes(inputs.map(|input| array.chunk(&input)));
-        // Other exchanges keep neighbours together, because a batch then overlaps few tiles and cells.
-        if attempt.sizing.exchange.uses_feedback {
-            order = group_by_home(&order, &home_of_input, batching);
-        }
         let home = |batch: Range<usize>| {
             placement.nodes()[home_of_input[order[batch.start] as usize] as usize].peer.id
         };

@@ -93,6 +93,28 @@ pub(super) struct Flow<'a> {
     sent_bytes: u64,
 }
 
+impl Sizing {
+    /// Sizes `task` for `gang`, with the exchange options and the batches of an earlier attempt.
+    /// `None` if those do not fit the nodes.
+    pub(crate) fn with_batches(
+        task: &Task,
+        source: &dyn Source,
+        gang: Gang,
+        (options, batching): (ExchangeOptions, Batching),
+        compaction: Compaction,
+    ) -> Option<Self> {
+        let sizer = Sizer::new(task, source, gang);
+        let candidate = Candidate::new(task, options, &sizer.largest_tile);
+        let size = |memory_bytes| {
+            let flow = sizer.flow_with(&candidate, batching, 0, memory_bytes)?;
+            let sizing = sizer.size_flow(&flow, memory_bytes, compaction);
+            Some((sizing.passes(gang)?, sizing))
+        };
+        let sizings = [gang.node.usable_bytes(), 0].into_iter().filter_map(size);
+        sizings.min_by_key(|&(passes, _)| passes).map(|(_, sizing)| sizing)
+    }
+}
+
 impl<'a> Sizer<'a> {
     pub fn new(task: &'a Task, source: &'a dyn Source, gang: Gang) -> Self {
         let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.pipeline.element_bytes());
@@ -124,8 +146,12 @@ impl<'a> Sizer<'a> {
     pub fn size(&self, memory_bytes: u64, compaction: Compaction) -> Sizing {
         let flow = self.candidates.iter().find_map(|candidate| self.flow(candidate, memory_bytes));
         let flow = flow.expect("an exchange without options always fits");
-        let Flow { candidate, batching, blocks, frames, batches, sent_bytes } = flow;
-        let owner = OwnerSizing::new(self, &flow, memory_bytes, compaction);
+        self.size_flow(&flow, memory_bytes, compaction)
+    }
+
+    fn size_flow(&self, flow: &Flow, memory_bytes: u64, compaction: Compaction) -> Sizing {
+        let Flow { candidate, batching, blocks, frames, batches, sent_bytes } = *flow;
+        let owner = OwnerSizing::new(self, flow, memory_bytes, compaction);
         let sub_shuffle = &self.task.sub_shuffle;
         let shards = sub_shuffle.shard_shapes().into_iter().map(|shape| {
             let exchange = &*candidate.exchange;
@@ -143,7 +169,7 @@ impl<'a> Sizer<'a> {
             batches,
             blocks,
             frames,
-            reader: ReaderSizing::new(self, &flow),
+            reader: ReaderSizing::new(self, flow),
             owner,
             shard_bytes,
             total_bytes,
@@ -158,6 +184,18 @@ impl<'a> Sizer<'a> {
             Some(partial) => self.long_batches(candidate, partial, memory_bytes)?,
             None => (self.short_batches(costs, memory_bytes), 0),
         };
+        self.flow_with(candidate, batching, partial_bytes, memory_bytes)
+    }
+
+    /// `partial_bytes` are expected of all partial results. `None` if the feedback does not fit.
+    fn flow_with<'c>(
+        &self,
+        candidate: &'c Candidate,
+        batching: Batching,
+        partial_bytes: u64,
+        memory_bytes: u64,
+    ) -> Option<Flow<'c>> {
+        let costs = &candidate.costs;
         let batches = batching.batches(self.inputs as u32);
         let max_blocks = u64::from(batches) * u64::from(batching.blocks_per_batch());
         let may_flush = costs.partial.is_some_and(|partial| partial.may_flush);

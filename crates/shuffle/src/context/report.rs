@@ -45,6 +45,10 @@ pub(crate) struct PendingReport {
     /// Whether the owner has lost a shard since its last inventory.
     pub needs_inventory: bool,
     pub feedback_failed: Vec<u32>,
+    /// Whether the member is handing over its shards, and takes no more work.
+    pub is_leaving: bool,
+    /// Whether the member has begun to save a checkpoint.
+    pub has_checkpoint: bool,
     /// The first error that stopped the member.
     pub error: Option<MemberError>,
     /// The error of a read that may yet succeed. It stops the member until that read does.

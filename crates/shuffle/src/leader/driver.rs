@@ -2,7 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use futures::{TryFutureExt, future::try_join};
+use futures::{
+    TryFutureExt,
+    future::{join, try_join},
+};
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{LongPolls, NodeId, Peer, Priority, Scope};
@@ -22,12 +25,13 @@ use super::{
 };
 use crate::{
     Assignment, Attempt, Compaction, CopyContext, RestoreRequest, Reuse, Sizing, Wait,
+    checkpoint::Catalog,
     config::Batches,
     context::WorkerContext,
     health::PoisonTracker,
     owner::StagingWrites,
     receipts::{Receipt, Unsealed, seal},
-    wire::{Report, ReportResponse},
+    wire::{NewestCheckpoints, Report, ReportResponse},
 };
 
 /// One node's term as the leader of an attempt. It feeds reports and ticks to the [`Leader`] state
@@ -51,6 +55,7 @@ pub(crate) struct LeaderDriver {
     long_polls: LongPolls,
     /// The inputs' versions once they are listed, for the members that have hits in a local cache.
     listed: watch::Sender<Option<Vec<Version>>>,
+    checkpoints: Catalog,
     /// Set when the term has ended.
     outcome: Mutex<Option<Outcome>>,
 }
@@ -73,6 +78,12 @@ impl LeaderDriver {
             leader: watch::Sender::default(),
             long_polls: LongPolls::default(),
             listed: watch::Sender::default(),
+            checkpoints: Catalog::new(
+                scope.clone(),
+                attempt.clone(),
+                worker.timeouts,
+                assignment.epoch,
+            ),
             outcome: Mutex::default(),
             actions: sender,
             worker,
@@ -128,7 +139,17 @@ impl LeaderDriver {
     pub async fn on_report(&self, report: Report) -> Option<ReportResponse> {
         let mut leader = self.leader.subscribe();
         self.scope.within(leader.wait_for(Option::is_some)).await?.ok()?;
-        self.decide(|leader, now| leader.on_report(now, report))?
+        if report.is_leaving {
+            self.on_leaving(report.node);
+        }
+        let checkpoints = self.checkpoints.on_report(&report, &self.gang.borrow());
+        let response = self.decide(|leader, now| leader.on_report(now, report))??;
+        Some(ReportResponse { checkpoints, ..response })
+    }
+
+    /// The newest checkpoints of `shards`. `None` if the term ends first.
+    pub async fn find_checkpoints(&self, shards: &[u32]) -> Option<NewestCheckpoints> {
+        self.scope.within(Box::pin(self.checkpoints.find(shards))).await
     }
 
     /// Serves a member's long poll. `None` if the term ends first.
@@ -218,7 +239,7 @@ impl LeaderDriver {
                 self.commit(&dest, claim, manifest, &versions).await?
             }
         };
-        dest.publish(&committed).await?;
+        join(dest.publish(&committed), Box::pin(self.checkpoints.remove_all())).await.0?;
         if committed.manifest().job != attempt.job {
             dest.check_published(&committed).await?;
         }
@@ -238,6 +259,7 @@ impl LeaderDriver {
         let (manifest, versions) = self.compute(inputs, actions).await?;
         Ok(match self.attempt.reuse {
             Reuse::Precompute(_) => {
+                Box::pin(self.checkpoints.remove_all()).await;
                 Outcome::Precomputed { kept_bytes: self.keep(&manifest, &versions).await }
             }
             _ => Outcome::of(&manifest, None),
@@ -318,6 +340,8 @@ impl LeaderDriver {
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let driver = self.clone();
+        self.scope.spawn(async move { driver.checkpoints.keep_tidy().await });
+        let driver = self.clone();
         self.scope.spawn(async move {
             loop {
                 tokio::time::sleep(timeouts.leader_tick()).await;
@@ -363,6 +387,7 @@ impl LeaderDriver {
     ) -> Result<(Vec<Receipt>, Vec<Version>, Option<Outcome>), Outcome> {
         let looking_up = inputs.listed().err_into().inspect_ok(|versions| {
             first_look.get_or_init(|| versions.clone());
+            self.checkpoints.set_versions(versions);
             self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));
         });
         let (versions, mut receipts) = tokio::select! {
@@ -415,7 +440,15 @@ impl LeaderDriver {
         let (attempt, as_read) = (self.attempt.clone(), without(versions.to_vec(), read_again));
         let sealing =
             self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, &as_read));
-        let sealed = sealing.await.map_err(|unsealed| {
+        let sealed = sealing.await;
+        // A recent file can change under the same listed version, so a checkpoint may prove stale only here.
+        let may_be_stale =
+            self.attempt.resumed_order.is_some() && matches!(sealed, Err(Unsealed::Versions(_)));
+        if may_be_stale {
+            Box::pin(self.checkpoints.remove_all()).await;
+        }
+        let outcome = if may_be_stale { Outcome::Stalled } else { Outcome::Failed };
+        let sealed = sealed.map_err(|unsealed| {
             let label = &self.attempt.task.sub_shuffle.label;
             let kind = match unsealed {
                 Unsealed::Versions(_) => FailureKind::SourceChanged,
@@ -428,7 +461,7 @@ impl LeaderDriver {
                 }
                 _ => "",
             };
-            Outcome::Failed(Failure::new(kind, format!("{label} was not committed: {unsealed}{advice}")))
+            outcome(Failure::new(kind, format!("{label} was not committed: {unsealed}{advice}")))
         })?;
         let write_id = self.scope.host().random();
         let digest = VersionDigest::of(versions, self.attempt.recent_since);
@@ -458,7 +491,7 @@ impl LeaderDriver {
     }
 }
 
-/// The work and the space of each shard. This walks every tile, so it blocks.
+/// The work and the space of each shard. This blocks.
 fn shard_sizes(attempt: &Attempt) -> Vec<ShardSize> {
     let (task, exchange) = (&attempt.task, attempt.task.exchange(attempt.sizing.exchange));
     let size = |shard| {
@@ -468,5 +501,5 @@ fn shard_sizes(attempt: &Attempt) -> Vec<ShardSize> {
             need_bytes: attempt.sizing.shard_need_bytes(task, &*exchange, shard),
         }
     };
-    (0..task.sub_shuffle.shards()).map(size).collect()
+    task.sub_shuffle.measure_shards(size)
 }

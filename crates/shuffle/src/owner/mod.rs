@@ -16,6 +16,8 @@ mod finish;
 mod first_feedback;
 mod function;
 mod receive;
+mod restore;
+mod save;
 mod spill;
 mod staging;
 mod stream;
@@ -36,12 +38,13 @@ use gridshift_grid::Shard;
 use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::SemaphorePermit;
 use tokio::sync::{Semaphore, watch};
 
 pub use self::staging::StagingWrites;
 #[cfg(test)]
 pub(crate) use self::tile_buffer::records;
-pub(crate) use self::{context::OwnerContext, function::child_bytes};
+pub(crate) use self::{context::OwnerContext, function::child_bytes, save::SavedBlocks};
 use self::{
     error::ShardError,
     spill::{Spill, SpillError},
@@ -82,6 +85,7 @@ struct OwnedShard {
     index: u32,
     shard: Shard,
     ownership: u64,
+    uses_feedback: bool,
     /// The tiles, in the order of `shard.tiles`. They are locked only on blocking threads, since
     /// the lock's holder may be spilling.
     tiles: Vec<Mutex<OwnedTile>>,
@@ -95,7 +99,20 @@ struct OwnedShard {
     awaits_child: AtomicBool,
 }
 
+/// A shard that has its space, and takes no frame until it is [admitted](Owner::admit).
+pub(crate) struct NewShard(Arc<OwnedShard>);
+
+impl NewShard {
+    pub fn index(&self) -> u32 {
+        self.0.index
+    }
+}
+
 impl OwnedShard {
+    fn is_complete(&self) -> bool {
+        self.incomplete.load(Relaxed) == 0
+    }
+
     /// The memory for the shard's result chunks, and for finishing its largest tile.
     fn finishing_bytes(&self, context: &OwnerContext) -> u64 {
         let workspaces = self.tiles.iter().map(|tile| tile.lock().workspace_bytes(context));
@@ -126,9 +143,9 @@ impl Owner {
         }
     }
 
-    /// Drops the shards that `routes` gives to others, and adopts those that it gives to this node.
-    /// This blocks.
-    pub fn follow(self: &Arc<Self>, routes: &RoutingTable) {
+    /// Drops the shards that `routes` gives to others, and returns those that it newly gives to this
+    /// node. This blocks.
+    pub fn follow(&self, routes: &RoutingTable) -> Vec<NewShard> {
         let mine = || {
             routes
                 .ownerships
@@ -139,17 +156,28 @@ impl Owner {
             .flat_map(|ownership| ownership.shards.iter().map(|&shard| (shard, ownership.number)))
             .collect();
         self.state.lock().shards.retain(|&index, held| given.contains(&(index, held.ownership)));
+        let mut adopted = Vec::new();
         for ownership in mine() {
             if self.state.lock().ownerships.insert(ownership.number, ownership.clone()).is_none() {
-                for held in self.adopt(ownership).unwrap_or_default() {
-                    self.state.lock().shards.insert(held.index, held.clone());
-                    // A period without any time step expects no blocks, so it is complete at once.
-                    if held.incomplete.load(Relaxed) == 0 {
-                        self.context.scope.spawn(self.clone().stage(held));
-                    }
-                }
+                adopted.extend(self.adopt(ownership).into_iter().flatten().map(NewShard));
             }
         }
+        adopted
+    }
+
+    /// Holds a new shard from now on.
+    pub fn admit(self: &Arc<Self>, NewShard(held): NewShard) {
+        self.state.lock().shards.insert(held.index, held.clone());
+        // A checkpoint may have all its blocks, and a period without any time step expects none.
+        if held.is_complete() {
+            self.context.scope.spawn(self.clone().stage(held));
+        }
+    }
+
+    /// Until the permit is dropped, no further frame is taken from a link, and no feedback is made.
+    async fn pause(&self) -> SemaphorePermit<'_> {
+        let all = self.feedback_permits.acquire_many(self.context.budgets.capacity.threads);
+        all.await.expect("the semaphore is never closed")
     }
 
     /// Creates the empty shards of `ownership`, if all the memory or scratch that they can need can
@@ -182,16 +210,17 @@ impl Owner {
             let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| new_tile(tile)).collect();
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
             let missing = tiles.iter().map(|tile| tile.lock().missing()).collect();
-            let (ownership, elements) = (ownership.number, AtomicU64::default());
+            let Ownership { number: ownership, uses_feedback, .. } = *ownership;
             let awaits_child = task.pipeline.program.function.is_some().into();
             Arc::new(OwnedShard {
                 index,
                 shard,
                 ownership,
+                uses_feedback,
                 tiles,
                 missing,
                 incomplete,
-                elements,
+                elements: AtomicU64::default(),
                 awaits_child,
             })
         });
@@ -208,7 +237,7 @@ impl Owner {
         let mut missing: Vec<MissingBatches> = Vec::new();
         for held in self.shards() {
             holds.entry(held.ownership).or_default().push(held.index);
-            if held.incomplete.load(Relaxed) == 0 {
+            if held.is_complete() {
                 continue;
             }
             let mut sets: Vec<BlockSet> =

@@ -57,7 +57,7 @@ pub(super) struct SpillExtent {
     pub range: Range<u64>,
     /// The range of the tile's elements that the run's blocks touch. Empty unless tiles are streamed.
     pub elements: Range<u64>,
-    len: usize,
+    pub len: usize,
     checksum: u64,
 }
 

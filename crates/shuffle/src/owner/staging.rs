@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use futures::stream;
 use gridshift_runtime::Scope;
 use gridshift_storage::{Claim, Destination, FilePart, Staged};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 /// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
 /// checked once, and swept if it has been settled meanwhile.
@@ -57,24 +57,6 @@ impl<'a> StagingWrites<'a> {
         Write: Future<Output = T> + Send + 'static,
     {
         let (writing, under_way) = (write(self.dest.clone()), self.under_way.clone());
-        run_detached(self.scope, writing, under_way).await
-    }
-}
-
-/// Runs `work` in a task that outlives `scope`, and holds `guard` until its result has been sent.
-async fn run_detached<T: Send + 'static>(
-    scope: &Scope,
-    work: impl Future<Output = T> + Send + 'static,
-    guard: impl Send + 'static,
-) -> T {
-    let (done, outcome) = oneshot::channel();
-    scope.spawn_detached(async move {
-        done.send(work.await).ok();
-        drop(guard);
-    });
-    match outcome.await {
-        Ok(outcome) => outcome,
-        // The host is shutting down, or a panic has ended the scope.
-        Err(_) => std::future::pending().await,
+        self.scope.run_detached(writing, under_way).await
     }
 }

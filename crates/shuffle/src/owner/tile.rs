@@ -8,6 +8,7 @@ use gridshift_grid::Tile;
 use gridshift_reduce::{BandAssembler, BlockSet, Feedback, Received, TileCosts, TileCounts};
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
 use crate::{
@@ -64,6 +65,23 @@ pub(super) struct OwnedTile {
     informed: BTreeSet<NodeId>,
 }
 
+/// What a checkpoint has of a tile besides its blocks.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct TileState {
+    missing: BlockSet,
+    summary: ReadSummary,
+    feedback_due_at: Vec<u64>,
+    feedback: Option<Feedback>,
+    step: u8,
+    pruned_bytes: Option<u64>,
+}
+
+impl TileState {
+    pub fn has_feedback(&self) -> bool {
+        self.feedback.is_some()
+    }
+}
+
 impl OwnedTile {
     pub fn new(
         context: &OwnerContext,
@@ -101,6 +119,62 @@ impl OwnedTile {
 
     pub fn missing(&self) -> MissingBlocks {
         self.missing.clone()
+    }
+
+    /// `None` once the tile has been finished, which frees its blocks.
+    pub fn state(&self) -> Option<TileState> {
+        // No `..` here: whoever adds a field must decide whether a checkpoint needs it.
+        let Self {
+            index: _,
+            tile: _,
+            expected: _,
+            informed: _,
+            missing,
+            buffer,
+            summary,
+            feedback_due_at,
+            feedback,
+            step,
+            pruned_bytes,
+        } = self;
+        (summary.elements == 0 || !buffer.run_lens().is_empty()).then(|| TileState {
+            missing: missing.lock().clone(),
+            summary: *summary,
+            feedback_due_at: feedback_due_at.clone(),
+            feedback: feedback.clone(),
+            step: *step,
+            pruned_bytes: *pruned_bytes,
+        })
+    }
+
+    /// Drops all blocks, and takes on `state`. The blocks that were saved with it must be restored next.
+    pub fn reset(&mut self, state: TileState) {
+        self.buffer.clear();
+        TileState {
+            missing: *self.missing.lock(),
+            summary: self.summary,
+            feedback_due_at: self.feedback_due_at,
+            feedback: self.feedback,
+            step: self.step,
+            pruned_bytes: self.pruned_bytes,
+        } = state;
+    }
+
+    /// Adds a block that the tile's state counts already. Returns false if there is no room for it.
+    pub fn restore_block(
+        &mut self,
+        context: &OwnerContext,
+        block: &[u8],
+    ) -> Result<bool, SpillError> {
+        // A node with more memory may have pruned into a block that this one could not read back.
+        let codec = context.exchange.codec();
+        let len = codec.decompressed_len(block).unwrap_or(block.len());
+        if len as u64 > context.sizing().owner.max_pruned_bytes
+            || !self.buffer.has_room_for(codec, block)
+        {
+            return Ok(false);
+        }
+        self.buffer.push(context, block).map(|()| true)
     }
 
     /// Inserts a block. If the tile must be compacted first, that uses up `reservation`, and without

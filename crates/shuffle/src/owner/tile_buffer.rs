@@ -62,14 +62,20 @@ impl BlockRun {
     fn push(&mut self, block: &[u8], elements: Range<u64>) {
         let Range { start, end } = if self.len == 0 { &elements } else { &self.elements };
         self.elements = elements.start.min(*start)..elements.end.max(*end);
-        let (length, body) = self.buffer[self.len..].split_at_mut(8);
-        length.copy_from_slice(&(block.len() as u64).to_le_bytes());
-        body[..block.len()].copy_from_slice(block);
+        write_record(&mut self.buffer[self.len..], block);
         self.len += record_len(block);
     }
 }
 
-fn record_len(block: &[u8]) -> usize {
+/// Writes `block` as one record at the start of `out`.
+pub(super) fn write_record(out: &mut [u8], block: &[u8]) {
+    let (length, body) = out[..record_len(block)].split_at_mut(8);
+    length.copy_from_slice(&(block.len() as u64).to_le_bytes());
+    body[..block.len()].copy_from_slice(block);
+    body[block.len()..].fill(0);
+}
+
+pub(super) fn record_len(block: &[u8]) -> usize {
     8 + block.len().next_multiple_of(8)
 }
 
@@ -275,6 +281,24 @@ impl TileBuffer {
                 place_run(assembler, run.bytes())?;
             }
         }
+        Ok(())
+    }
+
+    /// The length of each run: first of those that are spilled, and then of those in memory.
+    pub fn run_lens(&self) -> Vec<usize> {
+        let spilled = self.extents.iter().map(|extent| extent.len);
+        spilled.chain(self.runs.iter().map(|run| run.len)).collect()
+    }
+
+    /// Copies a run to the start of `out`, which has room for one more page. `index` is its position
+    /// in [`Self::run_lens`].
+    pub fn copy_run(&self, index: usize, out: &mut [u8]) -> Result<(), SpillError> {
+        if let Some(extent) = self.extents.get(index) {
+            let bytes = self.spill.read(extent.range.clone(), out)?;
+            return extent.run_in(bytes, extent.range.start).map(drop);
+        }
+        let run = self.runs[index - self.extents.len()].bytes();
+        out[..run.len()].copy_from_slice(run);
         Ok(())
     }
 

@@ -85,6 +85,7 @@ fn control_messages() {
     }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
+        checkpoints: super::CheckpointStatus::default(),
         owned: Some(RoutingTable::default()),
         mostly_waits_for_store: Some(true),
         routes,

@@ -12,6 +12,7 @@ use gridshift_storage::{Costs, Version};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
+use super::checkpoints::CheckpointStatus;
 use crate::{ShardSpace, health::RelativeThroughput, receipts::Receipt};
 
 /// Where an owner reserves the space for its shards.
@@ -135,6 +136,7 @@ impl fmt::Display for Wait {
 
 /// A member's state, which it sends to its leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct Report {
     pub attempt: AttemptId,
     pub node: NodeId,
@@ -178,6 +180,10 @@ pub(crate) struct Report {
     /// Whether a job of higher priority is using the node's cores, or the same store.
     pub is_behind_another_job: bool,
     pub store_use: StoreUse,
+    /// Whether the member is handing over its shards, and takes no more work.
+    pub is_leaving: bool,
+    /// Whether the member has begun to save a checkpoint.
+    pub has_checkpoint: bool,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
     /// For how long the member has had work of this attempt in hand, and did not wait for peers.
@@ -217,6 +223,7 @@ pub(crate) struct ReportResponse {
     pub mostly_waits_for_store: Option<bool>,
     /// A new estimate of the member's throughput, once the attempt has shown enough for one.
     pub throughput: Option<RelativeThroughput>,
+    pub checkpoints: CheckpointStatus,
     /// The leader's term. If the report named another, it was ignored, and the member must start
     /// over by reporting all that it holds and has staged.
     pub term: u64,

@@ -5,6 +5,7 @@
 //!   reader ══ frames of blocks, over a link ═══════════════════► owner
 //! ```
 
+mod checkpoints;
 pub(crate) mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -14,5 +15,8 @@ mod messages;
 mod schemas;
 mod shard_runs;
 
+pub(crate) use self::checkpoints::{
+    CheckpointStatus, FindCheckpoints, NewestCheckpoints, Piece, SavedShard,
+};
 pub(crate) use self::messages::*;
 pub use self::messages::{CacheHits, Wait};

@@ -25,6 +25,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::checkpointer::Checkpointer;
 use crate::{
     Assignment, Attempt, ShardSpace, Wait,
     config::Batches,
@@ -61,6 +62,7 @@ pub(crate) struct Member {
     fatal_error: Arc<OnceLock<Failure>>,
     /// Set once the attempt's minimum memory is reserved.
     roles: OnceLock<(Arc<Reader>, Arc<Owner>)>,
+    checkpointer: OnceLock<Arc<Checkpointer>>,
     /// What the roles share. It outlives the member if one of their threads does.
     context: OnceLock<Weak<AttemptContext>>,
     started_at: Instant,
@@ -110,6 +112,7 @@ impl Member {
             batches_read: Mutex::default(),
             timer: worker.timer(&attempt, &attempt.task.sub_shuffle.label),
             roles: OnceLock::new(),
+            checkpointer: OnceLock::new(),
             fatal_error,
             context: OnceLock::new(),
             started_at: Instant::now(),
@@ -142,6 +145,14 @@ impl Member {
     /// What the member's reader and owner share, once its memory is reserved.
     pub fn context(&self) -> Option<Weak<AttemptContext>> {
         self.context.get().cloned()
+    }
+
+    /// Takes no more work, and saves a checkpoint, within `notice`.
+    pub async fn hand_over(&self, notice: Duration) {
+        self.report_state.update_now(|pending| pending.is_leaving = true);
+        if let Some(checkpointer) = self.checkpointer.get() {
+            self.scope.within(Box::pin(checkpointer.hand_over(notice))).await;
+        }
     }
 
     /// Waits for the attempt's minimum reservation, and opens its source and DEST.
@@ -189,6 +200,10 @@ impl Member {
             Ok((reader, owner)) => (Arc::new(reader), Arc::new(Owner::new(Arc::new(owner)))),
             Err(error) => return report_state.fail(error),
         };
+        let shared = self.context().and_then(|shared| shared.upgrade()).expect("the roles hold it");
+        let checkpointer = Arc::new(Checkpointer::new(shared, owner.clone()));
+        self.checkpointer.get_or_init(|| checkpointer.clone());
+        scope.spawn(async move { checkpointer.save_periodically().await });
         let (reader, _) =
             self.roles.get_or_init(|| (Reader::new(reader, owner.clone()), owner.clone()));
         report_state.changed.notify_one();
@@ -308,6 +323,7 @@ impl Member {
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
+        let usual_reads = budgets.capacity.batches_in_flight() + budgets.capacity.queued_batches();
         let undelivered = self.roles.get().map(|(reader, _)| reader.undelivered_batches());
         let scratch_bytes =
             if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };
@@ -326,6 +342,7 @@ impl Member {
             receipts: pending.receipts[session.acknowledged_receipts..].to_vec(),
             space: owner.map(|_| {
                 let free = ShardSpace { scratch_bytes, memory_bytes: budgets.memory.free() };
+                let free = if pending.is_leaving { ShardSpace::default() } else { free };
                 self.attempt.sizing.space_in(free, budgets.capacity)
             }),
             threads: budgets.capacity.threads,
@@ -333,9 +350,9 @@ impl Member {
             reading: pending.reading.clone(),
             delivering: &undelivered.unwrap_or_default() - &pending.reading,
             keeps_all: self.roles.get().is_none_or(|(reader, _)| reader.keeps_all()),
-            wants_reads: budgets.capacity.batches_in_flight()
-                + budgets.capacity.queued_batches()
-                + ahead,
+            wants_reads: if pending.is_leaving { 0 } else { usual_reads + ahead },
+            is_leaving: pending.is_leaving,
+            has_checkpoint: pending.has_checkpoint,
             cannot_reach: pending.cannot_reach.clone(),
             error: self.error(&pending),
             space_fault: scratch_fault.or_else(|| self.worker.stuck_memory.fault_since(placed_at)),
@@ -381,6 +398,7 @@ impl Member {
             .retain(|node| !acknowledged.cannot_reach.contains(node));
 
         let Some((reader, _)) = self.roles.get() else { return };
+        self.checkpointer.get().inspect(|saver| saver.on_response(response.checkpoints));
         if let Some(routes) = response.routes {
             session.routes_version = routes.version;
             reader.follow(routes);
@@ -406,13 +424,12 @@ impl Member {
         self.report_state.pending().needs_inventory = false;
         let taking_inventory = async {
             let Some(owner) = self.owner().cloned() else { return Inventory::default() };
-            let follow_routes = move || {
-                if let Some(shards) = &shards {
-                    owner.follow(shards);
-                }
-                owner.inventory()
-            };
-            self.scope.blocking(follow_routes).await
+            if let Some((shards, checkpointer)) = shards.zip(self.checkpointer.get()) {
+                let owner = owner.clone();
+                let new_shards = self.scope.blocking(move || owner.follow(&shards)).await;
+                Box::pin(checkpointer.restore(leader, new_shards)).await;
+            }
+            self.scope.blocking(move || owner.inventory()).await
         };
         let inventory = tokio::select! {
             biased;

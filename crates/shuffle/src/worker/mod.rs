@@ -1,12 +1,16 @@
 //! A node's worker: it starts and stops the members and leaders that the coordinator assigns to it,
 //! and routes incoming calls and frames to them.
 
+mod checkpointer;
 mod member;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -33,7 +37,7 @@ use crate::{
     context::EndedAttempt,
     leader::LeaderDriver,
     wire::{
-        Leaving, LookUpVersions, PollLeader, Report,
+        FindCheckpoints, Leaving, LookUpVersions, PollLeader, Report,
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
@@ -50,6 +54,7 @@ pub struct Worker {
     attempts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
     /// Signalled whenever the node has been given its assignments.
     assigned: Notify,
+    is_leaving: AtomicBool,
 }
 
 /// This node's roles in one attempt. Dropping a role's guard cancels its tasks.
@@ -133,7 +138,13 @@ impl Worker {
                 shared.recorder.trim();
             }
         });
-        Self { context, scope, attempts: Mutex::default(), assigned: Notify::new() }
+        Self {
+            context,
+            scope,
+            attempts: Mutex::default(),
+            assigned: Notify::new(),
+            is_leaving: false.into(),
+        }
     }
 
     /// Signalled when [`Self::status`] has changed in a way that the coordinator should learn at
@@ -145,6 +156,10 @@ impl Worker {
     /// Makes the node take part in exactly these `assignments`, and cancels all else. `new` are the
     /// attempts that the node does not know yet.
     pub fn apply_assignments(&self, assignments: &[Assignment], new: &[Arc<Attempt>]) {
+        // The coordinator ends an attempt whose members are all leaving, while they still save it.
+        if self.is_leaving() {
+            return;
+        }
         let mut attempts = self.attempts.lock();
         let has_ended =
             |id: &AttemptId| assignments.iter().all(|assignment| assignment.attempt != *id);
@@ -183,6 +198,19 @@ impl Worker {
             }
         }
         self.assigned.notify_waiters();
+    }
+
+    /// Takes no more work, and saves a checkpoint of each attempt, within `notice`.
+    pub async fn hand_over(&self, notice: Duration) {
+        self.is_leaving.store(true, Relaxed);
+        let member = |handle: &AttemptHandle| Some(handle.member.as_ref()?.0.clone());
+        let members: Vec<_> = self.attempts.lock().values().filter_map(member).collect();
+        join_all(members.iter().map(|member| member.hand_over(notice))).await;
+    }
+
+    /// Whether the node has begun to [hand over](Self::hand_over).
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
     }
 
     /// Cancels all work before a clean exit. Within `deadline`, tells the leaders so and removes
@@ -331,6 +359,11 @@ impl Worker {
         if let Some(LookUpVersions { attempt, inputs }) = LookUpVersions::decode_request(request) {
             let versions = async { leader(attempt)?.listed_versions(&inputs).await }.await;
             return Some(LookUpVersions::encode_response(&versions));
+        }
+        if let Some(FindCheckpoints { attempt, shards }) = FindCheckpoints::decode_request(request)
+        {
+            let newest = async { leader(attempt)?.find_checkpoints(&shards).await }.await;
+            return Some(FindCheckpoints::encode_response(&newest));
         }
         if let Some(recheck) = Recheck::decode_request(request) {
             return Some(Recheck::encode_response(&recheck.run(&self.context, &self.scope).await));

@@ -79,6 +79,7 @@ pub(crate) enum DestKey {
     Slot(String),
     Intent,
     Staged(String),
+    Checkpoint,
     Chunk,
     /// A chunk that only later stages read.
     Intermediate,
@@ -93,6 +94,7 @@ impl DestKey {
             [BOOKKEEPING, _, "staging", _, "intent"] => Self::Intent,
             [BOOKKEEPING, folder, "staging", slot, _] => Self::Staged(record(folder, slot)),
             [BOOKKEEPING, _, "generations", name] if name.contains("closed") => Self::Closed,
+            [BOOKKEEPING, _, "checkpoints", ..] => Self::Checkpoint,
             [BOOKKEEPING, _, "intermediate", ..] => Self::Intermediate,
             [array, "c", ..] | [_, array, "c", ..] if array.starts_with("t2m") => Self::Chunk,
             _ => Self::Metadata,
@@ -182,7 +184,7 @@ impl Auditor {
             {
                 (dest.is_closed, dest.late) = (true, BTreeMap::new());
             }
-            DestKey::Intent | DestKey::Staged(_) if dest.is_closed => {
+            DestKey::Intent | DestKey::Staged(_) | DestKey::Checkpoint if dest.is_closed => {
                 dest.late.insert(key.into(), LateWrite { writer, time: world.now() });
             }
             _ => {}
@@ -239,12 +241,13 @@ impl Auditor {
         keys.find(|key| matches!(DestKey::of(key), DestKey::Intermediate)).cloned()
     }
 
-    /// The staged objects in `dest`, each with its write if that came after the last job began to
+    /// The staged objects and checkpoints in `dest`, each with its write if that came after the last job began to
     /// close.
     pub fn staging(&self, dest: &str) -> Vec<(String, Option<LateWrite>)> {
         let dest = &self.dests[dest];
-        let is_staging =
-            |key: &&String| matches!(DestKey::of(key), DestKey::Intent | DestKey::Staged(_));
+        let is_staging = |key: &&String| {
+            matches!(DestKey::of(key), DestKey::Intent | DestKey::Staged(_) | DestKey::Checkpoint)
+        };
         let keys = dest.objects.keys().filter(is_staging);
         keys.map(|key| (key.clone(), dest.late.get(key).copied())).collect()
     }

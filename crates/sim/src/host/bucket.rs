@@ -204,6 +204,7 @@ impl SimStore {
             _ if folder == CLUSTER && name.starts_with("lease/") => FaultPhase::Leasing,
             _ if folder == CLUSTER => FaultPhase::Recording,
             DestKey::Claim | DestKey::Metadata => FaultPhase::Claiming,
+            DestKey::Checkpoint => FaultPhase::Checkpointing,
             DestKey::Intent => FaultPhase::Opening,
             DestKey::Staged(_) => FaultPhase::Staging,
             DestKey::Slot(_) if len > 0 => FaultPhase::Committing,

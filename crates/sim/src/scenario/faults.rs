@@ -25,6 +25,8 @@ pub enum FaultPhase {
     Spilling,
     /// Writing a staged file of the result.
     Staging,
+    /// Writing a file of a checkpoint.
+    Checkpointing,
     /// Writing a manifest.
     Committing,
     /// Copying a committed file to its Zarr key.
@@ -116,6 +118,8 @@ pub enum FaultKind {
     FailDisk,
     /// Some objects of the result cache are damaged or deleted just before the nodes read them.
     DamageCache,
+    /// Some files of checkpoints are damaged or deleted just before any node reads them.
+    DamageCheckpoints,
     /// The nodes' reads of the input get no answer, as on a hard NFS mount whose server is gone.
     SilentSource,
     /// The nodes' writes to their scratch disks do not return.

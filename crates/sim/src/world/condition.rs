@@ -33,6 +33,8 @@ pub(crate) enum Condition {
     StoreGone,
     /// Every store request fails, except those to CLUSTER.
     DestGone,
+    /// Some files of checkpoints are damaged or deleted just before they are read.
+    DamagedCheckpoints,
     /// The process's reads of the input hang.
     SilentSource(Pid),
     HungDisk(Pid),

@@ -109,6 +109,7 @@ impl Fault {
             FaultKind::CorruptDisk => vec![C::CorruptDisk(pid)],
             FaultKind::FillDisk => vec![C::FullDisk(pid)],
             FaultKind::DamageCache => vec![C::DamagedCache(pid)],
+            FaultKind::DamageCheckpoints => vec![C::DamagedCheckpoints],
             FaultKind::SilentSource => vec![C::SilentSource(pid)],
             FaultKind::SilentChunks => vec![C::SilentSource(pid), C::MetadataSpared(pid)],
             FaultKind::OversizedReports => vec![C::OversizedReports(pid)],

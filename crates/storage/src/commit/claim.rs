@@ -61,6 +61,9 @@ pub struct Claim {
     /// The inode number of a user's DEST, if it is a folder that has a lasting one. Files are staged
     /// in no other folder, whatever takes its path.
     pub inode: Option<u64>,
+    /// Goes into the key of the job's checkpoints. It is random for a user with a token, who must
+    /// neither read nor forge them. For the operator it is 0, so that any cluster can resume them.
+    pub secret: [u64; 2],
 }
 
 /// Everything in a result except the files that sub-shuffles commit.
@@ -183,8 +186,9 @@ impl Destination {
             self.record_withheld(id, metadata).err_into(),
             self.record_contents(id, &contents).err_into(),
         )?;
-        let (limits, inode) = (metadata.limits, None);
-        let claim = Claim { id, generation, limits, max_withheld_bytes, max_contents_bytes, inode };
+        let (limits, inode, secret) = (metadata.limits, None, [0; 2]);
+        let claim =
+            Claim { id, generation, limits, max_withheld_bytes, max_contents_bytes, inode, secret };
 
         // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
         // deleted and claimed again then finds nothing to move.

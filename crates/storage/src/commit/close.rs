@@ -54,9 +54,11 @@ impl Destination {
         self.client.write(&layout::closed(claim), note).await?;
         let unswept = self.abort_open_slots(claim).await?;
 
-        // Aborted staging is deleted first, because publishing may need the space.
+        // Aborted staging and checkpoints are deleted first, because publishing may need the space.
         let limits = &claim.limits;
-        let FilledSlots { slots, surplus } = self.filled_slots(claim.id, limits).await?;
+        let checkpoints = layout::checkpoints(claim.id);
+        let (FilledSlots { slots, surplus }, ()) =
+            try_join!(self.filled_slots(claim.id, limits), self.client.remove_tree(&checkpoints))?;
         let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
         let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;

@@ -28,6 +28,7 @@
 //!
 //! Every step is idempotent: anyone may repeat it at any time.
 
+mod checkpoints;
 mod claim;
 pub(crate) mod client;
 mod close;
@@ -59,6 +60,7 @@ use object_store::{ObjectStore, path::Path};
 use self::client::{DestClient, place::Bucket};
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
+    checkpoints::{CheckpointFolder, CheckpointListing},
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
     delete::Deletion,
     records::{

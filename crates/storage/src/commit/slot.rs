@@ -108,7 +108,7 @@ impl Destination {
     }
 
     /// The same, but it writes nothing if another folder has taken the place of the one with `claim`.
-    fn only_in_folder_of(&self, claim: Claim) -> Self {
+    pub(super) fn only_in_folder_of(&self, claim: Claim) -> Self {
         let record = layout::generation(claim.id, claim.generation).into();
         let mut dest = self.clone();
         dest.client.extensions.insert(ClaimedFolder { record, inode: claim.inode });

@@ -2,9 +2,9 @@
 //! that find all their names from one descriptor cannot cross from the one to the other.
 
 use std::{
-    fs::{File, Metadata},
+    fs::{File, Metadata, Permissions},
     io::{self, ErrorKind},
-    os::fd::OwnedFd,
+    os::{fd::OwnedFd, unix::fs::PermissionsExt},
     path::Path,
 };
 
@@ -61,6 +61,16 @@ impl OpenRoot {
             }
             entered => entered,
         })
+    }
+
+    /// Makes the folder `key` unless it exists, and keeps all other accounts out of it. Fails if it
+    /// belongs to another account, or if the folder above it is missing.
+    pub fn make_private_folder(&self, key: &str) -> io::Result<()> {
+        let entry = self.find(key)?;
+        if entry.create_folder(0o700)? {
+            return Ok(());
+        }
+        entry.open_folder()?.set_permissions(Permissions::from_mode(0o700))
     }
 
     /// Removes those temporary files in `folder` whose own name exists. The folder must hold only

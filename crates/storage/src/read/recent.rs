@@ -55,7 +55,8 @@ impl RecentSince {
     }
 
     /// For reading the same files as recent again, in a `later` attempt.
-    pub(super) fn checked_in(self, later: Self) -> Self {
+    #[must_use]
+    pub fn checked_in(self, later: Self) -> Self {
         Self { settled_ns: later.settled_ns, ..self }
     }
 

@@ -9,10 +9,11 @@ mod trace;
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submitted};
 use gridshift_storage::Location;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::progress::ProgressDisplay;
@@ -25,10 +26,15 @@ use super::results::destination;
 use crate::{
     options::ClientArgs,
     output::{ExitState, Output, explain},
+    signals::was_terminated,
 };
 
 /// How long a client that has lost its cluster reads DEST to say what is committed.
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A batch system is taken to signal all processes of an allocation within this time.
+const SIGNAL_SKEW: Duration = Duration::from_secs(2);
+/// How long a client that got SIGTERM waits to learn whether its cluster goes on.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct WaitCommand {
@@ -52,7 +58,9 @@ impl WaitCommand {
         // Another user's DEST is shown as a word, and not as a path.
         let dest = Location::from_typed(&status.dest)?;
         let never_withdrawn = Submitted { job: self.job, submission: self.job };
-        let ending = follow(&client, never_withdrawn, &CancellationToken::new(), output).await;
+        let ending =
+            follow(&client, Nodes::Shared, never_withdrawn, &CancellationToken::new(), output)
+                .await;
         Ok(conclude(&explain_lost_job(ending, &dest).await?, output))
     }
 }
@@ -82,9 +90,26 @@ impl CancelCommand {
     }
 }
 
-/// Shows the job's progress until it ends, and withdraws the submission on `stop`.
+/// Whose nodes a job runs on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Nodes {
+    /// This command has started them, and stops them when it ends.
+    Private,
+    Shared,
+}
+
+/// Whether every node is leaving too, as at the end of a batch allocation.
+async fn is_cluster_stopping(client: &Client) -> bool {
+    sleep(SIGNAL_SKEW).await;
+    let status = timeout(STATUS_TIMEOUT, client.status()).await;
+    !matches!(status, Ok(Ok(status)) if status.nodes.iter().any(|node| !node.is_draining))
+}
+
+/// Shows the job's progress until it ends, and withdraws the submission on `stop`. After a SIGTERM
+/// that also stops the nodes it does not, since cancelling would delete their checkpoints.
 async fn follow(
     client: &Client,
+    nodes: Nodes,
     submitted @ Submitted { job, .. }: Submitted,
     stop: &CancellationToken,
     output: Output,
@@ -98,6 +123,11 @@ async fn follow(
         }
     }
     drop(progress);
+    if was_terminated() && (nodes == Nodes::Private || is_cluster_stopping(client).await) {
+        bail!(
+            "job {job} was stopped by SIGTERM, and so were its nodes\n  Run the same command again, which goes on from what they have saved."
+        );
+    }
     output.note("cancelling; Ctrl-C again quits without waiting for that");
     let status = client.withdraw(submitted).await?;
     if !status.state.has_ended() {
@@ -119,7 +149,7 @@ async fn explain_lost_job(ending: Result<JobStatus>, dest: &Location) -> Result<
     let Err(error) = ending else { return ending };
     let format = gridshift_formats::metadata_format();
     let report = async { anyhow::Ok(destination(dest)?.verify(false, format).await?) };
-    let committed = match tokio::time::timeout(VERIFY_TIMEOUT, report).await {
+    let committed = match timeout(VERIFY_TIMEOUT, report).await {
         Ok(Ok(report)) => report.to_string().trim_end().replace('\n', "\n  "),
         _ => format!("`gridshift verify {dest}` says what is committed."),
     };

@@ -10,7 +10,7 @@ use gridshift_storage::{Location, OsStores};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    conclude, destination, explain_lost_job, follow,
+    Nodes, conclude, destination, explain_lost_job, follow,
     netcdf::{NetCdfWriter, is_netcdf},
     overwrite::{Overwrite, discard},
     summary::{JobOutput, print_files},
@@ -254,7 +254,7 @@ impl Runner {
         let dest = submission.dest.clone();
         let ending = if let Some(cluster) = &self.args.cluster {
             let (client, submitted) = self.submit(submission, replaced, cluster).await?;
-            let following = follow(&client, submitted, &self.stop, self.output);
+            let following = follow(&client, Nodes::Shared, submitted, &self.stop, self.output);
             trace::record(trace_file, &client, submitted.job, Box::pin(following)).await
         } else {
             Box::pin(self.run_locally(submission, replaced, trace_file)).await?
@@ -302,7 +302,7 @@ impl Runner {
             };
             let following = async {
                 announce(&client, job, *output).await;
-                follow(&client, submitted, stop, *output).await
+                follow(&client, Nodes::Private, submitted, stop, *output).await
             };
             // This runs inside `trace::record`, so that the trace is completed even if every node is
             // lost.

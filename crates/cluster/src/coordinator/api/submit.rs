@@ -349,7 +349,10 @@ impl SubmissionPipeline {
             let inode = admit_user().await?;
             let format = gridshift_formats::metadata_format();
             let claim = dest.claim_if(hash, &metadata, id.0, format, || context.lease.confirm());
-            Some(Claim { inode, ..claim.await? })
+            let secret = [0; 2].map(|zero| {
+                if checked.is_confined() { context.scope.host().random() } else { zero }
+            });
+            Some(Claim { inode, secret, ..claim.await? })
         };
         let term = context.lease.term();
         let record = JobRecord {

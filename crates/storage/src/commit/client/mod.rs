@@ -8,6 +8,7 @@ pub(crate) mod place;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     sync::Arc,
 };
@@ -110,6 +111,18 @@ impl DestClient {
         };
         let content = self.retry("read", key, 0, read).await?;
         content.map(|bytes| bytes.ok_or_else(|| self.damaged(key, "it is too large"))).transpose()
+    }
+
+    /// A `range` of the object's content, if it exists. The caller has reserved the memory.
+    pub async fn read_range(&self, key: &Path, range: Range<u64>) -> Result<Option<Bytes>> {
+        let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+        let read = || async {
+            match found(self.store.get_opts(key, options.clone()).await)? {
+                Some(object) => content_of(key, object).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        self.retry("read", key, range.end - range.start, read).await
     }
 
     pub fn decode<T: DeserializeOwned>(&self, key: &Path, bytes: &[u8]) -> Result<T> {

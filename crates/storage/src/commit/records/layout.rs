@@ -12,6 +12,8 @@
 //!                staging/7.1/intent         a leader may fill that slot
 //!                staging/7.1/WRITER.KEY.SUM a result file that awaits its manifest
 //!                staging/7.1/WRITER.KEY.new a streamed file, until its checksum is known
+//!                checkpoints/7/ID.index     what an owner has saved of sub-shuffle 7, until that commits
+//!                checkpoints/7/ID/0         a data file of that checkpoint
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //!                intermediate/0.1/...       output 1 of stage 0, until the result is complete
 //!                kept/NUMBER                changed files that the result's deletion has kept
@@ -41,7 +43,8 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "claim closed contents copy create delete generations intent json kept \
+    const WORDS: &str = "checkpoints claim closed contents copy create delete generations \
+                         index intent json kept \
                          new outline pending probe published repeated slots staged staging trash \
                          upload withheld zarr";
     let is_own = |word: &str| {
@@ -67,6 +70,10 @@ pub(crate) fn published(id: u64, key: &str) -> String {
         Some(rest) => format!("{}{rest}", intermediates(id)),
         None => key.to_owned(),
     }
+}
+
+pub(crate) fn checkpoints(id: u64) -> Path {
+    home(id).join("checkpoints")
 }
 
 pub(crate) fn intermediates(id: u64) -> Path {

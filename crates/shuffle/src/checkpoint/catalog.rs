@@ -1,0 +1,208 @@
+//! The leader's side: which checkpoint is the newest of each shard, and when leaving members save.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use futures::{StreamExt, stream};
+use gridshift_events::Event;
+use gridshift_runtime::{NodeId, Peer, Scope};
+use gridshift_storage::{Result, Version};
+use gridshift_tuning::Timeouts;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::timeout};
+
+use super::index::{Checkpoints, Index, blocks_hash};
+use crate::{
+    Attempt,
+    config::Batches,
+    wire::{CheckpointStatus, NewestCheckpoints, Report, SavedShard},
+};
+
+/// How many indexes are read, or checkpoints removed, at once.
+const CONCURRENT_REQUESTS: usize = 16;
+
+/// What one leader knows about the checkpoints of its sub-shuffle.
+pub(crate) struct Catalog {
+    scope: Scope,
+    attempt: Arc<Attempt>,
+    timeouts: Timeouts,
+    /// The digest of the inputs' versions, once they are listed.
+    versions: watch::Sender<Option<u128>>,
+    /// While this is false, DEST is not asked for checkpoints.
+    may_exist: AtomicBool,
+    /// The members that are leaving, and still have batches to deliver.
+    delivering: Mutex<BTreeSet<NodeId>>,
+    listings_begun: AtomicU64,
+    known: tokio::sync::Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    blocks_hash: Option<u128>,
+    /// Whether a member of this attempt may be writing a checkpoint, which has no index yet.
+    may_have_writers: bool,
+    /// The checkpoints whose index has been read.
+    read: BTreeSet<u64>,
+    /// For each shard, the revision and id of its newest checkpoint, and what that has of it.
+    newest: BTreeMap<u32, (u64, u64, SavedShard)>,
+}
+
+impl Catalog {
+    /// For the leader that has `epoch` others before it.
+    pub fn new(scope: Scope, attempt: Arc<Attempt>, timeouts: Timeouts, epoch: u32) -> Self {
+        let is_resumed = attempt.resumed_order.is_some();
+        Self {
+            may_exist: (is_resumed || epoch > 0).into(),
+            known: Known { may_have_writers: !is_resumed || epoch > 0, ..Known::default() }.into(),
+            versions: watch::Sender::default(),
+            delivering: Mutex::default(),
+            listings_begun: AtomicU64::default(),
+            scope,
+            attempt,
+            timeouts,
+        }
+    }
+
+    /// Records the inputs' `versions`, as they were listed when the term began.
+    pub fn set_versions(&self, versions: &[Version]) {
+        self.versions.send_replace(Some(Version::digest(versions)));
+    }
+
+    /// What to tell the member of `gang` that has sent `report`.
+    ///
+    /// Members that leave together save only when all of them have delivered what they have read.
+    /// Otherwise each would lack other batches, and all of those would be read again.
+    pub fn on_report(&self, report: &Report, gang: &[Peer]) -> CheckpointStatus {
+        let mut may_save = false;
+        if report.is_leaving {
+            let mut delivering = self.delivering.lock();
+            delivering.remove(&report.node);
+            if !report.reading.is_empty() || !report.delivering.is_empty() {
+                delivering.insert(report.node);
+            }
+            may_save = !gang.iter().any(|peer| delivering.contains(&peer.id));
+        }
+        self.may_exist.fetch_or(report.is_leaving || report.has_checkpoint, Relaxed);
+        let (versions, may_exist) = (*self.versions.borrow(), self.may_exist.load(Relaxed));
+        CheckpointStatus { versions, may_exist, may_save }
+    }
+
+    fn open(&self) -> Option<Checkpoints> {
+        self.may_exist.load(Relaxed).then(|| Checkpoints::open(self.scope.host(), &self.attempt))?
+    }
+
+    /// The newest checkpoints of `shards`, among all that were complete before this call.
+    pub async fn find(&self, shards: &[u32]) -> NewestCheckpoints {
+        let Some(checkpoints) = self.open() else { return NewestCheckpoints::default() };
+        let begun_before = self.listings_begun.load(Relaxed);
+        let mut known = self.known.lock().await;
+        // Calls that have waited for one listing share the next.
+        if self.listings_begun.load(Relaxed) == begun_before
+            && let Err(error) = self.refresh(&checkpoints, &mut known).await
+        {
+            tracing::warn!(%error, "checkpoints cannot be looked up");
+        }
+        let newest = |shard| known.newest.get(shard).map(|(_, id, saved)| (*id, saved.clone()));
+        NewestCheckpoints {
+            revision: known.newest.values().map(|&(revision, ..)| revision).max().unwrap_or(0),
+            shards: shards.iter().map(newest).collect(),
+        }
+    }
+
+    /// Reads the indexes that are new, and removes the checkpoints that are no shard's newest.
+    async fn refresh(&self, checkpoints: &Checkpoints, known: &mut Known) -> Result<()> {
+        let Checkpoints { folder, cipher } = checkpoints;
+        self.listings_begun.fetch_add(1, Relaxed);
+        let may_have_writers = std::mem::replace(&mut known.may_have_writers, true);
+        let listing = timeout(self.timeouts.checkpoint_lookup(), folder.list()).await;
+        let Some(mut listing) = listing.ok().transpose()? else { return Ok(()) };
+        let unread = &listing.indexed - &known.read;
+        if !unread.is_empty() {
+            folder.make_private().await?;
+            let expected = (self.blocks_hash(known).await, self.listed_versions().await);
+            let read = |id| async move { (id, folder.read_index(id).await) };
+            let mut indexes = stream::iter(unread).map(read).buffered(CONCURRENT_REQUESTS);
+            while let Some((id, bytes)) = indexes.next().await {
+                let bytes = match bytes {
+                    Err(error) if error.is_transient() => return Err(error),
+                    bytes => bytes.ok().flatten(),
+                };
+                known.add(id, bytes.and_then(|bytes| Index::decode(cipher, id, bytes)), expected);
+            }
+        }
+
+        listing.with_data.retain(|id| !may_have_writers || known.read.contains(id));
+        for (_, id, saved) in known.newest.values() {
+            listing.indexed.remove(id);
+            if matches!(saved, SavedShard::Blocks(_)) {
+                listing.with_data.remove(id);
+            }
+        }
+        let folder = folder.clone();
+        self.scope.spawn(async move {
+            let data = stream::iter(listing.with_data).map(|id| folder.remove_data(id));
+            data.buffer_unordered(CONCURRENT_REQUESTS).count().await;
+            let indexes = stream::iter(listing.indexed).map(|id| folder.remove_index(id));
+            indexes.buffer_unordered(CONCURRENT_REQUESTS).count().await;
+        });
+        Ok(())
+    }
+
+    async fn blocks_hash(&self, known: &mut Known) -> u128 {
+        if let Some(hash) = known.blocks_hash {
+            return hash;
+        }
+        let attempt = self.attempt.clone();
+        let hash = self.scope.blocking(move || blocks_hash(&attempt, &Batches::new(&attempt)));
+        *known.blocks_hash.insert(hash.await)
+    }
+
+    async fn listed_versions(&self) -> u128 {
+        let mut versions = self.versions.subscribe();
+        let listed = versions.wait_for(Option::is_some).await.expect("the catalog has the sender");
+        listed.expect("it was waited for")
+    }
+
+    /// Removes the checkpoints that newer ones replace, for as long as the term lasts.
+    pub async fn keep_tidy(&self) {
+        loop {
+            tokio::time::sleep(self.timeouts.checkpoint_interval() / 2).await;
+            self.find(&[]).await;
+        }
+    }
+
+    /// Removes all checkpoints of the sub-shuffle. What is left goes at the job's end.
+    pub async fn remove_all(&self) {
+        if let Some(checkpoints) = self.open()
+            && let Err(error) = checkpoints.folder.remove_all().await
+        {
+            tracing::warn!(%error, "checkpoints are left until the job ends");
+        }
+    }
+}
+
+impl Known {
+    /// Takes in the `index` of the checkpoint `id`, if it has the expected hash of blocks and versions.
+    fn add(&mut self, id: u64, index: Option<Index>, (blocks_hash, versions): (u128, u128)) {
+        self.read.insert(id);
+        let reason = match index {
+            None => "its index is damaged, or of another task",
+            Some(index) if index.blocks_hash != blocks_hash => "it has other batches",
+            Some(index) if index.versions != versions => "the input has changed",
+            Some(Index { revision, shards, .. }) => {
+                for (shard, saved) in shards {
+                    if self.newest.get(&shard).is_none_or(|&(newest, ..)| newest < revision) {
+                        self.newest.insert(shard, (revision, id, saved));
+                    }
+                }
+                return;
+            }
+        };
+        Event::CheckpointDiscarded { reason: reason.into() }.emit();
+    }
+}

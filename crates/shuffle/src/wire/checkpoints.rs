@@ -1,0 +1,59 @@
+//! The messages about checkpoints.
+
+use std::ops::Range;
+
+use gridshift_runtime::{AttemptId, Rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::receipts::Receipt;
+
+/// What a checkpoint has of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SavedShard {
+    /// The state and the blocks of each tile, in these pieces.
+    Blocks(Vec<Piece>),
+    /// The job that had this `generation` of DEST has staged the shard.
+    Staged { generation: u32, receipt: Receipt },
+}
+
+/// A part of a checkpoint's data file that is encrypted, and read, by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// Counts the pieces of the whole checkpoint.
+    pub number: u32,
+    pub file: u32,
+    pub range: Range<u64>,
+}
+
+/// What a leader tells its members about checkpoints, in each response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CheckpointStatus {
+    /// The digest of the inputs' versions, once the leader has listed them.
+    pub versions: Option<u128>,
+    /// Whether a new owner should ask for checkpoints.
+    pub may_exist: bool,
+    /// Whether this member is known to be leaving, and no leaving member has a batch left to deliver.
+    pub may_save: bool,
+}
+
+/// Asks a leader for the newest checkpoint of each of some shards.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindCheckpoints {
+    pub attempt: AttemptId,
+    pub shards: Vec<u32>,
+}
+
+/// The response to [`FindCheckpoints`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NewestCheckpoints {
+    /// The highest revision of any checkpoint of the sub-shuffle.
+    pub revision: u64,
+    /// For each shard that was asked for, its checkpoint's id and what that has of it.
+    pub shards: Vec<Option<(u64, SavedShard)>>,
+}
+
+impl Rpc for FindCheckpoints {
+    const METHOD: u8 = 40;
+    /// `None` if the node does not lead that attempt.
+    type Response = Option<NewestCheckpoints>;
+}

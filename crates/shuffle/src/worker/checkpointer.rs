@@ -1,0 +1,209 @@
+//! The member's side: when it saves a checkpoint, and how it finds those of its new shards.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use gridshift_events::Event;
+use gridshift_runtime::{Peer, Rpc};
+use gridshift_storage::Result;
+use tokio::{
+    sync::{Mutex, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use crate::{
+    Reuse,
+    checkpoint::{CheckpointWrites, Checkpoints, Index, Layout, blocks_hash},
+    context::AttemptContext,
+    owner::{NewShard, Owner, SavedBlocks},
+    wire::{CheckpointStatus, FindCheckpoints, NewestCheckpoints, SavedShard},
+};
+
+/// A periodic checkpoint may take the time since the last one divided by this.
+const PERIODIC_COST_DIVISOR: u32 = 40;
+/// The speed at which a member is taken to save, until it has measured that.
+const ASSUMED_BYTES_PER_S: f64 = 200e6;
+/// The time that a smaller checkpoint takes says little about the store's speed.
+const MIN_MEASURED_BYTES: u64 = 64 << 20;
+/// How many shards' checkpoints are asked for in one call.
+const SHARDS_PER_CALL: usize = 1024;
+/// How often a leader is asked for checkpoints before the shards start empty.
+const MAX_CALLS: usize = 3;
+/// How many shards are restored at once.
+const CONCURRENT_RESTORES: usize = 8;
+
+/// Saves and restores the shards of one member.
+pub(crate) struct Checkpointer {
+    context: Arc<AttemptContext>,
+    owner: Arc<Owner>,
+    /// Opened on first use. `None` if the job has no DEST.
+    checkpoints: OnceLock<Option<Arc<Checkpoints>>>,
+    /// The first digest of the inputs' versions that a leader has sent.
+    versions: OnceLock<u128>,
+    status: watch::Sender<CheckpointStatus>,
+    /// The highest revision that this member knows of.
+    revision: AtomicU64,
+    /// Locked while a checkpoint is being saved.
+    last: Mutex<LastSave>,
+}
+
+struct LastSave {
+    /// When blocks were last saved, or else when the member started.
+    blocks_at: Instant,
+    bytes_per_s: f64,
+    receipts: usize,
+}
+
+impl Checkpointer {
+    pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
+        let last =
+            LastSave { blocks_at: Instant::now(), bytes_per_s: ASSUMED_BYTES_PER_S, receipts: 0 };
+        let (checkpoints, versions, status, revision) = Default::default();
+        Self { context, owner, checkpoints, versions, status, revision, last: last.into() }
+    }
+
+    fn checkpoints(&self) -> Option<&Arc<Checkpoints>> {
+        let open = || Checkpoints::open(self.context.scope.host(), &self.context.attempt);
+        self.checkpoints.get_or_init(|| open().map(Arc::new)).as_ref()
+    }
+
+    /// Takes in what a leader has responded.
+    pub fn on_response(&self, status: CheckpointStatus) {
+        if let Some(versions) = status.versions {
+            self.versions.get_or_init(|| versions);
+        }
+        self.status.send_replace(status);
+    }
+
+    /// Gives the owner its new `shards`, each as the newest usable checkpoint has it, or else empty.
+    pub async fn restore(&self, leader: &Peer, shards: Vec<NewShard>) {
+        let may_exist = self.status.borrow().may_exist;
+        let Some(checkpoints) = may_exist.then(|| self.checkpoints()).flatten() else {
+            return shards.into_iter().for_each(|shard| self.owner.admit(shard));
+        };
+        let mut found = Vec::new();
+        for group in shards.chunks(SHARDS_PER_CALL) {
+            let mut newest = self.find(leader, group.iter().map(NewShard::index).collect()).await;
+            self.revision.fetch_max(newest.revision, Relaxed);
+            newest.shards.resize(group.len(), None);
+            found.extend(newest.shards);
+        }
+        let restore = |(shard, saved)| self.owner.restore(checkpoints, shard, saved);
+        let each = stream::iter(shards.into_iter().zip(found));
+        each.for_each_concurrent(CONCURRENT_RESTORES, restore).await;
+    }
+
+    async fn find(&self, leader: &Peer, shards: Vec<u32>) -> NewestCheckpoints {
+        let (host, timeouts) = (self.context.scope.host(), self.context.worker.timeouts);
+        let request = FindCheckpoints { attempt: self.context.attempt.id, shards };
+        for _ in 0..MAX_CALLS {
+            match request.call(host, &leader.address, timeouts.checkpoint_interval()).await {
+                Ok(Some(newest)) => return newest,
+                _ => sleep(timeouts.max_report_backoff()).await,
+            }
+        }
+        NewestCheckpoints::default()
+    }
+
+    /// Saves a checkpoint whenever that costs little beside the work that it protects. Never returns.
+    pub async fn save_periodically(&self) {
+        loop {
+            sleep(self.context.worker.timeouts.checkpoint_interval()).await;
+            let unsaved = self.last.lock().await.blocks_at.elapsed();
+            self.save(unsaved / PERIODIC_COST_DIVISOR, None).await;
+        }
+    }
+
+    /// Lets the batches in hand be delivered, and saves a checkpoint, all within `notice`.
+    pub async fn hand_over(&self, notice: Duration) {
+        let (deadline, timeouts) = (Instant::now() + notice, self.context.worker.timeouts);
+        if self.checkpoints().is_none() {
+            return;
+        }
+        let mut status = self.status.subscribe();
+        let delivered = async { status.wait_for(|status| status.may_save).await.is_ok() };
+        timeout(timeouts.last_deliveries().min(notice / 4), delivered).await.ok();
+        // A quarter of the time is kept for the last files and the index.
+        timeout_at(deadline, self.save(2 * notice, Some(deadline - notice / 4))).await.ok();
+    }
+
+    /// Saves the member's receipts, and its blocks if that is expected to take at most `affordable`.
+    /// A member that leaves gives the time after which it begins no more files.
+    async fn save(&self, affordable: Duration, leaves_at: Option<Instant>) {
+        let mut last = self.last.lock().await;
+        let (Some(checkpoints), Some(&versions)) = (self.checkpoints(), self.versions.get()) else {
+            return;
+        };
+        let (context, owner) = (&self.context, self.owner.clone());
+        let held_bytes = context.scope.blocking(move || owner.held_bytes()).await;
+        let is_affordable = held_bytes as f64 <= last.bytes_per_s * affordable.as_secs_f64();
+        let block_bytes = if is_affordable { held_bytes } else { 0 };
+        if block_bytes == 0 && self.receipts().len() == last.receipts {
+            return;
+        }
+        let (folder, patience) = (&checkpoints.folder, context.worker.timeouts.peer());
+        if !matches!(timeout(patience, folder.is_wanted()).await, Ok(Ok(true))) {
+            return;
+        }
+        context.report_state.update_now(|pending| pending.has_checkpoint = true);
+        let writing = self.write(checkpoints, versions, block_bytes, leaves_at, &mut last);
+        if let Err(error) = Box::pin(writing).await {
+            tracing::warn!(%error, "a checkpoint could not be saved");
+        }
+    }
+
+    /// Writes the data files, if about `block_bytes` are to be saved, and then the index.
+    async fn write(
+        &self,
+        checkpoints: &Arc<Checkpoints>,
+        versions: u128,
+        block_bytes: u64,
+        leaves_at: Option<Instant>,
+        last: &mut LastSave,
+    ) -> Result<()> {
+        let (context, began) = (self.context.clone(), Instant::now());
+        let writes = CheckpointWrites::begin(&context.scope, checkpoints).await?;
+        let mut saved = SavedBlocks::default();
+        if block_bytes > 0 {
+            saved = self.owner.save_blocks(&writes, block_bytes, leaves_at).await?;
+            last.blocks_at = Instant::now();
+        }
+        let SavedBlocks { mut shards, bytes } = saved;
+        if bytes >= MIN_MEASURED_BYTES {
+            last.bytes_per_s = bytes as f64 / began.elapsed().as_secs_f64();
+        }
+        let receipts = self.receipts();
+        let receipt_count = receipts.len();
+        shards.extend(receipts);
+        let hash = move || blocks_hash(&context.attempt, &context.batches);
+        let index = Index {
+            layout: Layout::of(&self.context.attempt),
+            blocks_hash: self.context.scope.blocking(hash).await,
+            versions,
+            revision: self.revision.fetch_add(1, Relaxed) + 1,
+            shards: shards.into_iter().collect(),
+        };
+        writes.write_index(&index).await?;
+        last.receipts = receipt_count;
+        let (shards, is_leaving) = (index.shards.len(), leaves_at.is_some());
+        Event::CheckpointSaved { shards, bytes, is_leaving }.emit();
+        Ok(())
+    }
+
+    /// The shards that this member has staged. Precomputed statistics are not staged in DEST.
+    fn receipts(&self) -> Vec<(u32, SavedShard)> {
+        let attempt = &self.context.attempt;
+        let claim = attempt.claim.filter(|_| !matches!(attempt.reuse, Reuse::Precompute(_)));
+        let Some(generation) = claim.map(|claim| claim.generation) else { return Vec::new() };
+        let receipts = self.context.report_state.pending().receipts.clone().into_iter();
+        receipts
+            .map(|receipt| (receipt.shard, SavedShard::Staged { generation, receipt }))
+            .collect()
+    }
+}

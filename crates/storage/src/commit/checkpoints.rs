@@ -1,0 +1,155 @@
+//! The folder in DEST that holds the checkpoints of one sub-shuffle.
+//!
+//! Checkpoints belong to the claim and not to a generation, so a job that resumes the result finds
+//! them, on any cluster. They are only a cache: anybody may remove them at any time (journal 1340).
+
+use std::{collections::BTreeSet, io, ops::Range};
+
+use bytes::Bytes;
+use futures::try_join;
+use object_store::{PutMode, path::Path};
+
+use super::{
+    Claim, Destination, Staged,
+    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild, place::Move},
+    records::layout::{self, SlotId},
+};
+use crate::{Purpose, Result, fs::OpenRoot};
+
+/// The most names that are listed in a user's DEST.
+const MAX_LISTED_NAMES: u64 = 20_000;
+/// The largest index that is read.
+const MAX_INDEX_BYTES: u64 = 16 << 20;
+
+/// The checkpoints of one sub-shuffle. Each has a random id, an index, and numbered data files.
+#[derive(Clone, Debug)]
+pub struct CheckpointFolder {
+    dest: Destination,
+    claim: Claim,
+    sub_shuffle: u64,
+}
+
+/// The ids of the checkpoints in a [`CheckpointFolder`].
+#[derive(Debug, Default)]
+pub struct CheckpointListing {
+    /// The checkpoints that have an index.
+    pub indexed: BTreeSet<u64>,
+    /// The checkpoints that have data files.
+    pub with_data: BTreeSet<u64>,
+}
+
+impl Destination {
+    /// The checkpoints of `sub_shuffle`, for the job that has `claim`.
+    pub fn checkpoints(&self, claim: Claim, sub_shuffle: u64) -> CheckpointFolder {
+        let mut dest = self.only_in_folder_of(claim);
+        // Like a cached result, a checkpoint must not take the last space of a volume.
+        dest.client.extensions.insert(Purpose::ResultCache);
+        CheckpointFolder { dest, claim, sub_shuffle }
+    }
+}
+
+impl CheckpointFolder {
+    fn folder(&self) -> Path {
+        layout::checkpoints(self.claim.id).join(self.sub_shuffle.to_string())
+    }
+
+    fn index(&self, id: u64) -> Path {
+        self.folder().join(format!("{id:016x}.index"))
+    }
+
+    fn data(&self, id: u64) -> Path {
+        self.folder().join(format!("{id:016x}"))
+    }
+
+    /// Whether checkpoints are still of use: the job may commit, and the sub-shuffle has not.
+    pub async fn is_wanted(&self) -> Result<bool> {
+        let record = SlotId::new(self.claim, self.sub_shuffle).record();
+        let (is_open, record) =
+            try_join!(self.dest.is_open_to(self.claim), self.dest.client.len(&record))?;
+        Ok(is_open && record.is_none())
+    }
+
+    /// On a file system, makes the folder, so that only this account can enter it. Fails if another
+    /// account has made it.
+    pub async fn make_private(&self) -> Result<()> {
+        let key = layout::checkpoints(self.claim.id);
+        let make = move |root: io::Result<OpenRoot>| root?.make_private_folder(key.as_ref());
+        self.dest.client.in_folder("make a folder in", make).await.map(drop)
+    }
+
+    /// Lists the checkpoints.
+    pub async fn list(&self) -> Result<CheckpointListing> {
+        let id = |name: &str| u64::from_str_radix(name, 16).ok();
+        let parse = |child| match child {
+            ListedChild::Object { key, .. } => {
+                Some((id(key.filename()?.strip_suffix(".index")?)?, true))
+            }
+            ListedChild::Folder(key) => Some((id(key.filename()?)?, false)),
+        };
+        let (folder, mut listing) = (self.folder(), CheckpointListing::default());
+        for (id, is_index) in self.dest.client.list(&folder, MAX_LISTED_NAMES, parse).await? {
+            if is_index { &mut listing.indexed } else { &mut listing.with_data }.insert(id);
+        }
+        Ok(listing)
+    }
+
+    /// Writes the index of the checkpoint `id`, which completes it.
+    pub async fn write_index(&self, id: u64, bytes: Bytes) -> Result<()> {
+        self.dest.client.write(&self.index(id), bytes).await
+    }
+
+    /// The index of the checkpoint `id`, if it exists.
+    pub async fn read_index(&self, id: u64) -> Result<Option<Bytes>> {
+        self.dest.client.read(&self.index(id), MAX_INDEX_BYTES).await
+    }
+
+    /// Writes one data `file` of the checkpoint `id`.
+    pub async fn write_data(&self, id: u64, file: u32, bytes: Bytes) -> Result<()> {
+        self.dest.client.write(&self.data(id).join(file.to_string()), bytes).await
+    }
+
+    /// A `range` of one data `file` of the checkpoint `id`, if that exists.
+    pub async fn read_data(&self, id: u64, file: u32, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.dest.client.read_range(&self.data(id).join(file.to_string()), range).await
+    }
+
+    /// Removes the index of the checkpoint `id`.
+    pub async fn remove_index(&self, id: u64) -> Result<()> {
+        self.dest.client.remove(&self.folder(), vec![self.index(id)]).await
+    }
+
+    /// Removes the data files of the checkpoint `id`.
+    pub async fn remove_data(&self, id: u64) -> Result<()> {
+        self.dest.client.remove_tree(&self.data(id)).await
+    }
+
+    /// Removes all checkpoints of the sub-shuffle.
+    pub async fn remove_all(&self) -> Result<()> {
+        self.dest.client.remove_tree(&self.folder()).await?;
+        // While the job is open, another sub-shuffle may rely on the private folder around this one.
+        if self.dest.is_open_to(self.claim).await? {
+            return Ok(());
+        }
+        self.dest.client.remove(&layout::checkpoints(self.claim.id), Vec::new()).await
+    }
+
+    /// Returns whether `files`, which the job of `generation` has staged, are all staged for this job.
+    /// Those of an earlier job are moved here. The slot must be open, so that theirs is aborted.
+    pub async fn adopt_staged(&self, generation: u32, files: &[Staged]) -> Result<bool> {
+        let (client, slot) = (&self.dest.client, SlotId::new(self.claim, self.sub_shuffle));
+        let (theirs, ours) = (SlotId { generation, ..slot }.staging(), slot.staging());
+        let move_of = |file: &Staged| Move {
+            from: layout::staged(&theirs, file),
+            to: layout::staged(&ours, file),
+            len: file.len,
+            checksum: file.checksum,
+            mode: PutMode::Create,
+        };
+        let moves: Vec<_> = files.iter().map(move_of).collect();
+        if generation < slot.generation {
+            client.place(&moves, CONCURRENT_COMMIT_REQUESTS, || async { Ok(()) }).await?;
+        }
+        let lens = each(&moves, CONCURRENT_COMMIT_REQUESTS, |file| client.durable_len(&file.to));
+        Ok(lens.await?.into_iter().eq(files.iter().map(|file| Some(file.len))))
+    }
+}
