@@ -14,8 +14,6 @@ use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Sizing, Task};
 use gridshift_tuning::Tuning;
 
-/// The widest gang that is made for idle nodes (journal 020).
-const MAX_GANG_WIDTH: u64 = 300;
 /// Fetching even an empty chunk takes as long as reading this much.
 const FETCH_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A member with less input than this is of no use.
@@ -71,7 +69,7 @@ fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
     let portions = portions.max(shards_of_function.unwrap_or(0).into());
     let parts = task.sub_shuffle.inputs().max(task.sub_shuffle.shards());
     let width = portions.min(portions.isqrt().max(tuning.wide_gang_width)).min(parts.into());
-    width.clamp(1, MAX_GANG_WIDTH) as u32
+    width.max(1) as u32
 }
 
 /// The most readers that `task` may have while it waits for its store. Their cores and links are
