@@ -64,7 +64,9 @@ pub use options::{
     AbsentChunks, BloscCompressor, Boundary, ChunkRule, ChunkSize, Coarsening, Codec, GroupKey,
     Grouping, KeyLabels, Layout, ValidRange,
 };
-pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
+pub use physical::{
+    Explain, LARGE_CHUNK_BYTES, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage,
+};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use schema::{
     Schema,

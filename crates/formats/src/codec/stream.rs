@@ -40,13 +40,6 @@ impl ChunkCompressor {
     /// Every input but the last must be a multiple of this long. It is one zstd block.
     pub const STEP_BYTES: u64 = 128 << 10;
 
-    /// Whether `codec` has a streaming form with the same bytes. A Blosc chunk begins with the
-    /// offsets of all its compressed blocks. The matches that `miniz_oxide` finds at level 1 depend
-    /// on how its input is cut.
-    pub(crate) fn supports(codec: Codec) -> bool {
-        !matches!(codec, Codec::Blosc(..) | Codec::Gzip(1))
-    }
-
     pub(crate) fn new(codec: Codec, chunk_bytes: u64, array: String) -> Result<Self> {
         match CompressorState::new(codec, chunk_bytes) {
             Ok(state) => Ok(Self { state, array }),
@@ -59,6 +52,22 @@ impl ChunkCompressor {
     pub fn compress(&mut self, input: &[u8], out: &mut [u8]) -> Result<CompressorProgress> {
         let progress = self.state.compress(input, out);
         progress.map_err(|cause| Error::Unencodable { array: self.array.clone(), cause })
+    }
+
+    /// Compresses the whole `chunk` into `out`, and returns how many bytes that took.
+    pub(crate) fn compress_all(mut self, mut chunk: &[u8], out: &mut [u8]) -> Result<usize> {
+        let mut len = 0;
+        loop {
+            let progress = self.compress(chunk, &mut out[len..])?;
+            (chunk, len) = (&chunk[progress.read_bytes..], len + progress.written_bytes);
+            if progress.is_done {
+                return Ok(len);
+            }
+            if progress.read_bytes + progress.written_bytes == 0 {
+                let cause = io::ErrorKind::WriteZero.into();
+                return Err(Error::Unencodable { array: self.array, cause });
+            }
+        }
     }
 }
 

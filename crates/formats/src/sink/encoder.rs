@@ -82,12 +82,13 @@ pub trait TileEncoder: Send + Sync {
         unreachable!("this encoder has asked for no headroom")
     }
 
-    /// Whether each file is one chunk that a [`compressor`](Self::compressor) can encode in pieces.
-    fn can_stream(&self) -> bool {
+    /// Whether a [`compressor`](Self::compressor) can encode a chunk of `chunk_bytes` in pieces, with
+    /// the same result as at once.
+    fn can_stream(&self, _chunk_bytes: u64) -> bool {
         false
     }
 
-    /// Starts the file of a chunk that has `chunk_bytes`. Called only if it
+    /// Starts to encode a chunk that has `chunk_bytes`. Called only if it
     /// [`can_stream`](Self::can_stream). It allocates at most [`overhead_bytes`](Self::overhead_bytes).
     fn compressor(&self, _chunk_bytes: u64) -> Result<ChunkCompressor> {
         unreachable!("this encoder cannot stream")

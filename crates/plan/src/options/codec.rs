@@ -31,6 +31,13 @@ keyword_enum! {
 }
 
 impl Codec {
+    /// Whether the codec has a streaming form with the same bytes. A Blosc chunk begins with the
+    /// offsets of all its compressed blocks. The matches that `miniz_oxide` finds at level 1 depend
+    /// on how its input is cut.
+    pub fn can_stream(self) -> bool {
+        !matches!(self, Self::Blosc(..) | Self::Gzip(1))
+    }
+
     /// Refuses a level that the compressor does not have.
     pub(crate) fn check(self) -> Result<(), InvalidRequest> {
         match self {

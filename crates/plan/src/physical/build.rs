@@ -326,14 +326,17 @@ impl<'a> StageBuilder<'a> {
             matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
         let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
         let function = lowered.program.function.as_ref();
+        let exact = function.filter(|function| function.needs_exact_blocks);
+        let loads_tiles = holds_copies || has_window || function.is_some();
         let rules = TileRules {
             computes: reduces || has_tile_ops || function.is_some() || pipeline.fold().is_some(),
             is_intermediate,
             has_gaps: pipeline.inputs().iter().any(|input| input.view.is_some()),
             maps_results: pipeline.is_dependent() && lowered.map.is_some(),
-            keeps_values: holds_copies
-                || has_window
-                || function.is_some()
+            loads_tiles,
+            streams_files: !reduces && !loads_tiles && self.write.codec.can_stream(),
+            may_coalesce: exact.is_none(),
+            keeps_values: loads_tiles
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             calls_function_on_series: function
                 .zip(lowered.outer)
@@ -354,7 +357,6 @@ impl<'a> StageBuilder<'a> {
             },
         };
         let tilings = tiling::tile(requests, &rules, order[0], groups_in_tile)?;
-        let exact = function.filter(|function| function.needs_exact_blocks);
         if let Some(function) = exact {
             tiling::check_periods_are_tiles(requests, &tilings, &function.code.name)?;
         }
@@ -390,8 +392,7 @@ impl<'a> StageBuilder<'a> {
         };
         let mut axes = in_source_order(order.iter().map(cut).collect(), order);
         axes[order[0]].groupings = time_groupings;
-        let element_bytes = exact.is_none().then_some(rules.element_bytes);
-        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), element_bytes);
+        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), &rules);
         Ok(axes)
     }
 

@@ -37,6 +37,7 @@ pub use self::{
     explain::Explain,
     output::{Output, OutputPart},
     result_period::ResultPeriod,
+    sharding::LARGE_CHUNK_BYTES,
     stage::Stage,
 };
 use crate::{

@@ -13,15 +13,23 @@
 use gridshift_grid::index::{gcd, product};
 use gridshift_reduce::OutputArray;
 
-use super::{axis::AxisPlan, tiling::MAX_AUTO_TILE_BYTES};
+use super::{
+    axis::AxisPlan,
+    tiling::{MAX_AUTO_TILE_BYTES, TileRules},
+};
 
 /// Shards grow until one slice of time has at most this many files, over all arrays. Other slices
 /// do not count, so that a year is stored the same way in every request (journal 002).
 const MAX_FILES_PER_PERIOD: u64 = 2000;
-/// Result chunks of at least this size get a file each, and are not sharded.
-const SMALL_CHUNK_BYTES: u64 = 1 << 20;
-/// The largest shard. A shard has one owner, so larger ones would leave nodes idle (journal 002).
+/// Result chunks of at least this size are worth a file each. A shard of them can be streamed.
+pub const LARGE_CHUNK_BYTES: u64 = 1 << 20;
+/// Large chunks are sharded too, if a sub-shuffle would otherwise have more files than this. Its
+/// leader, its routing table and its manifest have an entry for each (journal 1420).
+const MAX_FILES_PER_SUB_SHUFFLE: u64 = 1 << 16;
+/// The largest shard that is made in memory.
 const MAX_SHARD_BYTES: u64 = 64 << 20;
+/// The most input of a shard whose owner must hold all values, unless one tile has more.
+const MAX_HELD_SHARD_BYTES: u64 = 64 << 30;
 /// The size of one chunk's entry in a shard's index.
 const INDEX_ENTRY_BYTES: u64 = 16;
 
@@ -37,12 +45,12 @@ const MAX_UNCOALESCED_TILES: u64 = 1 << 14;
 const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 
 /// Chooses the shard shape. It grows along its shortest side until no slice of the `time` axis has
-/// too many files. Without `element_bytes`, tiles must stay as they are, and are not coalesced.
+/// too many files.
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
     arrays: &[(OutputArray, usize)],
-    element_bytes: Option<u64>,
+    rules: &TileRules,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
     let is_rectilinear = axes
@@ -55,7 +63,7 @@ pub(super) fn choose_shards(
     };
     let chunk_bytes = arrays.iter().map(chunk_bytes).max().unwrap_or(0);
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
-    let (may_coalesce, element_bytes) = (element_bytes.is_some(), element_bytes.unwrap_or(1));
+    let element_bytes = rules.element_bytes;
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
     let has_many_files = |shard: &ShardDimensions| {
         shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / arrays.len() as u64
@@ -66,18 +74,28 @@ pub(super) fn choose_shards(
 
     let has_small_pieces = |shard: &ShardDimensions| shard.piece_bytes() < SMALL_PIECE_BYTES;
     let pieces = shard.volume(|side| side.tiles.max(side.inputs).saturating_mul(side.slices));
-    if may_coalesce
+    if rules.may_coalesce
         && has_small_pieces(&shard)
         && (pieces > MAX_UNCOALESCED_PIECES
             || shard.volume(ShardSide::shards) > MAX_UNCOALESCED_TILES)
     {
-        shard.grow_while(has_small_pieces, MAX_COALESCED_TILE_BYTES);
-        shard.grow_while(has_many_files, MAX_AUTO_TILE_BYTES);
-        axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.coalesce_tiles(side.len));
-    } else if chunk_bytes < SMALL_CHUNK_BYTES {
-        shard.grow_while(has_many_files, u64::MAX);
-        axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.tiles_per_shard = side.len);
+        shard.grow_while(has_small_pieces, MAX_SHARD_BYTES, MAX_COALESCED_TILE_BYTES);
+        shard.grow_while(has_many_files, MAX_SHARD_BYTES, MAX_AUTO_TILE_BYTES);
     }
+    if shard.volume(|side| side.len) > 1 {
+        axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.coalesce_tiles(side.len));
+        return;
+    }
+    let max_input_bytes = if rules.keeps_values { MAX_HELD_SHARD_BYTES } else { u64::MAX };
+    if chunk_bytes < LARGE_CHUNK_BYTES {
+        shard.grow_while(has_many_files, MAX_SHARD_BYTES, max_input_bytes);
+    } else if rules.streams_files {
+        let overloads_leader = |shard: &ShardDimensions| {
+            shard.volume(ShardSide::shards_per_slice) > MAX_FILES_PER_SUB_SHUFFLE
+        };
+        shard.grow_while(overloads_leader, u64::MAX, MAX_HELD_SHARD_BYTES);
+    }
+    axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.tiles_per_shard = side.len);
 }
 
 /// The shape of a shard while it is being chosen.
@@ -90,9 +108,14 @@ struct ShardDimensions {
 }
 
 impl ShardDimensions {
-    fn grow_while(&mut self, is_too_small: impl Fn(&Self) -> bool, max_input_bytes: u64) {
+    fn grow_while(
+        &mut self,
+        is_too_small: impl Fn(&Self) -> bool,
+        max_file_bytes: u64,
+        max_input_bytes: u64,
+    ) {
         let tile_bytes = self.volume(|side| side.tile_length).saturating_mul(self.element_bytes);
-        let max_tiles = (MAX_SHARD_BYTES / self.chunk_bytes.saturating_add(INDEX_ENTRY_BYTES))
+        let max_tiles = (max_file_bytes / self.chunk_bytes.saturating_add(INDEX_ENTRY_BYTES))
             .min(max_input_bytes / tile_bytes);
         while is_too_small(self) {
             let tiles = self.volume(|side| side.len);
@@ -161,7 +184,11 @@ impl ShardSide {
         self.next = (self.len + 1..=self.tiles).find(|len| self.boundary_gcd.is_multiple_of(*len));
     }
 
+    fn shards_per_slice(&self) -> u64 {
+        self.tiles.div_ceil(self.len)
+    }
+
     fn shards(&self) -> u64 {
-        self.tiles.div_ceil(self.len) * self.slices
+        self.shards_per_slice() * self.slices
     }
 }

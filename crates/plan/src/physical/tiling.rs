@@ -27,6 +27,11 @@ use crate::{
 pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
 /// The number of cells in a tile whose size the planner chooses: that of the main job.
 const DEFAULT_TILE_CELLS: u64 = 75 * 75;
+/// Tiles that may lie in scratch grow past [`MAX_AUTO_TILE_BYTES`] if there would be more of them than
+/// this, since a reader makes a block for each tile from every batch (journal 1420).
+const MAX_AUTO_TILES: u64 = 1 << 17;
+/// The most input in a tile that has grown for that reason.
+const MAX_SPILLED_TILE_BYTES: u64 = 16 * MAX_AUTO_TILE_BYTES;
 
 /// A reduced series with no more tiles than this is left as it is.
 const MAX_SERIES_TILES: u64 = 1000;
@@ -60,6 +65,12 @@ pub(super) struct TileRules {
     pub maps_results: bool,
     /// Whether a branch needs all of a cell's values in one place.
     pub keeps_values: bool,
+    /// Whether an owner must have a whole tile in memory. Otherwise the tile may lie in scratch.
+    pub loads_tiles: bool,
+    /// Whether an owner can write a file without having all of it in memory.
+    pub streams_files: bool,
+    /// Whether several result chunks may be shuffled as one tile.
+    pub may_coalesce: bool,
     /// Whether the stage calls a user's function that has time among its core dimensions.
     pub calls_function_on_series: bool,
     /// Whether unequal periods may be stored on a rectilinear grid.
@@ -202,16 +213,18 @@ fn shrink_for_reduction(
         let (core, halo) = (tilings[axis].tiles.longest(), halo.unwrap_or_default());
         length(selection).min(core + halo.before + halo.after)
     };
-    let max_cells =
-        (MAX_AUTO_TILE_BYTES / rules.element_bytes / product(fixed.iter().map(footprint)))
-            .min(cell_limit);
+    let cell_bytes = product(fixed.iter().map(footprint).chain([rules.element_bytes]));
+    let all_cells = product(free.iter().map(|axis| tilings[*axis].tiles.extent()));
+    let spilled_cells = (all_cells / MAX_AUTO_TILES).min(MAX_SPILLED_TILE_BYTES / cell_bytes);
+    let max_cells = (MAX_AUTO_TILE_BYTES / cell_bytes).min(cell_limit);
     if volume(&free) <= max_cells {
         return;
     }
     // A quantile needs all of a cell's values in one place, so its tiles may have to be smaller
     // still. The other reductions keep only an accumulator for each cell.
-    let mut cells =
-        DEFAULT_TILE_CELLS.min(if rules.keeps_values { max_cells.max(1) } else { cell_limit });
+    let held_cells = if rules.loads_tiles { max_cells } else { max_cells.max(spilled_cells) };
+    let mut cells = if rules.keeps_values { held_cells.max(1) } else { u64::MAX };
+    cells = cells.min(DEFAULT_TILE_CELLS).min(cell_limit);
     // The last two axes come first, so that a piece is made of long rows.
     for pair in free.rchunks(2) {
         let mut pair = pair.to_vec();

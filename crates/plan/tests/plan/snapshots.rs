@@ -50,6 +50,22 @@ fn a_year_is_the_same_in_any_request_and_small_on_the_wire() {
 }
 
 #[test]
+fn jobs_over_the_whole_period_have_few_enough_tiles_and_files_for_one_leader() {
+    assert_plan(
+        &archive(1),
+        "--reduce quantile:0.9",
+        "1 sub-shuffles read 394488; `1980-01-01 00:00..2024-12-31 23:00` has 134144 tiles of \
+         [394488, 43, 44] in 6798 shards; 1 x [1, 11250, 22500] in [1, 43, 44] x [1, 4, 5]",
+    );
+    assert_plan(
+        &archive(1),
+        "--chunks time=all,lat=10,lon=10",
+        "1 sub-shuffles read 394488; `1980-01-01 00:00..2024-12-31 23:00` has 2531250 tiles of \
+         [394488, 10, 10] in 60536 shards; 1 x [394488, 11250, 22500] in [394488, 10, 10] x [1, 6, 7]",
+    );
+}
+
+#[test]
 fn chunks_that_straddle_years_are_read_twice() {
     // There are 12,726 chunks of 31 hours, and 44 new years.
     let plan = plan(&archive(31), MAIN_JOB).unwrap();

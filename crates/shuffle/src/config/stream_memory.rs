@@ -34,24 +34,28 @@ pub(crate) struct StreamMemory {
 }
 
 impl StreamMemory {
-    /// Whether the tiles of `task` may be streamed: its exchange and its format allow it, and they
-    /// are large enough to gain by it.
+    /// Whether the tiles of `task` may be streamed: its exchange and its format allow it, and its
+    /// files are large enough to gain by it.
     pub fn suits(task: &Task, exchange: &dyn Exchange, tuning: &Tuning) -> bool {
+        let chunk_bytes = chunk_bytes(task, &task.sub_shuffle.largest_tile());
         exchange.bands().is_some()
-            && task.encoder.can_stream()
-            && chunk_bytes(task, &task.sub_shuffle.largest_tile())
+            && task.encoder.can_stream(chunk_bytes)
+            && chunk_bytes * u64::from(task.sub_shuffle.max_tiles_per_shard())
                 >= tuning.min_streamed_chunk_bytes
     }
 
     /// The least memory that streams `tile`.
     pub fn min(task: &Task, tile: &Tile, workspace_bytes: u64) -> Self {
-        let chunk_bytes = chunk_bytes(task, tile);
+        let (chunk_bytes, index_bytes) = (chunk_bytes(task, tile), task.encoder.index_bytes());
+        let chunks = u64::from(task.sub_shuffle.max_tiles_per_shard());
         Self {
             chunk_bytes,
-            heap_bytes: task.encoder.overhead_bytes(chunk_bytes) + ASSEMBLER_BYTES,
+            heap_bytes: task.encoder.overhead_bytes(chunk_bytes)
+                + ASSEMBLER_BYTES
+                + 2 * index_bytes,
             workspace_bytes,
             band_bytes: MIN_BAND_BYTES.next_power_of_two(),
-            part_bytes: part_bytes(task.encoder.encoded_bound(chunk_bytes)),
+            part_bytes: part_bytes(chunks * task.encoder.encoded_bound(chunk_bytes) + index_bytes),
             parts: 1,
         }
     }

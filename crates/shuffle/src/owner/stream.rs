@@ -1,4 +1,4 @@
-//! Finishing a large rechunk tile as a stream, in memory that does not depend on the tile's size.
+//! Finishing a large shard of a rechunk as a stream, in memory that does not depend on its size.
 //!
 //! ```text
 //!   blocks, in memory or spilled ► band ► compressor ► part ► multipart upload to staging
@@ -14,7 +14,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use gridshift_formats::ChunkCompressor;
-use gridshift_reduce::{BandAssembler, TileCounts};
+use gridshift_reduce::BandAssembler;
 use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
 use gridshift_storage::{Backoff, FilePart, PartHasher};
 use gridshift_timing::Activity;
@@ -25,90 +25,135 @@ use super::{
 };
 use crate::{Wait, config::StreamMemory, receipts::Receipt};
 
-fn ideal_memory(context: &OwnerContext, tile: &OwnedTile) -> StreamMemory {
-    let (task, buffer) = (&context.attempt.task, tile.buffer());
-    StreamMemory::ideal(task, tile.tile(), buffer.streaming_bytes(), buffer.longest_range())
+fn ideal_memory(context: &OwnerContext, shard: &OwnedShard) -> StreamMemory {
+    let (mut streaming_bytes, mut longest_range) = (0, 0);
+    for tile in &shard.tiles {
+        let tile = tile.lock();
+        streaming_bytes = tile.buffer().streaming_bytes().max(streaming_bytes);
+        longest_range = tile.buffer().longest_range().max(longest_range);
+    }
+    let first = shard.tiles[0].lock();
+    StreamMemory::ideal(&context.attempt.task, first.tile(), streaming_bytes, longest_range)
 }
 
-/// Makes the parts of one tile's file, in order.
-struct PartProducer {
+/// The chunk of one tile, while it is assembled and compressed.
+struct OpenChunk {
     assembler: Box<dyn BandAssembler>,
     compressor: ChunkCompressor,
-    hasher: PartHasher,
-    /// The workspace's reservation also pays for the compressor and the assembler.
-    workspace: Buffer,
-    band: Buffer,
-    /// The bytes of `band` that the compressor has not taken yet.
+    /// The bytes of the producer's band that the compressor has not taken yet.
     unread: Range<usize>,
     /// The bytes of the chunk that no band has held yet.
     unassembled: Range<u64>,
-    is_done: bool,
+    encoded_bytes: u64,
+}
+
+/// Makes the parts of one shard's file, in order: the chunk of each tile, and then the shard's index.
+struct PartProducer {
+    chunk: Option<OpenChunk>,
+    chunk_bytes: u64,
+    hasher: PartHasher,
+    /// The workspace's reservation also pays for the compressor, the assembler and the index.
+    workspace: Buffer,
+    band: Buffer,
+    /// The encoded length of each complete chunk.
+    lengths: Vec<u64>,
+    /// The counts of the complete chunks.
+    receipt: Receipt,
+    /// What is left to write of the index, once all chunks are complete.
+    index: Option<Bytes>,
 }
 
 impl PartProducer {
-    fn new(
-        context: &OwnerContext,
-        tile: &OwnedTile,
-        memory: StreamMemory,
-        reservation: &mut Reservation,
-    ) -> Result<Self, ShardError> {
-        let (task, pool) = (&context.attempt.task, &context.budgets.buffer_pool);
+    fn new(context: &OwnerContext, memory: StreamMemory, reservation: &mut Reservation) -> Self {
+        let pool = &context.budgets.buffer_pool;
         let workspace = reservation.split(size_class(memory.workspace_bytes) + memory.heap_bytes);
-        Ok(Self {
-            assembler: tile.band_assembler(context),
-            workspace: pool.buffer(workspace, memory.workspace_bytes as usize),
-            compressor: task.encoder.compressor(memory.chunk_bytes)?,
+        Self {
+            chunk: None,
+            chunk_bytes: memory.chunk_bytes,
             hasher: PartHasher::default(),
+            workspace: pool.buffer(workspace, memory.workspace_bytes as usize),
             band: pool.carve(reservation, memory.band_bytes),
-            unread: 0..0,
-            unassembled: 0..memory.chunk_bytes,
-            is_done: false,
-        })
+            lengths: Vec::new(),
+            receipt: Receipt::default(),
+            index: None,
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        self.index.as_ref().is_some_and(Bytes::is_empty)
     }
 
     /// Fills `part`, unless the file ends first. Blocks.
     fn fill(
         &mut self,
         context: &OwnerContext,
-        tile: &OwnedTile,
+        shard: &OwnedShard,
         mut part: Buffer,
     ) -> Result<Bytes, ShardError> {
         let mut len = 0;
-        while len < part.len() && !self.is_done {
-            if self.unread.is_empty() && !self.unassembled.is_empty() {
-                self.assemble_next_band(context, tile)?;
+        while len < part.len() && !self.is_done() {
+            let out = &mut part[len..];
+            if let Some(index) = &mut self.index {
+                let head = index.split_to(index.len().min(out.len()));
+                out[..head.len()].copy_from_slice(&head);
+                len += head.len();
+            } else if let Some(tile) = shard.tiles.get(self.lengths.len()) {
+                len += self.compress(context, &tile.lock(), out)?;
+            } else {
+                let encoder = &context.attempt.task.encoder;
+                self.index = Some(encoder.shard_index(0, &shard.shard, &self.lengths).into());
             }
-            let input = &self.band[self.unread.clone()];
-            let progress = self.compressor.compress(input, &mut part[len..])?;
-            self.unread.start += progress.read_bytes;
-            len += progress.written_bytes;
-            self.is_done = progress.is_done;
         }
         self.hasher.update(&part[..len]);
         Ok(Bytes::from_owner(part).slice(..len))
     }
 
-    fn assemble_next_band(
+    /// Compresses some more of the chunk of `tile` into `out`. Returns how many bytes it wrote.
+    fn compress(
         &mut self,
         context: &OwnerContext,
         tile: &OwnedTile,
-    ) -> Result<(), ShardError> {
-        let start = self.unassembled.start;
-        let wanted = start..self.unassembled.end.min(start + self.band.len() as u64);
-        let band = &mut self.band[..(wanted.end - start) as usize];
-        tile.buffer().fill_band(context, &mut self.workspace, &mut *self.assembler, start, band)?;
-        (self.unread, self.unassembled.start) = (0..band.len(), wanted.end);
-        Ok(())
+        out: &mut [u8],
+    ) -> Result<usize, ShardError> {
+        let mut chunk = match self.chunk.take() {
+            Some(chunk) => chunk,
+            None => OpenChunk {
+                assembler: tile.band_assembler(context),
+                compressor: context.attempt.task.encoder.compressor(self.chunk_bytes)?,
+                unread: 0..0,
+                unassembled: 0..self.chunk_bytes,
+                encoded_bytes: 0,
+            },
+        };
+        if chunk.unread.is_empty() && !chunk.unassembled.is_empty() {
+            let start = chunk.unassembled.start;
+            let end = chunk.unassembled.end.min(start + self.band.len() as u64);
+            let (band, assembler) =
+                (&mut self.band[..(end - start) as usize], &mut *chunk.assembler);
+            tile.buffer().fill_band(context, &mut self.workspace, assembler, start, band)?;
+            (chunk.unread, chunk.unassembled.start) = (0..band.len(), end);
+        }
+        let progress = chunk.compressor.compress(&self.band[chunk.unread.clone()], out)?;
+        chunk.unread.start += progress.read_bytes;
+        chunk.encoded_bytes += progress.written_bytes as u64;
+        if progress.is_done {
+            self.receipt.add_tile(tile.summary, chunk.assembler.finish()?);
+            self.lengths.push(chunk.encoded_bytes);
+        } else {
+            self.chunk = Some(chunk);
+        }
+        Ok(progress.written_bytes)
     }
 }
 
 /// A file whose every part has been handed over.
 struct Produced {
-    counts: TileCounts,
+    /// The shard's receipt, without its number and its file.
+    receipt: Receipt,
     len: u64,
 }
 
-/// Streams the one tile of a complete shard into staging. The caller must hold no CPU permit.
+/// Streams the tiles of a complete shard into staging. The caller must hold no CPU permit.
 pub(super) async fn stage(
     context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
@@ -145,27 +190,25 @@ async fn try_stage(
     };
     let (produced, staged) = join(producing, OptionFuture::from(staging)).await;
     let files = staged.transpose()?.flatten().into_iter().collect();
-    let Produced { counts, len } = produced?.expect("only a failed upload stops taking parts");
+    let Produced { receipt, len } = produced?.expect("only a failed upload stops taking parts");
     context.report_state.pending().costs.bytes_written += len;
-    let mut receipt = Receipt { shard: shard.index, files, ..Receipt::default() };
-    receipt.add_tile(shard.tiles[0].lock().summary, counts);
-    Ok(receipt)
+    Ok(Receipt { shard: shard.index, files, ..receipt })
 }
 
-/// Sends all parts of the tile's file, and its end once the tile has proved complete. Returns `None`
+/// Sends all parts of the shard's file, and its end once all tiles have proved complete. Returns `None`
 /// if the upload has failed.
 async fn produce(
     context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
     sender: Option<mpsc::Sender<FilePart>>,
 ) -> Result<Option<Produced>, ShardError> {
-    let (mut producer, part_pool, part_bytes) = set_up(context, shard).await?;
+    let (mut producer, part_pool, part_bytes) = set_up(context, shard).await;
     let send = async |part| match &sender {
         Some(sender) => sender.send(part).await.is_ok(),
         None => true,
     };
     let mut len = 0;
-    while !producer.is_done {
+    while !producer.is_done() {
         let written =
             context.timer.wait(Activity::Committing, part_pool.reserve(size_class(part_bytes)));
         let reservation = context.report_state.wait(Wait::Store, written).await;
@@ -173,7 +216,7 @@ async fn produce(
         let (at, shard) = (context.clone(), shard.clone());
         let fill = move || {
             let buffer = at.budgets.buffer_pool.buffer(reservation, part_bytes as usize);
-            producer.fill(&at, &shard.tiles[0].lock(), buffer).map(|part| (producer, part))
+            producer.fill(&at, &shard, buffer).map(|part| (producer, part))
         };
         let part;
         (producer, part) = context.compute(Activity::Finishing, fill).await?;
@@ -183,26 +226,24 @@ async fn produce(
             return Ok(None);
         }
     }
-    let counts = producer.assembler.finish()?;
     let is_sent = send(FilePart::End { checksum: producer.hasher.finish() }).await;
-    Ok(is_sent.then_some(Produced { counts, len }))
+    Ok(is_sent.then_some(Produced { receipt: producer.receipt, len }))
 }
 
 /// Waits for memory. Returns the producer, the memory for its parts, and the length of each.
 async fn set_up(
     context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
-) -> Result<(PartProducer, MemoryPool, u64), ShardError> {
+) -> (PartProducer, MemoryPool, u64) {
     let (at, owned) = (context.clone(), shard.clone());
-    let ideal = context.scope.blocking(move || ideal_memory(&at, &owned.tiles[0].lock()));
+    let ideal = context.scope.blocking(move || ideal_memory(&at, &owned));
     let ideal = ideal.await;
     let reserving = context.memory.finishing.reserve_up_to(ideal.bytes());
     let mut reservation = context.timer.wait(Activity::Memory, reserving).await;
-    let (at, owned, memory) =
-        (context.clone(), shard.clone(), ideal.shrunk_to(reservation.bytes()));
+    let (at, memory) = (context.clone(), ideal.shrunk_to(reservation.bytes()));
     let start = move || {
-        let producer = PartProducer::new(&at, &owned.tiles[0].lock(), memory, &mut reservation)?;
-        Ok((producer, reservation.into_pool(), memory.part_bytes))
+        let producer = PartProducer::new(&at, memory, &mut reservation);
+        (producer, reservation.into_pool(), memory.part_bytes)
     };
     context.scope.blocking(start).await
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use gridshift_grid::{Dtype, Shard, Tile};
-use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
+use gridshift_plan::{Codec, LARGE_CHUNK_BYTES, PhysicalPlan, SubShuffle};
 use gridshift_reduce::OutputArray;
 use serde::{Deserialize, Serialize};
 
@@ -142,13 +142,22 @@ impl TileEncoder for ZarrEncoder {
             FileLayout::SubChunked(shape) => {
                 shape.encode_sub_chunks((self.codec, *dtype), &target.order(), tile, chunk, out)
             }
+            // zstd's streaming interface gives other bytes than its bulk interface.
+            FileLayout::OfTiles(_) if self.can_stream(chunk.len() as u64) => {
+                return self.compressor(chunk.len() as u64)?.compress_all(chunk, out);
+            }
             _ => compress::compress(self.codec, *dtype, chunk, out),
         }
         .map_err(|cause| Error::Unencodable { array: path.clone(), cause })
     }
 
-    fn can_stream(&self) -> bool {
-        self.files == FileLayout::Plain && ChunkCompressor::supports(self.codec)
+    fn can_stream(&self, chunk_bytes: u64) -> bool {
+        self.codec.can_stream()
+            && match self.files {
+                FileLayout::Plain => true,
+                FileLayout::OfTiles(_) => chunk_bytes >= LARGE_CHUNK_BYTES,
+                FileLayout::SubChunked(_) => false,
+            }
     }
 
     fn compressor(&self, chunk_bytes: u64) -> Result<ChunkCompressor> {
