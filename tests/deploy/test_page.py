@@ -20,6 +20,7 @@ from support import BINARY, MAIN_JOB, gridshift, wait_until
 from support.clients.page import ask, browser, chromium, get
 from support.data.archives import synthetic, weather, write
 from support.data.oracle import open_zarr
+from support.multi_user import MultiUserCluster
 
 SMALL = synthetic("2019..2020", "30x60")
 ENDLESS = synthetic("1700..2200", "300x600")
@@ -224,8 +225,8 @@ def test_up_run_and_status_print_the_pages_address(tmp_path):
     assert "status page: http://" in says("run", SMALL, tmp_path / "b", *MAIN_JOB, *small)
 
 
-def metrics(address: str) -> dict:
-    families = text_string_to_metric_families(get(address, "/metrics")[1])
+def metrics(address: str, key=None) -> dict:
+    families = text_string_to_metric_families(get(address, "/metrics", key)[1])
     samples = (sample for family in families for sample in family.samples)
     return {" ".join([it.name, *it.labels.values()]): it.value for it in samples}
 
@@ -249,6 +250,29 @@ def test_metrics_count_what_was_done_in_a_fixed_set_of_series(new_cluster, tmp_p
     other = metrics(others(status)[0]["address"])
     assert other["gridshift_node_coordinates"] == 0
     assert other["gridshift_node_memory_budget_bytes"] == 512 * 2**20
+
+
+def test_the_operator_sees_every_share_and_users_only_their_own(new_cluster, tab, tmp_path):
+    site = MultiUserCluster(new_cluster(2), tmp_path)
+    site.run("ada", site.era, site.ada / "mean.zarr")
+    site.run("bo", site.era, site.bo / "max.zarr", "--reduce=max")
+    operators, adas = (
+        site.cluster.status()["page"],
+        site.command("ada", "status", site.folder)["page"],
+    )
+    wait_until(lambda: len(ask(operators, "/status")["users"]) == 2, "both users to be sampled")
+
+    def named_in_metrics(key) -> set:
+        series = (name.split() for name in metrics(urlsplit(operators).netloc, key))
+        return {labels[0] for name, *labels in series if name.startswith("gridshift_user_")}
+
+    assert named_in_metrics(None) == named_in_metrics("0" * 32) == set()
+    for page, users in [(operators, {"ada", "bo"}), (adas, {"ada"})]:
+        assert named_in_metrics(urlsplit(page).fragment) == users
+        assert {share["user"] for share in ask(page, "/status")["users"]} == users
+    tab.goto(adas)
+    expect(tab.locator("#users b")).to_have_text(["ada"])
+    site.command("ada", "plan", site.secret, f"--cluster={site.folder}", status=2)
 
 
 def test_a_job_is_logged_in_a_few_lines_of_json(new_cluster, tmp_path):

@@ -36,7 +36,7 @@ mod subprocess;
 mod transport;
 
 pub use auth::{CallToken, Permitted, Policy, Token, Tokens};
-pub use client::{Client, StatisticsUse, Submitted};
+pub use client::{Client, ClusterEstimate, StatisticsUse, Submitted};
 pub use coordinator::jobs::{Estimate, estimate};
 pub use error::Error;
 pub use gridshift_reuse::Declaration;
@@ -44,7 +44,7 @@ pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
 pub use gridshift_runtime::{NodeId, allow_heap_trimming};
 pub use gridshift_scheduler::{
     Caller, ClusterStatus, JobId, JobState, JobStatus, Limit, NodeInfo, NodeStatus, Precomputed,
-    Queueing, Sharing, Submission,
+    Queueing, Sharing, Submission, Wait,
 };
 pub use node::{Node, NodeOptions, OsHost, run_node};
 pub use subprocess::run_subprocess;

@@ -27,6 +27,7 @@ mod description_index;
 mod dispatch;
 mod failover;
 mod faults;
+mod forecast;
 mod gang;
 mod heartbeat;
 mod job;
@@ -44,6 +45,7 @@ mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod work;
 
 pub use action::{LeaseUpdate, SchedulerAction};
@@ -51,6 +53,7 @@ pub use caller::Caller;
 pub use description_index::DESCRIPTION_INDEX_BYTES;
 pub use failover::Predecessor;
 pub use faults::{FaultEntry, FaultLog};
+pub use forecast::{Forecast, ForecastRequest, Wait};
 pub use gang::{GangDemand, SizedSubShuffle, SizingRequest};
 pub use heartbeat::{
     CoordinatorCommand, Heartbeat, HeartbeatResponse, Inherited, MAX_INLINE_ATTEMPT_BYTES, NodeInfo,
@@ -70,3 +73,4 @@ pub use queue::Place;
 pub use scheduler::Scheduler;
 pub use sharing::{Declarations, Queueing, Sharing};
 pub use status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Precomputed, Submission};
+pub use usage::UserShare;

@@ -20,10 +20,12 @@ use crate::{
     dispatch::Dispatcher,
     failover::{Predecessor, RecoveryWindow, adopt_attempts},
     faults::Audience,
+    forecast::{Forecast, ForecastRequest, Forecaster},
     job_table::{JobAction, progress_of},
     largest_nodes,
     state::ClusterState,
     supervisor::Supervisor,
+    usage::{UsageMeter, UserShare},
 };
 
 /// Decides which nodes run which sub-shuffles. Each method named `on_...` takes one event.
@@ -34,6 +36,8 @@ pub struct Scheduler {
     pub(crate) recovery_window: RecoveryWindow,
     is_shutting_down: bool,
     to_probe: Vec<Peer>,
+    usage: UsageMeter,
+    forecaster: Forecaster,
 }
 
 impl Scheduler {
@@ -60,6 +64,8 @@ impl Scheduler {
             recovery_window: RecoveryWindow::closed(timeouts),
             is_shutting_down: false,
             to_probe: Vec::new(),
+            usage: UsageMeter::default(),
+            forecaster: Forecaster::default(),
         }
     }
 
@@ -76,6 +82,16 @@ impl Scheduler {
     /// The recent faults.
     pub fn faults(&self) -> &FaultLog {
         &self.state.faults
+    }
+
+    /// What each user has had of the cluster.
+    pub fn user_shares(&self) -> Vec<UserShare> {
+        self.usage.shares()
+    }
+
+    /// How long `request` would take if it were submitted now, and on which nodes.
+    pub fn forecast(&self, request: &ForecastRequest) -> Forecast {
+        self.forecaster.forecast(request, &self.state)
     }
 
     /// Whether the cluster has been told to shut down.
@@ -156,6 +172,9 @@ impl Scheduler {
 
     /// The ending of the job `id` is recorded.
     pub fn on_finalized(&mut self, id: JobId) {
+        if let Some(job) = self.state.jobs.get(id) {
+            self.forecaster.on_ended(job, &self.usage);
+        }
         self.state.jobs.remove(id);
     }
 
@@ -398,6 +417,7 @@ impl Scheduler {
         self.dispatcher.dispatch(now, state);
         state.jobs.mark_running_jobs(&state.attempts);
         state.jobs.update_clocks(now, &state.attempts);
+        self.usage.update(now, state);
     }
 
     /// The live nodes that should send a heartbeat at once, because their commands have changed.

@@ -26,7 +26,13 @@ from gridshift.api.schema import (
     without_values,
 )
 from gridshift.api.variable import Variable, in_one_source
-from gridshift.engine.clusters import Cluster, NamedCluster, cluster_folder, or_default
+from gridshift.engine.clusters import (
+    Cluster,
+    NamedCluster,
+    cluster_folder,
+    or_default,
+    running_cluster_folder,
+)
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -135,11 +141,23 @@ class Computation(Schema):
         """The written variables, each with the labels of all."""
         return self._written
 
-    def plan(self, **options: Unpack[Options]) -> Plan:
-        """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
+    def plan(self, *, cluster: Cluster = None, **options: Unpack[Options]) -> Plan:
+        """The job's stages, and what it would read, send, spill and write. Reads no data chunk.
+
+        Parameters
+        ----------
+        cluster
+            Plans for the nodes of this cluster, and predicts the wait there. None uses the latest
+            `gridshift.Client`, if there is one.
+        """
+        return self._plan_for(running_cluster_folder(cluster), options)
+
+    def _plan_for(self, folder: str | None, options: Options) -> Plan:
+        """The plan for the cluster in `folder`. With None, no cluster is asked."""
         self._check_is_readable()
         plan, node_flags = self._split(options, requires_units=True)
-        return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
+        flags = [*node_flags, *engine.flags({"cluster": folder})]
+        return Plan.from_report(engine.call("plan", self._source, *flags, plan=plan))
 
     def compute(
         self,

@@ -37,11 +37,18 @@ class Plan:
     """The stages as text, as `gridshift plan` prints them."""
     logical_plan: dict[str, Any]
     """The request, as the engine is given it."""
+    wait_s: float | None = None
+    """On a cluster that has finished a job: the predicted seconds from submission to result."""
+    queue_s: float | None = None
+    """The part of `wait_s` in which the cluster works for other jobs."""
+    jobs_ahead: int | None = None
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
         """Builds a plan from the output of `gridshift plan --json`."""
-        return cls(**{field.name: report[field.name] for field in fields(cls)})
+        return cls(
+            **{field.name: report[field.name] for field in fields(cls) if field.name in report}
+        )
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the logical plan to a file, which `gridshift run --plan` runs.
@@ -64,6 +71,7 @@ class Plan:
         return f"<pre>{html.escape(escape(self.explain))}</pre><table>{rows}</table>"
 
     def _rows(self) -> dict[str, str]:
+        wait = {} if self.wait_s is None else {"wait, roughly": f"{self.wait_s:,.1f} s"}
         return {
             "sub-shuffles": f"{self.sub_shuffles:,}",
             "input chunks": f"{self.input_chunks:,}",
@@ -77,6 +85,7 @@ class Plan:
             "result files": f"{self.result_files:,}",
             "nodes assumed": f"{self.nodes:,}",
             "minimum node memory": size(self.least_memory_bytes),
+            **wait,
         }
 
 

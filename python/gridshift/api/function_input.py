@@ -40,7 +40,7 @@ def read_block(arguments: Sequence[Variable], sample: Sample) -> Block | None:
         part = Computation({variable.name: replace(variable, node=node)})
         try:
             with warnings.catch_warnings(action="ignore"):  # The job itself will give them.
-                plan = part.plan()
+                plan = part._plan_for(None, {})
                 if plan.bytes_read > _MAX_READ_BYTES or plan.input_chunks > _MAX_READ_CHUNKS:
                     return None
                 array = part.compute(progress=False)[variable.name]

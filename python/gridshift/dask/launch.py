@@ -60,6 +60,13 @@ def down(client: Client) -> None:
     _remove_plugin(client)
 
 
+def running_folder(client: Client) -> str | None:
+    """The CLUSTER of the client's nodes, if it has any that answer."""
+    folder: str | None = client.get_dataset(_FOLDER, default=None)
+    some_run = any(node.pid for node in _node_states(client).values())
+    return folder if folder is not None and some_run and _answers(folder) else None
+
+
 def folder_for(client: Client, dest: str) -> str:
     """The CLUSTER of the client's nodes, which are started if there are none.
 
@@ -67,10 +74,9 @@ def folder_for(client: Client, dest: str) -> str:
     one place that every worker is known to need. There it lasts as long as the scheduler.
     """
     with Lock(NAME, scheduler_rpc=client.scheduler, loop=client.loop):
+        if (running := running_folder(client)) is not None:
+            return running
         folder: str | None = client.get_dataset(_FOLDER, default=None)
-        some_run = any(node.pid for node in _node_states(client).values())
-        if folder is not None and some_run and _answers(folder):
-            return folder
         if chosen := dask.config.get("gridshift.cluster", None):
             return up(client, folder or chosen)
         name = f".gridshift-{client.scheduler_info()['id']}"

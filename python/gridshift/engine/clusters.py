@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
-from typing import TYPE_CHECKING, ClassVar, TypeAlias
+from typing import TYPE_CHECKING, ClassVar, TypeAlias, TypeGuard
 
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
@@ -31,6 +31,20 @@ def or_default(cluster: Cluster) -> Cluster:
     return NamedCluster._defaults[-1] if cluster is None and NamedCluster._defaults else cluster
 
 
+def _is_dask_client(cluster: Cluster) -> TypeGuard[Client]:
+    # Dask is optional, and whoever holds a client has imported it.
+    return "distributed" in sys.modules and isinstance(cluster, sys.modules["distributed"].Client)
+
+
+def running_cluster_folder(cluster: Cluster) -> str | None:
+    """Like `cluster_folder`, but starts no nodes: a Dask cluster that has none gives None."""
+    if _is_dask_client(cluster):
+        from gridshift.dask.launch import running_folder
+
+        return running_folder(cluster)
+    return cluster_folder(cluster, os.curdir)
+
+
 def cluster_folder(cluster: Cluster, dest: Location) -> str | None:
     """The CLUSTER of the command line that `cluster` stands for, in a job that writes `dest`."""
     if (cluster := or_default(cluster)) is None:
@@ -39,8 +53,7 @@ def cluster_folder(cluster: Cluster, dest: Location) -> str | None:
         return cluster.folder
     if isinstance(cluster, str | os.PathLike):
         return absolute(cluster)
-    # Dask is optional, and whoever holds a client has imported it.
-    if (distributed := sys.modules.get("distributed")) and isinstance(cluster, distributed.Client):
+    if _is_dask_client(cluster):
         from gridshift.dask import folder_for
 
         return folder_for(cluster, absolute(dest))

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_cluster::{Estimate, NodeOptions, StatisticsUse, estimate};
+use gridshift_cluster::{ClusterEstimate, Estimate, NodeOptions, Wait, estimate};
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
 use gridshift_plan::{LogicalPlan, is_scalar, operator::ExtraBytes};
@@ -22,7 +22,7 @@ use crate::{
     options::{ClientArgs, NodeArgs, RequestArgs},
     output::{
         ExitState, Output, UsageError,
-        units::{budget, count, size, table},
+        units::{budget, count, size, table, time},
     },
 };
 
@@ -37,7 +37,8 @@ pub struct PlanCommand {
     /// Also write the logical plan to this file, for `run --plan`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
-    /// Also say which of this cluster's precomputed statistics the request would use or make
+    /// Plan for this cluster's nodes, and say how long the request would take there, and which
+    /// precomputed statistics it would use or make
     #[arg(long, value_name = "CLUSTER")]
     cluster: Option<Location>,
     #[command(flatten)]
@@ -59,7 +60,14 @@ impl PlanCommand {
         let options = self.node.resolve(nodes);
         let limited = self.nodes.is_some() || self.node != NodeArgs::default();
         let budgets = limited.then_some((nodes, &options));
-        let mut estimate = estimate(&OsStores, &self.source, &logical_plan, budgets).await?;
+        let (mut estimate, on_cluster) = if let Some(cluster) = &self.cluster {
+            let client = self.client.connect_for_query(cluster).await?;
+            let (estimate, on_cluster) =
+                client.estimate(&self.source, &logical_plan, budgets).await?;
+            (estimate, Some(on_cluster))
+        } else {
+            (estimate(&OsStores, &self.source, &logical_plan, budgets).await?, None)
+        };
         estimate.least_memory_bytes =
             estimate.least_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
         if let Some(path) = &self.save {
@@ -67,13 +75,8 @@ impl PlanCommand {
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
         }
         let explain = estimate.stages.to_string();
-        let mut statistics = None;
-        if let Some(cluster) = &self.cluster {
-            let client = self.client.connect_for_query(cluster).await?;
-            statistics = Some(client.statistics_use(&self.source, &logical_plan).await?);
-        }
-        let text = format!("{explain}\n{}", costs(&estimate, statistics));
-        output.answer(&PlanOutput { estimate, statistics, explain, logical_plan }, text);
+        let text = format!("{explain}\n{}", costs(&estimate, on_cluster));
+        output.answer(&PlanOutput { estimate, on_cluster, explain, logical_plan }, text);
         Ok(ExitState::Done)
     }
 }
@@ -102,13 +105,25 @@ struct PlanOutput {
     #[serde(flatten)]
     estimate: Estimate,
     #[serde(flatten)]
-    statistics: Option<StatisticsUse>,
+    on_cluster: Option<ClusterEstimate>,
     /// The stages, as they are printed without `--json`.
     explain: String,
     logical_plan: LogicalPlan,
 }
 
-fn costs(plan: &Estimate, statistics: Option<StatisticsUse>) -> String {
+fn describe_wait(wait: Wait) -> String {
+    match (wait.wait_s, wait.queue_s) {
+        (Some(0.0), _) => "only for a copy: the cluster has the result".into(),
+        (Some(wait_s), Some(queue_s)) if wait.jobs_ahead > 0 => {
+            let jobs = count(wait.jobs_ahead, "job");
+            format!("about {}, of which {} for {jobs} ahead", time(wait_s), time(queue_s))
+        }
+        (Some(wait_s), _) => format!("about {}", time(wait_s)),
+        (None, _) => "unknown until the cluster has finished a job".into(),
+    }
+}
+
+fn costs(plan: &Estimate, on_cluster: Option<ClusterEstimate>) -> String {
     let within = |bytes, number, noun| format!("{} in {}", size(bytes), count(number, noun));
     let roughly = |bytes| format!("{}, as a rough guess", size(bytes));
     let (memory, nodes) = (budget(plan.least_memory_bytes), count(plan.nodes as u64, "node"));
@@ -119,16 +134,14 @@ fn costs(plan: &Estimate, statistics: Option<StatisticsUse>) -> String {
         ("write", within(plan.bytes_written, plan.result_files, "file") + ", before compression"),
         ("memory", format!("at least {memory} a node, on {nodes}")),
     ];
-    if let Some(StatisticsUse {
-        sub_shuffles_from_statistics: served,
-        sub_shuffles_to_precompute: made,
-    }) = statistics
-    {
+    if let Some(ClusterEstimate { statistics, wait }) = on_cluster {
+        let made = statistics.sub_shuffles_to_precompute;
         let served = format!(
             "{} from precomputed statistics, with no input read",
-            count(served, "sub-shuffle")
+            count(statistics.sub_shuffles_from_statistics, "sub-shuffle")
         );
         rows.push(("statistics", format!("{served}; {made} will precompute them")));
+        rows.push(("wait", describe_wait(wait)));
     }
     if plan.passes > 1 {
         rows.push(("passes", format!("{}; larger budgets would read less", plan.passes)));

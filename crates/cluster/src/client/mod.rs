@@ -1,5 +1,6 @@
 //! The client: finds the coordinator through the lease, and retries calls across failovers.
 
+mod forecast;
 mod offline_cancel;
 mod precompute;
 mod route;
@@ -13,7 +14,7 @@ use gridshift_timing::TracePage;
 use parking_lot::Mutex;
 use tokio::time::{Instant, error::Elapsed, sleep, timeout};
 
-pub use self::precompute::StatisticsUse;
+pub use self::forecast::{ClusterEstimate, StatisticsUse};
 use self::{
     offline_cancel::cancel_offline,
     route::{Route, RouteSearch},

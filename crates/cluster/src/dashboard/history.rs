@@ -100,7 +100,8 @@ mod tests {
         let mut last = None;
         for jobs in seconds {
             let (nodes, faults) = (Vec::new(), FaultLog::default());
-            let snapshot = ClusterSnapshot { coordinator: NodeId(1), nodes, jobs, faults };
+            let snapshot =
+                ClusterSnapshot { coordinator: NodeId(1), nodes, jobs, faults, users: Vec::new() };
             last = Some(ClusterHistory::after(last.as_ref(), Instant::now(), snapshot));
         }
         let last = last.unwrap();

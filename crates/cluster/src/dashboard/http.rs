@@ -60,7 +60,9 @@ async fn respond(dashboard: &Dashboard, request: &Parts) -> Result<Response, Sta
     let path = request.uri.path().trim_start_matches('/');
     let (coordinator, history) = (dashboard.node.coordinator(), dashboard.history());
     if path == "metrics" {
-        let text = metrics::text(&dashboard.node.worker_status(), history.as_deref());
+        let viewer = viewer(dashboard, request).await;
+        let text =
+            metrics::text(&dashboard.node.worker_status(), history.as_deref(), viewer.as_ref());
         return Ok(content("text/plain; version=0.0.4; charset=utf-8", text));
     }
     let Some(coordinator) = coordinator else { return redirect_to_coordinator(dashboard) };

@@ -3,19 +3,23 @@
 //!
 //! Anyone may read them, so there are only totals: no label names a user, a job, a path or a node.
 //! That also fixes the number of series. Each node reports itself, and the coordinator adds the
-//! cluster.
+//! cluster. Only a request with a view key also gets the shares of the users whom that key may see.
 
 use std::fmt::{Display, Write};
 
 use gridshift_local_cache::LocalCacheStatus;
-use gridshift_scheduler::explain_limit;
+use gridshift_scheduler::{UserShare, explain_limit};
 use gridshift_shuffle::WorkerStatus;
 use gridshift_timing::Activity;
 
 use super::history::{ClusterHistory, FINAL_STATES};
-use crate::{JobState, NodeStatus};
+use crate::{Caller, JobState, NodeStatus};
 
-pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> String {
+pub(super) fn text(
+    node: &WorkerStatus,
+    cluster: Option<&ClusterHistory>,
+    viewer: Option<&Caller>,
+) -> String {
     let mut text = MetricsText::default();
     text.gauge("node_coordinates", "1 on the coordinator", cluster.is_some().into());
     text.gauge(
@@ -40,6 +44,9 @@ pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> Str
         add_nodes(&mut text, &cluster.latest.nodes);
         add_jobs(&mut text, cluster);
         add_limits(&mut text, cluster);
+        if let Some(viewer) = viewer {
+            add_users(&mut text, &cluster.latest.users, viewer);
+        }
     }
     text.0
 }
@@ -134,6 +141,19 @@ fn add_limits(text: &mut MetricsText, ClusterHistory { latest, time_s, .. }: &Cl
         (format!("{{activity={name:?},description={description:?},advice={advice:?}}}"), 1)
     });
     text.family("gauge", "limit_info", "What each limit means, and what would help", advice);
+}
+
+fn add_users(text: &mut MetricsText, users: &[UserShare], viewer: &Caller) {
+    let series = |value: fn(&UserShare) -> f64| {
+        users.iter().filter(|share| share.is_visible_to(viewer)).map(move |share| {
+            let user = share.user.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            (format!("{{user=\"{user}\"}}"), value(share))
+        })
+    };
+    let help = "The share of the threads that work for a user now";
+    text.family("gauge", "user_share", help, series(|share| share.now));
+    let help = "The time in which threads have worked for a user";
+    text.family("counter", "user_thread_seconds_total", help, series(|share| share.thread_s));
 }
 
 #[derive(Default)]

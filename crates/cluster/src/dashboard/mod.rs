@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                        once a second                      GET /            anyone
-//!   coordinator ───────► history ─────────────────────────► GET /metrics     anyone: totals only
+//!   coordinator ───────► history ─────────────────────────► GET /metrics     anyone: totals; a view key: shares
 //!        │                   └────────────────────────────► GET /status      a view key
 //!        └─ thumbnails ─► DEST ─► one at a time, cached ──► GET /maps/JOB/N  that job's view key
 //! ```

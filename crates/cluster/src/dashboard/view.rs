@@ -1,5 +1,6 @@
 //! The JSON that the page's script fetches.
 
+use gridshift_scheduler::UserShare;
 use serde::Serialize;
 
 use super::history::{ByteTotals, ClusterHistory};
@@ -18,6 +19,8 @@ pub(super) struct DashboardView<'a> {
     jobs: Vec<JobStatus>,
     /// How many jobs are queued, shown or not.
     queued: usize,
+    /// The shares that the viewer may see.
+    users: Vec<&'a UserShare>,
     /// Each sample's age in seconds and its totals, oldest first.
     traffic: Vec<(f32, ByteTotals)>,
     /// Each fault's age in seconds and its message, oldest first.
@@ -45,6 +48,7 @@ impl<'a> DashboardView<'a> {
             nodes: &latest.nodes,
             jobs,
             queued,
+            users: latest.users.iter().filter(|share| share.is_visible_to(viewer)).collect(),
             traffic: samples.iter().map(|&(at, traffic)| (age_s(at), traffic)).collect(),
             faults: faults.map(|fault| (age_s(fault.at), fault.message.as_str())).collect(),
         }

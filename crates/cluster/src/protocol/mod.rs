@@ -11,6 +11,7 @@ pub(crate) mod versions;
 use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Rpc};
+use gridshift_scheduler::{Forecast, ForecastRequest};
 use gridshift_storage::{DeclarationId, Deletion, Location, Reader};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,8 @@ pub(crate) enum ClientRequest {
     Precompute(PrecomputeRequest),
     /// Changes the result at a location. The id is the idempotency key.
     Change(JobId, Location, ResultChange),
+    /// Returns how long a request would take.
+    Forecast(ForecastRequest),
 }
 
 /// What a user can do to a result of theirs.
@@ -123,6 +126,7 @@ pub(crate) enum ClientResponse {
     Deleted(Deletion),
     /// The id of a result's claim, if there is a result.
     Identified(Option<u64>),
+    Forecast(Box<Forecast>),
 }
 
 impl Rpc for ClientRequest {

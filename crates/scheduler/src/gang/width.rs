@@ -10,8 +10,9 @@
 //!   │      └────┴────┴──┘ time ►
 //! ```
 
+use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
-use gridshift_shuffle::{Sizing, Task};
+use gridshift_shuffle::{Gang, Sizing, Task};
 use gridshift_tuning::Tuning;
 
 /// Fetching even an empty chunk takes as long as reading this much.
@@ -56,6 +57,25 @@ impl GangDemand {
         let share = self.nodes / gangs.min(from_this_wave).min(self.uncommitted).max(1);
         let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
         (width as u32).clamp(1, max_useful_width(task, tuning))
+    }
+
+    /// Sizes `task` for `gang`, or for a wider one of at most so many `nodes` if that would need several
+    /// passes: more owners are cheaper than reading the input again. Returns the gang and its sizing.
+    pub fn size_for_one_pass(
+        task: &Task,
+        source: &dyn Source,
+        gang: Gang,
+        nodes: usize,
+    ) -> (Gang, Sizing) {
+        let sizing = Sizing::new(task, source, gang);
+        let owners = sizing.passes(Gang { width: 1, ..gang }).unwrap_or(0);
+        // An eighth is added, since some may be lost.
+        let wider = Gang { width: (owners + owners / 8).min(nodes as u64) as u32, ..gang };
+        if wider.width <= gang.width {
+            return (gang, sizing);
+        }
+        let resized = Sizing::new(task, source, wider);
+        (wider, if resized.space_on(gang.node).is_some() { resized } else { sizing })
     }
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct JobEstimate {
 }
 
 impl JobEstimate {
-    pub(super) fn of(plan: &JobPlan) -> Self {
+    pub(crate) fn of(plan: &JobPlan) -> Self {
         let physical = &plan.physical;
         let sub_shuffles = physical.sub_shuffles().max(1) as f64;
         let store = plan.store;

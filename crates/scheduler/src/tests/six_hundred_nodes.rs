@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use gridshift_shuffle::Attempt;
 
 use super::*;
+use crate::{ForecastRequest, Wait};
 
 /// A year is 355 GB. A long job's gangs then have about a ninth of the nodes, as at full size.
 const GRID: &str = "2250x4500";
@@ -107,4 +108,61 @@ async fn two_years_take_hardly_longer_beside_thirty_and_the_store_stays_busy() {
 #[tokio::test]
 async fn so_does_one_year_whose_gang_begins_with_half_of_the_nodes() {
     assert_hardly_slower_beside_thirty_years("1980..1980").await;
+}
+
+#[tokio::test]
+async fn full_size_jobs_use_all_nodes_of_a_large_cluster() {
+    let two_years = yearly_p90("1980..1981");
+    let chunks = ["time=all", "lat=10", "lon=10"].map(|chunk| chunk.parse().unwrap()).into();
+    let series = RequestFlags { chunks, ..RequestFlags::default() };
+    let node = Capacity { memory_bytes: 128 << 30, scratch_bytes: 2 << 40, threads: 1 };
+    for nodes in [600, 1000] {
+        for flags in [&two_years, &series] {
+            let mut cluster = TestCluster::of(Queueing::Fair, nodes, 1, node);
+            cluster.add([job_asking("11250x22500", 1, "ada", 1, flags).await]);
+            let attempts = &cluster.scheduler.state.attempts;
+            let members: usize = attempts.iter().map(|running| running.gang.len()).sum();
+            assert_eq!(attempts.busy_nodes().count(), members, "a node is in two gangs");
+            assert!(members as u64 >= nodes - 2, "{members} of {nodes}");
+        }
+    }
+}
+
+impl FluidCluster {
+    /// Submits a percentile of these `years` as the job `id`. Returns its predicted and its real wait.
+    async fn predict_and_run(&mut self, id: u64, years: &str) -> (Wait, f64) {
+        let job = stored(&job_asking(GRID, id, "ada", id, &yearly_p90(years)).await);
+        let all: Vec<_> = (0..job.plan().physical.sub_shuffles()).collect();
+        let request =
+            ForecastRequest::new(job.record().submission.source.clone(), job.plan(), &all);
+        let (wait, start) = (self.cluster.scheduler.forecast(&request).wait, Instant::now());
+        self.cluster.add([job]);
+        while !self.cluster.ended.contains(&id) {
+            tokio::time::advance(Duration::from_secs_f64(STEP_S)).await;
+            self.step();
+        }
+        (wait, start.elapsed().as_secs_f64())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_is_predicted_from_finished_jobs_and_the_queue() {
+    let mut fluid = FluidCluster::new();
+    assert_eq!(fluid.predict_and_run(1, "1980..1981").await.0.wait_s, None);
+    let assert_close = |(wait, real_s): (Wait, f64), jobs_ahead| {
+        assert!((wait.wait_s.unwrap() / real_s - 1.0).abs() < 0.1, "{wait:?}, and took {real_s}");
+        assert_eq!(wait.jobs_ahead, jobs_ahead);
+    };
+    assert_close(fluid.predict_and_run(2, "1980..1985").await, 0);
+    for (id, years) in [(3, "1980..2009"), (4, "1980..1981"), (5, "1980..1982")] {
+        fluid.submit(id, id, &yearly_p90(years)).await;
+    }
+    assert_close(fluid.predict_and_run(6, "1980..1983").await, 2);
+    // The jobs that have waited for each other have not spoilt the measured speed.
+    assert_close(fluid.predict_and_run(7, "1980..1983").await, 0);
+
+    let shares = fluid.cluster.scheduler.user_shares();
+    let thread_s = |user: &str| shares.iter().find(|share| share.user == user).unwrap().thread_s;
+    assert_eq!(shares[0].user, "ada");
+    assert!((thread_s("ada") / thread_s("4") / 8.0 - 1.0).abs() < 0.2, "{shares:?}");
 }

@@ -17,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
-use gridshift_scheduler::{EndReason, FaultLog};
+use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
@@ -43,6 +43,7 @@ pub(crate) struct ClusterSnapshot {
     /// The open jobs in queue order, and then those that ended last.
     pub jobs: Vec<JobStatus>,
     pub faults: FaultLog,
+    pub users: Vec<UserShare>,
 }
 
 impl ClusterSnapshot {
@@ -114,6 +115,11 @@ impl ClientApi {
                 ClientRequest::Precompute(request) => {
                     precompute::handle(&self.context, &caller, request).await
                 }
+                ClientRequest::Forecast(request) => {
+                    precompute::permit_source(&self.context, &caller, &request.source).await?;
+                    let forecast = scheduler.read(|scheduler| scheduler.forecast(&request).into());
+                    Ok(forecast.map_or(ClientResponse::Pending, ClientResponse::Forecast))
+                }
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
@@ -129,16 +135,17 @@ impl ClientApi {
     pub fn snapshot(&self) -> ClusterSnapshot {
         let mut unloaded = self.directory.unloaded.statuses();
         let state = self.context.scheduler.update(|scheduler, now| {
-            (scheduler.members().statuses(), scheduler.statuses(now), scheduler.faults().clone())
+            let (nodes, faults) = (scheduler.members().statuses(), scheduler.faults().clone());
+            (nodes, scheduler.statuses(now), faults, scheduler.user_shares())
         });
-        let (nodes, mut jobs, faults) = state.unwrap_or_default();
+        let (nodes, mut jobs, faults, users) = state.unwrap_or_default();
         // For a moment, a job that has been loaded or has ended is in two places.
         unloaded.retain(|unloaded| jobs.iter().all(|job| job.id != unloaded.id));
         jobs.extend(unloaded);
         let ended = self.directory.recently_ended();
         jobs.retain(|open| ended.iter().all(|job| job.id != open.id));
         jobs.extend(ended);
-        ClusterSnapshot { coordinator: self.context.lease.holder(), nodes, jobs, faults }
+        ClusterSnapshot { coordinator: self.context.lease.holder(), nodes, jobs, faults, users }
     }
 
     fn shut_down(&self, caller: &Caller) -> Result<ClientResponse, Error> {

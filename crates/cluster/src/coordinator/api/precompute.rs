@@ -24,10 +24,7 @@ pub(super) async fn handle(
     let (stores, store) = (context.scope.host().stores(), &context.store);
     let policy = Policy::load(&*store.objects, &store.location);
     let source = match request {
-        PrecomputeRequest::Find(source) => {
-            let permit = async { policy.await?.permit_read(caller, &source, stores).await };
-            Some(panics::as_error(permit, || "looking up the source".into()).await?)
-        }
+        PrecomputeRequest::Find(source) => Some(permit_source(context, caller, &source).await?),
         _ if *caller != Caller::Operator => {
             return Err(Error::refused(
                 FailureKind::AccessDenied,
@@ -58,6 +55,18 @@ pub(super) async fn handle(
         |declaration: &Declaration| source.as_ref().is_none_or(|source| declaration.is_of(source));
     let precomputed = context.scheduler.read(|scheduler| scheduler.precomputed(is_wanted));
     Ok(ClientResponse::Precomputed(source, precomputed.unwrap_or_default()))
+}
+
+/// The location by which a job of `caller` would read `source`, or else the refusal.
+pub(super) async fn permit_source(
+    context: &CoordinatorContext,
+    caller: &Caller,
+    source: &Location,
+) -> Result<Location, Error> {
+    let (stores, store) = (context.scope.host().stores(), &context.store);
+    let policy = Policy::load(&*store.objects, &store.location);
+    let permit = async { policy.await?.permit_read(caller, source, stores).await };
+    panics::as_error(permit, || "looking up the source".into()).await
 }
 
 /// How a fill must name the archive. Statistics serve the holders of tokens only if no link was followed

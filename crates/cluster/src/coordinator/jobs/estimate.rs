@@ -57,10 +57,19 @@ pub async fn estimate(
 ) -> Result<Estimate, Error> {
     let plan =
         JobPlan::new(&*open_catalog(stores, source, &request.into()).await?, request, stores)?;
+    estimate_with(&plan, stores, budgets)
+}
+
+/// Like [`estimate`], for a request that has been planned.
+pub(crate) fn estimate_with(
+    plan: &JobPlan,
+    stores: &dyn StoreProvider,
+    budgets: Option<(usize, &NodeOptions)>,
+) -> Result<Estimate, Error> {
     if let Some((nodes, options)) = budgets {
         let (mut node, cache_bytes) = (options.capacity(), options.local_cache_bytes);
         node.memory_bytes = LocalCacheGrant::memory_left_bytes(cache_bytes, node.memory_bytes);
-        let estimate = estimate_on(&plan, stores, nodes.max(1), node, options.sharing.tuning);
+        let estimate = estimate_on(plan, stores, nodes.max(1), node, options.sharing.tuning);
         return beside_local_cache(estimate, cache_bytes);
     }
     let tuning = Tuning::default();
@@ -72,9 +81,9 @@ pub async fn estimate(
             .min(GangDemand::alone(node).desired_width(&task, &tuning).into()) as usize
     });
     let nodes = nodes.max().unwrap_or(1).max(1);
-    match estimate_on(&plan, stores, nodes, node, tuning) {
+    match estimate_on(plan, stores, nodes, node, tuning) {
         Err(Error::NoPlanFits { min_memory_bytes, .. }) => estimate_on(
-            &plan,
+            plan,
             stores,
             nodes,
             Capacity { memory_bytes: min_memory_bytes, ..node },
@@ -125,7 +134,7 @@ pub(crate) fn estimate_on(
                 tuning,
             },
         );
-        let sizing = Sizing::new(&task, source, gang);
+        let (gang, sizing) = GangDemand::size_for_one_pass(&task, source, gang, nodes);
         min_memory_bytes = min_memory_bytes.max(Sizing::min_memory_bytes(&task, source, gang));
         shard_bytes = shard_bytes.max(sizing.shard_bytes);
         passes = passes.zip(sizing.passes(gang)).map(|(a, b): (u64, u64)| a.max(b));
@@ -133,7 +142,7 @@ pub(crate) fn estimate_on(
         read += task.sub_shuffle.elements();
         sent += sizing.sent_bytes;
         let held_bytes = sizing.total_bytes.min(sizing.sent_bytes);
-        spilled += held_bytes.saturating_sub(u64::from(width) * node.usable_bytes() / 2);
+        spilled += held_bytes.saturating_sub(u64::from(gang.width) * node.usable_bytes() / 2);
         tiles = tiles.max(task.sub_shuffle.tiles().into());
     }
     let passes = passes.ok_or(Error::NoPlanFits { node, min_memory_bytes, shard_bytes })?;
@@ -151,6 +160,6 @@ pub(crate) fn estimate_on(
         result_files: plan.result_files(),
         passes,
         nodes,
-        least_memory_bytes: min_memory_bytes,
+        least_memory_bytes: min_memory_bytes.min(node.memory_bytes),
     })
 }

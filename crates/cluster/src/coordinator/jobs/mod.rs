@@ -22,7 +22,7 @@ mod unloaded;
 pub use self::estimate::{Estimate, estimate};
 pub(crate) use self::{
     directory::JobDirectory,
-    estimate::{beside_local_cache, estimate_on},
+    estimate::{beside_local_cache, estimate_on, estimate_with},
     final_check::FinalCheck,
     finalize::{Finalizer, OutputObserver},
     outage::{OutageCheck, until_gone},

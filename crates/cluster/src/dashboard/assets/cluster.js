@@ -123,6 +123,18 @@ function grid(nodes, resource) {
   ];
 }
 
+/** Each user's share of the threads now, and of the last hours' work. */
+export function showUsers(parent, users) {
+  const percent = (part) => `${Math.round(100 * part)}%`;
+  const line = ({ user, now, recent }) =>
+    element(
+      "p.spread.small",
+      element("b.clipped", user),
+      element("span.faint.figure", `${percent(now)} now · ${percent(recent)} of recent work`),
+    );
+  show(parent, users.map(line));
+}
+
 export function showFaults(parent, faults) {
   const line = ([age, text]) =>
     element(

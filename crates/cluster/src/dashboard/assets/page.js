@@ -1,6 +1,6 @@
 // Fetches the cluster's status from the coordinator once a second, and shows it.
 
-import { showFaults, showNodes, showThroughput } from "./cluster.js";
+import { showFaults, showNodes, showThroughput, showUsers } from "./cluster.js";
 import { count, element } from "./elements.js";
 import { showJobs } from "./jobs.js";
 
@@ -24,6 +24,7 @@ function showAll(view) {
   byId("viewer").textContent = `as ${view.viewer ?? "the operator"} sees it`;
   showJobs(view, request);
   showThroughput(byId("throughput"), view.traffic);
+  showUsers(byId("users"), view.users);
   showNodes(byId("nodes"), view.nodes, view.coordinator);
   showFaults(byId("faults"), view.faults);
   nodes = view.nodes.filter((node) => node.id !== view.coordinator);
