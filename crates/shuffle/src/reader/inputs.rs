@@ -150,8 +150,8 @@ fn destination_of_tiles(
 ) -> impl Fn(u32) -> Option<Destination> {
     move |tile| {
         let shard = context.sub_shuffle().shard_of(tile);
-        let lacks = read.shards.as_ref().is_none_or(|shards| shards.contains(&shard));
-        Some(Destination { ownership: routes.of_shard(shard)?, lacks })
-            .filter(|_| lacks || fills_log)
+        let ownership = routes.of_shard(shard)?;
+        let lacks = !read.complete.contains(&ownership) && routes.ownership(ownership).is_some();
+        Some(Destination { ownership, lacks }).filter(|_| lacks || fills_log)
     }
 }

@@ -1,6 +1,6 @@
 //! A routing table as a reader needs it: the ownership for which each shard's blocks are written.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use crate::wire::{Ownership, RoutingTable};
 
@@ -10,6 +10,8 @@ pub(super) struct Routes {
     /// For each shard, the number of its ownership. A shard that has lost its owner keeps the old
     /// number until it has a new one, so that its blocks still go into the log.
     of_shard: Vec<Option<u64>>,
+    /// The position of each ownership in `table`, by its number.
+    positions: BTreeMap<u64, usize>,
 }
 
 impl Routes {
@@ -25,7 +27,9 @@ impl Routes {
         let mut of_shard = if begins_pass { Vec::new() } else { self.of_shard.clone() };
         of_shard.resize(shards as usize, None);
         owned().for_each(|(shard, number)| of_shard[shard as usize] = Some(number));
-        Self { table, of_shard }
+        let positions =
+            table.ownerships.iter().map(|ownership| ownership.number).zip(0..).collect();
+        Self { table, of_shard, positions }
     }
 
     pub fn of_shard(&self, shard: u32) -> Option<u64> {
@@ -34,6 +38,6 @@ impl Routes {
 
     /// The ownership with this `number`, unless it has ended.
     pub fn ownership(&self, number: u64) -> Option<&Ownership> {
-        self.table.ownerships.iter().find(|ownership| ownership.number == number)
+        self.table.ownerships.get(*self.positions.get(&number)?)
     }
 }

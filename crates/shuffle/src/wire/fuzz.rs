@@ -78,7 +78,7 @@ fn control_messages() {
     let routes = Some(RoutingTable { version: 4, ownerships: vec![ownership] }.into());
     let reads = vec![ReadRequest {
         batch: 5,
-        shards: Some([3].into()),
+        complete: [3].into(),
         repair: true,
         needs_crash_marker: true,
         needs_trial: false,

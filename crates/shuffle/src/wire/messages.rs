@@ -68,9 +68,10 @@ pub(crate) struct MissingBatches {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub batch: u32,
-    /// The shards to send blocks to. `None` stands for every shard that has an owner.
-    pub shards: Option<BTreeSet<u32>>,
-    /// Whether to read only the part of the batch that those shards need. It is set once something
+    /// The ownerships that need no blocks of the batch. Any others get theirs, also those that are
+    /// made after this request.
+    pub complete: BTreeSet<u64>,
+    /// Whether to read only the part of the batch that the others need. It is set once something
     /// has been lost, so that until then a job reads just what its plan says (journal 017).
     pub repair: bool,
     /// Whether the reader must write a crash marker first, because nodes keep dying under this job.

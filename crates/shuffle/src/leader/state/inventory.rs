@@ -37,6 +37,13 @@ impl Leader {
         self.assign_open_shards();
         self.has_unrouted_shards |= !self.ownerships.are_all_adopted();
         if !self.has_pass_begun() {
+            if self.has_new_loss && !self.routes.ownerships.is_empty() {
+                // Every shard starts again, so readers should stop sending at once.
+                self.routes = Arc::new(RoutingTable {
+                    version: self.routes.version + 1,
+                    ownerships: Vec::new(),
+                });
+            }
             self.missing.clear();
             self.queue.retain(&BatchSet::default());
         }

@@ -17,7 +17,9 @@ const MIN_EXCESS: f64 = 1.25;
 impl Leader {
     /// Gives members that own nothing their fair share, from the owners that have more than theirs.
     pub(super) fn move_shards(&mut self, now: Instant) {
-        if self.queue.is_empty() || self.open_shards() > 0 || self.has_unrouted_shards {
+        // Owners are not the limit of a gang that waits for its store.
+        let may_gain = !self.queue.is_empty() && self.summary.mostly_waits_for_store != Some(true);
+        if !may_gain || self.open_shards() > 0 || self.has_unrouted_shards {
             return;
         }
         let candidates = self.candidates().filter(|(_, candidate)| !candidate.is_last_resort);
@@ -63,7 +65,7 @@ impl Leader {
     }
 
     /// Whether a new owner could get all that has been read so far without another read.
-    fn do_readers_keep_all(&self) -> bool {
+    pub(super) fn do_readers_keep_all(&self) -> bool {
         let keeps_all = |reader| {
             let member = self.members.get(reader).filter(|member| member.is_awaited());
             member.and_then(|member| member.report.as_ref()).is_some_and(|report| report.keeps_all)

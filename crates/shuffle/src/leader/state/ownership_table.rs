@@ -50,8 +50,13 @@ impl OwnershipTable {
         self.owned_shards
     }
 
+    /// The number of the ownership of `shard`, if it has one.
+    pub fn number_of(&self, shard: u32) -> Option<u64> {
+        *self.number_of_shard.get(shard as usize)?
+    }
+
     pub fn is_owned(&self, shard: u32) -> bool {
-        self.number_of_shard[shard as usize].is_some()
+        self.number_of(shard).is_some()
     }
 
     pub fn is_owner(&self, node: NodeId) -> bool {
@@ -98,8 +103,7 @@ impl OwnershipTable {
 
     /// Whether `node` has adopted the current ownership of `shard`.
     pub fn is_held_by(&self, shard: u32, node: NodeId) -> bool {
-        let number = self.number_of_shard.get(shard as usize).copied().flatten();
-        let entry = number.map(|number| &self.entries[&number]);
+        let entry = self.number_of(shard).map(|number| &self.entries[&number]);
         entry.is_some_and(|entry| entry.is_adopted && entry.ownership.owner.id == node)
     }
 

@@ -1,5 +1,7 @@
 //! Assigning the queued batches to readers.
 
+use std::collections::BTreeSet;
+
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
@@ -77,15 +79,25 @@ impl Leader {
 
     /// The request to read `batch` for the shards that lack it.
     fn read_request(&self, batch: u32) -> ReadRequest {
-        let groups = self.missing.iter().filter(|group| group.batches.contains(batch));
-        let lacking = groups.map(|group| &group.shards);
-        let (common, all) = &self.lacked_by_all;
-        let count = if common.contains(batch) { *all } else { lacking.clone().map(Vec::len).sum() };
-        let is_partial = count < self.routed_shards;
+        let (common, lacking_shards) = &self.lacked_by_all;
+        let mut complete = BTreeSet::new();
+        if !common.contains(batch) || *lacking_shards < self.routed_shards {
+            complete = self.routes.ownerships.iter().map(|ownership| ownership.number).collect();
+            let groups = self.missing.iter().filter(|group| group.batches.contains(batch));
+            let shards = groups.flat_map(|group| &group.shards);
+            let mut lacking: Vec<_> =
+                shards.filter_map(|&shard| self.ownerships.number_of(shard)).collect();
+            lacking.dedup();
+            for number in &lacking {
+                complete.remove(number);
+            }
+        }
+        let is_for_all =
+            complete.is_empty() && self.routed_shards == self.ownerships.shard_sizes.len();
         ReadRequest {
             batch,
-            shards: is_partial.then(|| lacking.flatten().copied().collect()),
-            repair: self.is_repairing && count < self.ownerships.shard_sizes.len(),
+            complete,
+            repair: self.is_repairing && !is_for_all,
             needs_crash_marker: self.poison.needs_crash_markers,
             needs_trial: self.poison.is_suspect(batch),
         }

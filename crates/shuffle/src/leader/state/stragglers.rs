@@ -1,6 +1,6 @@
 //! Applies the [rule for stragglers](crate::health::Delay) to a gang's shards and batches.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
@@ -92,7 +92,8 @@ impl Leader {
 
     /// Excludes the owner of late shards, so that they are recovered like those of a lost owner.
     fn move_late_shards(&mut self) {
-        let repeat_time = self.baseline.earlier + self.baseline.usual;
+        let worked = self.baseline.earlier + self.baseline.usual;
+        let is_all_kept = LazyCell::new(|| self.do_readers_keep_all());
         // Of two owners, the other is no median: it may just have more cores, or fewer other jobs.
         let owners = self.members.active().filter(|member| member.pace.load > 0).count();
         let min_delay = self.timeouts.peer() * if owners < 3 { PAIR_PATIENCE } else { 1 };
@@ -100,7 +101,15 @@ impl Leader {
             let owned = self.ownerships.owned_elements(member.peer.id);
             let held = member.report.as_ref().map_or(0, |report| report.held_elements);
             let received = held as f64 / owned as f64;
-            owned > 0 && member.pace.is_late(received, repeat_time, min_delay)
+            let is_late =
+                |share: f64| member.pace.is_late(received, worked.mul_f64(share), min_delay);
+            // From the logs, the others repeat only this member's reads, and share its shards.
+            let share_from_logs = || {
+                let heirs =
+                    self.ownerships.shards_of(member.peer.id).len().min(owners.saturating_sub(1));
+                (1.0 / owners as f64 + 1.0 / heirs.max(1) as f64).min(1.0)
+            };
+            owned > 0 && is_late(0.0) && is_late(if *is_all_kept { share_from_logs() } else { 1.0 })
         });
         if let Some(node) = late.map(|member| member.peer.id) {
             self.straggler = Some(node);

@@ -5,6 +5,7 @@
 
 mod branches;
 mod busy_nodes;
+mod churn;
 mod final_check;
 mod poison;
 mod replay;

@@ -4,16 +4,16 @@ use gridshift_sim::SharedStore;
 
 use super::*;
 
-const HOURS: u64 = 4000;
+pub(super) const HOURS: u64 = 4000;
 /// How long the store takes to serve the input.
-const READ_TIME: Duration = Duration::from_secs(20);
+pub(super) const READ_TIME: Duration = Duration::from_secs(20);
 
 fn halfway(target: FaultTarget, kind: FaultKind) -> Fault {
     Fault::after_reading_for(READ_TIME / 2, target, kind)
 }
 
 /// Sixteen nodes read compressed chunks from a store that is the limit. One is killed halfway.
-fn losing_an_owner(workload: Workload) -> Scenario {
+pub(super) fn losing_an_owner(workload: Workload) -> Scenario {
     let store = SharedStore { chunk_time: READ_TIME / HOURS as u32, ..SharedStore::ARCHIVE };
     let workload = Workload { hours: HOURS, store: Some(store), ..workload };
     let faults = vec![halfway(FaultTarget::Member, FaultKind::Kill)];
