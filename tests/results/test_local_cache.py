@@ -119,22 +119,42 @@ def test_a_region_reads_only_its_pieces_of_what_another_region_has_cached(
         source = write(data, tmp_path / "in", {"time": 1}, compressors=codecs)
     cluster, dests = new_cluster(2, CACHE, "--memory=1GiB"), itertools.count()
 
-    def hit_bytes(hits=20, **where):
+    def hit_bytes(**where):
+        """Zero unless every chunk was a hit."""
         dest = tmp_path / f"out{next(dests)}"
         lazy = python_api.source(source)["t2m"].isel(where).max("time")
         job = lazy.submit(dest, cluster=cluster.location)
         outcome = cluster.wait(job.id)
         np.testing.assert_array_equal(xr.open_zarr(dest).t2m, data.t2m.isel(where).max("time"))
         settle(cluster)
-        assert outcome["local_cache_hits"] == hits
-        return outcome["local_cache_hit_bytes"]
+        return outcome["local_cache_hit_bytes"] if outcome["local_cache_hits"] == 20 else 0
 
-    hit_bytes(hits=0, lat=slice(5), lon=slice(5))
+    wait_until(lambda: hit_bytes(lat=slice(5), lon=slice(5)), "a warm cache")
     globe = hit_bytes()
     box = hit_bytes(lat=slice(100, 136), lon=slice(300, 372))
     stations = hit_bytes(lat=[100, 103, 130], lon=[301, 333, 334])
     # Uncompressed chunks are divided into bands of rows.
     assert 0 < stations <= box < globe / (7 if kind == "uncompressed" else 20)
+
+
+def test_a_file_that_was_masked_by_its_valid_range_is_not_served_unmasked(tmp_path, new_cluster):
+    for day, limit in enumerate([5.0, 6.0]):
+        values = (("time", "x"), [[1.0, 9.0]], {"valid_max": limit})
+        xr.Dataset({"t": values}, {"time": [day]}).to_netcdf(
+            tmp_path / f"{day}.nc", unlimited_dims=["time"]
+        )
+    cluster, dests = new_cluster(1, CACHE), itertools.count()
+
+    def hits(choice, expected):
+        dest = tmp_path / f"out{next(dests)}"
+        job = ("--over=x", "--reduce=max", "--no-reuse", f"--valid-range={choice}")
+        outcome = cluster.run(tmp_path / "*.nc", dest, *job)
+        assert xr.open_zarr(dest).t.values.tolist() == [expected] * 2
+        return outcome["local_cache_hits"]
+
+    wait_until(lambda: hits("apply", 1) == 2, "a warm cache")
+    wait_until(lambda: hits("ignore", 9) == 2, "a warm cache")
+    assert hits("apply", 1) == 2
 
 
 def counted(cluster: Cluster, name: str) -> int:

@@ -161,10 +161,10 @@ impl CachedFetch {
         let hit_bytes = stored_bytes(hits.iter().flatten());
         context.report_state.pending().cache_hits +=
             CacheHits { chunks, bytes: hit_bytes, missed_bytes: 0 };
-        let mut round = if self.is_blocking {
-            if has_misses {
-                context.gate.wait_for_store().await;
-            }
+        let mut round = if !has_misses {
+            complete(buffer, hits)
+        } else if self.is_blocking {
+            context.gate.wait_for_store().await;
             let source = self.source.clone();
             let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
             context.scope.blocking(read).await?

@@ -168,7 +168,7 @@ pub async fn job_paused_at_every_step_and_superseded(ground: &Ground) {
 pub async fn job_paused_at_every_step_and_dest_wiped(ground: &Ground) {
     for step in 0.. {
         let place = ground.place();
-        let work = |dest| job::run(dest, REQUEST, 1, 10);
+        let work = |dest: Destination| job::run(dest.with_new_claim_id(1), REQUEST, 1, 10);
         let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
         place.wipe().await;
         // The newcomer is left half done, so that the zombie has both chunks and gaps to write to.

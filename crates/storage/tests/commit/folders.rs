@@ -75,7 +75,11 @@ async fn the_temporary_file_of_a_record_is_gone_when_a_job_ends() {
     let dest = ground.place().dest;
     let claim = job::claim(&dest, 1).await;
     dest.open(claim, 0).await.unwrap();
-    let left = dest.location().as_path().unwrap().join("__gridshift/0000000000000001/slots/0.0#1");
+    let left = dest
+        .location()
+        .as_path()
+        .unwrap()
+        .join(format!("__gridshift/{:016x}/slots/0.0#1", claim.id));
     fs::create_dir_all(left.parent().unwrap()).unwrap();
     fs::write(&left, "half a manifest").unwrap();
     dest.close(claim, &job::Documents).await.unwrap();

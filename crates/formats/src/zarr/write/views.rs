@@ -46,7 +46,7 @@ pub(super) fn read<'a>(
             CoordinateOrigin::Means { of, axes, skips_nan } => {
                 let all = read(catalog, name, of).await?;
                 let Some(means) =
-                    all.and_then(|all| block_means(all, axes, *skips_nan, attributes))
+                    all.and_then(|all| block_means(&all, axes, *skips_nan, attributes))
                 else {
                     return Ok(None);
                 };
@@ -67,7 +67,7 @@ pub(super) fn read<'a>(
 
 /// The mean of each block of `array`, with these `attributes`. `None` unless it has numbers or dates.
 fn block_means(
-    array: CoordinateArray,
+    array: &CoordinateArray,
     axes: &[Blocks],
     skips_nan: bool,
     mut attributes: Attributes,
@@ -105,7 +105,7 @@ fn block_means(
     Some(means)
 }
 
-/// Turns `len` stored dates into doubles. xarray stores NaT as the least integer.
+/// Turns `len` stored dates into doubles. xarray stores `NaT` as the least integer.
 fn with_nat_as_nan(stored: Labels, len: u64) -> Labels {
     let values = match stored {
         Labels::Floats { values, .. } => values,
