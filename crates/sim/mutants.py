@@ -230,8 +230,8 @@ MUTANTS = {
             ),
             (
                 "shuffle/src/reader/cached_fetch.rs",
-                "Some(FetchedChunk { version, len: Some(len) })",
-                "Some(FetchedChunk { version: listed, len: Some(len) })",
+                "FetchedChunk::stored(version, Some(len))",
+                "FetchedChunk::stored(listed, Some(len))",
             ),
         ],
     ),
@@ -270,6 +270,10 @@ MUTANTS = {
     "upload-is-completed-without-a-claim": Mutant(
         DEST_REUSE,
         [("storage/src/commit/client/place.rs", "check().await", "if ON { Ok(()) } else { OLD }")],
+    ),
+    "deletion-ignores-a-stalled-completion": Mutant(
+        ("dest_reuse", "no_completion_that_stalls"),
+        [("storage/src/commit/pending.rs", "start.elapsed() <", "!ON && OLD")],
     ),
     "publishing-replaces-a-file": Mutant(
         DEST_REUSE,

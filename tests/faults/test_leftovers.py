@@ -1,12 +1,15 @@
 """What a deleted result leaves or brings back costs no user a file, and enters no later result."""
 
+import os
 import re
+import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import xarray as xr
 
-from support import files, gridshift
+from support import BINARY, files, gridshift
 from support.data.archives import weather, write
 from support.faults import Gate, Proxy, Recorder, completion_of, last_reply
 
@@ -204,3 +207,34 @@ def test_a_job_that_may_not_list_uploads_needs_conditional_completions(s3, sourc
     if not has_conditions:
         assert "s3:ListBucketMultipartUploads" in outcome["error"]
         assert not files(s3.path(url))
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_no_result_is_deleted_while_its_server_may_still_publish_a_chunk(s3, source, is_resumed):
+    """A server that has begun a completion no longer lists its upload."""
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
+
+    has_ended = threading.Event()
+
+    def hide_uploads(data: bytes) -> bytes | None:
+        if re.match(rb"GET \S*uploads", data) and not has_ended.is_set():
+            return last_reply(200, b"<ListMultipartUploadsResult/>")
+
+    with (
+        Gate(s3, COMPLETION) as gate,
+        Proxy(("127.0.0.1", 0), (s3.host, s3.port), hide_uploads) as proxy,
+    ):
+        gate.kill_sender(*run)
+        if is_resumed:
+            gridshift(*run, env=s3.env)
+        env = s3.env_through(proxy.server_address[1])
+        command = [BINARY, "delete", url]
+        with subprocess.Popen(command, env=os.environ | env, stderr=subprocess.PIPE) as deleter:
+            try:
+                assert b"may still be writing" in deleter.stderr.readline()
+                assert "partly deleted" in gridshift(*run, env=s3.env, status=2)["error"]
+                gate.replay()
+            finally:
+                has_ended.set()
+    assert deleter.returncode == 0
+    assert not files(s3.path(url))

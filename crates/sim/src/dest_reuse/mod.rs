@@ -39,6 +39,8 @@ enum StoreKind {
     S3,
     /// An S3 server that ignores the condition of a delete.
     S3DeletingByName,
+    /// An S3 server that can stall while it publishes a file, and meanwhile hides that upload.
+    S3Stalling,
     Azure,
     Gcs,
 }
@@ -62,11 +64,19 @@ pub struct DestReuseReport {
 
 /// Runs the actors of `seed`, which also decides the kind of store.
 pub fn reuse_dest(seed: u64) -> DestReuseReport {
+    let kinds = [StoreKind::S3, StoreKind::Azure, StoreKind::Gcs, StoreKind::S3DeletingByName];
+    reuse_dest_in(kinds[seed as usize % kinds.len()], seed)
+}
+
+/// Runs the actors of `seed` on an S3 server that can stall while it publishes a file.
+pub fn reuse_stalling_dest(seed: u64) -> DestReuseReport {
+    reuse_dest_in(StoreKind::S3Stalling, seed)
+}
+
+fn reuse_dest_in(kind: StoreKind, seed: u64) -> DestReuseReport {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
     runtime.block_on(async {
-        let kinds = [StoreKind::S3, StoreKind::Azure, StoreKind::Gcs, StoreKind::S3DeletingByName];
-        let kind = kinds[seed as usize % kinds.len()];
         let store = LateStore::new(seed, kind);
         let folder =
             Folder { store: store.clone(), location: "s3://bucket".parse().expect("a URL") };

@@ -1,7 +1,12 @@
 //! A bucket whose requests are sometimes held for long, carried out after their sender has seen its
 //! connection break, or repeated long after their answer.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,7 +21,7 @@ use object_store::{
 };
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{DEST, StoreKind, checker::Checker, uploads::OpenUploads};
@@ -31,6 +36,9 @@ pub(super) struct LateStore(Arc<Shared>);
 pub(super) struct Shared {
     pub kind: StoreKind,
     objects: InMemory,
+    start: Instant,
+    /// How long after the start each object was written.
+    write_times: Mutex<BTreeMap<Path, Duration>>,
     pub uploads: Mutex<OpenUploads>,
     checker: Mutex<Checker>,
     random: Mutex<StdRng>,
@@ -43,10 +51,12 @@ impl LateStore {
     pub fn new(seed: u64, kind: StoreKind) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let fault_odds = Mutex::new(Some(random.random_range(15..200)));
-        let (objects, checker, uploads) = Default::default();
+        let (objects, write_times, checker, uploads) = Default::default();
         Self(Arc::new(Shared {
             kind,
             objects,
+            start: Instant::now(),
+            write_times,
             uploads,
             checker,
             random: random.into(),
@@ -83,6 +93,13 @@ impl LateStore {
             self.0.uploads.lock().retain(|(target, _), _| *target != path);
         }
         self.checker().observe_foreign(key, bytes);
+    }
+
+    /// Waits as long as a server takes within one request, which is sometimes long.
+    pub async fn stall(&self) -> &Shared {
+        let is_long = self.0.fault_odds.lock().is_some() && self.draw(20) == 0;
+        sleep(Duration::from_millis(self.draw(if is_long { MAX_DELAY_MS } else { 10 }))).await;
+        &self.0
     }
 
     pub async fn request<T: Send + 'static>(
@@ -135,7 +152,9 @@ impl Shared {
     /// The version of an object with these `bytes` and this `serial` number. S3 knows only the bytes.
     pub fn version(&self, bytes: &[u8], serial: &str) -> String {
         match self.kind {
-            StoreKind::S3 | StoreKind::S3DeletingByName => xxh3_64(bytes).to_string(),
+            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
+                xxh3_64(bytes).to_string()
+            }
             StoreKind::Azure | StoreKind::Gcs => serial.to_owned(),
         }
     }
@@ -169,6 +188,7 @@ impl Shared {
     ) -> Result<UpdateVersion> {
         self.check(key, mode)?;
         resolve_now(self.objects.put_opts(key, bytes.clone().into(), attributes.into()))?;
+        self.write_times.lock().insert(key.clone(), self.start.elapsed());
         self.checker.lock().observe(key.as_ref(), Some(bytes));
         Ok(UpdateVersion { e_tag: Some(self.read(key)?.1), version: None })
     }
@@ -187,6 +207,8 @@ impl Shared {
         }
         let mut object = resolve_now(self.objects.get_opts(key, how))?;
         object.meta.e_tag = Some(version);
+        let write_time = self.write_times.lock().get(key).copied().unwrap_or_default();
+        object.meta.last_modified = (SystemTime::UNIX_EPOCH + write_time).into();
         Ok(object)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_storage::{ConditionalWrites, Upload, UploadKind, UploadPart};
-use object_store::{Attribute, Attributes, Error, PutMode, Result, UpdateVersion, path::Path};
+use object_store::{Attribute, Error, PutMode, Result, UpdateVersion, path::Path};
 
 use super::{
     StoreKind,
@@ -42,7 +42,8 @@ impl Shared {
         Ok(e_tag)
     }
 
-    fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
+    /// What completing `upload` would write.
+    fn content(&self, upload: &Upload) -> Result<Bytes> {
         let (key, part) = (&upload.key, upload.parts.concat());
         let open = |id: &String| {
             self.uploads
@@ -51,7 +52,7 @@ impl Shared {
                 .cloned()
                 .ok_or_else(|| no_such_upload(key))
         };
-        let bytes = match self.kind {
+        Ok(match self.kind {
             StoreKind::Azure if part.is_empty() => Bytes::new(),
             StoreKind::Azure => open(&part)?,
             StoreKind::Gcs => {
@@ -59,16 +60,25 @@ impl Shared {
                 let (bytes, found) = self.read(&from.into())?;
                 (found == generation).then_some(bytes).ok_or_else(|| precondition(key))?
             }
-            StoreKind::S3 | StoreKind::S3DeletingByName => {
+            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
                 let bytes = open(&upload.id)?;
                 (self.version(&bytes, "") == part)
                     .then_some(bytes)
                     .ok_or_else(|| precondition(key))?
             }
-        };
+        })
+    }
+
+    fn complete(&self, upload: &Upload, bytes: &Bytes, mode: &PutMode) -> Result<UpdateVersion> {
+        let key = &upload.key;
+        let batch = upload
+            .batch
+            .clone()
+            .map(|batch| (Attribute::Metadata(Upload::BATCH_METADATA.into()), batch));
         let checksum =
             (Attribute::Metadata("gridshift".into()), format!("{:016x}", upload.checksum));
-        let version = self.write(key, &bytes, mode, Attributes::from_iter([checksum]))?;
+        let version =
+            self.write(key, bytes, mode, batch.into_iter().chain([checksum]).collect())?;
         let has_ended = |id: &String| self.kind == StoreKind::Azure || *id == upload.id;
         self.uploads.lock().retain(|(target, id), _| !(target == key && has_ended(id)));
         Ok(version)
@@ -79,7 +89,9 @@ impl Shared {
 impl ConditionalWrites for LateStore {
     fn kind(&self) -> UploadKind {
         match self.store_kind() {
-            StoreKind::S3 | StoreKind::S3DeletingByName => UploadKind::Multipart,
+            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
+                UploadKind::Multipart
+            }
             StoreKind::Azure => UploadKind::Blocks,
             StoreKind::Gcs => UploadKind::Copy,
         }
@@ -107,7 +119,20 @@ impl ConditionalWrites for LateStore {
 
     async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
         let (upload, mode) = (upload.clone(), mode.clone());
-        self.request(move |bucket| bucket.complete(&upload, &mode)).await
+        if self.store_kind() != StoreKind::S3Stalling || upload.batch.is_none() {
+            return self
+                .request(move |bucket| bucket.complete(&upload, &bucket.content(&upload)?, &mode))
+                .await;
+        }
+        let this = self.clone();
+        let begin = move |bucket: &Shared| {
+            let (this, upload, mode) = (this.clone(), upload.clone(), mode.clone());
+            let bytes = bucket.content(&upload)?;
+            bucket.check(&upload.key, &mode)?;
+            bucket.uploads.lock().remove(&(upload.key.clone(), upload.id.clone()));
+            Ok(tokio::spawn(async move { this.stall().await.complete(&upload, &bytes, &mode) }))
+        };
+        self.request(begin).await?.await?
     }
 
     async fn open_uploads(&self, key: &Path) -> Result<Vec<String>> {

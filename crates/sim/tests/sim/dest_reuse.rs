@@ -1,14 +1,17 @@
 //! Jobs, deletions, overwrites and other programs in one DEST, with paused actors and requests that
 //! arrive late or twice.
 
-use gridshift_sim::{DestReuseReport, reuse_dest};
+use gridshift_sim::{DestReuseReport, reuse_dest, reuse_stalling_dest};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8000;
 
 /// Runs `seed`, and panics if it breaks a promise.
 fn run_checked(seed: u64) -> DestReuseReport {
-    let report = reuse_dest(seed);
+    checked(seed, reuse_dest(seed))
+}
+
+fn checked(seed: u64, report: DestReuseReport) -> DestReuseReport {
     if let Some(violation) = &report.violation {
         panic!("\n{}\nseed {seed}: {violation}", report.log);
     }
@@ -27,6 +30,11 @@ fn no_late_step_touches_a_later_result() {
         let count = runs.iter().filter(|run| run[index]).count();
         assert!(count > 100, "only {count} runs had {what}");
     }
+}
+
+#[test]
+fn no_completion_that_stalls_outlasts_a_deletion() {
+    (0..1000).into_par_iter().for_each(|seed| drop(checked(seed, reuse_stalling_dest(seed))));
 }
 
 #[test]

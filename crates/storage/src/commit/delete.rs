@@ -53,13 +53,15 @@ pub(super) struct DeleteOptions<'a> {
     pub format: &'a dyn MetadataFormat,
     /// Whether any file at one of the result's keys is taken for the result's.
     pub is_forced: bool,
+    /// Whether it waits for a completion that may have stalled. A coordinator does not.
+    pub waits: bool,
     /// Files that earlier deletions have [kept](super::kept), and that this one removes.
     pub kept: &'a [Target<'static>],
 }
 
 impl<'a> DeleteOptions<'a> {
     pub fn new(max_record_bytes: u64, format: &'a dyn MetadataFormat) -> Self {
-        Self { max_record_bytes, spared: None, format, is_forced: false, kept: &[] }
+        Self { max_record_bytes, spared: None, format, is_forced: false, waits: false, kept: &[] }
     }
 }
 
@@ -74,8 +76,8 @@ impl Destination {
         max_record_bytes: u64,
         format: &dyn MetadataFormat,
     ) -> Result<Deletion> {
-        self.delete_with(self.claim_record().await?, DeleteOptions::new(max_record_bytes, format))
-            .await
+        let options = DeleteOptions { waits: true, ..DeleteOptions::new(max_record_bytes, format) };
+        self.delete_with(self.claim_record().await?, options).await
     }
 
     /// The id of the claim, also of a result that is being deleted.
@@ -169,6 +171,9 @@ impl Destination {
         let (deleter, has_failed) =
             (|right| Deleter { dest: self, right, id, nonce, options }, AtomicBool::new(false));
         if !self.client.is_file_system() {
+            if let Some(id) = id.filter(|_| !options.is_forced) {
+                Box::pin(self.outlast_uploads(id, options.waits)).await?;
+            }
             let by_version = deleter(Right::Bucket(Deletes::ByVersion));
             if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
                 return Ok(());

@@ -16,11 +16,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
-use super::{Destination, client::listing::ListedChild, records::layout};
-use crate::{Error, Result};
+use super::{
+    Destination,
+    client::{listing::ListedChild, place::MAX_COMPLETION_TIME},
+    records::layout,
+};
+use crate::{Error, Result, UploadKind};
 
-/// How often pending records are looked at again, to let a healthy deleter finish.
+/// How often pending records are looked at again, to let a healthy deleter or publisher finish.
 const SETTLE_POLLS: u32 = 12;
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -50,6 +55,33 @@ impl Destination {
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
         Err(Error::RequestsPending { dest: self.location().clone() })
+    }
+
+    /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted.
+    /// Unless it `waits` for that, it fails after a few seconds.
+    pub(super) async fn outlast_uploads(&self, id: u64, waits: bool) -> Result<()> {
+        if self.client.upload_kind() != UploadKind::Multipart {
+            return Ok(());
+        }
+        let (start, mut polls) = (Instant::now(), 0);
+        while start.elapsed() < MAX_COMPLETION_TIME
+            && let Some(key) = self.client.settle_uploads(id).await?
+        {
+            polls += 1;
+            if polls == SETTLE_POLLS {
+                let problem = format!(
+                    "is not deleted yet: its server may still be writing {key}. It can be deleted \
+                     when that file has arrived, or in 15 minutes, or now by `gridshift delete --force`"
+                );
+                if !waits {
+                    return Err(self.occupied(problem));
+                }
+                // A client shows no lower level.
+                tracing::error!("{} {problem}. Waiting for that", self.location());
+            }
+            tokio::time::sleep(SETTLE_POLL_INTERVAL * (1 + polls / SETTLE_POLLS)).await;
+        }
+        Ok(())
     }
 
     pub(super) async fn is_any_pending(&self) -> Result<bool> {

@@ -125,7 +125,8 @@ impl Destination {
         let mut moves = files.iter().copied().map(first_move).collect::<Result<Vec<_>>>()?;
         let (mut files, mut renamed) = (files.to_vec(), Vec::new());
         for _ in 0..MAX_MOVES {
-            let placing = self.client.place(&moves, concurrency, || self.check_claim(id));
+            let placing =
+                self.client.place_under(Some(id), &moves, concurrency, || self.check_claim(id));
             let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {

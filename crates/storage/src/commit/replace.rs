@@ -150,8 +150,11 @@ impl Destination {
     ) -> Result<()> {
         let (id, folder) = (claim.id, layout::incoming(claim.id));
         self.check_is_not_closed().await?;
-        let options =
-            DeleteOptions { spared: Some(&folder), ..DeleteOptions::new(u64::MAX, format) };
+        let options = DeleteOptions {
+            spared: Some(&folder),
+            waits: true,
+            ..DeleteOptions::new(u64::MAX, format)
+        };
         self.delete_claim(old, options).await?;
         if !self.create_claim_once(&claim).await?.is_live(id) {
             return Err(self.occupied("was deleted, and holds another new result by now".into()));

@@ -1,6 +1,11 @@
 //! Moving files inside DEST: by renaming on a file system, and by an [`Upload`] in a bucket.
 
-use std::sync::Arc;
+mod completions;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -10,6 +15,7 @@ use object_store::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::completions::MAX_COMPLETION_TIME;
 use super::{
     DestClient, each, found,
     multipart::{part_len, ranges},
@@ -66,31 +72,57 @@ impl DestClient {
         concurrency: usize,
         check: impl Fn() -> F,
     ) -> Result<Vec<bool>> {
+        self.place_under(None, moves, concurrency, check).await
+    }
+
+    /// Like [`Self::place`]. On S3 the uploads are [recorded](completions) under the `claim`.
+    pub async fn place_under<F: Future<Output = Result<()>>>(
+        &self,
+        claim: Option<u64>,
+        moves: &[Move],
+        concurrency: usize,
+        check: impl Fn() -> F,
+    ) -> Result<Vec<bool>> {
+        let claim = claim.filter(|_| self.upload_kind() == UploadKind::Multipart);
         if self.is_file_system() {
             return each(moves, concurrency, |file| self.rename(file)).await;
         }
         let mut placed = Vec::new();
         for batch in moves.chunks(MAX_OPEN_UPLOADS) {
+            let name = &format!("{:016x}", rand::random::<u64>());
             let begun = each(batch, concurrency, |file| async move {
                 if self.is_plain_copy(file) {
                     return Ok((self.copy(file).await?, None));
                 }
-                Ok((false, Box::pin(self.open_copy(file)).await?))
+                Ok((false, Box::pin(self.open_copy(file, claim.map(|_| name.clone()))).await?))
             });
             let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
-            let uploads: Vec<_> =
-                begun.iter().filter_map(|(_, (_, upload))| upload.as_ref()).collect();
+            let uploads: Vec<_> = begun
+                .iter()
+                .filter_map(|(file, (_, upload))| Some((&file.to, upload.as_ref()?)))
+                .collect();
+            let record = match claim {
+                Some(claim) => self.record_uploads(claim, name, &uploads).await?,
+                None => None,
+            };
             if !uploads.is_empty()
                 && let Err(error) = check().await
             {
-                self.give_up(uploads).await;
+                if self.forget_uploads(record).await.is_ok() {
+                    let uploads: Vec<_> = uploads.iter().map(|&(_, upload)| upload).collect();
+                    self.give_up(uploads).await;
+                }
                 return Err(error);
             }
+            let is_in_doubt = &AtomicBool::new(false);
             let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
                 let Some(upload) = upload else { return Ok(*is_copied) };
-                Ok(self.complete(&file.to, upload, &file.mode, file.len).await?.is_some())
+                let version =
+                    self.complete_noting(&file.to, upload, &file.mode, file.len, is_in_doubt);
+                Ok(version.await?.is_some())
             });
             placed.extend(completed.await?);
+            self.forget_uploads(record.filter(|_| !is_in_doubt.load(SeqCst))).await?;
         }
         Ok(placed)
     }
@@ -121,7 +153,7 @@ impl DestClient {
     }
 
     /// Opens an upload with the content of `file`. `None` if its source is gone, or the upload revoked.
-    async fn open_copy(&self, file: &Move) -> Result<Option<Upload>> {
+    async fn open_copy(&self, file: &Move, batch: Option<String>) -> Result<Option<Upload>> {
         let (kind, max_copy_bytes) = (self.upload_kind(), self.max_server_copy_bytes);
         let spans: Vec<_> = match kind {
             UploadKind::Blocks => ranges(file.len, part_len(file.len)).map(Some).collect(),
@@ -131,7 +163,7 @@ impl DestClient {
             UploadKind::Multipart | UploadKind::Copy => vec![None],
         };
         let spans: Vec<_> = spans.into_iter().enumerate().collect();
-        let mut upload = self.begin(&file.to, file.checksum).await?;
+        let mut upload = self.begin(&file.to, file.checksum, batch).await?;
         let put_part = |(index, span): &(usize, Option<std::ops::Range<u64>>)| {
             let (upload, index, span) = (&upload, *index, span.clone());
             async move {
@@ -170,13 +202,13 @@ impl DestClient {
 
     /// Opens an upload of a few `bytes` to `key`. `None` if it has been revoked already.
     pub async fn open_upload(&self, key: &Path, bytes: Bytes) -> Result<Option<Upload>> {
-        let upload = self.begin(key, xxh3_64(&bytes)).await?;
+        let upload = self.begin(key, xxh3_64(&bytes), None).await?;
         let part = self.put_part(key, &upload, 0, UploadPart::Bytes(bytes), 0).await?;
         Ok(part.map(|part| Upload { parts: vec![part], ..upload }))
     }
 
-    async fn begin(&self, key: &Path, checksum: u64) -> Result<Upload> {
-        let upload = Upload { key: self.bucket.key(key), checksum, ..Upload::default() };
+    async fn begin(&self, key: &Path, checksum: u64, batch: Option<String>) -> Result<Upload> {
+        let upload = Upload { key: self.bucket.key(key), checksum, batch, ..Upload::default() };
         let id = self.retry("write", key, 0, || self.bucket.writes.begin(&upload)).await?;
         Ok(Upload { id, ..upload })
     }
@@ -206,12 +238,27 @@ impl DestClient {
         mode: &PutMode,
         len: u64,
     ) -> Result<Option<UpdateVersion>> {
+        self.complete_noting(key, upload, mode, len, &AtomicBool::new(false)).await
+    }
+
+    /// Like [`Self::complete`]. Sets `is_in_doubt` if a request without an answer may still write `key`.
+    async fn complete_noting(
+        &self,
+        key: &Path,
+        upload: &Upload,
+        mode: &PutMode,
+        len: u64,
+        is_in_doubt: &AtomicBool,
+    ) -> Result<Option<UpdateVersion>> {
+        let attempts = AtomicUsize::new(0);
         let complete = || async {
+            attempts.fetch_add(1, SeqCst);
             let complete = self.bucket.writes.complete(upload, mode);
             if_applied(while_bucket_answers(&*self.store, key, len, complete).await)
         };
         let version = self.retry("publish", key, 0, complete).await?;
         if version.is_none() {
+            is_in_doubt.fetch_or(attempts.into_inner() > 1, SeqCst);
             self.give_up([upload]).await;
         }
         Ok(version)
@@ -237,12 +284,14 @@ impl DestClient {
 
     /// Aborts the uploads to `key` that have these `ids`, unless they have ended.
     pub async fn abort(&self, key: &Path, ids: &[String]) -> Result<()> {
+        try_join_all(ids.iter().map(|id| self.abort_one(key, id))).await.map(drop)
+    }
+
+    /// Aborts the upload `id` to `key`, and returns whether it was open.
+    pub(super) async fn abort_one(&self, key: &Path, id: &str) -> Result<bool> {
         let full_key = &self.bucket.key(key);
-        let aborts = ids.iter().map(|id| {
-            let abort = move || async move { found(self.bucket.writes.abort(full_key, id).await) };
-            self.retry("abort an upload to", key, 0, abort)
-        });
-        try_join_all(aborts).await.map(drop)
+        let abort = || async { found(self.bucket.writes.abort(full_key, id).await) };
+        Ok(self.retry("abort an upload to", key, 0, abort).await?.is_some())
     }
 }
 

@@ -55,6 +55,13 @@ pub struct Upload {
     pub parts: Vec<String>,
     /// Whether the condition of its completion is left to the server alone, to test that server.
     pub trusts_condition: bool,
+    /// The name of the record that lists a multipart upload, if one does.
+    pub batch: Option<String>,
+}
+
+impl Upload {
+    /// The name of the user metadata in which an object has the [`batch`](Self::batch) of its upload.
+    pub const BATCH_METADATA: &str = "gridshift-batch";
 }
 
 /// Where one part of an [`Upload`] comes from.

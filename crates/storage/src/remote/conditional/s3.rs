@@ -125,8 +125,11 @@ impl ConditionalWrites for S3Writes {
 
     async fn begin(&self, upload: &Upload) -> Result<String> {
         let checksum = format!("{:016x}", upload.checksum);
-        let attributes =
+        let mut attributes =
             Attributes::from_iter([(Attribute::Metadata(CHECKSUM_METADATA.into()), checksum)]);
+        if let Some(batch) = upload.batch.clone() {
+            attributes.insert(Attribute::Metadata(Upload::BATCH_METADATA.into()), batch.into());
+        }
         self.store.create_multipart_opts(&upload.key, attributes.into()).await
     }
 
