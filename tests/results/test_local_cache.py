@@ -140,7 +140,7 @@ def test_a_region_reads_only_its_pieces_of_what_another_region_has_cached(
 def test_a_file_that_was_masked_by_its_valid_range_is_not_served_unmasked(tmp_path, new_cluster):
     for day, limit in enumerate([5.0, 6.0]):
         values = (("time", "x"), [[1.0, 9.0]], {"valid_max": limit})
-        xr.Dataset({"t": values}, {"time": [day]}).to_netcdf(
+        xr.Dataset({"t": values}, {"time": [np.datetime64(day, "D")]}).to_netcdf(
             tmp_path / f"{day}.nc", unlimited_dims=["time"]
         )
     cluster, dests = new_cluster(1, CACHE), itertools.count()
