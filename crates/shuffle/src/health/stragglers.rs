@@ -12,7 +12,7 @@
 //! | Work | Doing it again takes | So it is taken away |
 //! |---|---|---|
 //! | not yet assigned | nothing | as soon as the member [is behind](Pace::is_behind) |
-//! | a batch | the usual time of a read | once its [`Delay`] is longer than that |
+//! | a batch | an idle core's time for one batch | once its [`Delay`] is longer than that |
 //! | the member's shards | all that the median member has worked so far | [likewise](Pace::is_late) |
 //!
 //! This is the [ski rental](https://en.wikipedia.org/wiki/Ski_rental_problem) strategy: a wrong
@@ -46,9 +46,9 @@ impl Delay {
     }
 
     /// Whether to have the work done again, which takes `repeat_time`. No delay counts that is
-    /// shorter than the `peer_timeout`, for which even a silent member is awaited.
-    pub fn justifies_repeat(self, repeat_time: Duration, peer_timeout: Duration) -> bool {
-        self.0 > repeat_time.max(peer_timeout)
+    /// shorter than `min_delay`.
+    pub fn justifies_repeat(self, repeat_time: Duration, min_delay: Duration) -> bool {
+        self.0 > repeat_time.max(min_delay)
     }
 }
 

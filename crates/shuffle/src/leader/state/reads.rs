@@ -26,7 +26,8 @@ impl Leader {
     /// How many more batches `member` should get now.
     ///
     /// A reader that is slower than the mean holds no more than its share, by its speed, of all the
-    /// batches that are left. So the last batches of slow and fast readers end together.
+    /// batches that are left, and any other twice its share by its cores. So the last batches of slow
+    /// and fast readers end together, and none waits behind another while cores are idle.
     fn batches_due(&self, member: &MemberState) -> usize {
         // An owner that is behind leaves the reading to the others, if there are any.
         let rests = member.pace.was_behind && self.summary.has_punctual_reader;
@@ -39,10 +40,10 @@ impl Leader {
         }
         let wanted = (u64::from(report.wants_reads) * report.throughput.percent()).div_ceil(100);
         let left = (self.queue.len() + self.summary.batches_being_read) as f64;
+        let core_share = f64::from(report.threads) / f64::from(self.summary.cores.max(1));
         let speed_share = member.read_rate().map(|rate| rate / self.summary.read_rate);
-        let by_speed = speed_share
-            .filter(|share| share * (self.summary.active as f64) < 1.0)
-            .map_or(u64::MAX, |share| ((left * share) as u64).max(report.threads.into()));
+        let share = speed_share.filter(|&share| share < core_share).unwrap_or(2.0 * core_share);
+        let by_speed = ((left * share) as u64).max(report.threads.into());
         let fair_share = self.queue.len().div_ceil(self.summary.active.max(1));
         (wanted.min(by_speed) as usize).saturating_sub(report.reading.len()).min(fair_share)
     }

@@ -14,6 +14,8 @@ use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
 
 /// One of only two owners keeps its shards through a delay of this many peer timeouts.
 const PAIR_PATIENCE: u32 = 4;
+/// No batch is repeated for a delay below the peer timeout divided by this.
+const MIN_READ_DELAY_DIVISOR: u32 = 2;
 
 /// The gang's usual pace, which each member is compared with.
 pub(super) struct Baseline {
@@ -120,20 +122,25 @@ impl Leader {
     /// Speculative execution: stops waiting for late batches, so that other readers repeat them. In
     /// the time that has `passed`, the median owner has `worked` for so long.
     fn repeat_late_reads(&mut self, passed: Duration, worked: Duration) {
-        // While most readers have batches, they wait for something that they have in common.
-        let idle =
-            self.members.active().filter(|member| member.may_read() && member.in_hand.is_empty());
-        let is_awaited = 2 * idle.count() >= self.members.active().count()
-            && self.round.number > 0
-            && self.queue.is_empty();
-        let Some(repeat_time) = self.members.mean_read_time else { return };
+        // While most readers are at the same step, they wait for something that they have in common.
+        let are_most = |is_idle: fn(&MemberState) -> bool| {
+            let idle = self.members.active().filter(|member| member.may_read() && is_idle(member));
+            2 * idle.count() >= self.members.active().count()
+                && self.round.number > 0
+                && self.queue.is_empty()
+        };
+        let have_most_read = are_most(|member| member.batches_being_read() == 0);
+        let have_most_delivered = are_most(|member| member.in_hand.is_empty());
+        let Some(repeat_time) = self.summary.service_time().or(self.members.mean_read_time) else {
+            return;
+        };
+        let min_delay = self.timeouts.peer() / MIN_READ_DELAY_DIVISOR;
         for member in self.members.all_mut() {
             if member.in_hand.is_empty() {
                 member.read_delay = Delay::default();
-            } else if is_awaited {
+            } else if have_most_delivered || have_most_read && member.batches_being_read() > 0 {
                 member.read_delay.add(passed, worked);
-                member.is_overdue |=
-                    member.read_delay.justifies_repeat(repeat_time, self.timeouts.peer());
+                member.is_overdue |= member.read_delay.justifies_repeat(repeat_time, min_delay);
             }
         }
     }

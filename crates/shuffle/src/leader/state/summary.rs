@@ -1,12 +1,16 @@
 //! What every response needs to know of the whole gang. It is kept between reports, so that a report
 //! costs the same in a gang of any width.
 
+use std::time::Duration;
+
 use super::members::{MemberState, Members};
 
 #[derive(Default)]
 pub(super) struct GangSummary {
     /// How many members are active.
     pub active: usize,
+    /// The cores of the active members.
+    pub cores: u32,
     /// Whether some member may read, and is not behind as an owner.
     pub has_punctual_reader: bool,
     /// Whether some member has batches, and its reads have not stalled.
@@ -37,6 +41,7 @@ impl GangSummary {
         let mean_rate = rates.iter().sum::<f64>() / rates.len().max(1) as f64;
         Self {
             active: members.active().count(),
+            cores,
             has_punctual_reader: readers().any(|member| !member.pace.was_behind),
             is_fetching: members.active().any(MemberState::is_fetching),
             mostly_waits_for_store: members.majority(|report| report.store_use.mostly_waits),
@@ -45,5 +50,11 @@ impl GangSummary {
             batches_being_read: readers().map(MemberState::batches_being_read).sum(),
             age_in_reports: 0,
         }
+    }
+
+    /// How long an idle core would take for one batch, if the cores are the limit and that is known.
+    pub fn service_time(&self) -> Option<Duration> {
+        (self.read_rate > 0.0 && self.mostly_waits_for_store != Some(true))
+            .then(|| Duration::from_secs_f64(f64::from(self.cores) / self.read_rate))
     }
 }

@@ -189,3 +189,19 @@ fn a_quarter_lost_over_two_seconds_costs_just_what_it_had_read() {
         assert_eq!(gang.reads, BATCHES + lost_reads);
     }
 }
+
+#[test]
+fn a_stalled_readers_batches_are_repeated_side_by_side_after_one_batchs_time() {
+    let steps = |stalls: bool| {
+        let mut gang = ModelGang::new();
+        gang.run_until(|gang| gang.reads >= BATCHES / 2);
+        if stalls {
+            gang.members[1].steps_per_batch = u64::MAX;
+        }
+        gang.run_until(|gang| gang.have_reads_ended);
+        assert!(gang.reads <= BATCHES + BATCHES / 200, "{} reads", gang.reads);
+        gang.steps
+    };
+    let (stalled, quiet) = (steps(true), steps(false));
+    assert!(stalled <= quiet + 3 * FASTEST_STEPS, "{stalled} steps, and {quiet} without the stall");
+}
