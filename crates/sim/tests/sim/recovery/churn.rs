@@ -101,3 +101,10 @@ fn no_shard_moves_if_readers_have_no_room_to_keep_their_blocks() {
     scenario.capacity.scratch_bytes = 8 * MIB;
     check(&scenario.with_spare_memory(MIB), |report| report.reads == HOURS);
 }
+
+#[test]
+fn every_promise_is_kept_while_nodes_come_and_go() {
+    let replayed = pattern!(Engine(BlocksReplayed { is_complete: true, .. }));
+    let sweep = sweep(0..150, Scenario::draw_with_churn, &[replayed]);
+    assert!(sweep.violations.is_empty() && sweep.coverage.values().all(|&runs| runs > 0));
+}
