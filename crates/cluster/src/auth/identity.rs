@@ -77,9 +77,13 @@ pub(super) async fn certificate(cluster: &Location) -> Result<CertificateDer<'st
     CertificateDer::from_pem_slice(&pem).map_err(|_| damaged(cluster, PUBLIC))
 }
 
+/// A P-256 key is as strong as the cipher, AES-128. Each pair of nodes signs and verifies four times,
+/// and with the library's default, P-384, that took most of a handshake (journal 1381).
 fn generate() -> Result<String, rcgen::Error> {
-    let made = rcgen::generate_simple_self_signed([Identity::NAME.to_owned()])?;
-    Ok(made.cert.pem() + &made.signing_key.serialize_pem())
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let certificate =
+        rcgen::CertificateParams::new([Identity::NAME.to_owned()])?.self_signed(&key)?;
+    Ok(certificate.pem() + &key.serialize_pem())
 }
 
 /// The error for a damaged file. It leaves out the parser's message, which may quote the key.
