@@ -33,6 +33,8 @@ struct Job {
     dtype: Dtype,
     side: u64,
     batch_hours: usize,
+    /// Whether partial results are packed between rounds.
+    is_packed: bool,
     /// Chunks of a day with time innermost, and not of an hour with time outermost.
     is_time_last: bool,
     isa: InstructionSet,
@@ -47,6 +49,7 @@ fn jobs() -> Vec<Job> {
         dtype: Dtype::F32,
         side: 75,
         batch_hours: 24,
+        is_packed: false,
         is_time_last: false,
         isa,
     };
@@ -63,6 +66,12 @@ fn jobs() -> Vec<Job> {
         job("mean plain", "mean", Way::Plain),
     ]);
     jobs.extend([job("var partial", "var", Way::Partial), job("max partial", "max", Way::Partial)]);
+    for (op, batch_hours) in [("mean", 1), ("mean", 4), ("var", 4)] {
+        for (label, is_packed) in [("unpacked", false), ("packed", true)] {
+            let name = format!("{op} {label}, rounds of {batch_hours}");
+            jobs.push(Job { batch_hours, is_packed, ..job(&name, op, Way::Partial) });
+        }
+    }
     let mut vary = |label: &str, count: usize, change: &dyn Fn(&mut Job)| {
         for job in &main[..count] {
             let mut job = Job { name: format!("{}, {label}", job.name), ..job.clone() };
@@ -162,6 +171,7 @@ impl Job {
         let (encoding, reductions) = (self.encoding(), self.ops());
         let options = ExchangeOptions {
             aggregates_at_readers: self.way == Way::Partial,
+            partial_memory_ppm: self.is_packed.then_some(u32::MAX),
             uses_feedback: self.way == Way::Filtered,
             ..ExchangeOptions::default()
         };

@@ -7,10 +7,13 @@
 //! ```
 //!
 //! This is frame-of-reference coding. Neighbouring cells have similar sums and nearly equal counts,
-//! so a mean of `float32` takes about four bytes a cell (journal 1380). Words lie in rows of eight,
-//! and each of the eight lanes is packed by itself, so that the loops are vectorised.
+//! so a mean of `float32` takes about four bytes a cell (journal 1380). The codes are cut into planes
+//! of 32, 16, 8 and single bits, each of which is one plain loop that the compiler vectorises.
 
-use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
+use std::hint::black_box;
+
+use bytemuck::{Pod, cast, cast_slice, cast_slice_mut};
+use num_traits::AsPrimitive;
 
 use super::BAD_STATE;
 use crate::{
@@ -30,9 +33,9 @@ const RAW: u8 = 64;
 const SPARSE: u8 = 65;
 /// The bits, the shift and the base of a packed column.
 const HEADER_BYTES: usize = 10;
-const ROW_WORDS: usize = 8;
+/// The lowest bit of each byte.
+const LOW_BITS: u64 = u64::MAX / 255;
 
-type Row = [u64; ROW_WORDS];
 type Words = [u64; PAGE_CELLS];
 
 /// The frame of reference of some words.
@@ -54,7 +57,7 @@ impl Frame {
     /// The length of `len` packed words, without the header.
     #[inline(always)]
     fn packed_bytes(self, len: usize) -> usize {
-        (len.div_ceil(ROW_WORDS) * self.bits).div_ceil(8) * ROW_WORDS
+        self.bits / 8 * len + self.bits % 8 * size_of::<u64>()
     }
 
     /// The length of a column of `len` words, packed or raw.
@@ -63,7 +66,7 @@ impl Frame {
         (HEADER_BYTES + self.packed_bytes(len)).min(1 + 8 * len)
     }
 
-    /// Appends the first `len` of `words`, packed or raw. The other words must be zero.
+    /// Appends the first `len` of `words`, packed or raw.
     #[inline(always)]
     fn put(self, words: &Words, len: usize, page: &mut Vec<u8>) {
         let Self { base, shift, bits } = self;
@@ -73,23 +76,21 @@ impl Frame {
         }
         page.extend([bits as u8, shift as u8]);
         page.extend(base.to_le_bytes());
-        let (mut pending, mut filled): (Row, _) = ([0; _], 0);
-        for row in &words.as_chunks::<ROW_WORDS>().0[..len.div_ceil(ROW_WORDS)] {
-            let codes = zip(*row, *row, |word, _| word.saturating_sub(base) >> shift);
-            pending = zip(pending, codes, |pending, code| pending | code << filled);
-            filled += bits;
-            if filled >= 64 {
-                filled -= 64;
-                page.extend_from_slice(bytes_of(&pending));
-                pending = zip(codes, codes, |code, _| code >> (bits - filled));
+        let mut codes = *words;
+        for code in &mut codes {
+            *code = code.saturating_sub(base) >> shift;
+        }
+        put_plane::<u32>(&codes, bits, len, page);
+        put_plane::<u16>(&codes, bits, len, page);
+        put_plane::<u8>(&codes, bits, len, page);
+        let highest_bytes: [u64; 8] = cast(plane_at::<u8>(&codes, bits / 8 * 8));
+        for bit in 0..bits % 8 {
+            // The compiler would otherwise vectorise the outer loop, which is too short for that.
+            let (bit, mut plane) = (black_box(bit), 0_u64);
+            for (index, bytes) in highest_bytes.iter().enumerate() {
+                plane |= (bytes >> bit & LOW_BITS) << index;
             }
-        }
-        if filled.div_ceil(8) == size_of::<u64>() {
-            return page.extend_from_slice(bytes_of(&pending));
-        }
-        // The lanes' last bits follow in rows of one byte from each.
-        for byte in 0..filled.div_ceil(8) {
-            page.extend_from_slice(&pending.map(|lane| (lane >> (8 * byte)) as u8));
+            page.extend_from_slice(&plane.to_le_bytes());
         }
     }
 
@@ -97,31 +98,72 @@ impl Frame {
     #[inline(always)]
     fn unpack(self, packed: &[u8], len: usize, words: &mut Words) {
         let Self { base, shift, bits } = self;
-        let (whole, tail) = packed.as_chunks::<{ size_of::<Row>() }>();
-        let mut last: Row = [0; _];
-        for (byte, bytes) in tail.as_chunks::<ROW_WORDS>().0.iter().enumerate() {
-            last = zip(last, bytes.map(u64::from), |lane, more| lane | more << (8 * byte));
+        let (mut planes, bit_planes) = packed.split_at(bits / 8 * len);
+        let mut highest_bytes = [0_u64; 8];
+        for plane in bit_planes.as_chunks().0.iter().rev() {
+            let plane = black_box(u64::from_le_bytes(*plane));
+            for (index, bytes) in highest_bytes.iter_mut().enumerate() {
+                *bytes = *bytes << 1 | plane >> index & LOW_BITS;
+            }
         }
-        for (index, row) in
-            words.as_chunks_mut().0[..len.div_ceil(ROW_WORDS)].iter_mut().enumerate()
+        for (code, &byte) in
+            words.iter_mut().zip(&black_box(cast::<_, [u8; PAGE_CELLS]>(highest_bytes)))
         {
-            let (first, skipped) = (index * bits / 64, index * bits % 64);
-            let low = whole.get(first).map_or(last, |row| pod_read_unaligned(row));
-            let high = whole.get(first + 1).map_or(last, |row| pod_read_unaligned(row));
-            *row = zip(low, high, |low, high| {
-                let code = (low >> skipped | high << 1 << (63 - skipped)) & ((1 << bits) - 1);
-                base.wrapping_add(code.wrapping_shl(shift))
-            });
+            *code = byte.into();
+        }
+        take_last_plane::<u8>(&mut planes, bits, len, words);
+        take_last_plane::<u16>(&mut planes, bits, len, words);
+        take_last_plane::<u32>(&mut planes, bits, len, words);
+        for word in words {
+            *word = base.wrapping_add(word.wrapping_shl(shift));
         }
     }
 }
 
+/// The bits of each code from `lowest_bit` on that a `P` holds.
 #[inline(always)]
-fn zip(mut a: Row, b: Row, join: impl Fn(u64, u64) -> u64) -> Row {
-    for lane in 0..ROW_WORDS {
-        a[lane] = join(a[lane], b[lane]);
+fn plane_at<P: Pod>(codes: &Words, lowest_bit: usize) -> [P; PAGE_CELLS]
+where
+    u64: AsPrimitive<P>,
+{
+    let mut plane = [P::zeroed(); PAGE_CELLS];
+    for (part, code) in plane.iter_mut().zip(codes) {
+        *part = (code >> lowest_bit).as_();
     }
-    a
+    plane
+}
+
+/// Appends the plane as wide as `P`, if codes of so many `bits` have one. Wider planes lie lower.
+#[inline(always)]
+fn put_plane<P: Pod>(codes: &Words, bits: usize, len: usize, page: &mut Vec<u8>)
+where
+    u64: AsPrimitive<P>,
+{
+    let width = 8 * size_of::<P>();
+    if bits & width != 0 {
+        let plane = plane_at::<P>(codes, bits - bits % (2 * width));
+        page.extend_from_slice(cast_slice(&plane[..len]));
+    }
+}
+
+/// Takes what [`put_plane`] wrote from the end of `planes`, and shifts it into `codes` from below.
+#[inline(always)]
+fn take_last_plane<P: Pod + Into<u64>>(
+    planes: &mut &[u8],
+    bits: usize,
+    len: usize,
+    codes: &mut Words,
+) {
+    let width = 8 * size_of::<P>();
+    if bits & width != 0 {
+        let (mut plane, bytes) = ([P::zeroed(); PAGE_CELLS], len * size_of::<P>());
+        let (rest, last) = planes.split_at(planes.len() - bytes);
+        *planes = rest;
+        cast_slice_mut(&mut plane[..len]).copy_from_slice(last);
+        for (code, &part) in codes.iter_mut().zip(&plane) {
+            *code = *code << width | part.into();
+        }
+    }
 }
 
 /// Appends a column of at most [`PAGE_CELLS`] words to `page`.
@@ -131,11 +173,17 @@ pub(crate) fn put(words: impl Iterator<Item = u64>, page: &mut Vec<u8>) {
     for (place, word) in all.iter_mut().zip(words) {
         (*place, len) = (word, len + 1);
     }
-    put_first(&all, len, page);
+    put_slice(&all[..len], page);
 }
 
-/// Appends a column of the first `len` of `words`. The other words must be zero.
-pub(super) fn put_first(words: &Words, len: usize, page: &mut Vec<u8>) {
+/// Like [`put`], for words that lie side by side.
+pub(super) fn put_slice(words: &[u64], page: &mut Vec<u8>) {
+    let (len, mut padded) = (words.len(), None);
+    let words: &Words = words.as_array().unwrap_or_else(|| {
+        let padded = padded.insert([0; PAGE_CELLS]);
+        padded[..len].copy_from_slice(words);
+        padded
+    });
     vectorised!(InstructionSet::best(), |_simd| {
         // Subtracting 1 keeps zeros out of the least word.
         let (mut below_least, mut greatest, mut in_all, mut in_any) = (u64::MAX, 0, u64::MAX, 0);
@@ -164,17 +212,23 @@ pub(super) fn put_first(words: &Words, len: usize, page: &mut Vec<u8>) {
 
 /// Takes a column of `len` words from the start of `page`. The words beyond `len` are zero.
 pub(crate) fn take(page: &mut &[u8], len: usize) -> Result<Words, Error> {
-    let Some(rest) = page.strip_prefix(&[SPARSE]) else { return take_dense(page, len) };
-    *page = rest;
-    let bitmap = take_bitmap(page, len)?;
-    let (kept, mut words) = (take_dense(page, bitmap.count_ones() as usize)?, [0; PAGE_CELLS]);
-    cells_of(bitmap).zip(&kept).for_each(|(cell, &word)| words[cell] = word);
-    Ok(words)
+    let mut words = [0; PAGE_CELLS];
+    take_into(page, len, &mut words).map(|()| words)
 }
 
-fn take_dense(page: &mut &[u8], len: usize) -> Result<Words, Error> {
+/// Like [`take`], without a copy.
+pub(super) fn take_into(page: &mut &[u8], len: usize, words: &mut Words) -> Result<(), Error> {
+    let Some(rest) = page.strip_prefix(&[SPARSE]) else { return take_dense(page, len, words) };
+    *page = rest;
+    let (bitmap, mut kept) = (take_bitmap(page, len)?, [0; PAGE_CELLS]);
+    take_dense(page, bitmap.count_ones() as usize, &mut kept)?;
+    words.fill(0);
+    cells_of(bitmap).zip(&kept).for_each(|(cell, &word)| words[cell] = word);
+    Ok(())
+}
+
+fn take_dense(page: &mut &[u8], len: usize, words: &mut Words) -> Result<(), Error> {
     vectorised!(InstructionSet::best(), |_simd| {
-        let mut words = [0; PAGE_CELLS];
         match take_bytes(page)? {
             [RAW] => {
                 let Some(raw) = page.split_off(..8 * len) else { return Err(BAD_STATE) };
@@ -185,12 +239,12 @@ fn take_dense(page: &mut &[u8], len: usize) -> Result<Words, Error> {
                 let frame = Frame { base, shift: shift.into(), bits: bits.into() };
                 let packed = page.split_off(..frame.packed_bytes(len));
                 let Some(packed) = packed else { return Err(BAD_STATE) };
-                frame.unpack(packed, len, &mut words);
-                words[len..].fill(0);
+                frame.unpack(packed, len, words);
             }
             _ => return Err(BAD_STATE),
         }
-        Ok(words)
+        words[len..].fill(0);
+        Ok(())
     })
 }
 

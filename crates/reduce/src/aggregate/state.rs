@@ -159,9 +159,10 @@ impl Accumulators {
     fn merge_page(&mut self, page: Page) -> Result<(), Error> {
         let (first, mut columns) = (page.first_cell - self.range.start, page.columns());
         let cells = first..self.range.len().min(first + PAGE_CELLS);
-        let counts = &column::take(&mut columns, cells.len())?;
+        let mut counts = [0; PAGE_CELLS];
+        column::take_into(&mut columns, cells.len(), &mut counts)?;
         vectorised!(InstructionSet::best(), |_simd| {
-            for (count, &more) in self.counts[cells.clone()].iter_mut().zip(counts) {
+            for (count, &more) in self.counts[cells.clone()].iter_mut().zip(&counts) {
                 *count = count.saturating_add(more);
             }
         });
@@ -174,7 +175,7 @@ impl Accumulators {
 
     fn encode_page(&self, cells: &Range<usize>, pages: &mut Vec<u8>) {
         Page::put(self.range.start + cells.start, pages, |page| {
-            column::put(self.counts[cells.clone()].iter().copied(), page);
+            column::put_slice(&self.counts[cells.clone()], page);
             self.each.iter().for_each(|accumulator| accumulator.encode(cells.clone(), page));
         });
     }

@@ -8,6 +8,8 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
+use std::sync::OnceLock;
+
 use bytemuck::{Pod, bytes_of};
 
 use crate::values::key::SortKey;
@@ -88,8 +90,10 @@ impl InstructionSet {
         levels.into_iter().flatten().map(InstructionSet)
     }
 
+    #[inline]
     pub(crate) fn best() -> Self {
-        Self::available().last().unwrap_or(InstructionSet(Level::Portable(Portable)))
+        static BEST: OnceLock<InstructionSet> = OnceLock::new();
+        *BEST.get_or_init(|| Self::available().last().unwrap_or(Self(Level::Portable(Portable))))
     }
 }
 

@@ -5,27 +5,35 @@
 
 use gridshift_grid::Tile;
 use gridshift_reduce::{ExchangeOptions, MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts};
+use gridshift_runtime::Capacity;
 
 use super::{
-    Batching, Rounds,
+    Batching, Rounds, Sizing,
     sizer::{BATCH_MEMORY_DIVISOR, BATCHES_PER_PERMIT, Candidate, Sizer},
 };
 
 /// Batches are long enough to send this many times less than they read, as long as every reader
 /// still gets one (journal 054).
-const USUAL_GAIN: u64 = 32;
+const USUAL_GAIN: u64 = 48;
 /// The last batches are shorter, so that slow readers delay the end less. They gain this much.
-const LAST_BATCHES_GAIN: u64 = 16;
+const LAST_BATCHES_GAIN: u64 = 24;
 /// Each CPU permit gets this many batches if they keep their gain and [`MIN_BATCH_BYTES`]. A restart
-/// loses the batches in progress.
+/// loses the batches in progress. A lone node does without: it would be a fifth slower.
 const WAVES: u64 = 16;
 /// Batches are not made shorter than this for the sake of [`WAVES`].
 const MIN_BATCH_BYTES: u64 = 8 << 20;
 /// A batch reads more than this only if its gain needs that.
 const MAX_BATCH_BYTES: u64 = 2 << 30;
+/// A long batch of this size takes far longer to read than to ask for.
+const UNQUEUED_BATCH_BYTES: u64 = 256 << 20;
 /// A round has at least this many input chunks if memory is ample, so that one pass over the
 /// accumulators serves them all (journal 054).
 const MIN_ROUND_INPUTS: u64 = 4;
+/// Packed accumulators are unpacked for each round, which costs as much as adding three chunks. So
+/// their rounds have this many, as far as those of all threads fit in [`PACKED_ROUND_MEMORY_SHARE`].
+const PACKED_ROUND_INPUTS: u64 = 12;
+/// The share of a node's memory that such longer rounds may take.
+const PACKED_ROUND_MEMORY_SHARE: f64 = 0.375;
 /// Memory for partial results is ample if one batch's take a node's memory divided by this, and
 /// those of a batch for each thread no more than [`MAX_MEMORY_SHARE`] (journal 049).
 const AMPLE_MEMORY_DIVISOR: u64 = 3;
@@ -33,6 +41,8 @@ const AMPLE_MEMORY_DIVISOR: u64 = 3;
 const MAX_MEMORY_SHARE: f64 = 0.5;
 /// The greatest share of a node's memory that they take together with the batch's input chunks.
 const MAX_READING_SHARE: f64 = 0.875;
+/// The share of the memory that is left to quantiles of the same request, for their bounds and tiles.
+const QUANTILES_SHARE: f64 = 0.375;
 /// Packed partial results get this many times their expected size if memory is ample. Sums of rain
 /// take twice as much as those of temperatures.
 const PACKED_HEADROOM: f64 = 4.0;
@@ -75,6 +85,19 @@ impl GroupOrder {
     }
 }
 
+impl Sizing {
+    /// How many batches a reader on `node` asks for. It queues no large long ones: a slow reader would
+    /// still have them when the others have nothing left.
+    pub(crate) fn batches_in_hand(&self, node: Capacity) -> u32 {
+        let batch_bytes = u64::from(self.batching.min_inputs) * self.reader.stride_bytes;
+        if self.batching.has_long_batches() && batch_bytes >= UNQUEUED_BATCH_BYTES {
+            node.cpu_permits()
+        } else {
+            node.batches_in_flight() + node.queued_batches()
+        }
+    }
+}
+
 impl Sizer<'_> {
     /// `candidate` with packed partial results, if it has any. They get memory for the worst case if
     /// that is ample, and otherwise as much as they are expected to use.
@@ -87,7 +110,7 @@ impl Sizer<'_> {
         let (least, most) = (with_memory(0), with_memory(u32::MAX));
         let (partial, memory_bytes) = (least.costs.partial?, self.gang.node.usable_bytes());
         let ample_bytes = self.ample_bytes(memory_bytes);
-        let batching = self.long_batching(&least.costs, partial, memory_bytes);
+        let batching = self.long_batching(&least, partial, memory_bytes);
         let tiles = self.tiles_per_batch(&least.costs, batching);
         if most.costs.partial?.reader_bytes(tiles) <= ample_bytes {
             return Some(most);
@@ -101,8 +124,10 @@ impl Sizer<'_> {
         };
         let expected_bytes = (partial.expected_block_bytes * tiles) as f64;
         let needed_bytes = share_needed * expected_bytes;
-        let other_bytes = self.round_bytes(batching) + BLOCKS_IN_WORK * partial.block_bytes;
-        let free_bytes = (MAX_READING_SHARE * memory_bytes as f64 - other_bytes as f64)
+        let other_bytes = self.round_bytes(batching.max_round_inputs().into())
+            + BLOCKS_IN_WORK * partial.block_bytes;
+        let reading_share = MAX_READING_SHARE - least.costs.values.map_or(0.0, |_| QUANTILES_SHARE);
+        let free_bytes = (reading_share * memory_bytes as f64 - other_bytes as f64)
             .min(MAX_MEMORY_SHARE * memory_bytes as f64)
             - partial.reader_bytes(tiles) as f64;
         let bytes = (ample_bytes as f64).clamp(needed_bytes, PACKED_HEADROOM * needed_bytes);
@@ -117,7 +142,7 @@ impl Sizer<'_> {
         partial: PartialCosts,
         memory_bytes: u64,
     ) -> Option<(Batching, u64)> {
-        let batching = self.long_batching(&candidate.costs, partial, memory_bytes);
+        let batching = self.long_batching(candidate, partial, memory_bytes);
         let allowed_bytes = match candidate.options.partial_memory_ppm {
             Some(_) => (MAX_MEMORY_SHARE * memory_bytes as f64) as u64,
             // Unpacked accumulators are made for all groups, though a batch may touch few.
@@ -127,7 +152,8 @@ impl Sizer<'_> {
         let tiles = self.tiles_per_batch(&candidate.costs, batching);
         let fits = partial.reader_bytes(tiles) <= allowed_bytes
             && partial.block_bytes <= memory_bytes / BLOCK_MEMORY_DIVISOR;
-        let sent_bytes = self.sent_bytes_per_tile(batching, partial) * self.tiles as f64;
+        let sent_bytes =
+            self.sent_bytes_per_tile(candidate.options, batching, partial) * self.tiles as f64;
         let pays = sent_bytes <= self.selected_bytes as f64 * MAX_SHARE_SENT;
         (fits && pays).then_some((batching, sent_bytes as u64))
     }
@@ -148,7 +174,7 @@ impl Sizer<'_> {
     /// Long batches, which are read in rounds like the short ones.
     fn long_batching(
         &self,
-        costs: &TileCosts,
+        Candidate { costs, options, .. }: &Candidate,
         partial: PartialCosts,
         memory_bytes: u64,
     ) -> Batching {
@@ -158,7 +184,15 @@ impl Sizer<'_> {
         // Each round is a pass over the partial results, which may be larger than an input.
         let affordable =
             memory_bytes / (BATCH_MEMORY_DIVISOR * u64::from(permits)) / self.chunk_bytes;
-        let round = MIN_ROUND_INPUTS.min(affordable).min(inputs).max(short_inputs) as u32;
+        let packed_round =
+            options.partial_memory_ppm.filter(|_| costs.values.is_none()).map_or(0, |_| {
+                let share = PACKED_ROUND_MEMORY_SHARE / f64::from(self.gang.node.threads);
+                let fits =
+                    |&round: &u64| self.round_bytes(round) as f64 <= share * memory_bytes as f64;
+                (1..=PACKED_ROUND_INPUTS).rfind(fits).unwrap_or(0)
+            });
+        let round = MIN_ROUND_INPUTS.min(affordable).max(packed_round);
+        let round = round.min(inputs).max(short_inputs) as u32;
         let rounds = if costs.values.is_some() || partial.may_flush {
             // Half of the blocks are left for the first rounds, which are shorter with feedback.
             inputs = inputs.min(u64::from(round) * u64::from(MAX_BLOCKS_PER_BATCH / 2));
@@ -169,7 +203,8 @@ impl Sizer<'_> {
         };
         let wave = self.gang.width * permits;
         // With one wave, shorter batches at the end would only make a second, of few readers.
-        let last_inputs = if self.inputs > inputs * u64::from(wave) {
+        // The threads of a lone node are equally fast.
+        let last_inputs = if self.gang.width > 1 && self.inputs > inputs * u64::from(wave) {
             self.inputs / self.batches_with_gain(LAST_BATCHES_GAIN, partial).max(1)
         } else {
             inputs
@@ -192,7 +227,7 @@ impl Sizer<'_> {
         let wave = width * permits;
         let permit_bytes = self.inputs * self.chunk_bytes / wave;
         let max_waves = (permit_bytes / MIN_BATCH_BYTES)
-            .clamp(BATCHES_PER_PERMIT, WAVES)
+            .clamp(BATCHES_PER_PERMIT, if width > 1 { WAVES } else { BATCHES_PER_PERMIT })
             .max(permit_bytes / MAX_BATCH_BYTES);
         if self.max_tile_inputs <= wanted.max(2) {
             // A tile gets no more partial results than it has inputs, however many batches there are.
@@ -231,10 +266,16 @@ impl Sizer<'_> {
     }
 
     /// A guess at what all batches send of their partial results for one tile.
-    fn sent_bytes_per_tile(&self, batching: Batching, partial: PartialCosts) -> f64 {
+    fn sent_bytes_per_tile(
+        &self,
+        options: ExchangeOptions,
+        batching: Batching,
+        partial: PartialCosts,
+    ) -> f64 {
         let (order, [batches, rounds]) = (self.group_order, self.parts_of_tile(batching));
-        let (tile_bytes, kept_bytes) =
-            (partial.expected_block_bytes as f64, partial.memory_bytes as f64);
+        let tile_bytes = partial.expected_block_bytes as f64;
+        let kept_bytes =
+            tile_bytes * options.partial_memory_ppm.map_or(1.0, |ppm| f64::from(ppm) / 1e6);
         let batch_bytes = tile_bytes * order.share_touched(batches);
         let empty_bytes = if partial.may_flush { rounds as f64 * EMPTY_BLOCK_BYTES } else { 0.0 };
         if batch_bytes <= kept_bytes {
@@ -246,9 +287,8 @@ impl Sizer<'_> {
         empty_bytes + flushed.min(rounds as f64 * tile_bytes * order.share_touched(rounds))
     }
 
-    /// About the memory for the input chunks of one round, stored and decoded.
-    fn round_bytes(&self, batching: Batching) -> u64 {
-        let inputs = u64::from(batching.max_round_inputs());
+    /// About the memory for a round of so many `inputs`, stored and decoded.
+    fn round_bytes(&self, inputs: u64) -> u64 {
         let memory = self.source.read_memory(inputs as usize, self.chunk_bytes);
         let stored_bytes = memory.fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0);
         inputs * (self.chunk_bytes + stored_bytes) + memory.scratch_bytes + memory.heap_bytes

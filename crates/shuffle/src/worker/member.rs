@@ -323,7 +323,7 @@ impl Member {
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
-        let usual_reads = budgets.capacity.batches_in_flight() + budgets.capacity.queued_batches();
+        let usual_reads = self.attempt.sizing.batches_in_hand(budgets.capacity);
         let undelivered = self.roles.get().map(|(reader, _)| reader.undelivered_batches());
         let scratch_bytes =
             if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };

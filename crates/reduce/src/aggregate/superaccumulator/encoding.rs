@@ -43,7 +43,7 @@ impl Superaccumulators {
             && self.overflow.is_unused()
         {
             page.push(1);
-            return column::put(sums[cells].iter().map(|sum| sum.to_bits()), page);
+            return column::put_slice(bytemuck::cast_slice(&sums[cells]), page);
         }
         let mut levels = SmallVec::<[Level; 6]>::from_elem([0.0; _], self.max_levels);
         for (level, sums) in levels.iter_mut().zip(&self.levels) {
@@ -66,7 +66,7 @@ impl Superaccumulators {
         let used = 1 + levels[1..].iter().take_while(|level| is_used(level)).count();
         page.push(used as u8 | if as_digits == 0 { 0 } else { HAS_DIGITS });
         for level in &levels[..used] {
-            column::put_first(bytemuck::cast_ref(level), cells.len(), page);
+            column::put_slice(bytemuck::cast_slice(&level[..cells.len()]), page);
         }
         if as_digits != 0 {
             column::put_bitmap(as_digits, cells.len(), page);
@@ -97,7 +97,8 @@ impl Superaccumulators {
     pub fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
         let [flags] = column::take_bytes(page)?;
         for _ in 0..flags & !HAS_DIGITS {
-            let (words, range) = (&mut column::take(page, cells.len())?, self.overflow.range);
+            let (words, range) = (&mut [0; PAGE_CELLS], self.overflow.range);
+            column::take_into(page, cells.len(), words)?;
             let terms: &mut Level = bytemuck::cast_mut(words);
             vectorised!(InstructionSet::best(), |_simd| {
                 let mut are_valid = true;

@@ -44,9 +44,11 @@ impl DigitRange {
     /// Whether `value` is finite and has no bit below the lowest digit.
     #[inline(always)]
     pub fn holds(self, value: f64) -> bool {
-        let (mantissa, exponent, _) = value.integer_decode();
-        let bits_below = (i64::from(self.exponent) - i64::from(exponent)).clamp(0, 63);
-        value.is_finite() & (mantissa >> bits_below << bits_below == mantissa)
+        // All of this is in 64-bit lanes, which `integer_decode` is not.
+        let biased = (value.abs().to_bits() >> 52).max(1);
+        let mantissa = value.abs().to_bits() - ((biased - 1) << 52);
+        let bits_below = (i64::from(self.exponent) + 1075 - biased as i64).clamp(0, 63);
+        value.is_finite() & (mantissa & !(u64::MAX << bits_below) == 0)
     }
 
     /// Adds `sign * magnitude * 2^exponent` to the `digits` of one cell.
