@@ -118,8 +118,8 @@ settings! {
     /// owner (journal 022).
     frame_target_bytes: u64 = MIB, 64 * KIB, 64 * MIB;
     /// Quantile bounds are used only if each reader reads this many of a tile's input chunks, since
-    /// sending the bounds costs as much as one or two chunks.
-    min_inputs_for_feedback: u64 = 12, 1, 10_000;
+    /// it gets each new bound one chunk late.
+    min_inputs_for_feedback: u64 = 4, 1, 10_000;
     /// A rechunk streams result chunks of this size or more. A stream takes about 10 MiB, so a
     /// smaller chunk would save little (journal 056).
     min_streamed_chunk_bytes: u64 = 16 * MIB, MIB, 1024 * GIB;

@@ -117,4 +117,16 @@ pub struct FeedbackCosts {
     pub scratch: LinearBytes,
     /// A guess at the share of the input's bytes that is still sent.
     pub expected_share_sent: f64,
+    /// What a pruned block takes however many draws the tile has.
+    pub min_pruned_bytes: f64,
+    /// What the uncertainty of a sample adds to a pruned block, times the square root of the draws.
+    pub margin_bytes: f64,
+}
+
+impl FeedbackCosts {
+    /// A guess at the longest pruned block of a tile that has so many `draws`. Many equal values can
+    /// make it longer.
+    pub fn expected_pruned_bytes(&self, draws: u64) -> u64 {
+        (self.min_pruned_bytes + self.margin_bytes / (draws.max(1) as f64).sqrt()) as u64
+    }
 }

@@ -51,6 +51,18 @@ impl QuantileBand {
     pub fn sides(self) -> usize {
         1 + usize::from(self.top.is_some())
     }
+
+    /// The share of a cell's values that lies in the band itself.
+    pub fn share(self) -> f64 {
+        self.bottom - self.top.unwrap_or(0.0)
+    }
+
+    /// The share of a cell's values that a sample has between the band and its bounds, times the square
+    /// root of the cell's draws. It is largest when the sample is half of them.
+    pub fn max_margin(self) -> f64 {
+        let margin = |p: f64| (NEGATIVE_LOG_MISS_PROBABILITY * p * (1.0 - p) / 2.0).sqrt();
+        margin(self.bottom) + self.top.map_or(0.0, margin)
+    }
 }
 
 /// Exact and quantised bounds begin with their *version*: a hash of the rest, which is never 0. A

@@ -10,7 +10,7 @@ use super::{
     filter::{Unfiltered, write_filtered},
     quantize, schedule,
     select::{self, Selection, Tightened},
-    top_k::TopKWriter,
+    top_k::{TopKEntry, TopKWriter},
 };
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
@@ -34,6 +34,8 @@ use crate::{
 /// The share of the input's bytes that plans and sizing expect to be sent for each pair of bounds
 /// (journal 004).
 const EXPECTED_SHARE_SENT: f64 = 0.3;
+/// Bounds enclose about so many keys more than their margins need, for rounding and interpolation.
+const EXTRA_PRUNED_KEYS: f64 = 8.0;
 
 /// Owners send sampled bounds as feedback, and readers send only the values between them.
 #[derive(Debug)]
@@ -81,11 +83,18 @@ impl OrderStatistics {
     pub fn costs_of(&self, cells: &Cells) -> TileCosts {
         let Self { quantiles, decoder, options, .. } = self;
         let bitmaps = if options.uses_feedback { quantiles.band.sides() } else { 0 };
+        let (rows, row_bytes) =
+            (cells.max_rows() as f64, (cells.count * decoder.key_bytes()) as f64);
         let feedback = || FeedbackCosts {
             state_bytes: self.state_bytes(cells) as u64,
             message_bytes: self.message_bytes(cells) as u64,
             scratch: LinearBytes::fixed(self.state_bytes(cells) as u64),
             expected_share_sent: EXPECTED_SHARE_SENT,
+            min_pruned_bytes: (cells.count * size_of::<TopKEntry>()) as f64
+                + (quantiles.band.share() * rows + EXTRA_PRUNED_KEYS) * row_bytes,
+            margin_bytes: quantiles.band.max_margin()
+                * (rows * cells.all_rows() as f64).sqrt()
+                * row_bytes,
         };
         let shrinks = |&cell_bytes: &usize| cell_bytes < cells.max_rows() * decoder.element_bytes();
         let top_k_bytes = select::top_k_cell_bytes(quantiles, decoder, cells).filter(shrinks);

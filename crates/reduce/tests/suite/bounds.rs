@@ -111,10 +111,13 @@ fn a_median_is_bounded_on_both_sides() {
 fn an_owner_that_prunes_holds_a_fraction_of_what_it_was_sent() {
     for q in [0.9, 0.5, 0.1] {
         let case = year(&Encoding::plain(Dtype::F32), q, 1, trend);
-        let mut most_held = 0;
+        let (mut most_held, mut longest) = (0, 0);
         let run = filtered(&case, &shuffled(&case), |run| {
             most_held = most_held.max(run.blocks.iter().map(Vec::len).sum());
+            longest = longest.max(run.blocks.first().map_or(0, Vec::len) as u64);
         });
+        let expected = run.costs().feedback.unwrap().expected_pruned_bytes(HOURS);
+        assert!(longest.abs_diff(expected) < expected / 10, "{longest} for {expected} expected");
         assert!(2 * most_held < run.sent.len, "{most_held} of {} for {q}", run.sent.len);
         assert_eq!(run.finish(), Run::plain(&case).finish());
     }

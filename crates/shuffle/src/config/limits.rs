@@ -39,9 +39,27 @@ pub enum Compaction {
     Normal,
     /// Space for shards is so short that blocks are compacted sooner, whatever memory that takes.
     Eager,
+    /// Space is too short for the worst case, so a tile gets only a `multiple` of what feedback should
+    /// leave of it, and is pruned whenever that is full. If pruning makes too little room, its feedback
+    /// has failed (journal 1403).
+    Pruning {
+        /// The tile's room, as a multiple of its expected pruned size.
+        multiple: u8,
+        /// The number of the tile's input chunks along the reduced axes.
+        draws: u64,
+    },
 }
 
 impl Compaction {
+    /// How the tiles of one ownership are compacted. Without feedback they cannot be pruned.
+    pub(crate) fn for_ownership(self, uses_feedback: bool) -> Self {
+        if self.is_pruning() && !uses_feedback { Self::Eager } else { self }
+    }
+
+    pub(crate) fn is_pruning(self) -> bool {
+        matches!(self, Self::Pruning { .. })
+    }
+
     /// The size of the block that a tile is compacted into, if it is compacted.
     pub(crate) fn compacted_bytes(self, costs: &TileCosts) -> Option<u64> {
         costs.compacted_bytes.filter(|_| self != Self::Never)
@@ -87,12 +105,18 @@ impl BlockLimits {
             + pieces.min(self.max_blocks) * (values.fixed_bytes + RECORD_OVERHEAD_BYTES)
             + pieces.min(self.max_partials)
                 * costs.partial.map_or(0, |partial| partial.block_bytes);
+        let next_block = self.block_bytes(tile, costs) + RECORD_OVERHEAD_BYTES;
+        if let (Compaction::Pruning { multiple, draws }, Some(feedback)) =
+            (compaction, costs.feedback)
+        {
+            return uncompacted
+                .min(u64::from(multiple) * feedback.expected_pruned_bytes(draws) + next_block);
+        }
         let Some(compacted_bytes) = compaction.compacted_bytes(costs) else { return uncompacted };
         let multiple = match compaction {
             Compaction::Eager => EAGER_COMPACTION_MULTIPLE,
             _ => COMPACTION_MULTIPLE,
         };
-        let next_block = self.block_bytes(tile, costs) + RECORD_OVERHEAD_BYTES;
         uncompacted.min(multiple * (compacted_bytes + RECORD_OVERHEAD_BYTES) + next_block)
     }
 

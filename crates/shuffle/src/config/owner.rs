@@ -77,13 +77,18 @@ impl OwnerSizing {
         memory_bytes: u64,
         compaction: Compaction,
     ) -> Self {
-        let [kept, compacted] = [Compaction::Never, compaction]
+        let [kept, compacted] = [Compaction::Never, compaction.for_ownership(false)]
             .map(|compaction| TileSizes::new(sizer, flow, memory_bytes, compaction));
         let saves = (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * MAX_COMPACTED_SHARE;
         let fits = compaction == Compaction::Eager
             || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
-        let tile = if saves && fits { compacted } else { kept };
-        let (finishing_bytes, max_pruned_bytes) = finishing_bytes(sizer, flow, &tile, memory_bytes);
+        // Tiles that are pruned also need the memory for the worst case, in which their feedback fails.
+        let pruned =
+            compaction.is_pruning().then(|| TileSizes::new(sizer, flow, memory_bytes, compaction));
+        let worst = if saves && fits || pruned.is_some() { compacted } else { kept };
+        let (finishing_bytes, max_pruned_bytes) =
+            finishing_bytes(sizer, flow, &worst, pruned.as_ref(), memory_bytes);
+        let tile = pruned.unwrap_or(worst);
         Self {
             compaction: tile.compaction,
             run_bytes: tile.run_bytes,
@@ -132,8 +137,15 @@ fn max_owned_tiles(sizer: &Sizer) -> u64 {
     (2 * sizer.tiles.div_ceil(sizer.gang.width.into())).min(sizer.tiles)
 }
 
-/// [`OwnerSizing::finishing_bytes`] and [`OwnerSizing::max_pruned_bytes`].
-fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u64) -> (u64, u64) {
+/// [`OwnerSizing::finishing_bytes`] and [`OwnerSizing::max_pruned_bytes`]. They are enough to
+/// load and prune a whole tile of the `pruned` sizes.
+fn finishing_bytes(
+    sizer: &Sizer,
+    flow: &Flow,
+    tile: &TileSizes,
+    pruned: Option<&TileSizes>,
+    memory_bytes: u64,
+) -> (u64, u64) {
     let (task, costs, largest) = (sizer.task, &flow.candidate.costs, &sizer.largest_tile);
     let optional_bytes = memory_bytes / FINISHING_MEMORY_DIVISOR;
     if StreamMemory::suits(task, &*flow.candidate.exchange, &sizer.gang.tuning) {
@@ -147,7 +159,10 @@ fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
     let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
-    let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes);
+    let pruning_bytes = pruned.map_or(0, |pruned| {
+        pruned.loading_bytes + pruned.tile_bytes.next_power_of_two() + resident.end
+    });
+    let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes).max(pruning_bytes);
     // A block is read back beside its decompressed form, in a buffer whose size class adds an eighth.
     let max_pruned_bytes = tile.longest_run_bytes - RECORD_OVERHEAD_BYTES
         + ample_bytes.saturating_sub(min_bytes) / 9 * 4;

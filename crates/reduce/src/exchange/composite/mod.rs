@@ -71,6 +71,8 @@ impl CompositeExchange {
             message_bytes: a.message_bytes + b.message_bytes,
             scratch: LinearBytes::fixed(a.scratch.fixed_bytes.max(b.scratch.fixed_bytes)),
             expected_share_sent: (a.expected_share_sent + b.expected_share_sent).min(1.0),
+            min_pruned_bytes: a.min_pruned_bytes + b.min_pruned_bytes,
+            margin_bytes: a.margin_bytes + b.margin_bytes,
         })?;
         // Every child but the first is filtered into scratch space, since it may not fit the block.
         let scratch = match self.order_statistics.len() {
