@@ -18,7 +18,7 @@ use bytemuck::{bytes_of, pod_read_unaligned};
 
 use super::bounds::{Bounds, VERSION_BYTES};
 use crate::{
-    simd::{InstructionSet, vectorised},
+    simd::{InstructionSet, prefetch, vectorised},
     values::key::{SortKey, unaligned},
 };
 
@@ -31,6 +31,8 @@ const STEPS: u64 = u8::MAX as u64;
 const STEP_DIVISOR: f32 = 600.0;
 /// More readers than this do not coarsen the step further.
 const MAX_COUNTED_READERS: u32 = 225;
+/// Beyond this much of a message, the processor's own prefetcher keeps up.
+const PREFETCHED_BYTES: usize = 16 << 10;
 
 const fn head_bytes(key_bytes: usize) -> usize {
     2 * key_bytes + 1
@@ -107,6 +109,8 @@ pub(super) fn dequantize<K: SortKey>(
     sides: usize,
     out: &mut [u8],
 ) {
+    // A reader has a message for every tile, so this one is in no cache.
+    prefetch(quantized, 0, quantized.len().min(PREFETCHED_BYTES));
     let (version, quantized) = quantized.split_at(VERSION_BYTES);
     let (preamble, keys) = out.split_at_mut(VERSION_BYTES);
     preamble.copy_from_slice(version);

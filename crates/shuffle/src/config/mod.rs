@@ -128,13 +128,18 @@ impl Sizing {
     pub fn min_memory_bytes(task: &Task, source: &dyn Source, mut gang: Gang) -> u64 {
         // The search starts below any node's memory, and takes steps of a sixteenth.
         gang.node.memory_bytes = 16 * MIB;
-        let sizer = Sizer::new(task, source, gang);
-        let smallest =
-            [Compaction::Normal, Compaction::Eager].map(|compaction| sizer.size(0, compaction));
-        while smallest.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
-            gang.node.memory_bytes += (gang.node.memory_bytes / 16).next_multiple_of(MIB);
+        loop {
+            let (sizer, sized_for_bytes) = (Sizer::new(task, source, gang), gang.node.memory_bytes);
+            let smallest =
+                [Compaction::Normal, Compaction::Eager].map(|compaction| sizer.size(0, compaction));
+            while smallest.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
+                gang.node.memory_bytes += (gang.node.memory_bytes / 16).next_multiple_of(MIB);
+            }
+            // A larger node may own more tiles, whose bookkeeping takes more.
+            if gang.node.memory_bytes == sized_for_bytes {
+                return sized_for_bytes;
+            }
         }
-        gang.node.memory_bytes
     }
 
     /// The widest gang of such nodes whose frames are still worth their messages (journal 030).

@@ -106,8 +106,8 @@ impl TileSizes {
         let tile_bytes =
             flow.blocks.tile_bytes(&sizer.largest_tile, costs, sizer.max_tile_inputs, compaction);
         let divisor = costs.feedback.map_or(RUN_MEMORY_DIVISOR, |_| PRUNED_RUN_MEMORY_DIVISOR);
-        let run_bytes =
-            (tile_bytes / RUNS_PER_TILE).min(memory_bytes / (divisor * max_owned_tiles(sizer)));
+        let run_bytes = (tile_bytes / RUNS_PER_TILE)
+            .min(memory_bytes / (divisor * max_owned_tiles(sizer, tile_bytes)));
         let run_bytes: u64 = 1 << run_bytes.clamp(PAGE_BYTES, MAX_RUN_BYTES).ilog2();
         // A block that is too long for a run makes a run by itself.
         let compacted_bytes = compaction.compacted_bytes(costs);
@@ -132,9 +132,14 @@ impl TileSizes {
     }
 }
 
-/// Twice an even share of the tiles, since an owner may inherit those of others.
-fn max_owned_tiles(sizer: &Sizer) -> u64 {
-    (2 * sizer.tiles.div_ceil(sizer.gang.width.into())).min(sizer.tiles)
+/// Twice an even share of the tiles, since an owner may inherit those of others. But no more than twice
+/// what it has room for, if each takes `tile_bytes`: tiles at an edge are smaller.
+fn max_owned_tiles(sizer: &Sizer, tile_bytes: u64) -> u64 {
+    let node = sizer.gang.node;
+    let fitting = node.scratch_bytes.saturating_add(node.memory_bytes) / tile_bytes.max(1);
+    let shard_tiles = sizer.task.sub_shuffle.shard(0).tiles.len() as u64;
+    let even_share = sizer.tiles.div_ceil(sizer.gang.width.into());
+    (2 * even_share.min(fitting.max(shard_tiles))).min(sizer.tiles)
 }
 
 /// [`OwnerSizing::finishing_bytes`] and [`OwnerSizing::max_pruned_bytes`]. They are enough to
@@ -175,5 +180,5 @@ fn bookkeeping_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes) -> u64 {
         + (BLOCK_ENTRY_BYTES * blocks).min(MAX_BLOCK_SET_BYTES)
         + RUN_ENTRY_BYTES * (tile.tile_bytes / tile.run_bytes).min(blocks)
         + feedback.map_or(0, |feedback| feedback.state_bytes + feedback.message_bytes);
-    max_owned_tiles(sizer) * per_tile_bytes + INPUT_ENTRY_BYTES * sizer.inputs
+    max_owned_tiles(sizer, tile.tile_bytes) * per_tile_bytes + INPUT_ENTRY_BYTES * sizer.inputs
 }
