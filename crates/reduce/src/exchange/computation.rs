@@ -27,8 +27,8 @@ pub struct ExchangeOptions {
     pub partial_memory_ppm: Option<u32>,
     /// Whether owners may send feedback to readers.
     pub uses_feedback: bool,
-    /// Whether all nodes share a machine, where CPU time costs more than bytes sent.
-    pub is_on_one_machine: bool,
+    /// Whether blocks stay in the memory of one node, so that processor time counts for more than bytes.
+    pub has_cheap_bytes: bool,
     /// The number of readers, each of which is sent all feedback.
     pub readers: u32,
 }

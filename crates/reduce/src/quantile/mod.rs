@@ -77,7 +77,7 @@ impl Quantiles {
         let max_gap = if options.uses_feedback { MAX_SHARED_GAP } else { 1.0 };
         let groups = statistics.chunk_by(|low, high| high.level - low.level <= max_gap);
         // Several groups must send little even without a network, or they spill (journal 064).
-        let may_send_tail = options.is_on_one_machine && groups.clone().count() == 1;
+        let may_send_tail = options.has_cheap_bytes && groups.clone().count() == 1;
         groups.map(|group| Self::new(group, may_send_tail)).collect()
     }
 

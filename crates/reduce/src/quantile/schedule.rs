@@ -11,7 +11,7 @@ use crate::{ExchangeOptions, layout::cells::Cells};
 const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 /// The cost of making and pruning to one pair of bounds, in bytes sent for each cell (journal 116).
 const SELECTION_COST_BYTES: f64 = 100.0;
-/// The same where nodes share a machine, so that bytes cost less.
+/// The same on a lone node, where bytes cost less.
 const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
 /// The cost of sending one bound to one reader: under a bit in a wide gang, where it matters. A byte
 /// of values is packed to half of one (journal 1401).
@@ -43,7 +43,7 @@ pub(crate) fn sample_shares(
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
     let selection_bytes =
-        if options.is_on_one_machine { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
+        if options.has_cheap_bytes { LOCAL_SELECTION_COST_BYTES } else { SELECTION_COST_BYTES };
     let message_bytes = sides as f64 * f64::from(options.readers) * MESSAGE_COST_BYTES;
     let cell_bytes = (cells.max_rows() * groups[0].decoder.element_bytes()) as f64;
     let bounds_cost = (groups.len() as f64 * selection_bytes + message_bytes) / cell_bytes;

@@ -40,6 +40,9 @@ pub use self::{
 use crate::Task;
 
 const MIB: u64 = 1 << 20;
+/// The room of a tile that is pruned, as multiples of what pruning should leave of it. With the second
+/// it is pruned about twice as often as its feedback asks for.
+const PRUNING_MULTIPLES: [u8; 2] = [4, 2];
 
 /// The bytes in which an owner can hold shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,11 +120,25 @@ impl Sizing {
         if passes(&usual) == 1 {
             return usual;
         }
-        // Eager compaction costs time, so it is used only if it saves a pass (journal 024).
-        let eager =
-            [memory_bytes / 2, 0].into_iter().map(|bytes| sizer.size(bytes, Compaction::Eager));
-        let mut compacting = eager.filter(|sizing| sizing.owner.compaction == Compaction::Eager);
-        compacting.find(|sizing| passes(sizing) < passes(&usual)).unwrap_or(usual)
+        // Each of these costs more time than the one before, so it is used only if it saves a pass
+        // (journals 024 and 1403).
+        let pruning = |multiple| Compaction::Pruning {
+            multiple,
+            draws: task.draws(&task.sub_shuffle.tile(0), 0),
+        };
+        let eager = sizer.size(memory_bytes / 2, Compaction::Eager);
+        // A shard whose feedback fails needs room for the worst case, and must still fit somewhere.
+        let shard_bytes = eager.shard_bytes;
+        let multiples = PRUNING_MULTIPLES.into_iter().filter(|_| usual.exchange.uses_feedback);
+        let pruned = multiples.map(|multiple| Self {
+            shard_bytes,
+            ..sizer.size(memory_bytes / 2, pruning(multiple))
+        });
+        let pruned: Vec<_> = pruned.filter(|sizing| sizing.exchange.uses_feedback).collect();
+        let tighter = [eager].into_iter().chain(pruned).chain([sizer.size(0, Compaction::Eager)]);
+        tighter
+            .filter(|sizing| sizing.owner.compaction != Compaction::Never)
+            .fold(usual, |best, sizing| if passes(&sizing) < passes(&best) { sizing } else { best })
     }
 
     /// The least `--memory` under which `task` runs, on nodes that are otherwise like `gang`'s.
@@ -169,8 +186,15 @@ impl Sizing {
     }
 
     /// The memory or scratch that the owner of `shard` reserves for it.
-    pub(crate) fn shard_need_bytes(&self, task: &Task, exchange: &dyn Exchange, shard: u32) -> u64 {
-        self.blocks.shard_bytes(&task.sub_shuffle, exchange, shard, self.owner.compaction)
+    pub(crate) fn shard_need_bytes(
+        &self,
+        task: &Task,
+        exchange: &dyn Exchange,
+        shard: u32,
+        uses_feedback: bool,
+    ) -> u64 {
+        let compaction = self.owner.compaction.for_ownership(uses_feedback);
+        self.blocks.shard_bytes(&task.sub_shuffle, exchange, shard, compaction)
     }
 
     /// What an otherwise idle `node` has left for shards, if that is enough for any one of them.

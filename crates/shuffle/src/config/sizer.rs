@@ -25,9 +25,12 @@ const MIN_FRAME_TARGET_BYTES: u64 = 64 << 10;
 /// Blocks are compressed only if a frame is at most a node's memory divided by this, since each
 /// reader needs a second one for it (journal 028).
 const COMPRESSION_MEMORY_DIVISOR: u64 = 32;
-/// On one machine, compression only saves spill. So blocks are not compressed there if all of them take
+/// On a lone node, compression only saves spill. So blocks are not compressed there if all of them take
 /// at most a node's memory divided by this (journal 160).
 const UNCOMPRESSED_MEMORY_DIVISOR: u64 = 6;
+/// A lone node holds a sixth of a quantile's input if it saves processor time in place of bytes. It does
+/// so only if the input is at most this many times its memory (journal 1404).
+const MAX_CHEAP_INPUT_MULTIPLE: u64 = 3;
 /// The least input that a batch should have for each owner. A message costs as much as 100 KB of
 /// payload, and feedback shrinks this much to three times that (journal 030).
 pub(crate) const MIN_INPUT_PER_OWNER_BYTES: u64 = 1280 << 10;
@@ -273,7 +276,7 @@ impl<'a> Sizer<'a> {
             .clamp(MIN_FRAME_TARGET_BYTES, full_bytes)
             .min(blocks.max_pieces * self.chunk_bytes);
         let max_bytes = frame::max_len(target_bytes, blocks.block_bytes(&self.largest_tile, costs));
-        let stays_in_memory = self.gang.is_on_one_machine
+        let stays_in_memory = self.gang.width == 1
             && self.selected_bytes <= memory_bytes / UNCOMPRESSED_MEMORY_DIVISOR;
         let may_compress = costs.values.is_some()
             && !stays_in_memory
@@ -290,6 +293,10 @@ fn candidates(
     max_tile_inputs: u64,
 ) -> Vec<Candidate> {
     let min_inputs = gang.tuning.min_inputs_for_feedback * u64::from(gang.width);
+    let (selected_bytes, readers) =
+        (task.sub_shuffle.elements() * task.pipeline.element_bytes(), gang.width);
+    let has_cheap_bytes =
+        readers == 1 && selected_bytes / MAX_CHEAP_INPUT_MULTIPLE <= gang.node.usable_bytes();
     let first_tile = task.sub_shuffle.tile(0);
     let feedback_pays = |exchange: &dyn Exchange| {
         gang.allows_feedback
@@ -297,12 +304,11 @@ fn candidates(
             && !exchange.feedback_schedule(&first_tile, task.draws(&first_tile, 0)).is_empty()
     };
     let candidate = |(aggregates_at_readers, uses_feedback)| {
-        let (is_on_one_machine, readers) = (gang.is_on_one_machine, gang.width);
         let options = ExchangeOptions {
             aggregates_at_readers,
             partial_memory_ppm: None,
             uses_feedback,
-            is_on_one_machine,
+            has_cheap_bytes,
             readers,
         };
         let candidate = Candidate::new(task, options, largest_tile);

@@ -498,7 +498,8 @@ fn shard_sizes(attempt: &Attempt) -> Vec<ShardSize> {
         let tiles = task.sub_shuffle.shard(shard).tiles.into_iter();
         ShardSize {
             elements: tiles.map(|(tile, _)| task.sub_shuffle.tile(tile).region.elements()).sum(),
-            need_bytes: attempt.sizing.shard_need_bytes(task, &*exchange, shard),
+            need_bytes: attempt.sizing.shard_need_bytes(task, &*exchange, shard, true),
+            unfiltered_need_bytes: attempt.sizing.shard_need_bytes(task, &*exchange, shard, false),
         }
     };
     task.sub_shuffle.measure_shards(size)

@@ -186,8 +186,10 @@ impl Owner {
         let (context, sub_shuffle) = (&*self.context, self.context.sub_shuffle());
         let (task, sizing, exchange) =
             (&context.attempt.task, context.sizing(), &*context.exchange);
-        let needs =
-            ownership.shards.iter().map(|&shard| sizing.shard_need_bytes(task, exchange, shard));
+        let needs = ownership
+            .shards
+            .iter()
+            .map(|&shard| sizing.shard_need_bytes(task, exchange, shard, ownership.uses_feedback));
         let spill = Arc::new(Spill::reserve(context, ownership.backing, needs.sum())?);
 
         let (mut offset, mut expected) = (0, PerInputBox::default());
@@ -197,7 +199,7 @@ impl Owner {
                 &tile,
                 &exchange.costs(&tile),
                 pieces,
-                sizing.owner.compaction,
+                sizing.owner.compaction.for_ownership(ownership.uses_feedback),
             );
             let buffer = TileBuffer::new(spill.clone(), offset, bytes);
             offset += spill_range_bytes(bytes);

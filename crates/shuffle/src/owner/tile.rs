@@ -24,6 +24,9 @@ use crate::{
 /// (journal 1402).
 const MIN_GROWTH_TO_PRUNE: f64 = 0.5;
 
+/// If pruning leaves more than this share of a full tile, it would soon be full again.
+const MAX_SHARE_LEFT_WHEN_FULL: f64 = 0.875;
+
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum InsertOutcome {
@@ -53,6 +56,8 @@ pub(super) struct OwnedTile {
     buffer: TileBuffer,
     /// The sum of what readers have reported of the blocks in `buffer`.
     pub summary: ReadSummary,
+    /// Whether the tile's ownership may use feedback.
+    uses_feedback: bool,
     /// For each step of the schedule, the number of elements at whose arrival its feedback is due.
     feedback_due_at: Vec<u64>,
     /// The newest feedback, with its message compressed.
@@ -105,6 +110,7 @@ impl OwnedTile {
             expected,
             buffer,
             summary: ReadSummary::default(),
+            uses_feedback,
             feedback_due_at,
             feedback: None,
             step: 0,
@@ -132,6 +138,7 @@ impl OwnedTile {
             missing,
             buffer,
             summary,
+            uses_feedback: _,
             feedback_due_at,
             feedback,
             step,
@@ -192,15 +199,40 @@ impl OwnedTile {
         }
         match self.try_insert(context, header, block)? {
             InsertOutcome::NeedsCompaction if let Some(reservation) = reservation.take() => {
-                if self.is_worth_pruning(context) {
-                    self.tighten(context, reservation)?;
-                } else {
-                    self.compact(context, reservation)?;
-                }
+                self.make_room(context, block, reservation)?;
                 Ok(self.try_insert(context, header, block)?)
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Prunes or compacts the tile, before it takes `block`.
+    fn make_room(
+        &mut self,
+        context: &OwnerContext,
+        block: &[u8],
+        reservation: Reservation,
+    ) -> Result<(), ShardError> {
+        if self.is_sized_for_pruning(context) {
+            let codec = context.exchange.codec();
+            let was_full = !self.buffer.has_room_for(codec, block);
+            let max_bytes = self.buffer.max_replacement_bytes() as f64 * MAX_SHARE_LEFT_WHEN_FULL;
+            self.tighten(context, reservation)?;
+            let frees_little = self.buffer.max_replacement_bytes() as f64 > max_bytes;
+            if was_full && frees_little || !self.buffer.has_room_for(codec, block) {
+                return Err(gridshift_reduce::Error::FeedbackFailed.into());
+            }
+            Ok(())
+        } else if self.is_worth_pruning(context) {
+            self.tighten(context, reservation).map(drop)
+        } else {
+            self.compact(context, reservation)
+        }
+    }
+
+    /// Whether the tile has room only for what its feedback should leave of it.
+    fn is_sized_for_pruning(&self, context: &OwnerContext) -> bool {
+        self.uses_feedback && context.sizing().owner.compaction.is_pruning()
     }
 
     /// Takes in a feedback `message` of an earlier owner, by which blocks were filtered. If it is of a
@@ -263,7 +295,12 @@ impl OwnedTile {
         let resident_bytes = self.buffer.resident_bytes();
         !self.buffer.make_room_in_memory(context, block)
             && (self.is_worth_pruning(context)
-                || can_compact && resident_bytes > 2 * self.compacted_bytes(context) + 64)
+                || can_compact
+                    && !self.is_sized_for_pruning(context)
+                    && self
+                        .costs(context)
+                        .compacted_bytes
+                        .is_some_and(|bytes| resident_bytes > 2 * bytes + 64))
     }
 
     fn is_worth_pruning(&self, context: &OwnerContext) -> bool {

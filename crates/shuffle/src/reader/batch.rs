@@ -161,7 +161,7 @@ impl Batch {
         // Within one machine compression saves no time, and an owner that must load a whole tile
         // needs more memory to decompress it (journal 028).
         let compresses =
-            frames.may_compress && (context.is_single_pass || !exchange.is_on_one_machine);
+            frames.may_compress && (context.is_single_pass || !exchange.has_cheap_bytes);
         let mut is_filtered = false;
         while frame.block_bytes() < frames.target_bytes
             && self.next_destination(context) == Some(destination)

@@ -302,7 +302,7 @@ pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
             .choose(rng)
             .unwrap(),
         uses_feedback: rng.random_ratio(3, 4),
-        is_on_one_machine: rng.random(),
+        has_cheap_bytes: rng.random(),
         readers: case.inputs.len() as u32,
     };
     let has_quantiles = run.exchange().name().contains("order statistics");

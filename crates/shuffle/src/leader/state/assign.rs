@@ -13,12 +13,14 @@ use crate::{ShardSpace, wire::Backing};
 const OWNERS_PER_LOSS: u64 = 16;
 
 /// What a shard costs its owner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ShardSize {
     /// The shard's elements, as a measure of work.
     pub elements: u64,
     /// The scratch space or memory that the shard's owner must reserve.
     pub need_bytes: u64,
+    /// What `need_bytes` becomes once the shard may use no feedback.
+    pub unfiltered_need_bytes: u64,
 }
 
 /// A member that may be assigned shards, with its free space and the work that it has.
@@ -64,7 +66,9 @@ pub(super) fn assign_shards(
     let owned: u64 = candidates.iter().map(|candidate| candidate.owned_elements).sum();
     let mean_owned = owned / candidates.len().max(1) as u64;
     let mut by_load: Vec<_> = (0..candidates.len()).collect();
-    by_load.sort_by_key(|&at| candidates[at].load_with(ShardSize { elements: 1, need_bytes: 0 }));
+    by_load.sort_by_key(|&at| {
+        candidates[at].load_with(ShardSize { elements: 1, ..ShardSize::default() })
+    });
     for candidate in &mut candidates {
         candidate.owned_elements = candidate.owned_elements.max(mean_owned);
     }
@@ -125,7 +129,14 @@ mod tests {
     }
 
     fn shard_sizes(sizes: &[u64]) -> Vec<ShardSize> {
-        sizes.iter().map(|&size| ShardSize { elements: size, need_bytes: size }).collect()
+        sizes
+            .iter()
+            .map(|&size| ShardSize {
+                elements: size,
+                need_bytes: size,
+                unfiltered_need_bytes: size,
+            })
+            .collect()
     }
 
     #[test]

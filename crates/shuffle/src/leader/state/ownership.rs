@@ -123,8 +123,17 @@ impl Leader {
     /// most of the input is still to be read, all shards start again: any that failed later would
     /// cost a whole pass (journal 155).
     pub(super) fn record_failed_feedback(&mut self, shards: &[u32]) {
+        if shards.is_empty() {
+            return;
+        }
         let was_trusted = self.feedback_failed.len() < MAX_FEEDBACK_FAILURES;
         self.feedback_failed.extend(shards);
+        for shard in 0..self.ownerships.shard_sizes.len() {
+            if !self.allows_feedback(shard as u32) {
+                let size = &mut self.ownerships.shard_sizes[shard];
+                size.need_bytes = size.unfiltered_need_bytes;
+            }
+        }
         let is_biased = was_trusted && self.feedback_failed.len() >= MAX_FEEDBACK_FAILURES;
         if is_biased && self.progress().done < MAX_DONE_AT_RESTART && self.receipts.is_empty() {
             let filtered = self.ownerships.all().filter(|ownership| ownership.uses_feedback);
