@@ -14,8 +14,13 @@ from support.data.archives import synthetic
 from support.faults import BadDisk, Proxy, Throttle
 from support.servers.s3 import free_port
 
+# These lie too close together for bounds, so owners hold every value.
+DECILES = (*MEDIAN[:3], "--reduce=quantile:0.1,0.2,0.3,0.4,0.5,0.6,0.7,0.8,0.9")
 
-@pytest.mark.parametrize(("job", "share"), [(RECHUNK, 0.4), (MEDIAN, 0.1)], ids=["all", "filtered"])
+
+@pytest.mark.parametrize(
+    ("job", "share"), [(RECHUNK, 0.4), (MEDIAN, 0.06)], ids=["all", "filtered"]
+)
 def test_a_fast_source_and_a_slow_network(
     tmp_path, budgeted, assert_as_without_pressure, job, share
 ):
@@ -101,7 +106,7 @@ def test_a_budget_that_no_node_could_keep_is_refused(tmp_path, command):
     assert not (tmp_path / "cluster").exists()
 
 
-@pytest.mark.parametrize("job", [MEDIAN, RECHUNK], ids=["median", "rechunk"])
+@pytest.mark.parametrize("job", [DECILES, RECHUNK], ids=["deciles", "rechunk"])
 def test_a_year_larger_than_the_cluster_takes_passes(
     tmp_path, budgeted, assert_as_without_pressure, job
 ):

@@ -173,7 +173,6 @@ impl SizingRequest {
             // The nodes share cores, and a core with two owners would hold up those with one.
             desired_width = desired_width.min(demand.nodes as u32);
         }
-        let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
         let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));
         let sizing = models.find_map(|node| {
@@ -186,7 +185,6 @@ impl SizingRequest {
                     node,
                     allows_feedback: self.allows_feedback,
                     allows_long_batches,
-                    is_on_one_machine,
                     tuning: self.tuning,
                 };
                 let fresh = Sizing::new(task, source, gang);

@@ -64,8 +64,6 @@ pub struct Gang {
     pub allows_feedback: bool,
     /// Whether readers may keep partial results over a batch of many inputs, where that pays.
     pub allows_long_batches: bool,
-    /// Whether all nodes share a machine, so that no network lies between them.
-    pub is_on_one_machine: bool,
     /// The coordinator's settings.
     pub tuning: Tuning,
 }

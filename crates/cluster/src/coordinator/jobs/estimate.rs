@@ -125,14 +125,7 @@ pub(crate) fn estimate_on(
         let width = demand.desired_width(&task, &tuning).min(nodes as u32);
         let (source, gang) = (
             &*task.open(|array, absent| array.open(stores, absent))?,
-            Gang {
-                width,
-                node,
-                allows_feedback: true,
-                allows_long_batches: true,
-                is_on_one_machine: false,
-                tuning,
-            },
+            Gang { width, node, allows_feedback: true, allows_long_batches: true, tuning },
         );
         let (gang, sizing) = GangDemand::size_for_one_pass(&task, source, gang, nodes);
         min_memory_bytes = min_memory_bytes.max(Sizing::min_memory_bytes(&task, source, gang));
