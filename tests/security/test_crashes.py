@@ -13,7 +13,7 @@ import xarray as xr
 from zarr.codecs import BloscCodec
 
 import gridshift as client
-from support import BINARY, gridshift
+from support import BINARY, gridshift, wait_until
 from support.data.archives import weather, write
 from support.faults import BadDisk, Held
 from support.multi_user import MEAN, MultiUserCluster
@@ -77,13 +77,25 @@ def test_a_panic_in_the_coordinator_fails_only_the_request(shared, tmp_path, rec
     shared.run("bo", shared.era, shared.bo / "afterwards")
 
 
-@pytest.mark.xfail(reason="chunks are read and decoded in the node itself", raises=AssertionError)
-def test_a_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
-    source = write(weather(), tmp_path / "data/in", {"time": 100})
-    disk = BadDisk(tmp_path, source / "t2m/c", "fatal-reads")
-    shared = MultiUserCluster(new_cluster(1, env=disk.env), tmp_path)
-    shared.run("ada", source, shared.ada / "out", *MEAN, "--patience=1s", status=1)
-    assert shared.cluster.nodes[0].poll() is None
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_a_chunk_that_crashes_c_code_is_named_and_ends_at_most_two_nodes(
+    new_cluster, tmp_path, nodes
+):
+    source = write(weather(730), tmp_path / "in", {"time": 10})
+    disk = BadDisk(tmp_path, source / "t2m/c/50/0/0", "fatal-reads")
+    cluster = new_cluster(nodes, env=disk.env)
+
+    def has_ended(client) -> bool:
+        while sum(node.poll() is None for node in cluster.nodes) < nodes:
+            cluster.launch()
+        return client.done()
+
+    with ThreadPoolExecutor() as pool:
+        client = pool.submit(cluster.run, source, tmp_path / "out", "--reduce=mean", status=1)
+        wait_until(lambda: has_ended(client), "the job to fail", timeout_s=180)
+    failure = client.result()["failure"]
+    assert (failure["kind"], failure["objects"]) == ("poison_input", ["t2m/c/50/0/0"])
+    assert len(cluster.nodes) <= nodes + 2
 
 
 def test_metadata_that_exhausts_memory_makes_describe_fail_with_an_error(tmp_path):

@@ -26,7 +26,7 @@ pub enum ExclusionCause {
     MemberFailed,
 }
 
-/// The failure that was charged to a job's retry budget.
+/// The failure after which a job is tried again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum RetryCause {
     /// A sub-shuffle's leader crashed or stopped sending heartbeats.

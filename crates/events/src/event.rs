@@ -95,15 +95,15 @@ define_events! {
         by: String,
     } => INFO, "attempt_preempted", "a job that waits for its store gives its space to another";
 
-    /// A failure was charged to a job's retry budget.
+    /// A job is tried again after a failure. A clean exit is none.
     RetryCharged {
         /// The job's id.
         job: String,
-        /// The index of the sub-shuffle that was charged, or none if all of them were.
+        /// The index of the sub-shuffle that failed, or none if the failure concerns them all.
         sub_shuffle: Option<u64>,
         /// The failure.
         cause: RetryCause,
-    } => DEBUG, "retry_charged", "a failure was charged to a job's retry budget";
+    } => DEBUG, "retry_charged", "a job is tried again after a failure";
 
     /// The planner found no free memory in one wait, and waits again.
     PlanningAwaitsMemory {} => WARN, "planning_awaits_memory", "a job cannot be planned until memory is free";
@@ -242,17 +242,11 @@ define_events! {
         batch: u32,
     } => DEBUG, "reader_crashed", "a reader crashed while reading a batch";
 
-    /// A new leader has read the markers that say what crashed readers were reading.
-    CrashMarkersRead {
-        /// The number of input chunks that have a marker.
+    /// A reader decodes some input chunks in a child process, since one of them may have crashed a node.
+    DecodingInChild {
+        /// The number of input chunks.
         inputs: usize,
-    } => DEBUG, "crash_markers_read", "crash markers were read";
-
-    /// So many readers crashed on the same input that the job fails.
-    PoisonInputFound {
-        /// The keys of the suspected input chunks, separated by spaces.
-        chunks: String,
-    } => WARN, "poison_input_found", "one of these input chunks crashes its readers";
+    } => DEBUG, "decoding_in_child", "suspect input chunks are decoded in a child process";
 
     // The events of readers and owners.
 

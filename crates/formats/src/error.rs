@@ -28,6 +28,10 @@ pub enum Error {
     #[error(transparent)]
     Expression(#[from] gridshift_reduce::Error),
 
+    /// A child process could not decode an input.
+    #[error(transparent)]
+    Child(#[from] ChildError),
+
     /// A compressor failed on a chunk of the result.
     #[error("{}", Failure::from(self))]
     Unencodable {
@@ -61,24 +65,57 @@ impl Error {
                 )
             }
             Self::Refused(_) => true,
-            Self::Expression(_) | Self::Unencodable { .. } => false,
+            Self::Expression(_) | Self::Child(_) | Self::Unencodable { .. } => false,
         }
     }
 
     /// Whether the store rejected this node's credentials or its clock. Another node may succeed.
     pub fn is_denial(&self) -> bool {
         matches!(self, Self::Storage(error) if error.is_denial())
+            || matches!(self, Self::Child(error) if error.is_denial)
     }
 
     /// Whether the same call may succeed later, or on another node, without anyone's help.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Storage(error) if error.is_transient())
+            || matches!(self, Self::Child(error) if error.is_transient)
     }
 }
 
 impl gridshift_storage::Retryable for Error {
     fn is_transient(&self) -> bool {
         self.is_transient()
+    }
+}
+
+/// An [`Error`] as it comes from a child process, or the end of that process.
+#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[error("{failure}")]
+pub struct ChildError {
+    /// What the user is told.
+    pub failure: Box<Failure>,
+    /// See [`Error::is_transient`].
+    pub is_transient: bool,
+    /// See [`Error::is_denial`].
+    pub is_denial: bool,
+}
+
+impl ChildError {
+    /// What a child sends of its `error`.
+    pub fn of(error: &Error) -> Self {
+        let failure = Box::new(error.into());
+        Self { failure, is_transient: error.is_transient(), is_denial: error.is_denial() }
+    }
+
+    /// The input `chunk` has crashed the child, which ended with this `status`.
+    pub fn crashed(chunk: &str, status: &dyn Display) -> Self {
+        let message = format!(
+            "input chunk {chunk} crashes the process that decodes it ({status})\n  \
+             Restore the chunk and run the same command again. If it is sound, report this as a bug \
+             in Gridshift."
+        );
+        let failure = Box::new(Failure::new(FailureKind::PoisonInput, message).about(chunk));
+        Self { failure, is_transient: false, is_denial: false }
     }
 }
 
@@ -295,6 +332,7 @@ impl From<&Error> for Failure {
             Error::Source(error) => error.into(),
             Error::Refused(error) => error.into(),
             Error::Expression(error) => error.into(),
+            Error::Child(error) => (*error.failure).clone(),
             Error::Unencodable { array, cause } => {
                 let text = format!("cannot encode a chunk of {array}: {cause}\n  Choose smaller ");
                 let message = message![text, Flag::Chunks, ", or another ", Flag::Codec, "."];

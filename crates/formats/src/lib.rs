@@ -47,7 +47,7 @@ mod zarr;
 pub use baselines::{computed_baselines, stored_baselines};
 pub use cf::attributes::OWN_LABEL;
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
-pub use error::{Error, Result, SourceError};
+pub use error::{ChildError, Error, Result, SourceError};
 pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
 pub use mapped::MappedSource;

@@ -327,7 +327,7 @@ impl Scheduler {
                 attempt: running.attempt.id,
                 leader: running.leader.clone(),
                 epoch: running.epoch,
-                retries_spent: job.map_or(0, |job| job.record().crashes.total()),
+                crashes: job.map_or(0, |job| job.record().crashes.total()),
                 priority: running.priority,
                 gang: gang.filter_map(|&member| members.peer(member)).cloned().collect(),
             }

@@ -248,8 +248,8 @@ pub struct Assignment {
     pub leader: Peer,
     /// How many leaders the attempt had before this one.
     pub epoch: u32,
-    /// How much of its retry budget the sub-shuffle has spent.
-    pub retries_spent: u32,
+    /// How many leaders and coordinators have crashed under the job since it last committed.
+    pub crashes: u32,
     /// The attempt's priority for each node's cores and memory. A lower value goes first.
     pub priority: u32,
     /// The attempt's members. Only the leader is told, and for others it is empty.

@@ -71,7 +71,6 @@ pub use config::{
     ShardSpace, Sizing,
 };
 pub use context::{NodeResources, WorkerContext};
-pub use health::MIN_FAILURES_FOR_MARKERS;
 pub use leader::{Inputs, LeaderStatus, Outcome, Progress, Recheck, SourceCheck};
 pub use owner::StagingWrites;
 pub use result_cache::{CopyContext, RestoreRequest, ResultCache};

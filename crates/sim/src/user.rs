@@ -229,7 +229,7 @@ impl User {
         let causes: [(&[&str], bool); _] = [
             (&["changed"], (has_changed || is_redefined) && !error.contains("may have changed")),
             (
-                &["node after node died", "after another was lost"],
+                &["crashes the process", "after another was lost"],
                 chunk_fault == Some(ChunkFault::Poison),
             ),
             (&["makes no net progress"], has_kept_losing_nodes(start)),

@@ -4,7 +4,7 @@
 //! ```text
 //!                  ┌─► ObjectReader ── bytes + Version ──► a source's chunks
 //!   StoreProvider ─┼─► Destination ─── claim, stage, commit, publish ──► DEST
-//!   (by Location)  └─► Cache, CrashMarkers ── best effort ──► CLUSTER
+//!   (by Location)  └─► Cache ──────────────── best effort ──► CLUSTER
 //!        │
 //!        ├── fs/      a folder; for a user's job, one that follows no symbolic link
 //!        │            └── volume/  the account of its free space, which spill and caches share
@@ -20,7 +20,6 @@ mod access;
 mod cache;
 mod cipher;
 mod commit;
-mod crash_markers;
 mod error;
 mod fs;
 mod location;
@@ -47,7 +46,6 @@ pub use commit::{
     ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile, ResultMetadata, Slot, Staged,
     SubShuffleReport, VerifyReport, is_bookkeeping,
 };
-pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};
 pub use fs::{
     acl::{self, Reader},

@@ -379,7 +379,7 @@ impl Coordinator {
         holder.renew_until_lost(lease, update).await;
     }
 
-    /// Removes old leases, endings and crash markers from CLUSTER, and lists the result cache.
+    /// Removes old leases and endings from CLUSTER, and lists the result cache.
     async fn clean_up_periodically(self: Arc<Self>, lease: Lease) {
         let CoordinatorContext { store, scheduler, timeouts, .. } = &*self.context;
         let interval = timeouts.cleanup_interval();
@@ -388,12 +388,6 @@ impl Coordinator {
             scheduler.drop_stale_long_polls();
             let result = futures::try_join!(lease.clean_up(store), jobs::history::clean_up(store));
             tracing::debug!(?result, "removed old files from CLUSTER");
-            let is_open = |job| {
-                self.api.directory().unloaded.status(JobId(job)).is_some()
-                    || scheduler.read(|scheduler| scheduler.jobs().get(JobId(job)).is_some())
-                        != Some(false)
-            };
-            timeout(interval, store.crash_markers.remove_ended(is_open)).await.ok();
             // A coordinator that has been replaced may still have recorded a change.
             let declaring = self.context.declaring.lock().await;
             if let Ok(Ok(declared)) = timeout(interval, declarations::load(store)).await {

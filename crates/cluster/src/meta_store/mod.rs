@@ -11,7 +11,6 @@
 //!   declarations/N     the archives whose statistics are precomputed; the highest number counts
 //!   damaged/…          copies of records that could not be read
 //!   cache/KEY/         a result that is kept for reuse, and may be lost
-//!   crash-markers/     what is being read, for a job under which nodes keep dying
 //! ```
 //!
 //! A store that fails gives an [`Error`], and is worth asking again. Bytes that are not a valid
@@ -26,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_runtime::Host;
-use gridshift_storage::{Cache, CrashMarkers, Location, Purpose};
+use gridshift_storage::{Cache, Location, Purpose};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path,
 };
@@ -44,7 +43,6 @@ pub(crate) struct MetaStore {
     pub objects: Arc<dyn ObjectStore>,
     pub location: Location,
     pub cache: Cache,
-    pub crash_markers: CrashMarkers,
     /// What this process has found wrong in CLUSTER, until its coordinator shows the faults in
     /// `status`.
     faults: Arc<Mutex<Vec<String>>>,
@@ -53,18 +51,16 @@ pub(crate) struct MetaStore {
 impl MetaStore {
     pub fn open(host: &dyn Host, location: &Location) -> Result<Self, Error> {
         let cache = Cache::new(host.store(&location.join("cache"))?);
-        let crash_markers = CrashMarkers::new(host.store(&location.join("crash-markers"))?);
         let (objects, faults) = (host.store(location)?, Arc::default());
-        Ok(Self { objects, location: location.clone(), cache, crash_markers, faults })
+        Ok(Self { objects, location: location.clone(), cache, faults })
     }
 
-    /// A store whose cache and crash markers lie among its other files.
+    /// A store whose cache lies among its other files.
     #[cfg(test)]
     pub fn on(objects: Arc<dyn ObjectStore>) -> Self {
-        let (cache, crash_markers) =
-            (Cache::new(objects.clone()), CrashMarkers::new(objects.clone()));
+        let cache = Cache::new(objects.clone());
         let (location, faults) = ("/cluster".parse().unwrap(), Arc::default());
-        Self { objects, location, cache, crash_markers, faults }
+        Self { objects, location, cache, faults }
     }
 
     fn error(&self, key: &str, reason: &dyn ToString) -> Error {

@@ -163,15 +163,8 @@ impl Node {
             (Scope::new(host.clone(), stopped.clone()), Timeouts::new(peer_timeout));
         let quota = Quota::of(resources.capacity);
         let cache = Arc::new(CacheService::new(store.cache.clone()));
-        let worker = Worker::new(
-            scope.clone(),
-            host,
-            info.peer.clone(),
-            resources,
-            timeouts,
-            cache.clone(),
-            store.crash_markers.clone(),
-        );
+        let worker =
+            Worker::new(scope.clone(), host, info.peer.clone(), resources, timeouts, cache.clone());
         Ok(Arc::new(Self {
             scope,
             stopped,

@@ -5,15 +5,16 @@ use std::{io, path::Path, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_formats::{Source, SourceArray, SourceOpener};
+use gridshift_formats::{ReadBuffers, Source, SourceArray, SourceOpener};
+use gridshift_grid::Input;
 use gridshift_local_cache::add_caches_under;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
 use gridshift_storage::{
-    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Volume,
-    WithRecentFiles, check_nfs_options,
+    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Version,
+    Volume, WithRecentFiles, check_nfs_options,
 };
 use tokio::{net::TcpStream, runtime::Handle};
 
@@ -184,5 +185,15 @@ impl SourceOpener for OsHost {
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let _inside = self.runtime.enter();
         array.open(&WithRecentFiles(&OsStores, since), absent)
+    }
+
+    fn read_in_child(
+        &self,
+        source: &dyn Source,
+        encode_task: &dyn Fn() -> Vec<u8>,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+    ) -> gridshift_formats::Result<Vec<Version>> {
+        crate::subprocess::read_in_child(source, &encode_task(), inputs, buffers)
     }
 }

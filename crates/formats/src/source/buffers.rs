@@ -48,7 +48,7 @@ impl ReadMemory {
 }
 
 /// What [`Source::fetch`] found of one input.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchedChunk {
     /// The version of the chunk that was fetched.
     pub version: Version,
@@ -66,7 +66,7 @@ impl FetchedChunk {
 }
 
 /// What the bytes of a [`FetchedChunk`] are. A source without [`Source::pieces`] gets only the first form.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChunkForm {
     /// The stored bytes.
     Stored,

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use gridshift_grid::Input;
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::RecentSince;
+use gridshift_storage::{RecentSince, Version};
 
-use crate::{Result, Source, SourceArray};
+use crate::{ReadBuffers, Result, Source, SourceArray};
 
 /// Opens sources for a node. A real node calls [`open`](crate::ArrayDescriptor::open), and the simulation returns
 /// sources that it can slow down, change or fail.
@@ -41,4 +42,17 @@ pub trait SourceOpener: Send + Sync + 'static {
         absent: AbsentChunks,
         since: RecentSince,
     ) -> Result<Arc<dyn Source>>;
+
+    /// Does what [`Source::read`] does, in a child process. If an input crashes that, the error
+    /// [names it](crate::ChildError::crashed). `encode_task` gives what the child opens `source` from.
+    /// The default suits sources that cannot crash, and reads in this process.
+    fn read_in_child(
+        &self,
+        source: &dyn Source,
+        _encode_task: &dyn Fn() -> Vec<u8>,
+        inputs: &[Input],
+        buffers: ReadBuffers,
+    ) -> Result<Vec<Version>> {
+        source.read(inputs, buffers)
+    }
 }

@@ -6,7 +6,7 @@
 
 use std::{
     io::{self, ErrorKind, Read, Write},
-    process::Stdio,
+    process::{Command, Stdio},
     thread,
     time::Duration,
 };
@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use gridshift_storage::{OsStores, StoreWatch};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{io::AsyncWriteExt, process::Command, time::timeout};
+use tokio::{io::AsyncWriteExt, time::timeout};
 
 use super::crash;
 use crate::{PROTOCOL_VERSION, ProcessLimits, SandboxCall};
@@ -43,7 +43,7 @@ pub struct TimedOut {
 /// In the parent: runs this program again to handle `request`, and returns the response.
 /// This implements [`Host::call_subprocess`](crate::Host::call_subprocess) on a real machine.
 pub async fn call(request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
-    let mut child = command()?.spawn()?;
+    let mut child = tokio::process::Command::from(command()?).kill_on_drop(true).spawn()?;
     let input = postcard::to_extend(&(limits, request), PROTOCOL_VERSION.to_le_bytes().to_vec());
     let input = input.map_err(io::Error::other)?;
     let stderr = child.stderr.take().expect("it was piped");
@@ -78,7 +78,8 @@ pub async fn call(request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
     Err(error)
 }
 
-fn command() -> io::Result<Command> {
+/// Runs this program again under [`SUBCOMMAND`], with pipes for its input and output.
+pub fn command() -> io::Result<Command> {
     // On Linux, the very program that is running, even if an upgrade has replaced its file.
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
@@ -95,8 +96,7 @@ fn command() -> io::Result<Command> {
         .env("RUST_BACKTRACE", "0")
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .kill_on_drop(true);
+        .stderr(Stdio::piped());
     Ok(command)
 }
 

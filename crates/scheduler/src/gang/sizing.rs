@@ -10,7 +10,6 @@ use gridshift_tuning::Tuning;
 
 use super::{GangDemand, Offer, placement::effective_nodes};
 use crate::{Job, JobId, JobPlan, job::CacheCandidate, largest_nodes, precompute::WiderTask};
-use gridshift_shuffle::MIN_FAILURES_FOR_MARKERS;
 
 /// A sub-shuffle that has been sized, and waits for its gang.
 pub struct SizedSubShuffle {
@@ -40,9 +39,6 @@ pub struct SizingRequest {
     uncommitted: u64,
     /// Whether readers may filter values by quantile bounds.
     allows_feedback: bool,
-    /// Whether readers will write crash markers. A marker names a whole batch, so in a long one
-    /// unrelated crashes would add up, and blame healthy inputs (journal 054).
-    prefers_short_batches: bool,
     /// Every node that may join a gang.
     offers: Vec<Offer>,
     /// The nodes that have failed least often as this sub-shuffle's leaders.
@@ -69,7 +65,6 @@ impl SizingRequest {
             checkpoint: None,
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
-            prefers_short_batches: job.record().crashes.total() >= MIN_FAILURES_FOR_MARKERS,
             offers,
             preferred,
             tuning,
@@ -102,16 +97,7 @@ impl SizingRequest {
         if let Some(statistics) = self.size_statistics(&task, &*source) {
             return Ok(statistics);
         }
-        let size_for = |offers: &[Offer]| match self.size_for(
-            &task,
-            &*source,
-            offers,
-            !self.prefers_short_batches,
-        ) {
-            // Partial results need less scratch than all values do.
-            (_, None) if self.prefers_short_batches => self.size_for(&task, &*source, offers, true),
-            sized => sized,
-        };
+        let size_for = |offers: &[Offer]| self.size_for(&task, &*source, offers, true);
         let (mut desired_width, mut sizing) = size_for(&self.preferred);
         // A node that has failed before is better than none.
         if sizing.is_none() && self.preferred.len() < self.offers.len() {
@@ -135,9 +121,7 @@ impl SizingRequest {
         let (_, reductions, _) = task.pipeline.single_aggregate()?;
         let has_quantiles =
             reductions.iter().any(|reduction| reduction.spec().is_order_statistic());
-        let allows_long_batches = !has_quantiles && !self.prefers_short_batches;
-        let (desired_width, sizing) =
-            self.size_for(&task, source, &self.preferred, allows_long_batches);
+        let (desired_width, sizing) = self.size_for(&task, source, &self.preferred, !has_quantiles);
         let (sizing, precomputes) = (sizing?, Some(wider.candidate()));
         let shards_on = |offer: &Offer| sizing.shard_room_bytes(offer.capacity);
         let room_bytes = self.preferred.iter().filter_map(shards_on).fold(0, u64::saturating_add);

@@ -232,11 +232,6 @@ impl Batches {
         })
     }
 
-    /// The batch that has `input`, if there is such an input.
-    pub fn of(&self, input: u32) -> Option<u32> {
-        self.block_of_input.get(input as usize).map(|&block| self.of_block(block))
-    }
-
     /// The batch that sends the blocks with this number.
     pub fn of_block(&self, block: u32) -> u32 {
         block / self.blocks_per_batch
@@ -316,7 +311,7 @@ mod tests {
                 rounds,
             };
             let batches = Batches::in_order((0..15).collect(), batching);
-            assert!((0..15).all(|input| batches.of(input) == Some(input / 10)));
+            assert!((0..15).all(|input| batches.inputs(input / 10).contains(&input)));
             batches.block_of_input
         };
         let each = blocks(Rounds::SendEach { min_inputs: 1, max_inputs: 3 });

@@ -5,12 +5,11 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
 use gridshift_runtime::{Budgets, Capacity, NodeId, Peer, PythonPool, Scope};
-use gridshift_storage::{CrashMarkers, RecentSince, RecordBudget};
+use gridshift_storage::{RecentSince, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio_util::task::TaskTracker;
 
 use super::StuckMemory;
 use crate::{Attempt, ResultCache, Task, health::ThroughputEstimate, wire::link::Links};
@@ -45,9 +44,6 @@ pub struct WorkerContext {
     pub(crate) local_cache: Arc<LocalCache>,
     /// The share of the memory headroom for objects that S3 cannot copy by itself.
     pub copy_budget: Arc<RecordBudget>,
-    pub(crate) crash_markers: CrashMarkers,
-    /// One task for each crash marker of this node that has yet to be removed.
-    pub(crate) open_markers: TaskTracker,
     /// Signalled when the coordinator should get a heartbeat at once.
     pub(crate) status_changed: Notify,
     /// The nodes that have refused a connection since the last heartbeat.
@@ -62,7 +58,6 @@ impl WorkerContext {
         NodeResources { mut capacity, local_cache }: NodeResources,
         timeouts: Timeouts,
         cache: Arc<dyn ResultCache>,
-        crash_markers: CrashMarkers,
     ) -> Self {
         let cache_bytes = local_cache.as_ref().map_or(0, LocalCacheGrant::memory_bytes);
         capacity.memory_bytes = capacity.memory_bytes.saturating_sub(cache_bytes);
@@ -80,8 +75,6 @@ impl WorkerContext {
             recorder: Recorder::new(capacity.threads),
             cache,
             copy_budget: RecordBudget::new((capacity.headroom_bytes() / 4).min(1 << 30) as u32),
-            crash_markers,
-            open_markers: TaskTracker::new(),
             status_changed: Notify::new(),
             refusing: Mutex::default(),
         }

@@ -4,14 +4,13 @@
 //! time, never a wrong answer.
 
 mod busy_clock;
-mod poison;
 mod stragglers;
+mod suspects;
 mod throughput;
 
-pub use self::poison::MIN_FAILURES_FOR_MARKERS;
 pub(crate) use self::{
     busy_clock::{BusyClock, BusyGuard, Work},
-    poison::{PoisonTracker, SUSPECT_CRASHES, poison_error},
     stragglers::{Delay, Pace, lower_median},
+    suspects::Suspects,
     throughput::{RelativeThroughput, ThroughputEstimate},
 };

@@ -28,7 +28,7 @@ use crate::{
     checkpoint::Catalog,
     config::Batches,
     context::WorkerContext,
-    health::PoisonTracker,
+    health::Suspects,
     owner::StagingWrites,
     receipts::{Receipt, Unsealed, seal},
     wire::{NewestCheckpoints, Report, ReportResponse},
@@ -42,8 +42,8 @@ pub(crate) struct LeaderDriver {
     attempt: Arc<Attempt>,
     /// How many leaders the attempt had before this one.
     epoch: u32,
-    /// How much of its retry budget the sub-shuffle had spent when this leader started.
-    retries_spent: u32,
+    /// [`Assignment::crashes`], when this leader started.
+    crashes: u32,
     /// The priority with which a copy from the cache waits for memory.
     priority: Priority,
     gang: watch::Sender<Vec<Peer>>,
@@ -72,7 +72,7 @@ impl LeaderDriver {
         let (sender, actions) = mpsc::unbounded_channel();
         let driver = Arc::new(Self {
             epoch: assignment.epoch,
-            retries_spent: assignment.retries_spent,
+            crashes: assignment.crashes,
             priority: Priority::new(attempt.job, assignment.priority),
             gang: watch::Sender::new(assignment.gang.clone()),
             leader: watch::Sender::default(),
@@ -330,12 +330,12 @@ impl LeaderDriver {
         }
         .emit();
         let sizes = self.scope.blocking(move || shard_sizes(&attempt)).await;
-        let poison = self.poison_tracker().await;
+        let suspects = Suspects::after(self.crashes);
         let batch_homes = self.batch_homes().await;
         let (now, timeouts) = (Instant::now(), self.worker.timeouts);
         // A term is never 0, which stands for a member that has had no response from a leader.
         let (me, term) = (self.worker.me.id, self.scope.host().random() | 1);
-        let mut leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, poison);
+        let mut leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, suspects);
         leader.batch_homes = batch_homes;
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
@@ -356,24 +356,6 @@ impl LeaderDriver {
             return Vec::new();
         }
         Batches::compute(&self.scope, &self.attempt).await.homes
-    }
-
-    /// A tracker that starts from the crash markers of earlier readers, if they may have left any.
-    async fn poison_tracker(&self) -> PoisonTracker {
-        let attempt = self.attempt.clone();
-        let mut poison = PoisonTracker::after(self.retries_spent);
-        if poison.needs_crash_markers {
-            let id = (attempt.job, attempt.task.sub_shuffle.index);
-            let left = self.worker.crash_markers.left_by(id).await;
-            Event::CrashMarkersRead { inputs: left.len() }.emit();
-            let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
-            for (input, history) in left {
-                if let Some(batch) = batches.of(input).filter(|_| !history.has_passed) {
-                    poison.inherit_crashes(batch, history.crashes);
-                }
-            }
-        }
-        poison
     }
 
     /// Waits for every receipt. It looks up the inputs' versions as reading starts, and checks that

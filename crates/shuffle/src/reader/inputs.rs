@@ -22,6 +22,8 @@ pub(super) struct BatchInputs {
     fills_log: bool,
     /// Whether the inputs are only decoded, and go to no tile.
     pub is_trial: bool,
+    /// Whether the inputs are decoded in a child process.
+    pub is_suspect: bool,
 }
 
 /// Whom blocks are written for.
@@ -74,6 +76,7 @@ impl BatchInputs {
             is_repair: read.repair,
             fills_log,
             is_trial: false,
+            is_suspect: read.is_suspect,
         };
         if read.repair {
             // An owner's tiles are neighbours, so what was lost with it is usually a band of rows.
@@ -85,8 +88,9 @@ impl BatchInputs {
         inputs
     }
 
-    /// The inputs with these `numbers`, for one step of a trial.
-    pub fn for_trial(context: &ReaderContext, numbers: &[u32]) -> Self {
+    /// All inputs of the batch of `read`, to find out whether its store answers again.
+    pub fn for_trial(context: &ReaderContext, read: &ReadRequest) -> Self {
+        let numbers = context.batches.inputs(read.batch);
         let len = context.sizing().batching.max_round_inputs() as usize;
         let round =
             |start: usize| Round { block: 0, positions: start..numbers.len().min(start + len) };
@@ -97,6 +101,7 @@ impl BatchInputs {
             is_repair: false,
             fills_log: false,
             is_trial: true,
+            is_suspect: read.is_suspect,
         }
     }
 

@@ -11,7 +11,6 @@
 mod batch;
 mod cached_fetch;
 mod context;
-mod crash_marker;
 mod delivery;
 mod feedback;
 mod in_flight;
@@ -22,7 +21,6 @@ mod preemption;
 mod prefetch;
 mod round;
 mod routes;
-mod trial;
 
 use std::{
     collections::BTreeSet,
@@ -30,7 +28,7 @@ use std::{
 };
 
 use gridshift_timing::Activity;
-use tokio::sync::{OnceCell, RwLock, Semaphore, watch};
+use tokio::sync::{OnceCell, Semaphore, watch};
 
 use self::{
     batch::Batch,
@@ -67,9 +65,6 @@ pub(crate) struct Reader {
     /// One permit for each batch in memory. CPU permits do not limit these batches: a paused batch has
     /// no CPU permit.
     in_memory: Semaphore,
-    /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
-    /// holds it alone.
-    reading: RwLock<()>,
 }
 
 impl Reader {
@@ -92,7 +87,6 @@ impl Reader {
             routes: watch::Sender::default(),
             feedback,
             in_memory,
-            reading: RwLock::default(),
         });
         let delivering = reader.clone().deliver_log();
         reader.context.scope.spawn(async { match delivering.await {} });
@@ -147,15 +141,8 @@ impl Reader {
     async fn run_batch(self: Arc<Self>, read: ReadRequest, in_flight: Arc<InFlightBatch>) {
         let report_state = &self.context.report_state;
         self.context.wait_for_priority().await;
-        if read.needs_trial
-            && let Err(error) = Box::pin(self.try_inputs(&read, &in_flight)).await
-        {
-            return report_state.fail(error);
-        }
-        let with_others = self.reading.read().await;
         self.log.begin_batch();
         let outcome = self.read_batch(&read, &in_flight, None).await;
-        drop(with_others);
         let mut awaits_store = false;
         match outcome {
             Ok((mut batch, _permits)) => {
@@ -184,10 +171,9 @@ impl Reader {
     /// had spared (journal 179).
     async fn await_store(self: &Arc<Self>, read: &ReadRequest, in_flight: &Arc<InFlightBatch>) {
         let context = &self.context;
-        let inputs = Arc::new(BatchInputs::for_trial(context, context.batches.inputs(read.batch)));
+        let inputs = Arc::new(BatchInputs::for_trial(context, read));
         loop {
             tokio::time::sleep(context.worker.timeouts.peer()).await;
-            let _with_others = self.reading.read().await;
             match self.read_batch(read, in_flight, Some(inputs.clone())).await {
                 Ok(_) => break,
                 Err(error) if error.is_transient() => {}

@@ -14,7 +14,6 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
-use gridshift_storage::MarkerKind;
 use gridshift_timing::Activity;
 use tokio::{sync::SemaphorePermit, time::Instant};
 
@@ -23,7 +22,6 @@ use super::{
     batch::Batch,
     cached_fetch::{CachedFetch, FetchedRound},
     context::ReaderContext,
-    crash_marker,
     in_flight::InFlightBatch,
     inputs::BatchInputs,
     prefetch::Prefetcher,
@@ -82,13 +80,7 @@ impl Reader {
                 admitted = admission => admitted?,
             };
             let start = BatchStart { routes, inputs, fetches, permit, reservation };
-            let reading = self.read_rounds(read, in_flight, start);
-            let outcome = if read.needs_crash_marker && trial.is_none() {
-                let inputs = context.batches.inputs(read.batch);
-                crash_marker::during(context, MarkerKind::Batch, inputs, reading).await
-            } else {
-                reading.await
-            };
+            let outcome = self.read_rounds(read, in_flight, start).await;
             let distrust =
                 |cached: &CachedFetch| cached.distrust(context.batches.inputs(read.batch));
             if outcome.as_ref().is_err_and(|error| !error.is_transient())

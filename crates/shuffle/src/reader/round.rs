@@ -2,6 +2,7 @@
 
 use std::ops::Add;
 
+use gridshift_events::Event;
 use gridshift_formats::ReadBuffers;
 use gridshift_grid::Input;
 use gridshift_reduce::Chunk;
@@ -71,8 +72,18 @@ impl RoundBuffer {
             stored_stride: stored_stride.unwrap_or(0) as usize,
             scratch: &mut self.scratch,
         };
+        let (source, attempt) = (&*context.source, &context.attempt);
+        let read = || {
+            if !batch.is_suspect {
+                return source.read(&inputs, buffers);
+            }
+            Event::DecodingInChild { inputs: inputs.len() }.emit();
+            let task = (&attempt.task, attempt.recent_since);
+            let encode_task = || postcard::to_stdvec(&task).expect("a task is plain data");
+            context.worker.sources.read_in_child(source, &encode_task, &inputs, buffers)
+        };
         // This is timed as decoding, except where the source itself records a wait for a file.
-        let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
+        let versions = during(Activity::Decoding, read)?;
         if let Some(cached) = &context.cached_fetch
             && let Some(buffer) = stored.as_ref().or(self.elements.as_ref())
         {

@@ -76,13 +76,8 @@ fn control_messages() {
         shards: vec![3],
     };
     let routes = Some(RoutingTable { version: 4, ownerships: vec![ownership] }.into());
-    let reads = vec![ReadRequest {
-        batch: 5,
-        complete: [3].into(),
-        repair: true,
-        needs_crash_marker: true,
-        needs_trial: false,
-    }];
+    let reads =
+        vec![ReadRequest { batch: 5, complete: [3].into(), repair: true, is_suspect: false }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
         checkpoints: super::CheckpointStatus::default(),

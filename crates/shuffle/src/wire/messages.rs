@@ -74,10 +74,8 @@ pub(crate) struct ReadRequest {
     /// Whether to read only the part of the batch that the others need. It is set once something
     /// has been lost, so that until then a job reads just what its plan says (journal 017).
     pub repair: bool,
-    /// Whether the reader must write a crash marker first, because nodes keep dying under this job.
-    pub needs_crash_marker: bool,
-    /// Whether several readers have crashed with this batch, so that its inputs are tried first.
-    pub needs_trial: bool,
+    /// Whether the batch may have crashed a node, so that it is decoded in a child process.
+    pub is_suspect: bool,
 }
 
 /// Why a member cannot go on.

@@ -22,7 +22,7 @@ use gridshift_local_cache::LocalCacheStatus;
 use gridshift_runtime::{
     AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, ScratchCache, Stream,
 };
-use gridshift_storage::{CrashMarkers, Silence, StoreWatch};
+use gridshift_storage::{Silence, StoreWatch};
 use gridshift_timing::Recorder;
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -117,17 +117,8 @@ impl Worker {
         resources: NodeResources,
         timeouts: Timeouts,
         cache: Arc<dyn ResultCache>,
-        crash_markers: CrashMarkers,
     ) -> Self {
-        let context = Arc::new(WorkerContext::new(
-            &scope,
-            sources,
-            me,
-            resources,
-            timeouts,
-            cache,
-            crash_markers,
-        ));
+        let context = Arc::new(WorkerContext::new(&scope, sources, me, resources, timeouts, cache));
         let shared = context.clone();
         scope.spawn(async move {
             loop {
@@ -213,8 +204,8 @@ impl Worker {
         self.is_leaving.load(Relaxed)
     }
 
-    /// Cancels all work before a clean exit. Within `deadline`, tells the leaders so and removes
-    /// this node's crash markers, so that no input is suspected of causing the exit.
+    /// Cancels all work before a clean exit. Within `deadline`, tells the leaders so,
+    /// so that no input is suspected of causing the exit.
     pub async fn leave(&self, deadline: Duration) {
         let attempts = std::mem::take(&mut *self.attempts.lock());
         let leaders =
@@ -223,8 +214,7 @@ impl Worker {
             let leaving = Leaving { attempt, node: self.context.me.id };
             leaving.call(self.scope.host(), &leader.address, deadline).await.ok();
         }));
-        self.context.open_markers.close();
-        let _ = futures::join!(notices, timeout(deadline, self.context.open_markers.wait()));
+        notices.await;
     }
 
     /// Creates the attempt's panic boundary, and starts this node's member if the attempt has a

@@ -1,14 +1,14 @@
 //! The simulated source: adversarial values and faulty chunks, under synthetic metadata.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridshift_formats::{
-    Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
+    ChildError, Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
 };
 use gridshift_grid::{Input, Region};
-use gridshift_storage::{FetchLimits, Location, Version, WatchedRequest};
+use gridshift_storage::{FetchLimits, Location, Version, WatchedRequest, panics};
 use parking_lot::Mutex;
 
 use super::{locations::location, zarr::SOURCE_PREFIX};
@@ -32,6 +32,18 @@ const SATURATED_CHUNK_TIME: Duration = Duration::from_millis(20);
 
 /// The most requests that one fetch has open at a [`SharedStore`](crate::SharedStore).
 const MAX_REQUESTS: usize = 32;
+
+thread_local! {
+    static IS_CHILD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `read` as if in a child process, which is all that a poison chunk then ends.
+pub(super) fn as_child<T>(read: impl FnOnce() -> T) -> T {
+    IS_CHILD.set(true);
+    let outcome = panics::catch(read);
+    IS_CHILD.set(false);
+    outcome.unwrap_or_else(|panic| panic.resume())
+}
 
 /// The input of one workload.
 pub(crate) struct InputData {
@@ -250,8 +262,11 @@ impl Source for SimSource {
             if hour == data.faulty_hour() && data.state.lock().is_poison {
                 data.state.lock().last_fault = Some(world.now());
                 assert!(data.workload.chunk_fault != Some(ChunkFault::Panics), "{PANIC_MESSAGE}");
-                log::record(SimEvent::PoisonChunkRead);
                 world.progress.lock().add_crash(self.index);
+                if IS_CHILD.get() {
+                    return Err(ChildError::crashed(&self.name(input), &"simulated").into());
+                }
+                log::record(SimEvent::PoisonChunkRead);
                 crash();
             }
             let version = fetched.get(at).map_or_else(|| data.version(hour), |chunk| chunk.version);
@@ -263,9 +278,9 @@ impl Source for SimSource {
                     self.write_values(input, version, into);
                 }
             }
-            version
+            Ok(version)
         };
-        Ok(inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect())
+        inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect()
     }
 
     /// Narrows a read to the wanted rows, as an uncompressed archive can.

@@ -33,7 +33,7 @@ fn other_mechanisms() -> Vec<EventPattern> {
         pattern!(Engine(ShardsAssigned { deferred: 1.., .. })),
         pattern!(Engine(RetryCharged { .. })),
         pattern!(Engine(ReaderCrashed { .. })),
-        pattern!(Engine(CrashMarkersRead { inputs: 1.. })),
+        pattern!(Engine(DecodingInChild { inputs: 1.. })),
         pattern!(Engine(JobAwaitsLargerNode { .. })),
         pattern!(SpillFileCreated),
         pattern!(BitFlipped),
@@ -189,8 +189,7 @@ fn a_gang_that_leaves_between_coordinators_costs_no_retry() {
     assert_eq!(run(&Scenario::draw_with_formulas(31_600_117)).violation, None);
 }
 
-/// A leader's gang fell silent while one coordinator after another left (journal 756). That bug is
-/// open, but this seed no longer meets it.
+/// A leader's gang fell silent while one coordinator after another left (journal 756).
 #[test]
 fn a_gang_that_leaves_among_many_coordinators_costs_no_retry() {
     assert_eq!(run(&Scenario::draw_with_many_faults(33_200_756)).violation, None);

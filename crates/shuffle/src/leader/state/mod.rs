@@ -53,7 +53,7 @@ use self::{
 use super::Progress;
 use crate::{
     CacheHits, Wait,
-    health::PoisonTracker,
+    health::Suspects,
     receipts::Receipt,
     wire::{BatchSet, MissingBatches, Report, ReportResponse, RoutingTable},
 };
@@ -133,7 +133,7 @@ pub(super) struct Leader {
     cache_hits: BTreeMap<u64, CacheHits>,
     /// For each batch, the node that would read it from its own disk. Empty without a local cache.
     pub batch_homes: Vec<NodeId>,
-    poison: PoisonTracker,
+    suspects: Suspects,
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
     baseline: Baseline,
@@ -151,7 +151,7 @@ impl Leader {
         timeouts: Timeouts,
         epoch: u32,
         shard_sizes: Vec<ShardSize>,
-        poison: PoisonTracker,
+        suspects: Suspects,
     ) -> Self {
         Self {
             term,
@@ -182,7 +182,7 @@ impl Leader {
             costs: BTreeMap::new(),
             cache_hits: BTreeMap::new(),
             batch_homes: Vec::new(),
-            poison,
+            suspects,
             core_s: BTreeMap::new(),
             baseline: Baseline::new(now),
             straggler: None,
@@ -196,10 +196,7 @@ impl Leader {
         let gone = self.members.all().iter().filter(|member| !gang.contains(&member.peer));
         for batch in gone.filter(|member| !member.is_leaving).flat_map(MemberState::reading) {
             Event::ReaderCrashed { batch }.emit();
-            self.poison.record_crash(batch);
-        }
-        if let Some(error) = self.poison.unexplained_crashes() {
-            self.end(LeaderAction::Fail(error));
+            self.suspects.record_crash(batch);
         }
         self.members.set_gang(now, gang);
         self.advance(now);
@@ -228,7 +225,7 @@ impl Leader {
             last.filter(|last| last.member == report.member && report.error.is_none())
         {
             let finished = last.reading.iter().filter(|batch| !report.reading.contains(batch));
-            finished.for_each(|&batch| self.poison.record_success(batch));
+            finished.for_each(|&batch| self.suspects.record_success(batch));
         }
         if let Some(error) = report.error.take_if(|error| !error.local) {
             self.end(LeaderAction::Fail(error.failure));
@@ -330,6 +327,11 @@ impl Leader {
             let shards: Vec<_> = lost.flat_map(|node| self.ownerships.shards_of(node)).collect();
             self.lose_shards(&shards);
             self.has_new_loss = true;
+            // A crashed member's batches go to others before the coordinator says that it has gone.
+            let lost = self.members.all().iter().filter(|member| !member.is_active());
+            for batch in lost.filter(|member| !member.is_leaving).flat_map(MemberState::reading) {
+                self.suspects.record_crash(batch);
+            }
         }
         self.summary = GangSummary::of(&self.members);
 

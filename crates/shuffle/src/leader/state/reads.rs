@@ -68,7 +68,7 @@ impl Leader {
             let is_own = |&batch: &u32| self.batch_homes.get(batch as usize) == Some(&node);
             let queue = self.queue.front();
             let own = queue.iter().copied().take(near).find(is_own);
-            self.poison.pick(queue, own)
+            self.suspects.pick(queue, own)
         });
         let batches: Vec<_> = batches.take(due).collect();
         if let Some(member) = self.members.get_mut(node) {
@@ -99,8 +99,7 @@ impl Leader {
             batch,
             complete,
             repair: self.is_repairing && !is_for_all,
-            needs_crash_marker: self.poison.needs_crash_markers,
-            needs_trial: self.poison.is_suspect(batch),
+            is_suspect: self.suspects.contains(batch),
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::{Leader, LeaderAction, ShardSize};
 use crate::{
     ShardSpace,
-    health::{PoisonTracker, RelativeThroughput},
+    health::{RelativeThroughput, Suspects},
     wire::{BatchSet, Inventory, MissingBatches, PollLeader, Report},
 };
 
@@ -76,7 +76,7 @@ impl ModelGang {
     fn new() -> Self {
         let (now, timeouts) = (Instant::now(), Timeouts::new(32 * STEP));
         let sizes = vec![ShardSize { elements: 1, need_bytes: 1 }; SHARDS];
-        let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, PoisonTracker::after(0));
+        let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, Suspects::after(0));
         let members = (0..MEMBERS).map(ModelMember::new).collect();
         let lacking = BTreeMap::new();
         let mut gang =

@@ -6,6 +6,10 @@ fn poisoned(workload: Workload) -> Workload {
     Workload { chunk_fault: Some(ChunkFault::Poison), ..workload }
 }
 
+fn chunk_is_named() -> EventPattern {
+    job_error("crashes the process that decodes it")
+}
+
 #[test]
 fn an_input_that_kills_its_readers_fails_the_job() {
     let poison = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
@@ -22,25 +26,21 @@ fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
     });
 }
 
-/// The wrong chunks are named in about one run of a thousand. Naming only one batch was wrong in
-/// one run of five (journal 034).
 #[test]
-fn the_error_names_the_poison_chunk() {
-    let poison = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
-    let poison_key = format!("t2m/c/{}/0/0", poison.hours / 2);
-    let reports: Vec<_> = (0..32)
-        .into_par_iter()
-        .map(|seed| run(&Scenario::fault_free(seed, poison.clone())))
-        .collect();
-    let events = reports.iter().flat_map(|report| &report.events);
-    let reports_of_poison: Vec<_> = events
-        .filter_map(|(_, event)| match event {
-            Engine(PoisonInputFound { chunks }) => Some(chunks),
-            _ => None,
-        })
-        .collect();
-    let wrong = reports_of_poison.iter().filter(|chunks| !chunks.contains(&poison_key)).count();
-    assert!(reports_of_poison.len() > 16 && wrong <= 1, "{wrong} of {}", reports_of_poison.len());
+fn the_error_names_the_poison_chunk_and_no_other() {
+    let named = format!("input chunk t2m/c/{}/0/0 (", p90().hours / 2);
+    (0..32).into_par_iter().for_each(|seed| {
+        let report = run(&Scenario::fault_free(seed, poisoned(p90())));
+        let named = named.clone();
+        let failed =
+            pattern!(Engine(JobEnded { error: Some(error), .. }) if error.contains(&named));
+        assert!(
+            report.violation.is_none() && report.has(&failed) && report.has(&chunk_is_named()),
+            "{}",
+            report.log
+        );
+        assert!(report.count(&pattern!(PoisonChunkRead)) <= 2, "{}", report.log);
+    });
 }
 
 /// A regression test: on a small, slow cluster each new coordinator died before it had lost enough
@@ -69,11 +69,10 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
         slow_cluster((3, 64 * MIB, 300 * KIB), (1, 10), &three_nodes, &starts[0]),
         cancelling(2978, slow_cluster((2, 64 * MIB, 300 * KIB), (1, 1), &two_nodes, &starts[1])),
     ] {
-        let killed_both = |report: &RunReport| {
+        let killed_a_coordinator = |report: &RunReport| {
             report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::CoordinatorLost, .. })))
-                && report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::LeaderLost, .. })))
         };
-        check_when(&scenario, killed_both, |report| {
+        check_when(&scenario, killed_a_coordinator, |report| {
             report.times_s(&pattern!(UserTold(Failed)))[0] < 300.0
         });
     }
@@ -108,13 +107,8 @@ fn a_poison_chunk_is_found_within_three_minutes_on_slow_clusters() {
             shaped(reused(p90()), 1813, (21, 36), (11, 7), Adversarial),
         ),
     ] {
-        let markers_found =
-            |report: &RunReport| report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })));
-        check_when(&scenario, markers_found, |report| {
-            report
-                .times_s(&job_error("node after node died"))
-                .first()
-                .is_some_and(|&ended_s| ended_s < 180.0)
+        check(&scenario, |report| {
+            report.times_s(&chunk_is_named()).first().is_some_and(|&ended_s| ended_s < 180.0)
         });
     }
 }
@@ -124,28 +118,24 @@ fn a_poison_chunk_is_found_within_three_minutes_on_slow_clusters() {
 fn a_poison_input_fails_no_job_that_is_ahead_of_its_own() {
     let report = run(&Scenario::draw_with_climatologies(12_511_579));
     assert_eq!(report.violation, None);
-    assert!(report.has(&job_error("node after node died")));
-    assert!(!report.has(&job_error("one coordinator after another")));
+    assert!(report.has(&chunk_is_named()));
+    assert!(!report.has(&job_error("no net progress")));
 }
 
-/// Reading up to the chunk takes a quarter of an hour, and only the first three crashes may cost
-/// that (journal 752).
+/// Reading up to the chunk takes a quarter of an hour. The simulation's own deadline allows for that
+/// three times (journal 752).
 #[test]
-fn a_poison_chunk_late_in_a_slow_read_fails_its_job_soon_after_the_third_crash() {
+fn a_poison_chunk_late_in_a_slow_read_fails_its_job_by_its_third_read() {
     let report = run(&Scenario::draw_with_climatologies(31_700_799));
     assert_eq!(report.violation, None);
-    let third_crash_s = report.times_s(&pattern!(PoisonChunkRead))[2];
-    assert!(report.times_s(&job_error("node after node died"))[0] < third_crash_s + 180.0);
+    assert!(report.count(&pattern!(PoisonChunkRead)) <= 2 && report.has(&chunk_is_named()));
 }
 
-/// A crash that takes the leader too is not counted until readers write crash markers (journal 753).
 #[test]
-#[should_panic(expected = "nodes were lost")]
-fn a_poison_chunk_that_kills_leaders_ends_no_more_than_six_nodes() {
-    let report = run(&Scenario { nodes: 1, ..scenario(poisoned(p90()), &[]) });
-    assert_eq!(report.violation, None);
-    let crashes = report.count(&pattern!(PoisonChunkRead));
-    assert!(crashes <= 6, "{crashes} nodes were lost");
+fn a_poison_chunk_that_kills_leaders_ends_no_more_than_two_nodes() {
+    check(&Scenario { nodes: 1, ..scenario(poisoned(p90()), &[]) }, |report| {
+        report.count(&pattern!(PoisonChunkRead)) <= 2 && report.has(&chunk_is_named())
+    });
 }
 
 /// One batch takes minutes, and the chunk's crashes also end leaders (journal 727).
@@ -154,6 +144,6 @@ fn a_poison_chunk_among_slow_batches_fails_its_job_soon_after_the_last_crash() {
     let report = run(&Scenario::draw_on_shared_stores(31_401_566));
     assert_eq!(report.violation, None);
     let last_crash_s = *report.times_s(&pattern!(PoisonChunkRead)).last().unwrap();
-    let waited_s = report.times_s(&job_error("node after node died"))[0] - last_crash_s;
+    let waited_s = report.times_s(&chunk_is_named())[0] - last_crash_s;
     assert!(waited_s < 180.0, "the job failed {waited_s} s after the last crash");
 }

@@ -44,15 +44,13 @@ fn graceful_restarts_fail_no_job() {
     check(&restarting(FaultTarget::Largest, one_large_node(&[])), never_fails);
 }
 
-/// Two crashes make readers write crash markers. Restarts then interrupt reads that have markers.
+/// Two crashes make readers decode in child processes. Restarts then interrupt those.
 #[test]
-fn a_graceful_restart_leaves_no_crash_marker() {
+fn a_graceful_restart_blames_no_input_that_a_child_decodes() {
     let mut restarted = restarting(FaultTarget::Largest, one_large_node(&[]));
     restarted.sequential_faults[..2].iter_mut().for_each(|fault| fault.kind = FaultKind::Kill);
     check(&restarted, |report| {
-        never_fails(report)
-            && report.has(&pattern!(Engine(CrashMarkersRead { .. })))
-            && !report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })))
+        never_fails(report) && report.has(&pattern!(Engine(DecodingInChild { .. })))
     });
 }
 
@@ -163,8 +161,7 @@ fn crashes_that_fall_into_one_long_batch_blame_no_input() {
         ..one_large_node(&[])
     };
     check(&flapping, |report| {
-        report.count(&pattern!(Engine(CrashMarkersRead { inputs: 1.. }))) >= 6
-            && never_fails(report)
+        report.count(&pattern!(Engine(DecodingInChild { inputs: 1.. }))) >= 6 && never_fails(report)
     });
 }
 

@@ -250,11 +250,11 @@ fn a_chunk_that_cannot_be_decoded_fails_a_long_read_within_three_minutes() {
 
 /// Kills thirty coordinators of so many `nodes`, each some `renewals` of its lease after the last,
 /// before a job can commit anything.
-fn lose_thirty_coordinators(nodes: usize, renewals: u32) -> RunReport {
+fn lose_thirty_coordinators(nodes: usize, renewals: u32, chunk_ms: u64) -> RunReport {
     let trigger = (FaultPhase::Leasing, renewals);
     let mut killed = fault(FaultTarget::Coordinator, FaultKind::Kill, trigger, 1);
     killed.trigger.delay = Duration::from_millis(100);
-    let store = SharedStore { chunk_time: Duration::from_millis(400), ..SharedStore::ARCHIVE };
+    let store = SharedStore { chunk_time: Duration::from_millis(chunk_ms), ..SharedStore::ARCHIVE };
     // Faults are injected only until the last user has begun.
     let late = (300.0, Workload { hours: 24, ..p90() });
     let jobs = vec![(3.0, Workload { store: Some(store), ..p90() }), late];
@@ -267,8 +267,8 @@ fn lose_thirty_coordinators(nodes: usize, renewals: u32) -> RunReport {
 /// No node lives for more than some seconds, and the job needs a quarter of an hour.
 #[test]
 fn thirty_kills_of_its_only_node_fail_a_job_only_because_it_keeps_nothing() {
-    let report = lose_thirty_coordinators(1, 6);
-    assert!(report.violation.is_none() && report.has(&job_error("makes no net progress")));
+    let report = lose_thirty_coordinators(1, 6, 400);
+    assert!((113.0..183.0).contains(&report.times_s(&job_error("makes no net progress"))[0]));
 }
 
 #[test]
@@ -296,4 +296,9 @@ fn a_job_whose_nodes_all_restart_before_anything_is_kept_fails_within_three_minu
             failed_s.first().is_some_and(|&failed_s| failed_s < 183.0)
         });
     }
+}
+
+#[test]
+fn a_job_that_gains_outlives_thirty_coordinators() {
+    assert!(never_fails(&lose_thirty_coordinators(5, 2, 400)));
 }

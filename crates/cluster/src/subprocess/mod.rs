@@ -1,14 +1,20 @@
 //! The entry point of a node's sandboxed subprocesses.
 
+mod decoder;
+
 use std::io;
 
 use gridshift_runtime::{Rpc, subprocess};
 use gridshift_shuffle::SourceCheck;
 
+pub(crate) use self::decoder::read_in_child;
 use crate::coordinator::jobs::PlanRequest;
 
-/// Handles the one request on stdin. It limits the whole process, which must do nothing else.
+/// Does what the node asks for on stdin. It limits the whole process, which must do nothing else.
 pub fn run_subprocess() -> io::Result<()> {
+    if std::env::args_os().next().is_some_and(|name| name == decoder::PROCESS_NAME) {
+        return decoder::serve();
+    }
     let request = subprocess::receive()?;
     if let Some(planning) = PlanRequest::decode_request(&request) {
         return subprocess::respond(&planning);
