@@ -46,7 +46,10 @@ Rounding a reader's share of the remaining batches to the nearest gave 370. Roun
 ## Late batches
 
 On 255 machines, 254 cores waited 27 s for three batches of one slow reader. The leader took a repeat to cost the mean time from assignment to delivery, which counts the wait behind four other batches.
-It now takes the gang's cores over its rate, and at least 2 s. The repeats go to different idle readers. This was checked only in the model.
+It now takes the gang's cores over its rate, and at least the peer timeout of 4 s. The repeats go to different idle readers. This was checked only in the model.
+With 2 s as the least, a simulated node that had been slow for a short spell had two batches repeated.
+
+Late shards cost less too, if the logs have everything: 1/owners + 2/heirs of the work so far. With 1/heirs the estimate was 0.42 where the repeat took 0.58, and an owner lost its shards to no gain.
 
 ## On real nodes
 

@@ -24,6 +24,8 @@ TARGET = ROOT / "target"
 COPY = TARGET / "mutants"
 # What a sweep prints for a seed that breaks a promise, or what a scenario's failure includes.
 BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|Violation \{ promise: .*")
+# What a scenario's failure includes if a fault has cost more reads or time than it may.
+EXCEEDED_LIMIT = re.compile(r"^the run failed: .*")
 
 
 class Mutant(NamedTuple):
@@ -32,6 +34,7 @@ class Mutant(NamedTuple):
     # A file under crates/, text that it holds exactly once, and its replacement. In that, `ON` is
     # true while the mutant is switched on, and `OLD` is the text that was there.
     edits: list[tuple[str, str, str]]
+    caught_by: re.Pattern[str] = BROKEN_PROMISE
 
 
 CORE = ("seeds", "random_scenarios_keep_every_promise")
@@ -105,6 +108,27 @@ MUTANTS = {
                 "member.is_leaving = !ON;",
             ),
         ],
+    ),
+    "new-leader-forgets-who-has-read": Mutant(
+        ("recovery", "a_quarter_lost"),
+        [
+            (
+                "shuffle/src/worker/member.rs",
+                "self.batches_read.lock().clone()",
+                "if ON { BatchSet::default() } else { OLD }",
+            ),
+        ],
+        EXCEEDED_LIMIT,
+    ),
+    "repairs-not-logged-for-all-shards": Mutant(
+        ("recovery", "lasting_churn"),
+        [("shuffle/src/reader/inputs.rs", "lacks || fills_log", "lacks || fills_log && !ON")],
+        EXCEEDED_LIMIT,
+    ),
+    "shards-move-without-logs": Mutant(
+        ("recovery", "no_shard_moves"),
+        [("shuffle/src/leader/state/moves.rs", "!self.do_readers_keep_all()", "!ON && OLD")],
+        EXCEEDED_LIMIT,
     ),
     "sweep-without-abort": Mutant(
         CORE,
@@ -372,7 +396,7 @@ def first_broken_promise(binary: str, mutant: str) -> str | None:
         stderr=subprocess.PIPE,
         text=True,
     ) as tests:
-        broken = next(filter(None, map(BROKEN_PROMISE.search, tests.stderr)), None)
+        broken = next(filter(None, map(MUTANTS[mutant].caught_by.search, tests.stderr)), None)
         tests.kill()
     return broken and broken[0][:120]
 

@@ -10,7 +10,7 @@ use crate::{ShardSpace, wire::Backing};
 
 /// The shards of one lost owner go to at most this many others, if they fit. Each further ownership
 /// lengthens the routing table, and gets short frames.
-const OWNERS_PER_LOSS: u64 = 16;
+pub(super) const OWNERS_PER_LOSS: u64 = 16;
 
 /// What a shard costs its owner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -8,14 +8,13 @@ use tokio::time::Instant;
 
 use super::{
     Leader,
+    assign::OWNERS_PER_LOSS,
     members::{ExclusionReason, MemberState},
 };
 use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
 
 /// One of only two owners keeps its shards through a delay of this many peer timeouts.
 const PAIR_PATIENCE: u32 = 4;
-/// No batch is repeated for a delay below the peer timeout divided by this.
-const MIN_READ_DELAY_DIVISOR: u32 = 2;
 
 /// The gang's usual pace, which each member is compared with.
 pub(super) struct Baseline {
@@ -105,11 +104,12 @@ impl Leader {
             let received = held as f64 / owned as f64;
             let is_late =
                 |share: f64| member.pace.is_late(received, worked.mul_f64(share), min_delay);
-            // From the logs, the others repeat only this member's reads, and share its shards.
+            // From the logs, the others repeat only this member's reads, and its shards are sent and received again.
             let share_from_logs = || {
                 let heirs =
                     self.ownerships.shards_of(member.peer.id).len().min(owners.saturating_sub(1));
-                (1.0 / owners as f64 + 1.0 / heirs.max(1) as f64).min(1.0)
+                (1.0 / owners as f64 + 2.0 / heirs.clamp(1, OWNERS_PER_LOSS as usize) as f64)
+                    .min(1.0)
             };
             owned > 0 && is_late(0.0) && is_late(if *is_all_kept { share_from_logs() } else { 1.0 })
         });
@@ -134,7 +134,7 @@ impl Leader {
         let Some(repeat_time) = self.summary.service_time().or(self.members.mean_read_time) else {
             return;
         };
-        let min_delay = self.timeouts.peer() / MIN_READ_DELAY_DIVISOR;
+        let min_delay = self.timeouts.peer();
         for member in self.members.all_mut() {
             if member.in_hand.is_empty() {
                 member.read_delay = Delay::default();

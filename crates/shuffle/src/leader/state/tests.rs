@@ -75,7 +75,8 @@ impl ModelMember {
 impl ModelGang {
     fn new() -> Self {
         let (now, timeouts) = (Instant::now(), Timeouts::new(32 * STEP));
-        let sizes = vec![ShardSize { elements: 1, need_bytes: 1 }; SHARDS];
+        let sizes =
+            vec![ShardSize { elements: 1, need_bytes: 1, unfiltered_need_bytes: 1 }; SHARDS];
         let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, Suspects::after(0));
         let members = (0..MEMBERS).map(ModelMember::new).collect();
         let lacking = BTreeMap::new();
