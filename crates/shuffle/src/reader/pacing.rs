@@ -1,6 +1,7 @@
 //! When a reader may turn its next round into blocks (journal 1302).
 //!
-//! A reader waits for most owners, and never for the slowest, whose blocks wait in the log.
+//! A reader keeps step with most owners, while the blocks for slower ones wait in the log. But those are
+//! filtered by old feedback, so a slow owner would be sent the most. Its lag is therefore limited too.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -17,6 +18,8 @@ const SLOW_OWNER_SHARE: f64 = 0.25;
 const LAG_DIVISOR: u32 = 8;
 /// The most rounds that delivery may lag by on that account.
 const MAX_LAG_ROUNDS: u32 = 4;
+/// With feedback, delivery to any owner may lag by the rounds so far divided by this.
+const SLOWEST_LAG_DIVISOR: u32 = 4;
 /// A reader asks for the first feedback if its share of the owners' sample is at most so many inputs.
 /// With a larger share, it soon comes with an acknowledgement anyway.
 const MAX_SAMPLE_INPUTS: u32 = 4;
@@ -28,6 +31,10 @@ const MIN_ASKING_BYTES: u64 = 200 << 10;
 const CONCURRENT_ASKS: usize = 24;
 /// A reader waits for the first feedback for at most so many peer timeouts.
 const FIRST_FEEDBACK_PATIENCE: u32 = 4;
+
+/// For comparing designs: `read-on` filters blocks when they leave, and `send-on` never asks for feedback.
+pub(super) static DESIGN: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("GRIDSHIFT_PACING").unwrap_or_default());
 
 /// How many rounds this reader sends before it waits for the first feedback. `None` if it does not wait.
 /// Inputs that are large enough for waiting come one to a round at first.
@@ -43,7 +50,7 @@ pub(super) fn sample_rounds(context: &ReaderContext) -> Option<u32> {
     let inputs = (SAMPLE_MARGIN * shares.first()? * f64::from(sub_shuffle.inputs())
         / f64::from(readers)) as u32
         + 1;
-    (inputs <= MAX_SAMPLE_INPUTS).then_some(inputs)
+    (inputs <= MAX_SAMPLE_INPUTS && *DESIGN != "send-on").then_some(inputs)
 }
 
 impl Reader {
@@ -58,14 +65,31 @@ impl Reader {
             }
             let begun = self.rounds_begun.fetch_add(1, Relaxed);
             if let Some(sample) = self.sample_rounds.filter(|&sample| begun >= sample) {
-                self.first_feedback.get_or_init(|| self.clone().await_first_feedback(sample)).await;
+                let wait = || async {
+                    let waiting = self.clone().await_first_feedback(sample);
+                    if *DESIGN != "read-on" {
+                        return waiting.await;
+                    }
+                    let table = self.routes.borrow().table.clone();
+                    table
+                        .ownerships
+                        .iter()
+                        .for_each(|ownership| self.log.hold(ownership.number, sample));
+                    context.scope.spawn(waiting);
+                };
+                self.first_feedback.get_or_init(wait).await;
             }
             let rounds = self.log.rounds();
             let others = 2 * context.budgets.capacity.threads.saturating_sub(1);
-            let lag = others + (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS);
+            let lag = others
+                + if *DESIGN == "read-on" { 8 } else { (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS) };
             self.log
                 .until(|log| log.share_behind(rounds.saturating_sub(lag)) <= SLOW_OWNER_SHARE)
                 .await;
+            if self.feedback.is_some() && *DESIGN != "read-on" {
+                let round = rounds.saturating_sub(others + rounds.div_ceil(SLOWEST_LAG_DIVISOR));
+                self.log.until(|log| log.share_behind(round) == 0.0).await;
+            }
         };
         context
             .report_state
@@ -76,7 +100,7 @@ impl Reader {
         self.owner.wait_for_feedback().await;
     }
 
-    /// Asks every owner for its first feedback with an empty frame, and waits until most have answered.
+    /// Asks every owner for its first feedback with an empty frame, and waits until all have answered.
     /// In a wide gang, one more input from each reader would double what travels unfiltered.
     async fn await_first_feedback(self: Arc<Self>, sample: u32) {
         self.log
@@ -96,12 +120,12 @@ impl Reader {
                     if let Some(frame) = reader.empty_frame() {
                         reader.send(&ownership.owner, ownership.number, frame).await;
                     }
+                    reader.log.hold(ownership.number, u32::MAX);
                     answered.send_modify(|count| *count += 1);
                 })
                 .await;
         });
-        let most = owners - ((owners as f64 * SLOW_OWNER_SHARE) as usize).min(CONCURRENT_ASKS);
         let patience = FIRST_FEEDBACK_PATIENCE * context.worker.timeouts.peer();
-        timeout(patience, answers.wait_for(|&count| count >= most)).await.ok();
+        timeout(patience, answers.wait_for(|&count| count == owners)).await.ok();
     }
 }

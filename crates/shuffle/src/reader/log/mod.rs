@@ -228,6 +228,12 @@ impl BlockLog {
         }
     }
 
+    /// Holds back the blocks for `ownership` from `round` on.
+    pub fn hold(&self, ownership: u64, round: u32) {
+        self.index.lock().queues.entry(ownership).and_modify(|queue| queue.held_from = round);
+        self.has_work.notify_one();
+    }
+
     pub fn rounds(&self) -> u32 {
         self.index.lock().rounds
     }
@@ -346,6 +352,14 @@ impl BlockLog {
             index.flushed = Some(Instant::now());
             self.has_work.notify_one();
         }
+    }
+}
+
+impl Parcel {
+    pub fn has_unfiltered_blocks(&self) -> bool {
+        self.entries
+            .iter()
+            .any(|entry| matches!(entry.kind, EntryKind::Blocks { is_filtered: false, .. }))
     }
 }
 

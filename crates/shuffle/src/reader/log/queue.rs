@@ -19,6 +19,8 @@ pub(super) struct Queue {
     sending: Vec<Option<u32>>,
     /// Whether the owner can use blocks that were filtered for an earlier one.
     inherits_feedback: bool,
+    /// Blocks from this round on wait for the owner's first feedback.
+    pub held_from: u32,
 }
 
 struct Waiting {
@@ -61,6 +63,7 @@ impl Queue {
             feedback: VecDeque::new(),
             blocks: VecDeque::new(),
             block_bytes: 0,
+            held_from: u32::MAX,
             sending: Vec::new(),
         }
     }
@@ -82,7 +85,7 @@ impl Queue {
     }
 
     fn is_due(&self, rule: SendRule) -> bool {
-        self.blocks.front().is_some_and(|oldest| {
+        self.blocks.front().filter(|oldest| oldest.round < self.held_from).is_some_and(|oldest| {
             let waited = u64::from(rule.rounds - oldest.round);
             self.block_bytes >= rule.enough_bytes
                 || self.block_bytes * waited > rule.delay_bytes * u64::from(rule.rounds)
@@ -112,7 +115,10 @@ impl Queue {
         }
         let mut round = None;
         if entries.is_empty() && !self.sending.contains(&None) && self.is_due(rule) {
-            while let Some(waiting) = self.blocks.pop_front_if(|waiting| fits(&waiting.entry)) {
+            while let Some(waiting) = self
+                .blocks
+                .pop_front_if(|waiting| waiting.round < self.held_from && fits(&waiting.entry))
+            {
                 round.get_or_insert(waiting.round);
                 self.block_bytes -= waiting.entry.bytes();
                 entries.push(waiting.entry);
