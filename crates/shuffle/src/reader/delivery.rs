@@ -53,51 +53,9 @@ impl Reader {
             let load = move || (reader.log.load(&parcel, &mut frame, true), parcel, frame);
             (is_intact, parcel, frame) = self.context.compute(Activity::Spill, load).await;
         }
-        if *super::pacing::DESIGN == "read-on"
-            && self.feedback.is_some()
-            && parcel.has_unfiltered_blocks()
-            && self.first_feedback.initialized()
-        {
-            let reader = self.clone();
-            frame = self.context.compute(Activity::Filtering, move || reader.refilter(frame)).await;
-        }
         let Ownership { owner, number, .. } = &*parcel.ownership;
         let has_arrived = frame.block_bytes() == 0 || self.send(owner, *number, frame).await;
         self.log.end(&parcel, is_intact == Some(true), has_arrived);
-    }
-
-    /// Filters the blocks of `frame` that were written without feedback. This blocks.
-    fn refilter(&self, mut frame: Frame) -> Frame {
-        thread_local!(static BUFFERS: std::cell::RefCell<[Vec<u64>; 4]> = std::cell::RefCell::default());
-        let (context, codec) = (&self.context, self.context.exchange.codec());
-        BUFFERS.with_borrow_mut(|buffers| {
-            let [copy, plain, scratch, filtered] = buffers.each_mut().map(|buffer| {
-                buffer.resize(context.sizing().frames.max_bytes as usize / 8, 0);
-                bytemuck::cast_slice_mut::<u64, u8>(buffer)
-            });
-            let copy = &mut copy[..frame.block_section().len()];
-            copy.copy_from_slice(frame.block_section());
-            frame.clear();
-            for (header, block) in crate::wire::frame::blocks_in(copy) {
-                let message = self
-                    .feedback
-                    .as_ref()
-                    .and_then(|cache| cache.get(header.tile, header.ownership));
-                let len = message.and_then(|message| {
-                    let whole = codec.decompress(block, plain).map_or(block, |len| &plain[..len]);
-                    let tile = context.sub_shuffle().tile(header.tile);
-                    context.exchange.refilter(&tile, whole, &message.bytes, scratch, filtered)
-                });
-                let packed = len.and_then(|len| codec.compress(&filtered[..len], plain));
-                let block =
-                    packed.filter(|&len| len < block.len()).map_or(block, |len| &plain[..len]);
-                frame.push(|out| {
-                    out[..block.len()].copy_from_slice(block);
-                    crate::wire::frame::BlockHeader { len: block.len() as u64, ..header }
-                });
-            }
-        });
-        frame
     }
 
     /// Sends a frame that is not queued in the log, in a task of its own. Its batch stays `in_flight`
@@ -157,8 +115,8 @@ impl Reader {
         mut frame: Frame,
     ) -> bool {
         let (context, worker) = (&self.context, &self.context.worker);
-        let mut routes = self.routes.subscribe();
-        let max_links = context.max_links(routes.borrow().table.ownerships.len());
+        let mut current = self.log.ownerships.subscribe();
+        let max_links = context.max_links(current.borrow().len());
         let len = frame.bytes().len() as u64;
         let delivery = async {
             if owner.id == worker.me.id {
@@ -174,7 +132,7 @@ impl Reader {
         };
         let delivered = tokio::select! {
             biased;
-            _ = routes.wait_for(|routes| routes.ownership(ownership).is_none()) => return true,
+            _ = current.wait_for(|current| !current.contains(&ownership)) => return true,
             delivered = context.report_state.wait(Wait::Network, delivery) => delivered,
         };
         match delivered {

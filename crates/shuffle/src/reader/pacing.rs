@@ -32,10 +32,6 @@ const CONCURRENT_ASKS: usize = 24;
 /// A reader waits for the first feedback for at most so many peer timeouts.
 const FIRST_FEEDBACK_PATIENCE: u32 = 4;
 
-/// For comparing designs: `read-on` filters blocks when they leave, and `send-on` never asks for feedback.
-pub(super) static DESIGN: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("GRIDSHIFT_PACING").unwrap_or_default());
-
 /// How many rounds this reader sends before it waits for the first feedback. `None` if it does not wait.
 /// Inputs that are large enough for waiting come one to a round at first.
 pub(super) fn sample_rounds(context: &ReaderContext) -> Option<u32> {
@@ -50,7 +46,7 @@ pub(super) fn sample_rounds(context: &ReaderContext) -> Option<u32> {
     let inputs = (SAMPLE_MARGIN * shares.first()? * f64::from(sub_shuffle.inputs())
         / f64::from(readers)) as u32
         + 1;
-    (inputs <= MAX_SAMPLE_INPUTS && *DESIGN != "send-on").then_some(inputs)
+    (inputs <= MAX_SAMPLE_INPUTS).then_some(inputs)
 }
 
 impl Reader {
@@ -65,28 +61,15 @@ impl Reader {
             }
             let begun = self.rounds_begun.fetch_add(1, Relaxed);
             if let Some(sample) = self.sample_rounds.filter(|&sample| begun >= sample) {
-                let wait = || async {
-                    let waiting = self.clone().await_first_feedback(sample);
-                    if *DESIGN != "read-on" {
-                        return waiting.await;
-                    }
-                    let table = self.routes.borrow().table.clone();
-                    table
-                        .ownerships
-                        .iter()
-                        .for_each(|ownership| self.log.hold(ownership.number, sample));
-                    context.scope.spawn(waiting);
-                };
-                self.first_feedback.get_or_init(wait).await;
+                self.first_feedback.get_or_init(|| self.clone().await_first_feedback(sample)).await;
             }
             let rounds = self.log.rounds();
             let others = 2 * context.budgets.capacity.threads.saturating_sub(1);
-            let lag = others
-                + if *DESIGN == "read-on" { 8 } else { (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS) };
+            let lag = others + (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS);
             self.log
                 .until(|log| log.share_behind(rounds.saturating_sub(lag)) <= SLOW_OWNER_SHARE)
                 .await;
-            if self.feedback.is_some() && *DESIGN != "read-on" {
+            if self.feedback.is_some() {
                 let round = rounds.saturating_sub(others + rounds.div_ceil(SLOWEST_LAG_DIVISOR));
                 self.log.until(|log| log.share_behind(round) == 0.0).await;
             }
@@ -120,7 +103,6 @@ impl Reader {
                     if let Some(frame) = reader.empty_frame() {
                         reader.send(&ownership.owner, ownership.number, frame).await;
                     }
-                    reader.log.hold(ownership.number, u32::MAX);
                     answered.send_modify(|count| *count += 1);
                 })
                 .await;

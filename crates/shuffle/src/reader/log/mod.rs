@@ -26,7 +26,10 @@ use std::{
 use gridshift_events::Event;
 use gridshift_runtime::Reservation;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 pub(super) use self::queue::Parcel;
 use self::{
@@ -48,8 +51,9 @@ const INDEX_STEP: usize = 256;
 const INDEX_ENTRY_BYTES: u64 = 256;
 /// The index takes at most the node's memory divided by this.
 const INDEX_MEMORY_DIVISOR: u64 = 16;
-/// [`SendRule::delay_bytes`] for each owner. A narrow gang sends few frames, so it need not save any.
-const DELAY_BYTES_PER_OWNER: u64 = 64;
+/// [`SendRule::delay_bytes`] is the gang's links divided by this. A narrow gang sends few frames, so it
+/// need not save any.
+const LINKS_PER_DELAY_BYTE: u64 = 4;
 /// Blocks are worth a frame once they take its target length divided by this (journal 038).
 const ENOUGH_DIVISOR: u64 = 2;
 /// Blocks wait for one more linger time for every so many owners.
@@ -59,6 +63,8 @@ pub(super) struct BlockLog {
     context: Arc<ReaderContext>,
     store: Store,
     index: Mutex<Index>,
+    /// The numbers of the ownerships that have a queue.
+    pub ownerships: watch::Sender<BTreeSet<u64>>,
     /// Signalled when a frame may have become due.
     pub has_work: Notify,
     /// Signalled when a round, a frame or an ownership has ended.
@@ -124,6 +130,7 @@ impl BlockLog {
             store: Store::new(&context),
             context,
             index: Mutex::new(Index { keeps_all, ..Index::default() }),
+            ownerships: watch::Sender::default(),
             has_work: Notify::new(),
             has_advanced: Notify::new(),
         }
@@ -188,8 +195,8 @@ impl BlockLog {
             index.turn = first.map_or(0, |first| table.ownerships[first].number);
         }
         for ownership in &table.ownerships {
-            let queue = ended.remove(&ownership.number).unwrap_or_else(|| {
-                let mut queue = Queue::new(ownership.clone());
+            let mut queue = ended.remove(&ownership.number).unwrap_or_else(|| {
+                let mut queue = Queue::new(ownership);
                 for entry in &index.kept {
                     if queue.can_use(entry) {
                         enqueue(&mut queue, &mut index.undelivered, entry, index.rounds);
@@ -197,8 +204,10 @@ impl BlockLog {
                 }
                 queue
             });
+            queue.follow(ownership);
             index.queues.insert(ownership.number, queue);
         }
+        self.ownerships.send_replace(index.queues.keys().copied().collect());
         for queue in ended.into_values() {
             index.settle(&queue.into_entries());
         }
@@ -226,12 +235,6 @@ impl BlockLog {
             index.flushed = Some(Instant::now());
             self.has_work.notify_one();
         }
-    }
-
-    /// Holds back the blocks for `ownership` from `round` on.
-    pub fn hold(&self, ownership: u64, round: u32) {
-        self.index.lock().queues.entry(ownership).and_modify(|queue| queue.held_from = round);
-        self.has_work.notify_one();
     }
 
     pub fn rounds(&self) -> u32 {
@@ -276,7 +279,7 @@ impl BlockLog {
         let (frames, owners) = (self.context.sizing().frames, index.queues.len().max(1));
         SendRule {
             rounds: index.rounds,
-            delay_bytes: DELAY_BYTES_PER_OWNER * owners as u64,
+            delay_bytes: (owners as u64).pow(2) / LINKS_PER_DELAY_BYTE,
             enough_bytes: frames.target_bytes / ENOUGH_DIVISOR,
             overdue: Instant::now().checked_sub(self.linger(owners)).max(index.flushed),
             max_frame_bytes: frames.max_bytes - HEADER_LEN as u64,
@@ -352,14 +355,6 @@ impl BlockLog {
             index.flushed = Some(Instant::now());
             self.has_work.notify_one();
         }
-    }
-}
-
-impl Parcel {
-    pub fn has_unfiltered_blocks(&self) -> bool {
-        self.entries
-            .iter()
-            .any(|entry| matches!(entry.kind, EntryKind::Blocks { is_filtered: false, .. }))
     }
 }
 

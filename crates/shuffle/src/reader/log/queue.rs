@@ -9,6 +9,8 @@ use crate::wire::Ownership;
 
 pub(super) struct Queue {
     pub ownership: Arc<Ownership>,
+    /// The shards that the ownership has now, ascending.
+    shards: Arc<[u32]>,
     /// Feedback of earlier owners. An owner cannot prove a result from blocks whose feedback it does
     /// not have, so no block leaves until all of this is acknowledged.
     feedback: VecDeque<Arc<Entry>>,
@@ -19,8 +21,6 @@ pub(super) struct Queue {
     sending: Vec<Option<u32>>,
     /// Whether the owner can use blocks that were filtered for an earlier one.
     inherits_feedback: bool,
-    /// Blocks from this round on wait for the owner's first feedback.
-    pub held_from: u32,
 }
 
 struct Waiting {
@@ -32,6 +32,7 @@ struct Waiting {
 /// The entries for one frame.
 pub(in crate::reader) struct Parcel {
     pub ownership: Arc<Ownership>,
+    pub(super) shards: Arc<[u32]>,
     pub(super) entries: Vec<Arc<Entry>>,
     round: Option<u32>,
 }
@@ -54,23 +55,35 @@ pub(super) struct SendRule {
     pub max_frames: usize,
 }
 
+fn sorted_shards(ownership: &Ownership) -> Arc<[u32]> {
+    let mut shards = ownership.shards.clone();
+    shards.sort_unstable();
+    shards.into()
+}
+
 impl Queue {
-    pub fn new(mut ownership: Ownership) -> Self {
-        ownership.shards.sort_unstable();
+    pub fn new(ownership: &Ownership) -> Self {
         Self {
+            shards: sorted_shards(ownership),
             inherits_feedback: ownership.uses_feedback,
-            ownership: Arc::new(ownership),
+            ownership: Arc::new(ownership.clone()),
             feedback: VecDeque::new(),
             blocks: VecDeque::new(),
             block_bytes: 0,
-            held_from: u32::MAX,
             sending: Vec::new(),
+        }
+    }
+
+    /// Sends no more blocks of the shards that `ownership` has given up.
+    pub fn follow(&mut self, ownership: &Ownership) {
+        if ownership.shards.len() != self.shards.len() {
+            self.shards = sorted_shards(ownership);
         }
     }
 
     /// Whether `entry` may have blocks that this ownership can use.
     pub fn can_use(&self, entry: &Entry) -> bool {
-        let shards = &self.ownership.shards;
+        let shards = &self.shards;
         let first = shards.partition_point(|shard| shard < entry.shards.start());
         shards.get(first).is_some_and(|shard| entry.shards.contains(shard))
             && (self.inherits_feedback || !entry.needs_inheriting_by(self.ownership.number))
@@ -85,7 +98,7 @@ impl Queue {
     }
 
     fn is_due(&self, rule: SendRule) -> bool {
-        self.blocks.front().filter(|oldest| oldest.round < self.held_from).is_some_and(|oldest| {
+        self.blocks.front().is_some_and(|oldest| {
             let waited = u64::from(rule.rounds - oldest.round);
             self.block_bytes >= rule.enough_bytes
                 || self.block_bytes * waited > rule.delay_bytes * u64::from(rule.rounds)
@@ -115,10 +128,7 @@ impl Queue {
         }
         let mut round = None;
         if entries.is_empty() && !self.sending.contains(&None) && self.is_due(rule) {
-            while let Some(waiting) = self
-                .blocks
-                .pop_front_if(|waiting| waiting.round < self.held_from && fits(&waiting.entry))
-            {
+            while let Some(waiting) = self.blocks.pop_front_if(|waiting| fits(&waiting.entry)) {
                 round.get_or_insert(waiting.round);
                 self.block_bytes -= waiting.entry.bytes();
                 entries.push(waiting.entry);
@@ -126,7 +136,12 @@ impl Queue {
         }
         (!entries.is_empty()).then(|| {
             self.sending.push(round);
-            Parcel { ownership: self.ownership.clone(), entries, round }
+            Parcel {
+                ownership: self.ownership.clone(),
+                shards: self.shards.clone(),
+                entries,
+                round,
+            }
         })
     }
 
