@@ -98,6 +98,10 @@ struct Index {
     /// For each batch, how many of its entries are in queues or on their way.
     undelivered: BTreeMap<u32, u32>,
     rounds: u32,
+    /// The bytes that were queued since the last round ended.
+    queued_bytes: u64,
+    /// Their moving average over the rounds before.
+    round_bytes: Option<u64>,
     /// The batches that may add blocks soon.
     active_batches: u32,
     /// Blocks that were queued by then leave, however few they are.
@@ -169,6 +173,8 @@ impl BlockLog {
         if index.keeps_all {
             index.kept.push(entry.clone());
         }
+        index.queued_bytes += if lacks { entry.bytes() } else { 0 };
+        let rule = self.rule(index);
         let Index { queues, undelivered, keeps_all, rounds, .. } = index;
         for (&number, queue) in queues {
             let is_due = if number == ownership {
@@ -178,10 +184,10 @@ impl BlockLog {
             };
             if is_due && queue.can_use(&entry) {
                 enqueue(queue, undelivered, &entry, *rounds);
+                if queue.is_due(rule) || kind == EntryKind::Feedback {
+                    self.has_work.notify_one();
+                }
             }
-        }
-        if entry.bytes() >= context.sizing().frames.target_bytes / ENOUGH_DIVISOR || !lacks {
-            self.has_work.notify_one();
         }
         true
     }
@@ -222,7 +228,10 @@ impl BlockLog {
 
     /// Records that all blocks of a round have been added.
     pub fn end_round(&self) {
-        self.index.lock().rounds += 1;
+        let mut index = self.index.lock();
+        let bytes = std::mem::take(&mut index.queued_bytes);
+        index.round_bytes = Some(index.round_bytes.map_or(bytes, |mean| mean.midpoint(bytes)));
+        index.rounds += 1;
         self.has_work.notify_one();
         self.has_advanced.notify_waiters();
     }
@@ -279,6 +288,9 @@ impl BlockLog {
         let (frames, owners) = (self.context.sizing().frames, index.queues.len().max(1));
         SendRule {
             rounds: index.rounds,
+            round_bytes: index
+                .round_bytes
+                .map_or(frames.target_bytes, |bytes| bytes / owners as u64),
             delay_bytes: (owners as u64).pow(2) / LINKS_PER_DELAY_BYTE,
             enough_bytes: frames.target_bytes / ENOUGH_DIVISOR,
             overdue: Instant::now().checked_sub(self.linger(owners)).max(index.flushed),
@@ -306,7 +318,7 @@ impl BlockLog {
         for Entry { extent, .. } in parcel.entries.iter().map(|entry| &**entry) {
             if extent.read(context, frame.spare(extent.len), may_block)? {
                 frame.keep_spare(extent.len, ownership.number, |tile| {
-                    ownership.shards.binary_search(&context.sub_shuffle().shard_of(tile)).is_ok()
+                    parcel.shards.binary_search(&context.sub_shuffle().shard_of(tile)).is_ok()
                 });
             } else {
                 are_intact = false;

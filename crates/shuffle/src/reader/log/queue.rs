@@ -15,7 +15,6 @@ pub(super) struct Queue {
     /// not have, so no block leaves until all of this is acknowledged.
     feedback: VecDeque<Arc<Entry>>,
     blocks: VecDeque<Waiting>,
-    block_bytes: u64,
     /// For each frame that is not acknowledged, the round in which its first block was queued. `None`
     /// for a frame of feedback.
     sending: Vec<Option<u32>>,
@@ -42,10 +41,15 @@ pub(in crate::reader) struct Parcel {
 /// A network charges for each frame, so blocks wait for those of later rounds. But the owner's
 /// feedback is then late by the same share of the input. So they leave once their bytes, times the share
 /// of all rounds so far that they have waited for, reach `delay_bytes` (journal 1301).
+///
+/// Their bytes are taken to be the usual ones. If large blocks left sooner, an owner's sample would
+/// favour the hours that lie between its bounds, and the next bounds would miss.
 #[derive(Clone, Copy)]
 pub(super) struct SendRule {
     /// The rounds that the reader has written.
     pub rounds: u32,
+    /// What a round has lately had for the mean ownership.
+    pub round_bytes: u64,
     pub delay_bytes: u64,
     /// So many bytes are always worth a frame.
     pub enough_bytes: u64,
@@ -69,7 +73,6 @@ impl Queue {
             ownership: Arc::new(ownership.clone()),
             feedback: VecDeque::new(),
             blocks: VecDeque::new(),
-            block_bytes: 0,
             sending: Vec::new(),
         }
     }
@@ -93,15 +96,15 @@ impl Queue {
         if entry.kind == EntryKind::Feedback {
             return self.feedback.push_back(entry);
         }
-        self.block_bytes += entry.bytes();
         self.blocks.push_back(Waiting { entry, round, since: Instant::now() });
     }
 
-    fn is_due(&self, rule: SendRule) -> bool {
-        self.blocks.front().is_some_and(|oldest| {
-            let waited = u64::from(rule.rounds - oldest.round);
-            self.block_bytes >= rule.enough_bytes
-                || self.block_bytes * waited > rule.delay_bytes * u64::from(rule.rounds)
+    pub fn is_due(&self, rule: SendRule) -> bool {
+        self.blocks.front().zip(self.blocks.back()).is_some_and(|(oldest, newest)| {
+            let bytes = u64::from(newest.round - oldest.round + 1) * rule.round_bytes;
+            let waited = u64::from(rule.rounds.max(newest.round + 1) - oldest.round);
+            bytes >= rule.enough_bytes
+                || bytes * waited > rule.delay_bytes * u64::from(rule.rounds)
                 || Some(oldest.since) <= rule.overdue
                 || oldest.entry.ownership != self.ownership.number
         })
@@ -130,7 +133,6 @@ impl Queue {
         if entries.is_empty() && !self.sending.contains(&None) && self.is_due(rule) {
             while let Some(waiting) = self.blocks.pop_front_if(|waiting| fits(&waiting.entry)) {
                 round.get_or_insert(waiting.round);
-                self.block_bytes -= waiting.entry.bytes();
                 entries.push(waiting.entry);
             }
         }
@@ -164,7 +166,6 @@ impl Queue {
         let (kept, lost): (VecDeque<_>, _) = std::mem::take(&mut self.blocks)
             .into_iter()
             .partition(|waiting| has_arrived && !waiting.entry.needs_inheriting_by(number));
-        self.block_bytes = kept.iter().map(|waiting| waiting.entry.bytes()).sum();
         self.blocks = kept;
         lost.into_iter().map(|waiting| waiting.entry).collect()
     }
