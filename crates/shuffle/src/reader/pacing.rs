@@ -1,7 +1,6 @@
 //! When a reader may turn its next round into blocks (journal 1302).
 //!
-//! A reader keeps step with most owners, while the blocks for slower ones wait in the log. But those are
-//! filtered by old feedback, so a slow owner would be sent the most. Its lag is therefore limited too.
+//! A reader waits for most owners, and never for the slowest, whose blocks wait in the log.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -18,8 +17,6 @@ const SLOW_OWNER_SHARE: f64 = 0.25;
 const LAG_DIVISOR: u32 = 8;
 /// The most rounds that delivery may lag by on that account.
 const MAX_LAG_ROUNDS: u32 = 4;
-/// With feedback, delivery to any owner may lag by the rounds so far divided by this.
-const SLOWEST_LAG_DIVISOR: u32 = 4;
 /// A reader asks for the first feedback if its share of the owners' sample is at most so many inputs.
 /// With a larger share, it soon comes with an acknowledgement anyway.
 const MAX_SAMPLE_INPUTS: u32 = 4;
@@ -69,10 +66,6 @@ impl Reader {
             self.log
                 .until(|log| log.share_behind(rounds.saturating_sub(lag)) <= SLOW_OWNER_SHARE)
                 .await;
-            if self.feedback.is_some() {
-                let round = rounds.saturating_sub(others + rounds.div_ceil(SLOWEST_LAG_DIVISOR));
-                self.log.until(|log| log.share_behind(round) == 0.0).await;
-            }
         };
         context
             .report_state
@@ -83,7 +76,7 @@ impl Reader {
         self.owner.wait_for_feedback().await;
     }
 
-    /// Asks every owner for its first feedback with an empty frame, and waits until all have answered.
+    /// Asks every owner for its first feedback with an empty frame, and waits until most have answered.
     /// In a wide gang, one more input from each reader would double what travels unfiltered.
     async fn await_first_feedback(self: Arc<Self>, sample: u32) {
         self.log
@@ -107,7 +100,8 @@ impl Reader {
                 })
                 .await;
         });
+        let most = owners - ((owners as f64 * SLOW_OWNER_SHARE) as usize).min(CONCURRENT_ASKS);
         let patience = FIRST_FEEDBACK_PATIENCE * context.worker.timeouts.peer();
-        timeout(patience, answers.wait_for(|&count| count == owners)).await.ok();
+        timeout(patience, answers.wait_for(|&count| count >= most)).await.ok();
     }
 }
