@@ -1,5 +1,6 @@
 """Nodes on a real Slurm of three machines: by sbatch, by srun, and through dask-jobqueue."""
 
+import json
 import shlex
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from distributed import Client
 
 from gridshift.dask import folder_for
 from support import BINARY, S3Server, gridshift, wait_until
+from support.half_read import HalfRead
 from support.hosted import Years, gone, node_pids
 from support.servers.slurm import CORES, MACHINES, MEMORY_MIB, Slurm, why_slurm_cannot_run
 
@@ -164,6 +166,37 @@ def test_a_job_resumes_in_the_allocation_after_the_time_limit(slurm, folder, yea
 
     assert gridshift("wait", folder, job)["state"] == "committed"
     years.check()
+
+
+@pytest.mark.parametrize("has_cluster", [False, True])
+def test_a_batch_script_goes_on_where_its_time_limit_stopped_it(
+    slurm, folder, tmp_path, has_cluster
+):
+    job = HalfRead(tmp_path)
+    nodes = f"--cluster={folder}" if has_cluster else "--threads=2"
+    commands = [("node", folder, "--threads=2", "--memory=512MiB")] * (2 if has_cluster else 0)
+    commands.append(("run", *job.arguments, nodes, "--progress=json", "--json"))
+    program = ("env", *(f"{name}={value}" for name, value in job.env.items()), BINARY)
+    *starts, run = (shlex.join(map(str, (*program, *command))) for command in commands)
+    status = shlex.join(map(str, (BINARY, "status", folder)))
+    ready = f"until {status} | grep -q '^2 nodes'; do sleep 0.1; done; " if has_cluster else ""
+    script = " & ".join([*starts, ready + run])
+    sbatch = ("sbatch", "--parsable", "--exclusive", "--time=10", f"--wrap={script}")
+
+    with job.held():
+        first = slurm.ask(*sbatch)
+        wait_until(lambda: job.shows_past_half(slurm.home / f"slurm-{first}.out"), "progress")
+        slurm.ask("scontrol", "update", f"JobId={first}", "EndTime=now+1")
+        wait_until(lambda: not slurm.jobs(), "the time limit")
+        wait_until(job.checkpoints, "a checkpoint")
+    assert "JobState=TIMEOUT" in slurm.ask("scontrol", "show", "job", first)
+    gridshift("verify", job.dest, status=1)
+
+    second = slurm.ask(*sbatch)
+
+    wait_until(lambda: not slurm.jobs(), "the script to end")
+    output = (slurm.home / f"slurm-{second}.out").read_text()
+    job.check_resumed(json.loads(output[output.rindex("\n{") :]))
 
 
 @pytest.mark.parametrize("ending", ["interrupt", "down"])

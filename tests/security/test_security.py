@@ -167,6 +167,9 @@ def test_users_cancel_only_their_own_jobs_and_never_the_cluster(shared):
     for job in (theirs, operators):
         assert "only they" in shared.command("bo", "cancel", shared.folder, job, status=2)["error"]
     shared.command("bo", "down", shared.folder, status=2)
+    node = shared.cluster.status()["nodes"][0]["id"]
+    refusal = shared.command("bo", "drain", shared.folder, node, status=2)["error"]
+    assert "only the operator" in refusal
     assert b"only the operator" in shared.channel("bo").call(w.SHUT_DOWN).message
     # Naming a submission after another's job neither replaces that job nor takes it over.
     assert shared.channel("bo").submit(

@@ -26,7 +26,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     commands::{
-        access, doctor, inspect, job, node, precompute, reductions, results, schema, status, synth,
+        access, doctor, drain, inspect, job, node, precompute, reductions, results, schema, status,
+        synth,
     },
     output::{ExitState, Output},
 };
@@ -86,6 +87,8 @@ enum Command {
     Down(launch::DownCommand),
     /// Run one node in the foreground
     Node(node::NodeCommand),
+    /// Have one node hand over its work and leave
+    Drain(drain::DrainCommand),
     /// Show the nodes and jobs of a cluster, or one job
     Status(status::StatusCommand),
     /// Follow a job to its end
@@ -178,6 +181,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Up(up) => up.execute(output).await,
             Command::Down(down) => down.execute(output).await,
             Command::Node(node) => node.execute().await,
+            Command::Drain(drain) => drain.execute(output).await,
             Command::Status(status) => status.execute(output).await,
             Command::Wait(wait) => wait.execute(output).await,
             Command::Cancel(cancel) => cancel.execute(output).await,

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod doctor;
+pub mod drain;
 pub mod inspect;
 pub mod job;
 pub mod node;

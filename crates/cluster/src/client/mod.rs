@@ -224,6 +224,11 @@ impl Client {
         self.call(ClientRequest::ShutDown).await.map(drop)
     }
 
+    /// Has `node` hand over its work, and waits until it has left. Only the operator may.
+    pub async fn drain(&self, node: &NodeStatus) -> Result<(), Error> {
+        self.call(ClientRequest::Drain(node.id)).await.map(drop)
+    }
+
     /// Whether the nodes were told to leave, and none has started since.
     pub async fn is_shut_down(&self) -> Result<bool, Error> {
         Ok(match self.within_patience(Lease::newest(&self.store)).await? {
@@ -287,9 +292,14 @@ impl Client {
             let calling = Box::pin(self.call_once(&request, &mut search));
             let error = match timeout_while_awake(left, &mut waited, calling).await {
                 // Giving up on a submission that is being planned would leave a job that nobody
-                // watches. A deletion takes as long as its files do.
+                // watches. A deletion or a drain takes as long as its files do.
                 Ok(Ok(ClientResponse::Pending))
-                    if matches!(request, ClientRequest::Submit(..) | ClientRequest::Change(..)) =>
+                    if matches!(
+                        request,
+                        ClientRequest::Submit(..)
+                            | ClientRequest::Change(..)
+                            | ClientRequest::Drain(_)
+                    ) =>
                 {
                     waited = Duration::ZERO;
                     continue;

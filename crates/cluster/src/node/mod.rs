@@ -49,8 +49,8 @@ use crate::{
     election::{Lease, StoreAccess},
     meta_store::MetaStore,
     protocol::{
-        CheckStoreAccess, ClientRequest, ClientResponse, FetchAttempt, FetchTrace, PollCoordinator,
-        Relay,
+        CheckStoreAccess, ClientRequest, ClientResponse, FetchAttempt, FetchTrace, HandOver,
+        PollCoordinator, Relay,
     },
 };
 
@@ -354,6 +354,12 @@ impl Service for Node {
             CheckStoreAccess::encode_response(
                 &StoreAccess::has_all(self.scope.host(), &needs).await,
             )
+        } else if let Some(HandOver(node)) = HandOver::decode_request(&request) {
+            if node == self.info.peer.id {
+                tracing::info!("the node hands over its work, and leaves");
+                self.hand_over.cancel();
+            }
+            HandOver::encode_response(&())
         } else if Probe::decode_request(&request).is_some() {
             Probe::encode_response(&self.info.peer.id)
         } else if let Some(response) = self.cache.handle_rpc(&self.worker, &request).await {

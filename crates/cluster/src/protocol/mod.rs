@@ -40,6 +40,15 @@ impl Rpc for CheckStoreAccess {
     type Response = bool;
 }
 
+/// Tells this node to save its work and leave.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandOver(pub NodeId);
+
+impl Rpc for HandOver {
+    const METHOD: u8 = 41;
+    type Response = ();
+}
+
 /// Asks any node for its part of a job's timeline, from the event numbered `from` on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchTrace {
@@ -75,6 +84,8 @@ pub(crate) enum ClientRequest {
     Precompute(PrecomputeRequest),
     /// Changes the result at a location. The id is the idempotency key.
     Change(JobId, Location, ResultChange),
+    /// Tells one node to hand over its work and leave. It is `Done` once the node has gone.
+    Drain(NodeId),
     /// Returns how long a request would take.
     Forecast(ForecastRequest),
 }

@@ -20,7 +20,7 @@ use super::index::{Checkpoints, Index, blocks_hash};
 use crate::{
     Attempt,
     config::Batches,
-    wire::{CheckpointStatus, NewestCheckpoints, Report, SavedShard},
+    wire::{CheckpointStatus, LastDeliveries, NewestCheckpoints, Report, SavedShard},
 };
 
 /// How many indexes are read, or checkpoints removed, at once.
@@ -35,8 +35,8 @@ pub(crate) struct Catalog {
     versions: watch::Sender<Option<u128>>,
     /// While this is false, DEST is not asked for checkpoints.
     may_exist: AtomicBool,
-    /// The members that are leaving, and still have batches to deliver.
-    delivering: Mutex<BTreeSet<NodeId>>,
+    /// The members that are leaving.
+    leaving: Mutex<BTreeMap<NodeId, LastDeliveries>>,
     listings_begun: AtomicU64,
     known: tokio::sync::Mutex<Known>,
 }
@@ -60,7 +60,7 @@ impl Catalog {
             may_exist: (is_resumed || epoch > 0).into(),
             known: Known { may_have_writers: !is_resumed || epoch > 0, ..Known::default() }.into(),
             versions: watch::Sender::default(),
-            delivering: Mutex::default(),
+            leaving: Mutex::default(),
             listings_begun: AtomicU64::default(),
             scope,
             attempt,
@@ -78,18 +78,20 @@ impl Catalog {
     /// Members that leave together save only when all of them have delivered what they have read.
     /// Otherwise each would lack other batches, and all of those would be read again.
     pub fn on_report(&self, report: &Report, gang: &[Peer]) -> CheckpointStatus {
-        let mut may_save = false;
-        if report.is_leaving {
-            let mut delivering = self.delivering.lock();
-            delivering.remove(&report.node);
-            if !report.reading.is_empty() || !report.delivering.is_empty() {
-                delivering.insert(report.node);
+        let last_deliveries = report.is_leaving.then(|| {
+            let batches_left = report.reading.len() + report.delivering.len();
+            let moved_bytes = report.costs.bytes_read + report.costs.bytes_sent;
+            let mut leaving = self.leaving.lock();
+            leaving.insert(report.node, LastDeliveries { batches_left, moved_bytes });
+            let members = || gang.iter().filter_map(|peer| leaving.get(&peer.id));
+            LastDeliveries {
+                batches_left: members().map(|member| member.batches_left).sum(),
+                moved_bytes: members().map(|member| member.moved_bytes).sum(),
             }
-            may_save = !gang.iter().any(|peer| delivering.contains(&peer.id));
-        }
+        });
         self.may_exist.fetch_or(report.is_leaving || report.has_checkpoint, Relaxed);
         let (versions, may_exist) = (*self.versions.borrow(), self.may_exist.load(Relaxed));
-        CheckpointStatus { versions, may_exist, may_save }
+        CheckpointStatus { versions, may_exist, last_deliveries }
     }
 
     fn open(&self) -> Option<Checkpoints> {

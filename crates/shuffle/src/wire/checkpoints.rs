@@ -32,8 +32,16 @@ pub(crate) struct CheckpointStatus {
     pub versions: Option<u128>,
     /// Whether a new owner should ask for checkpoints.
     pub may_exist: bool,
-    /// Whether this member is known to be leaving, and no leaving member has a batch left to deliver.
-    pub may_save: bool,
+    /// The sum over all leaving members. Only those members are told.
+    pub last_deliveries: Option<LastDeliveries>,
+}
+
+/// How far leaving members have got with the batches that they have in hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LastDeliveries {
+    pub batches_left: usize,
+    /// The bytes read and sent so far, which show progress within a long batch.
+    pub moved_bytes: u64,
 }
 
 /// Asks a leader for the newest checkpoint of each of some shards.

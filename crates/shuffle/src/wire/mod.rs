@@ -16,7 +16,7 @@ mod schemas;
 mod shard_runs;
 
 pub(crate) use self::checkpoints::{
-    CheckpointStatus, FindCheckpoints, NewestCheckpoints, Piece, SavedShard,
+    CheckpointStatus, FindCheckpoints, LastDeliveries, NewestCheckpoints, Piece, SavedShard,
 };
 pub(crate) use self::messages::*;
 pub use self::messages::{CacheHits, Wait};

@@ -1,6 +1,7 @@
 //! The member's side: when it saves a checkpoint, and how it finds those of its new shards.
 
 use std::{
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -8,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::select, stream};
 use gridshift_events::Event;
 use gridshift_runtime::{Peer, Rpc};
 use gridshift_storage::Result;
@@ -22,7 +23,7 @@ use crate::{
     checkpoint::{CheckpointWrites, Checkpoints, Index, Layout, blocks_hash},
     context::AttemptContext,
     owner::{NewShard, Owner, SavedBlocks},
-    wire::{CheckpointStatus, FindCheckpoints, NewestCheckpoints, SavedShard},
+    wire::{CheckpointStatus, FindCheckpoints, LastDeliveries, NewestCheckpoints, SavedShard},
 };
 
 /// A periodic checkpoint may take the time since the last one divided by this.
@@ -126,11 +127,29 @@ impl Checkpointer {
         if self.checkpoints().is_none() {
             return;
         }
+        // While deliveries go on, waiting saves reads. But it must leave twice the time that saving takes.
         let mut status = self.status.subscribe();
-        let delivered = async { status.wait_for(|status| status.may_save).await.is_ok() };
-        timeout(timeouts.last_deliveries().min(notice / 4), delivered).await.ok();
+        let deliveries = async {
+            let mut seen = None;
+            while seen.is_none_or(|seen: LastDeliveries| seen.batches_left > 0) {
+                let change = status.wait_for(|status| status.last_deliveries != seen);
+                let Ok(Ok(now)) = timeout(timeouts.last_deliveries(), change).await else { return };
+                seen = now.last_deliveries;
+            }
+        };
+        let patience = async {
+            let saving =
+                Duration::from_secs_f64(self.held_bytes().await as f64 / ASSUMED_BYTES_PER_S);
+            sleep((notice * 3 / 4).saturating_sub(2 * saving).max(notice / 10)).await;
+        };
+        timeout(notice / 2, select(pin!(deliveries), pin!(patience))).await.ok();
         // A quarter of the time is kept for the last files and the index.
         timeout_at(deadline, self.save(2 * notice, Some(deadline - notice / 4))).await.ok();
+    }
+
+    async fn held_bytes(&self) -> u64 {
+        let owner = self.owner.clone();
+        self.context.scope.blocking(move || owner.held_bytes()).await
     }
 
     /// Saves the member's receipts, and its blocks if that is expected to take at most `affordable`.
@@ -140,8 +159,7 @@ impl Checkpointer {
         let (Some(checkpoints), Some(&versions)) = (self.checkpoints(), self.versions.get()) else {
             return;
         };
-        let (context, owner) = (&self.context, self.owner.clone());
-        let held_bytes = context.scope.blocking(move || owner.held_bytes()).await;
+        let (context, held_bytes) = (&self.context, self.held_bytes().await);
         let is_affordable = held_bytes as f64 <= last.bytes_per_s * affordable.as_secs_f64();
         let block_bytes = if is_affordable { held_bytes } else { 0 };
         if block_bytes == 0 && self.receipts().len() == last.receipts {

@@ -30,7 +30,10 @@ struct Causes {
 impl Causes {
     fn add(&mut self, event: &SimEvent) {
         match event {
-            SimEvent::FaultInjected { kind: FaultKind::Terminate | FaultKind::Join, .. } => {
+            SimEvent::FaultInjected {
+                kind: FaultKind::Terminate | FaultKind::Join | FaultKind::LoseCheckpoints,
+                ..
+            } => {
                 self.had_fault = true;
             }
             SimEvent::FaultInjected { .. } | SimEvent::PoisonChunkRead => {

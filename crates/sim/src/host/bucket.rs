@@ -254,7 +254,7 @@ impl SimStore {
         let Ok(object) = resolve_now(objects.get(key)) else { return };
         let mut bytes = resolve_now(object.bytes()).expect("memory answers").to_vec();
         if bytes.is_empty() || self.world.one_in(2) {
-            resolve_now(objects.delete(key)).ok();
+            self.remove(key).ok();
         } else {
             let at = self.world.draw(0..bytes.len());
             bytes[at] ^= 1;

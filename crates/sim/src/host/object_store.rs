@@ -76,11 +76,12 @@ impl ObjectStore for SimStore {
                 self.damage(key);
             }
         }
-        if key.as_ref().contains("/checkpoints/")
-            && self.world.has(Condition::DamagedCheckpoints)
-            && self.world.one_in(2)
-        {
-            self.damage(key);
+        if key.as_ref().contains("/checkpoints/") {
+            if self.world.has(Condition::LostCheckpoints) {
+                self.remove(key)?;
+            } else if self.world.has(Condition::DamagedCheckpoints) && self.world.one_in(2) {
+                self.damage(key);
+            }
         }
         self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
     }

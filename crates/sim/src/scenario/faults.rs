@@ -120,6 +120,8 @@ pub enum FaultKind {
     DamageCache,
     /// Some files of checkpoints are damaged or deleted just before any node reads them.
     DamageCheckpoints,
+    /// Every file of a checkpoint is deleted just before any node reads it.
+    LoseCheckpoints,
     /// The nodes' reads of the input get no answer, as on a hard NFS mount whose server is gone.
     SilentSource,
     /// The nodes' writes to their scratch disks do not return.

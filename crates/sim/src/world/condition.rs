@@ -35,6 +35,8 @@ pub(crate) enum Condition {
     DestGone,
     /// Some files of checkpoints are damaged or deleted just before they are read.
     DamagedCheckpoints,
+    /// Every file of a checkpoint is deleted just before it is read.
+    LostCheckpoints,
     /// The process's reads of the input hang.
     SilentSource(Pid),
     HungDisk(Pid),

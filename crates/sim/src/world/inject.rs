@@ -110,6 +110,7 @@ impl Fault {
             FaultKind::FillDisk => vec![C::FullDisk(pid)],
             FaultKind::DamageCache => vec![C::DamagedCache(pid)],
             FaultKind::DamageCheckpoints => vec![C::DamagedCheckpoints],
+            FaultKind::LoseCheckpoints => vec![C::LostCheckpoints],
             FaultKind::SilentSource => vec![C::SilentSource(pid)],
             FaultKind::SilentChunks => vec![C::SilentSource(pid), C::MetadataSpared(pid)],
             FaultKind::OversizedReports => vec![C::OversizedReports(pid)],

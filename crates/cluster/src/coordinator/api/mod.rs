@@ -17,6 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
+use gridshift_runtime::Rpc;
 use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
@@ -28,7 +29,7 @@ use super::{
 };
 use crate::{
     CallToken, Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus,
-    protocol::{ClientRequest, ClientResponse},
+    protocol::{ClientRequest, ClientResponse, HandOver},
 };
 
 /// How long the coordinator holds a client's request before it tells the client to ask again.
@@ -120,6 +121,7 @@ impl ClientApi {
                     let forecast = scheduler.read(|scheduler| scheduler.forecast(&request).into());
                     Ok(forecast.map_or(ClientResponse::Pending, ClientResponse::Forecast))
                 }
+                ClientRequest::Drain(node) => self.drain(&caller, node).await,
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
@@ -149,13 +151,20 @@ impl ClientApi {
     }
 
     fn shut_down(&self, caller: &Caller) -> Result<ClientResponse, Error> {
-        if *caller != Caller::Operator {
-            return Err(Error::refused(
-                FailureKind::AccessDenied,
-                "only the operator may shut the cluster down",
-            ));
-        }
+        require_operator(caller, "shut the cluster down")?;
         self.context.scheduler.update(|scheduler, _| scheduler.shut_down());
+        Ok(ClientResponse::Done)
+    }
+
+    /// Tells `node` to hand over its work, until it has left.
+    async fn drain(&self, caller: &Caller, node: NodeId) -> Result<ClientResponse, Error> {
+        require_operator(caller, "drain a node")?;
+        let CoordinatorContext { scope, scheduler, timeouts, .. } = &*self.context;
+        let find = || scheduler.read(|scheduler| scheduler.members().peer(node).cloned()).flatten();
+        while let Some(peer) = find() {
+            HandOver(node).call(scope.host(), &peer.address, timeouts.rpc()).await.ok();
+            tokio::time::sleep(timeouts.coordinator_tick()).await;
+        }
         Ok(ClientResponse::Done)
     }
 
@@ -219,4 +228,10 @@ impl ClientApi {
         }
         self.watch(caller, id, WATCH_INTERVAL).await
     }
+}
+
+fn require_operator(caller: &Caller, action: &str) -> Result<(), Error> {
+    let refusal =
+        || Error::refused(FailureKind::AccessDenied, format!("only the operator may {action}"));
+    (*caller == Caller::Operator).then_some(()).ok_or_else(refusal)
 }

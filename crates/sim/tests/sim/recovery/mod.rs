@@ -5,6 +5,7 @@
 
 mod branches;
 mod busy_nodes;
+mod checkpoints;
 mod churn;
 mod final_check;
 mod poison;

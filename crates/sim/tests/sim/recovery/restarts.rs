@@ -3,7 +3,10 @@
 use super::*;
 
 /// Twenty graceful restarts in the middle of reads.
-fn restarting(target: FaultTarget, scenario: Scenario) -> Scenario {
+/// Their checkpoints are lost, or the job would end before the last of them.
+fn restarting(target: FaultTarget, mut scenario: Scenario) -> Scenario {
+    let loss = fault(FaultTarget::All, FaultKind::LoseCheckpoints, (FaultPhase::Opening, 0), 120);
+    scenario.faults.push(loss);
     Scenario {
         sequential_faults: vec![
             fault(target, FaultKind::Terminate, (FaultPhase::Reading, 1), 1);

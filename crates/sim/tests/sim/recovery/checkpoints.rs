@@ -1,0 +1,177 @@
+//! Nodes that are stopped save what they hold, and others go on from it (journal 1340).
+
+use gridshift_sim::{CacheSetup, SharedStore};
+
+use super::*;
+
+const HOURS: u64 = 4000;
+/// How long the store takes to serve the input.
+const READ_TIME: Duration = Duration::from_secs(40);
+
+fn mean() -> Workload {
+    Workload::of(Some(Reduction::of("mean")))
+}
+
+fn every_exchange() -> [Workload; 4] {
+    [p90(), mean(), Workload { more_reductions: vec![Reduction::of("mean")], ..p90() }, rechunk()]
+}
+
+fn at_share(share: f64, target: FaultTarget, kind: FaultKind) -> Fault {
+    let fault = Fault::after_reading_for(READ_TIME.mul_f64(share), target, kind);
+    Fault { duration: Duration::from_secs(20), ..fault }
+}
+
+/// Six nodes read for `time` from a store that is the limit.
+fn reading_for(time: Duration, workload: Workload, faults: &[Fault]) -> Scenario {
+    let store = SharedStore { chunk_time: time / HOURS as u32, ..SharedStore::ARCHIVE };
+    let workload = Workload { hours: HOURS, store: Some(store), ..workload };
+    Scenario { nodes: 6, faults: faults.to_vec(), ..Scenario::in_short_batches(workload) }
+}
+
+/// All nodes get SIGTERM halfway, and new ones start 20 s later.
+fn restarted(workload: Workload) -> Scenario {
+    reading_for(READ_TIME, workload, &[at_share(0.5, FaultTarget::All, FaultKind::Terminate)])
+}
+
+fn has_restored(report: &RunReport) -> bool {
+    report.has(&pattern!(Engine(ShardRestored { elements: 1.., .. })))
+}
+
+fn has_resumed(max_reads: f64) -> impl Fn(&RunReport) -> bool {
+    move |report| {
+        never_fails(report)
+            && has_restored(report)
+            && !report.has(&pattern!(Engine(CheckpointDiscarded { .. })))
+            && report.reads as f64 <= max_reads * HOURS as f64
+    }
+}
+
+fn has_discarded(report: &RunReport, why: &'static str) -> bool {
+    report.has(&pattern!(Engine(CheckpointDiscarded { reason }) if reason.contains(why)))
+}
+
+#[test]
+fn a_short_quiet_job_saves_nothing() {
+    check(&reading_for(READ_TIME, p90(), &[]), |report| {
+        !report.has(&pattern!(Engine(CheckpointSaved { .. })))
+    });
+}
+
+#[test]
+fn nodes_with_empty_disks_go_on_after_all_were_stopped() {
+    for workload in every_exchange() {
+        check(&restarted(workload), has_resumed(1.15));
+    }
+}
+
+/// The new nodes have other ids, and so would group the inputs into other batches.
+#[test]
+fn nodes_with_their_old_disks_go_on_after_all_were_stopped() {
+    let local_cache = Some(CacheSetup { bytes: MIB, decays: true });
+    let input_store = InputStore::CompressedObjects;
+    check(&Scenario { local_cache, input_store, ..restarted(p90()) }, has_resumed(1.1));
+}
+
+#[test]
+fn spilled_blocks_are_saved_within_a_small_memory() {
+    check(&restarted(rechunk()).with_spare_memory(0), |report| {
+        has_resumed(1.1)(report) && report.has(&pattern!(SpillFileCreated))
+    });
+}
+
+#[test]
+fn a_gang_of_another_size_goes_on() {
+    let away = Fault {
+        duration: 3 * READ_TIME,
+        ..at_share(0.2, FaultTarget::Third, FaultKind::Terminate)
+    };
+    for change in [away, at_share(0.2, FaultTarget::All, FaultKind::Join)] {
+        let mut scenario = Scenario { nodes: 3, ..restarted(p90()) };
+        scenario.faults.push(change);
+        check(&scenario, has_resumed(1.15));
+    }
+}
+
+/// The readers' disks are full, so they cannot keep there what they have sent.
+#[test]
+fn a_node_that_leaves_hands_over_its_shards() {
+    for target in [FaultTarget::Member, FaultTarget::GangLeader, FaultTarget::Third] {
+        let full =
+            Fault { duration: READ_TIME, ..at_share(0.0, FaultTarget::All, FaultKind::FillDisk) };
+        let faults = [full, at_share(0.7, target, FaultKind::Terminate)];
+        check(&reading_for(READ_TIME, p90(), &faults), has_resumed(1.1));
+    }
+}
+
+#[test]
+fn a_long_job_saves_now_and_then_and_survives_a_power_cut() {
+    let time = Duration::from_secs(320);
+    let cut = Fault::after_reading_for(Duration::from_secs(260), FaultTarget::All, FaultKind::Kill);
+    check(&reading_for(time, p90(), &[cut]), has_resumed(1.2));
+}
+
+#[test]
+fn shards_that_were_staged_are_kept() {
+    let mut scenario = reading_for(READ_TIME / 4, rechunk(), &[]).with_spare_memory(0);
+    (scenario.nodes, scenario.capacity.scratch_bytes) = (2, 2 * MIB);
+    scenario.faults =
+        vec![fault(FaultTarget::All, FaultKind::Terminate, (FaultPhase::Staging, 1), 20)];
+    check(&scenario, |report| {
+        never_fails(report) && report.has(&pattern!(Engine(ShardRestored { is_staged: true, .. })))
+    });
+}
+
+#[test]
+fn a_damaged_checkpoint_costs_only_time() {
+    for workload in every_exchange() {
+        let mut scenario = restarted(workload);
+        let damage = at_share(0.4, FaultTarget::All, FaultKind::DamageCheckpoints);
+        scenario.faults.push(Fault { duration: 2 * READ_TIME, ..damage });
+        check_when(&scenario, |report| has_discarded(report, "data file is damaged"), never_fails);
+    }
+}
+
+/// A chunk that has been read is rewritten while no node runs.
+#[test]
+fn a_stale_checkpoint_costs_only_time() {
+    let chunk_fault = Some(ChunkFault::Rewritten(READ_TIME));
+    for workload in every_exchange() {
+        check(&restarted(Workload { chunk_fault, ..workload }), |report| {
+            never_fails(report) && has_discarded(report, "has changed") && !has_restored(report)
+        });
+    }
+}
+
+#[test]
+fn a_half_written_checkpoint_costs_only_time() {
+    for workload in every_exchange() {
+        let mut scenario = restarted(workload);
+        let mut cut =
+            fault(FaultTarget::Actor, FaultKind::NoStore, (FaultPhase::Checkpointing, 0), 25);
+        cut.trigger.delay = Duration::from_millis(2);
+        scenario.faults[0].duration = Duration::from_secs(30);
+        scenario.faults.push(cut);
+        let is_one_missing = |report: &RunReport| {
+            report.count(&pattern!(Engine(CheckpointSaved { .. }))) == scenario.nodes - 1
+        };
+        check_when(&scenario, is_one_missing, |report| never_fails(report) && has_restored(report));
+    }
+}
+
+/// The bounds in the checkpoint are wrong, and only the proof at the end can show it.
+#[test]
+fn a_shard_whose_proof_has_failed_does_not_take_its_checkpoint_again() {
+    let scenario = restarted(Workload { pattern: ValuePattern::LateFall, ..p90() });
+    check_when(&scenario, |report| has_discarded(report, "feedback"), never_fails);
+}
+
+/// Every run is checked for checkpoints that outlast their job.
+#[test]
+fn a_cancelled_job_leaves_no_checkpoint() {
+    let leave = at_share(0.2, FaultTarget::Member, FaultKind::Terminate);
+    check(&cancelling(25_000, reading_for(READ_TIME, p90(), &[leave])), |report| {
+        let cancelled_s = report.times_s(&pattern!(UserTold(Cancelled)))[0];
+        let restored_s = report.times_s(&pattern!(Engine(ShardRestored { .. })));
+        restored_s.last().is_some_and(|&last_s| last_s < cancelled_s)
+    });
+}

@@ -1,0 +1,39 @@
+# Checkpoints: progress survives a restart, and a leaving node hands over
+
+## The problem
+
+Nothing of a sub-shuffle outlived its nodes. A quantile or a mean of the whole archive is one sub-shuffle, so a job that is longer than a batch allocation never ended, and never failed.
+With 16 nodes stopped every 14 s, a p90 of 18 s kept no progress at all. One node of 16 that got SIGTERM late cost 2.0 times the reads.
+
+## Choices
+
+**Where they lie.**
+
+| Option | |
+|---|---|
+| CLUSTER | Trusted and private. But `gridshift run` without a cluster deletes its CLUSTER, a script may make one for each allocation, and it often lies in a small home folder. |
+| DEST, with a checksum | Found by any later job, and charged to the user's quota. But a token's holder owns their bucket. They could forge a checkpoint into the result cache, and read the cells that a precomputing attempt holds for others. |
+| Both, by who asks | Two ways to find, sweep and account for them. |
+| **DEST, with AES-GCM** | One place. The tag is the checksum, and the key is a hash of the format, the claim and the task. For a token's holder it also takes a secret of the job. |
+
+The operator's key has no secret, since there is no place for one that outlasts a cluster. Those checkpoints are protected by a folder of mode 0700, or by the bucket's policy.
+
+**How a stale one is found.** The first design compared each tile's sum of version hashes with the inputs that it had, so that a change to an unread chunk cost nothing.
+It is unsound. A long batch sends its partial sum in its last block. If that block has arrived and an earlier one has not, the sum covers inputs that the tile's hashes do not.
+One of those could change, be read again for the earlier block, and pass the seal beside a mean of its old values.
+So an index names the digest of *all* the inputs' listed versions, and any change discards it. An append that rewrites the last chunk therefore costs the whole checkpoint.
+A recent file can change under one listed version. The seal sees that, and a resumed attempt then removes the checkpoints and starts again, where another would fail the job.
+
+**How a new owner finds its checkpoint.** If each of 600 owners read each index, that would be 360,000 requests. The leader reads them once, and owners ask it.
+Its state machine knows nothing of checkpoints: a restored shard lacks fewer batches, and a staged one sends its receipt. In a quiet job nobody asks, and DEST is not listed until the job closes.
+
+**Files.** A multipart upload for each owner would leave invisible parts behind every kill. So a checkpoint is plain files of up to 32 MiB, and then an index.
+A tile can be larger than the memory for a file, and its lock cannot be held across an upload. So the owner pauses, and compares the tile's state each time that it takes the lock again.
+
+**Stopping together.** Every input overlaps every tile, so a batch that any owner lacks is read again. Leaving members therefore ask for no batches and offer no space,
+and save once all of them have delivered what they have in hand, or after one peer timeout.
+
+**A rechunk's spill.** Reopening spill on a disk that comes back would be a second mechanism. Instead the rule is the same for every exchange: blocks are saved if there is time for them.
+A large rechunk keeps only its staged shards.
+
+**SIGTERM to the client.** Slurm signals `gridshift run` together with its nodes. It used to cancel, which would delete the checkpoints. It now cancels only if some node is still not leaving two seconds later.

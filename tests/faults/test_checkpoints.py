@@ -1,0 +1,101 @@
+"""Nodes that are stopped or drained save their work in DEST, and other nodes go on from it."""
+
+import stat
+
+import pytest
+import zarr
+
+from support import gridshift, wait_until
+from support.binary import start
+from support.events import log_filter
+from support.half_read import CHUNKS, HalfRead
+
+
+def stop_halfway(job: HalfRead, nodes) -> str:
+    with job.held():
+        submitted = nodes.submit(*job.arguments)
+        wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
+        for node in nodes.nodes:
+            node.terminate()
+        assert {node.wait(60) for node in nodes.nodes} == {0}
+    assert job.checkpoints()
+    return submitted
+
+
+@pytest.mark.parametrize("reduce", [("quantile:0.9",), ("mean",), ("median", "std"), ()])
+@pytest.mark.parametrize("later_nodes", [1, 3])
+def test_another_number_of_nodes_goes_on_after_sigterm(tmp_path, new_cluster, reduce, later_nodes):
+    job, nodes = HalfRead(tmp_path, reduce), new_cluster(2, env=HalfRead.env)
+    submitted = stop_halfway(job, nodes)
+    assert stat.S_IMODE(job.checkpoints()[0].parents[1].stat().st_mode) == 0o700
+
+    nodes.add(later_nodes, env={"GRIDSHIFT_LOG": log_filter("shard_restored")})
+
+    assert nodes.wait(submitted)["input_chunks"] < 1.4 * CHUNKS
+    assert len({event["shard"] for event in nodes.events("shard_restored")}) == 12
+    job.check()
+
+
+@pytest.mark.parametrize("fault", ["damaged", "cut short", "stale"])
+def test_an_unusable_checkpoint_is_read_again(tmp_path, new_cluster, fault):
+    job, nodes = HalfRead(tmp_path, ("quantile:0.9", "max")), new_cluster(2, env=HalfRead.env)
+    submitted = stop_halfway(job, nodes)
+    data = job.checkpoints()[0].with_suffix("") / "0"
+    if fault == "stale":
+        zarr.open_group(job.source)["t2m"][:400] = 999
+    else:
+        saved = bytearray(data.read_bytes())
+        saved[len(saved) // 2] ^= fault == "damaged"
+        data.write_bytes(saved if fault == "damaged" else saved[: len(saved) // 2])
+
+    nodes.add(2)
+
+    assert nodes.wait(submitted)["input_chunks"] >= CHUNKS
+    assert nodes.events("checkpoint_discarded")
+    job.check()
+
+
+@pytest.mark.parametrize("ending", ["cancel", "delete"])
+def test_checkpoints_go_with_their_job_or_result(tmp_path, new_cluster, ending):
+    job, nodes = HalfRead(tmp_path), new_cluster(1, env=HalfRead.env)
+    submitted = stop_halfway(job, nodes)
+
+    gridshift(ending, *((nodes.location, submitted) if ending == "cancel" else (job.dest,)))
+
+    assert not list(job.dest.glob("__gridshift/*/checkpoints"))
+
+
+def test_a_run_without_a_cluster_goes_on_after_sigterm(tmp_path):
+    job, progress = HalfRead(tmp_path), tmp_path / "progress"
+    with job.held(), progress.open("w") as stderr:
+        options = ("--threads=2", "--progress=json")
+        with start("run", *job.arguments, *options, env=job.env, stderr=stderr) as run:
+            wait_until(lambda: job.shows_past_half(progress), "most of the input")
+            run.terminate()
+            assert run.wait(60) == 1
+    assert "Run the same command again" in progress.read_text()
+
+    job.check_resumed(gridshift("run", *job.arguments, "--nodes=2", "--threads=2"))
+
+
+@pytest.mark.parametrize("is_coordinator", [False, True])
+def test_a_drained_node_hands_over_its_shards(tmp_path, new_cluster, is_coordinator):
+    env = HalfRead.env | {"GRIDSHIFT_LOG": "info,gridshift_events=debug"}
+    job, nodes = HalfRead(tmp_path, ()), new_cluster(2, env=env)
+    status = nodes.status()
+    (drained,) = (
+        node for node in status["nodes"] if (node["id"] == status["coordinator"]) == is_coordinator
+    )
+    with job.held():
+        submitted = nodes.submit(*job.arguments)
+        wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
+
+        assert gridshift("drain", nodes.location, drained["id"])["nodes_drained"] == [drained["id"]]
+
+        assert len(nodes.status()["nodes"]) == 1
+        assert next(node for node in nodes.nodes if node.pid == drained["pid"]).wait(60) == 0
+    nodes.wait(submitted)
+    (saved,) = nodes.events("checkpoint_saved")
+    assert len(nodes.events("shard_restored")) == saved["shards"] > 0
+    job.check()
+    assert "has no node" in gridshift("drain", nodes.location, drained["id"], status=2)["error"]
