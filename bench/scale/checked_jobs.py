@@ -14,17 +14,18 @@ import xarray as xr
 
 from bench.common.check_cells import check_cells, check_counts
 from support import MAIN_JOB, S3Server, chunk_hashes, wait_until
-from support.data.synthetic_reference import hours_of
+from support.data.synthetic_reference import hours_of, values
 
 FIRST_YEAR, SEED, TILE = 2019, 7, 75
 FULL_GRID = (11250, 22500)
 SEVENTHS = ("--chunks=time=1,lat=75,lon=75", "--by=1252h")
-# Each job's request, and the quantile that it computes. One S3 server cannot take a rechunk's
-# result, so that is discarded, and only the engine's own counts check it.
+# Each job's request, and the quantile or mean that it computes. One S3 server cannot take a
+# rechunk's result, so that is discarded, and only the engine's own counts check it.
 JOBS = {
     "p90": (MAIN_JOB, 0.9),
     "full-size": (MAIN_JOB, 0.9),
     "median": ((*MAIN_JOB[:-1], "--reduce=median"), 0.5),
+    "mean": ((*MAIN_JOB[:-1], "--reduce=mean"), "mean"),
     "rechunk": ((*MAIN_JOB[:-2], "--sink"), None),
     # One wide gang against seven narrow ones, without their merge (journal 152).
     "p90-discarded": ((*MAIN_JOB, "--sink"), None),
@@ -44,7 +45,7 @@ def grid_of(job: str, years: range, input_bytes: float) -> tuple[int, int]:
     return rows * TILE, max(1, round(tiles / rows)) * TILE
 
 
-def check(dest: Path, years: range, grid: tuple[int, int], quantile: float):
+def check(dest: Path, years: range, grid: tuple[int, int], quantile: float | str):
     """In each year, all counts of a random row and the answers of random cells must be exact."""
     result, random = xr.open_zarr(dest, consolidated=False, chunks=None), np.random.default_rng()
     if result["t2m"].shape != (len(years), *grid):
@@ -53,7 +54,19 @@ def check(dest: Path, years: range, grid: tuple[int, int], quantile: float):
         answers, hours, row = result.isel(time=index), hours_of(year, year), random.choice(grid[0])
         check_counts(answers["t2m_count"][row : row + 1], hours, SEED, first_row=row)
         cells = random.integers(0, grid, (CHECKED_CELLS, 2))
-        check_cells(answers, hours, SEED, grid, quantile, cells)
+        if quantile == "mean":
+            check_means(answers["t2m"], hours, grid, cells)
+        else:
+            check_cells(answers, hours, SEED, grid, quantile, cells)
+
+
+def check_means(means: xr.DataArray, hours: np.ndarray, grid: tuple[int, int], cells: np.ndarray):
+    series = values(SEED, grid, hours[:, None], *cells.T).astype("f8").T
+    for (row, column), cell in zip(cells, series, strict=True):
+        valid = cell[~np.isnan(cell)]
+        expected = math.fsum(valid) / len(valid)
+        if not abs(float(means[row, column]) - expected) <= math.ulp(expected):
+            raise SystemExit(f"the mean of cell {row}, {column} is not {expected}")
 
 
 class Runner:
