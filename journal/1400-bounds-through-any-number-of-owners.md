@@ -16,4 +16,4 @@ names the owner's exact bounds, so it needs no history. A version is a hash of t
 A message carries its step in the schedule. A new owner passes on the latest that it inherits, and makes only later steps. Those come from a larger sample, so they can again notice a miss early,
 which [155](155-missed-bounds.md) had to give up after an inheritance.
 
-`Exchange::refilter` filters a block that was written without bounds. Every random test of the exchanges checks that it gives the same bytes as filtering at once.
+That commit also has `Exchange::refilter`, which filters a block that was written without bounds. The design that held blocks back for it lost, so it was taken out.

@@ -24,9 +24,10 @@ So the cycles were never the limit: the 24 s at the end cannot have been selecti
 | | |
 |---|---|
 | **More pairs of bounds** | Chosen, see above. |
-| **Prune rather than spill** (583e7272d) | Chosen. A tile that gets no more memory, and has grown by half since it was pruned, tightens its own bounds and tells no reader. That should hold an owner to 0.7 GB. With less memory than the pruned blocks take, each version of them is still spilled once and read once. |
+| **Prune rather than spill** (583e7272d) | Chosen. A tile that gets no more memory, and has tripled since it was pruned, tightens its own bounds and tells no reader. With less memory than the pruned blocks take, each version of them is still spilled once and read once. |
 | **Count a streamed tile's keys first** (583e7272d) | Chosen. Columns had room for every hour, so little memory meant a pass for every few cells. The longest column now sets their length. With memory for two full columns, a test prunes 37 cells in two passes. |
 | **Runs of 512 KiB in place of 2 MiB** (583e7272d) | Chosen. Half-filled runs took a calculated 185 MB of the gigabyte. |
+| The same once it has grown by half, as at first | **Wrong guess.** It would hold an owner to 0.7 GB, but takes a calculated 15 more prunings of 6 ms for each tile, each to save 1.3 MB of spill. On 255 machines, user time late in the job was 55 to 65%. |
 | Always prune once more near the end | Not built. It would move about 1 s from the end into the reading, and add as much. |
 | Clear the filter's spare space only when it is needed (never committed) | No measurable gain. |
 

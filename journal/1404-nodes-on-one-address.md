@@ -16,3 +16,5 @@ Treating every gang as a cluster would be simplest, but would cost a lone node a
 
 **Choice.** Only a gang of one node saves the processor time, and only if its input is at most three times its memory. Beyond that it would spill what it holds. Addresses no longer matter.
 `bench.scale.many_nodes` gives each node an address of its own, since the width of a gang still depends on its machines.
+
+Readers also stopped using bounds that saved under a sixth of the bytes, before compression (journal 019). That turned them off for dry or masked tiles, where they do pay, and the rule is gone.

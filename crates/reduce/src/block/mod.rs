@@ -121,16 +121,6 @@ impl<'a> BlockBuilder<'a> {
         Some(builder)
     }
 
-    /// Starts a block with the numbers of `block`, and with its `pieces`.
-    pub fn like(block: &Block, pieces: BlockPieces, out: &'a mut [u8]) -> Option<Self> {
-        let numbers =
-            unaligned::<[u64; 2]>(block.numbers).map(|[index, word]| (index as u32, word));
-        let mut builder = Self::new(out, numbers)?;
-        let len = append(&mut builder.rest(), pieces.entries)?;
-        builder.close_section(len)?;
-        Some(builder)
-    }
-
     /// The free space after the closed sections.
     pub fn rest(&mut self) -> &mut [u8] {
         &mut self.out[self.len..]
@@ -356,34 +346,6 @@ impl BlockPieces<'_> {
                     }
                 });
                 start += rows * slice.cells;
-            });
-        })
-    }
-
-    /// Calls `visit` with all the elements in the order in which the block has them, at most [`RUN`]
-    /// at a time.
-    pub fn for_each_span_in_order(
-        self,
-        cells: &Cells,
-        mut visit: impl FnMut(ElementSpan),
-    ) -> Result<(), Error> {
-        self.for_each(cells, |piece, copies, mut start| {
-            let mut next = |len: usize, cell: usize, direction: Direction| {
-                let mut span = ElementSpan { start, len, cell, direction, position: 0 };
-                start += len;
-                while span.len > 0 {
-                    visit(span.split_off(RUN));
-                }
-            };
-            cells.for_each_slice(piece, |slice| {
-                let (rows, walk) = (slice.rows * copies, cells.walk_cells(slice));
-                for _ in 0..if slice.direction == Direction::Across { rows } else { 1 } {
-                    walk.for_each_run(0, slice.first_cell, |_, first| match slice.direction {
-                        Direction::Across => next(walk.run.len, first, Direction::Across),
-                        Direction::Along => (first..first + walk.run.len)
-                            .for_each(|cell| next(rows, cell, Direction::Along)),
-                    });
-                }
             });
         })
     }

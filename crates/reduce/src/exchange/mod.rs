@@ -139,20 +139,6 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
         Vec::new()
     }
 
-    /// Turns an uncompressed `block` that was written without feedback into the one that a sender
-    /// would have written with `message`, and returns its length. `scratch` and `out` are as in
-    /// [`BlockSender::write`]. `None` if the block must stay as it is.
-    fn refilter(
-        &self,
-        _tile: &Tile,
-        _block: &[u8],
-        _message: &[u8],
-        _scratch: &mut [u8],
-        _out: &mut [u8],
-    ) -> Option<usize> {
-        None
-    }
-
     /// How blocks are compressed on the network and while they wait at their owner.
     fn codec(&self) -> &dyn BlockCodec {
         &Uncompressed

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::{
     block::coverage::Coverage,
-    block::{ElementSpan, PieceEntry, RUN},
+    block::{PieceEntry, RUN},
     layout::cells::{Cells, Direction, TileBox},
     layout::strided::{Stride, gather},
     simd::{LANES, prefetch},
@@ -38,12 +38,6 @@ pub(crate) struct ElementRun<'a> {
 }
 
 impl<'a> ElementRun<'a> {
-    /// The `span` of a plain block's `elements`, each of which has `width` bytes.
-    pub fn of_block(elements: &'a [u8], width: usize, span: ElementSpan) -> Self {
-        let ElementSpan { start, len, cell, direction, .. } = span;
-        ElementRun { bytes: &elements[start * width..], stride: 1, len, cell, direction }
-    }
-
     /// The bytes from the first element on, if the elements lie next to each other.
     #[inline(always)]
     pub fn in_place(&self) -> Option<&'a [u8]> {

@@ -64,17 +64,6 @@ impl Exchange for WithTileOps {
         self.inner.feedback_schedule(tile, draws)
     }
 
-    fn refilter(
-        &self,
-        tile: &Tile,
-        block: &[u8],
-        message: &[u8],
-        scratch: &mut [u8],
-        out: &mut [u8],
-    ) -> Option<usize> {
-        self.inner.refilter(tile, block, message, scratch, out)
-    }
-
     fn codec(&self) -> &dyn BlockCodec {
         self.inner.codec()
     }

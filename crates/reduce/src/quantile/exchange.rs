@@ -7,7 +7,7 @@ use gridshift_grid::Tile;
 use super::{
     Quantiles,
     bounds::{Bounds, version_of, write_version},
-    filter::{Unfiltered, write_filtered},
+    filter::write_filtered,
     quantize, schedule,
     select::{self, Selection, Tightened},
     top_k::{TopKEntry, TopKWriter},
@@ -22,7 +22,7 @@ use crate::{
         check::{CheckedBlocks, beside_check, with_check},
         coverage::Coverage,
         max_compacted_bytes,
-        writer::{max_values_bytes, write_plain},
+        writer::{OUTPUT_FITS, max_values_bytes, write_plain},
     },
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
@@ -130,13 +130,13 @@ impl OrderStatistics {
     pub fn write_filtered(
         &self,
         cells: &Cells,
-        unfiltered: Unfiltered,
+        round: &BlockInputs,
         message: &[u8],
         scratch: &mut [u8],
         out: &mut [u8],
     ) -> Option<WrittenBlock> {
         let bounds = self.dequantize(cells, message, scratch)?;
-        write_filtered(&self.decoder, cells, unfiltered, bounds, out)
+        Some(write_filtered(&self.decoder, cells, round, bounds, out).expect(OUTPUT_FITS))
     }
 
     /// The bounds in `message`, as readers filter by them. `None` if they are not for this tile.
@@ -310,26 +310,6 @@ impl Exchange for OrderStatistics {
         schedule::sample_shares(std::slice::from_ref(self), &Cells::new(tile), draws, self.options)
     }
 
-    fn refilter(
-        &self,
-        tile: &Tile,
-        block: &[u8],
-        message: &[u8],
-        scratch: &mut [u8],
-        out: &mut [u8],
-    ) -> Option<usize> {
-        Some(
-            self.write_filtered(
-                &Cells::new(tile),
-                Unfiltered::Block(block),
-                message,
-                scratch,
-                out,
-            )?
-            .len,
-        )
-    }
-
     fn codec(&self) -> &dyn BlockCodec {
         &self.codec
     }
@@ -374,9 +354,7 @@ impl Exchange for OrderStatistics {
 impl BlockSender for ForTile<Arc<OrderStatistics>> {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
         let Self { exchange, cells } = self;
-        let filter = |message| {
-            exchange.write_filtered(cells, Unfiltered::Chunks(round), message, scratch, out)
-        };
+        let filter = |message| exchange.write_filtered(cells, round, message, scratch, out);
         let filtered = round.feedback.and_then(filter);
         filtered.unwrap_or_else(|| exchange.write_plain(cells, round, out))
     }

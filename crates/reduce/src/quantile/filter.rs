@@ -13,10 +13,7 @@ use smallvec::SmallVec;
 use super::bounds::Bounds;
 use crate::{
     BlockInputs, WrittenBlock,
-    block::{
-        Block, BlockBody, BlockBuilder, BlockKind, BlockPieces, RUN, filter_section_bytes,
-        write_rank_directory, writer,
-    },
+    block::{BlockKind, RUN, filter_section_bytes, write_rank_directory, writer},
     layout::{
         cells::{Cells, Direction},
         inputs::{ElementRun, TileInputs},
@@ -55,51 +52,25 @@ struct BoundsFilter<'a, K> {
     kept: usize,
 }
 
-/// The elements that a filter is given.
-#[derive(Clone, Copy)]
-pub(crate) enum Unfiltered<'a> {
-    Chunks(&'a BlockInputs<'a>),
-    /// A block that was written without feedback.
-    Block(&'a [u8]),
-}
-
-/// [`Unfiltered`] elements, with their geometry worked out.
-enum Runs<'a, 'b> {
-    Chunks(&'b TileInputs<'a>),
-    Block { cells: &'a Cells, pieces: BlockPieces<'a>, elements: &'a [u8] },
-}
-
-/// Writes a filtered block. `None` if `out` is too short, or if it is given a block that is not plain.
+/// Writes a filtered block of `round`. `None` if `out` is too short.
 pub(super) fn write_filtered(
     decoder: &ValueDecoder,
     cells: &Cells,
-    unfiltered: Unfiltered,
+    round: &BlockInputs,
     bounds: Bounds,
     out: &mut [u8],
 ) -> Option<WrittenBlock> {
-    let inputs;
-    let ((mut builder, mut coverage), runs) = match unfiltered {
-        Unfiltered::Chunks(round) => {
-            inputs = TileInputs::new(cells, round.chunks);
-            (writer::begin(&inputs, round.number, out)?, Runs::Chunks(&inputs))
-        }
-        Unfiltered::Block(bytes) => {
-            let block = Block::parse(bytes, decoder.element_bytes()).ok()?;
-            let BlockBody::Plain { pieces, elements } = block.body else { return None };
-            let builder = BlockBuilder::like(&block, pieces, out)?;
-            ((builder, block.coverage), Runs::Block { cells, pieces, elements })
-        }
-    };
+    let inputs = TileInputs::new(cells, round.chunks);
+    let (mut builder, mut coverage) = writer::begin(&inputs, round.number, out)?;
     coverage.bounds_version = bounds.version;
     let (directory_bytes, bitmap_bytes) = filter_section_bytes(coverage.elements as usize);
     let above_bytes = if bounds.upper.is_empty() { 0 } else { bitmap_bytes };
     let (rank_directory, rest) = builder.rest().split_at_mut_checked(directory_bytes)?;
     let (kept, rest) = rest.split_at_mut_checked(bitmap_bytes)?;
     let (above, elements) = rest.split_at_mut_checked(above_bytes)?;
-    elements.get(..(coverage.elements as usize + LANES) * decoder.element_bytes())?;
     let sections = FilterOutput { rank_directory, kept, above, elements };
     let filter = with_type!(decoder.dtype, T => filter::<T>);
-    let (kept_bytes, valid) = filter(decoder, &runs, bounds, sections)?;
+    let (kept_bytes, valid) = filter(decoder, &inputs, bounds, sections);
     for len in [directory_bytes, bitmap_bytes + above_bytes, kept_bytes] {
         builder.close_section(len)?;
     }
@@ -107,38 +78,38 @@ pub(super) fn write_filtered(
     Some(WrittenBlock { len, elements: coverage.elements, valid })
 }
 
-/// Filters `runs` into `out`. Returns the bytes of the elements that were kept, and the number of
+/// Filters `inputs` into `out`. Returns the bytes of the elements that were kept, and the number of
 /// valid elements, kept or not.
 fn filter<T: Stored>(
     decoder: &ValueDecoder,
-    runs: &Runs,
+    inputs: &TileInputs,
     bounds: Bounds,
     out: FilterOutput,
-) -> Option<(usize, u64)> {
+) -> (usize, u64) {
     let masked: SmallVec<[T::Key; 4]> = decoder.masked_keys().collect();
     let mut filter = BoundsFilter { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
-    let mut spare = SpareRun::<T> {
-        elements: [T::zeroed(); RUN],
-        bounds: [[T::Key::zeroed(); RUN]; 2],
-        widened: [Vec::new(), Vec::new()],
-    };
-    match *runs {
-        Runs::Chunks(inputs) => inputs.for_each_plane(size_of::<T>(), |plane| {
-            vectorised!(decoder.isa, |simd| plane.for_each_run(
-                #[inline(always)]
-                |run| filter.filter::<T>(simd, &spare.pad(decoder, &run, bounds)),
-            ));
-        }),
-        Runs::Block { cells, pieces, elements } => {
-            let filtered = pieces.for_each_span_in_order(cells, |span| {
-                let run = ElementRun::of_block(elements, size_of::<T>(), span);
-                vectorised!(decoder.isa, |simd| {
-                    filter.filter::<T>(simd, &spare.pad(decoder, &run, bounds));
-                });
-            });
-            filtered.ok()?;
-        }
-    }
+    let mut spare = ([T::zeroed(); RUN], [T::Key::zeroed(); RUN], [T::Key::zeroed(); RUN]);
+    let mut widened = (Vec::new(), Vec::new());
+    inputs.for_each_plane(size_of::<T>(), |plane| {
+        vectorised!(decoder.isa, |simd| plane.for_each_run(
+            #[inline(always)]
+            |run| {
+                let elements = elements_of(&run, &mut spare.0);
+                let lower_bounds = bounds_of(&run, bounds.lower, &mut spare.1);
+                let lower_bounds =
+                    widen(decoder, elements, lower_bounds, T::Key::MISSING, &mut widened.0);
+                let padded = PaddedRun { len: run.len, elements, lower_bounds, upper_bounds: &[] };
+                if bounds.upper.is_empty() {
+                    filter.filter_run::<T, false>(simd, &padded);
+                } else {
+                    let upper_bounds = bounds_of(&run, bounds.upper, &mut spare.2);
+                    let upper_bounds =
+                        widen(decoder, elements, upper_bounds, T::Key::MAX, &mut widened.1);
+                    filter.filter_run::<T, true>(simd, &PaddedRun { upper_bounds, ..padded });
+                }
+            },
+        ));
+    });
 
     let BoundsFilter { out, seen, kept, .. } = filter;
     for bitmap in [&mut *out.kept, out.above] {
@@ -149,47 +120,10 @@ fn filter<T: Stored>(
     }
     vectorised!(decoder.isa, |_simd| write_rank_directory(out.kept, out.rank_directory));
     let kept_bytes = kept * size_of::<T>();
-    Some((kept_bytes, (seen - kept) as u64 + decoder.count_valid(&out.elements[..kept_bytes])))
-}
-
-/// Space for a run and its bounds, where they cannot be read in place.
-struct SpareRun<T: Stored> {
-    elements: [T; RUN],
-    bounds: [[T::Key; RUN]; 2],
-    widened: [Vec<T::Key>; 2],
-}
-
-impl<T: Stored> SpareRun<T> {
-    #[inline(always)]
-    fn pad<'a>(
-        &'a mut self,
-        decoder: &ValueDecoder,
-        run: &ElementRun<'a>,
-        bounds: Bounds<'a>,
-    ) -> PaddedRun<'a> {
-        let ([lower, upper], [wider_lower, wider_upper]) = (&mut self.bounds, &mut self.widened);
-        let elements = elements_of(run, &mut self.elements);
-        let lower = bounds_of(run, bounds.lower, lower);
-        let lower_bounds = widen(decoder, elements, lower, T::Key::MISSING, wider_lower);
-        let upper_bounds = if bounds.upper.is_empty() {
-            &[]
-        } else {
-            widen(decoder, elements, bounds_of(run, bounds.upper, upper), T::Key::MAX, wider_upper)
-        };
-        PaddedRun { len: run.len, elements, lower_bounds, upper_bounds }
-    }
+    (kept_bytes, (seen - kept) as u64 + decoder.count_valid(&out.elements[..kept_bytes]))
 }
 
 impl<K: SortKey> BoundsFilter<'_, K> {
-    #[inline(always)]
-    fn filter<T: Stored>(&mut self, simd: impl Simd, padded: &PaddedRun) {
-        if padded.upper_bounds.is_empty() {
-            self.filter_run::<T, false>(simd, padded);
-        } else {
-            self.filter_run::<T, true>(simd, padded);
-        }
-    }
-
     #[inline(always)]
     fn filter_run<T: Stored, const HAS_UPPER: bool>(
         &mut self,

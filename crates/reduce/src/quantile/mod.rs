@@ -24,7 +24,6 @@ pub(crate) use self::method::QuantilePosition;
 use self::{bounds::QuantileBand, neighbours::Side};
 pub(crate) use self::{
     exchange::{KnownBounds, OrderStatistics},
-    filter::Unfiltered,
     neighbours::Neighbours,
 };
 use crate::{ExchangeOptions, QuantileMethod, registry::Estimator};

@@ -20,9 +20,9 @@ use crate::{
     },
 };
 
-/// Rather than spill, a tile is pruned again once it has grown by this share of what pruning left
-/// (journal 1402).
-const MIN_GROWTH_TO_PRUNE: f64 = 0.5;
+/// Rather than spill, a tile is pruned again once it has grown by this multiple of what pruning left.
+/// Pruning sooner costs more processor time than the spill (journal 1402).
+const MIN_GROWTH_TO_PRUNE: u64 = 2;
 
 /// If pruning leaves more than this share of a full tile, it would soon be full again.
 const MAX_SHARE_LEFT_WHEN_FULL: f64 = 0.875;
@@ -305,7 +305,7 @@ impl OwnedTile {
 
     fn is_worth_pruning(&self, context: &OwnerContext) -> bool {
         self.pruned_bytes.is_some_and(|bytes| {
-            let growth_bytes = (bytes as f64 * MIN_GROWTH_TO_PRUNE) as u64;
+            let growth_bytes = bytes * MIN_GROWTH_TO_PRUNE;
             self.buffer.resident_bytes()
                 > bytes + growth_bytes.max(context.sizing().owner.run_bytes)
         })

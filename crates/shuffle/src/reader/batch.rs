@@ -17,7 +17,7 @@ use gridshift_runtime::{Buffer, Reservation};
 use super::{
     cached_fetch::FetchedRound,
     context::ReaderContext,
-    feedback::{FeedbackCache, FeedbackStats},
+    feedback::FeedbackCache,
     inputs::{BatchInputs, Destination, TileRoute},
     round::RoundBuffer,
     routes::Routes,
@@ -168,7 +168,7 @@ impl Batch {
         {
             let tile = self.tiles[self.next_tile].route.tile;
             let message = feedback.and_then(|cache| cache.get(tile, destination.ownership));
-            let feedback = feedback.zip(message.as_ref().map(|message| &message.bytes[..]));
+            let feedback = message.as_ref().map(|message| &message.bytes[..]);
             frame.push(|out| self.write_block(context, feedback, compresses, out));
             is_filtered |= message.is_some();
             self.next_tile += 1;
@@ -176,12 +176,11 @@ impl Batch {
         is_filtered
     }
 
-    /// Writes the block of the next tile to `out`, and returns its header. The tile's `feedback`
-    /// comes with the cache that it is from.
+    /// Writes the block of the next tile to `out`, and returns its header.
     fn write_block(
         &mut self,
         context: &ReaderContext,
-        feedback: Option<(&FeedbackCache, &[u8])>,
+        feedback: Option<&[u8]>,
         compresses: bool,
         out: &mut [u8],
     ) -> BlockHeader {
@@ -194,17 +193,12 @@ impl Batch {
         let inputs = BlockInputs {
             number: self.inputs.rounds[self.rounds_read - 1].block,
             chunks: &chunks,
-            feedback: feedback.map(|(_, message)| message),
+            feedback,
             is_last: present.is_empty() || present.last() == tile.route.pieces.last(),
         };
         let to = if compresses { &mut uncompressed[..] } else { &mut *out };
         let written = tile.sender(context).write(&inputs, sender_scratch, to);
         tile.sender.take_if(|_| inputs.is_last);
-        if let Some((cache, _)) = feedback {
-            let (pieces, sent_bytes) = (chunks.len() as u64, written.len as u64);
-            let input_bytes = written.elements * context.element_bytes;
-            cache.record(index, FeedbackStats { pieces, input_bytes, sent_bytes });
-        }
         let len = if compresses {
             compress(context, &uncompressed[..written.len], out)
         } else {

@@ -27,7 +27,7 @@ use crate::{
     aggregate::PartialAggregation,
     block::{NUMBER_WORD_BYTES, bitpack::BitPacking},
     layout::cells::Cells,
-    quantile::{OrderStatistics, Unfiltered, schedule},
+    quantile::{OrderStatistics, schedule},
 };
 
 /// The index of the part that holds unfiltered values. Child `n` has part `n + 1`.
@@ -128,23 +128,6 @@ impl Exchange for CompositeExchange {
 
     fn feedback_schedule(&self, tile: &Tile, draws: u64) -> Vec<f64> {
         schedule::sample_shares(&self.order_statistics, &Cells::new(tile), draws, self.options)
-    }
-
-    fn refilter(
-        &self,
-        tile: &Tile,
-        block: &[u8],
-        message: &[u8],
-        scratch: &mut [u8],
-        out: &mut [u8],
-    ) -> Option<usize> {
-        let (parts, mut container) = (self.format.parse(block).ok()?, self.format.writer(out)?);
-        let values = Unfiltered::Block(parts[SHARED_PART]);
-        self.write_filtered(&Cells::new(tile), values, message, scratch, &mut container)?;
-        if let Some(accumulators) = parts.get(self.aggregation_part()) {
-            container.copy_part(self.aggregation_part(), accumulators)?;
-        }
-        Some(container.len)
     }
 
     fn codec(&self) -> &dyn BlockCodec {

@@ -6,7 +6,7 @@ use super::{CompositeExchange, SHARED_PART};
 use crate::exchange::container::ContainerWriter;
 use crate::{
     BlockInputs, BlockSender, WrittenBlock, aggregate::PartialAggregate,
-    block::writer::OUTPUT_FITS, layout::cells::Cells, quantile::Unfiltered,
+    block::writer::OUTPUT_FITS, layout::cells::Cells,
 };
 
 pub(super) struct CompositeSender {
@@ -23,28 +23,25 @@ impl CompositeSender {
         let partial = aggregation.map(|aggregation| aggregation.partial(cells.clone()));
         Self { exchange, cells, partial }
     }
-}
 
-impl CompositeExchange {
     /// Writes a filtered part for each group of quantiles. `None` if there is no usable feedback,
     /// or if the parts together are longer than the values, as when most of those are missing.
-    pub(super) fn write_filtered(
+    fn write_filtered(
         &self,
-        cells: &Cells,
-        unfiltered: Unfiltered,
-        mut message: &[u8],
+        round: &BlockInputs,
         scratch: &mut [u8],
         container: &mut ContainerWriter,
     ) -> Option<WrittenBlock> {
-        let (first, others) = self.order_statistics.split_first()?;
+        let (cells, mut message) = (&self.cells, round.feedback?);
+        let (first, others) = self.exchange.order_statistics.split_first()?;
         let own = message.split_off(..first.message_bytes(cells))?;
-        let written = first.write_filtered(cells, unfiltered, own, scratch, container.rest())?;
+        let written = first.write_filtered(cells, round, own, scratch, container.rest())?;
         container.close_part(1, written.len);
         let max_len = written.elements as usize * first.decoder.element_bytes();
         for (index, child) in (2..).zip(others) {
             let own = message.split_off(..child.message_bytes(cells))?;
             let (bounds, part) = scratch.split_at_mut_checked(child.state_bytes(cells))?;
-            let len = child.write_filtered(cells, unfiltered, own, bounds, part)?.len;
+            let len = child.write_filtered(cells, round, own, bounds, part)?.len;
             if container.len + len > max_len {
                 return None;
             }
@@ -58,15 +55,7 @@ impl BlockSender for CompositeSender {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
         let CompositeExchange { format, order_statistics, aggregation, .. } = &*self.exchange;
         let mut container = format.writer(out).expect(OUTPUT_FITS);
-        let filtered = round.feedback.and_then(|message| {
-            self.exchange.write_filtered(
-                &self.cells,
-                Unfiltered::Chunks(round),
-                message,
-                scratch,
-                &mut container,
-            )
-        });
+        let filtered = self.write_filtered(round, scratch, &mut container);
         let written = if let Some(written) = filtered {
             written
         } else {

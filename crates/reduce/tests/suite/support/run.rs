@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
     /// Sends one batch, and calls `after_block` whenever it has written a block.
     pub fn send_rounds(&mut self, rounds: &[&[usize]], mut after_block: impl FnMut(&mut Self)) {
         let (tile, costs) = (&self.case.tile, self.costs());
-        let [mut sender, mut uninformed] = [(); 2].map(|()| self.exchange().sender(tile));
+        let mut sender = self.exchange().sender(tile);
         let mut written_rounds = rounds;
         let may_flush = costs.partial.is_some_and(|partial| partial.may_flush);
         if costs.values.is_none() && !may_flush {
@@ -146,18 +146,6 @@ impl<'a> Run<'a> {
             let feedback = self.feedback.as_ref().map(|feedback| &feedback.message[..]);
             let inputs = BlockInputs { number, chunks: &self.chunks(round), feedback, is_last };
             let written = sender.write(&inputs, &mut scratch, &mut out);
-            if costs.feedback.is_some() {
-                // A block that is filtered later is the same as one that is filtered at once.
-                let (mut plain, mut later) = (dirty(out.len() as u64), dirty(out.len() as u64));
-                let inputs = BlockInputs { feedback: None, ..inputs };
-                let len = uninformed.write(&inputs, &mut scratch, &mut plain).len;
-                let later_len = feedback.and_then(|message| {
-                    self.exchange().refilter(tile, &plain[..len], message, &mut scratch, &mut later)
-                });
-                assert!(
-                    later_len.map_or(&plain[..len], |len| &later[..len]) == &out[..written.len]
-                );
-            }
             self.receive(number, written, out);
             after_block(self);
         }
