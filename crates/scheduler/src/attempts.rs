@@ -27,6 +27,8 @@ pub(crate) struct RunningAttempt {
     pub position: usize,
     /// The attempt's priority on each node of its gang. Lower goes first.
     pub priority: u32,
+    /// Whether it must leave its store to a much shorter job, on all its nodes.
+    pub yields_store: bool,
     pub progress: Progress,
     /// For how long members have had no answer from a store, for those that report a silence.
     pub silences: BTreeMap<NodeId, Duration>,
@@ -47,6 +49,7 @@ impl RunningAttempt {
             epoch: 0,
             position,
             priority: 0,
+            yields_store: false,
             progress,
             silences,
             awaits_dest: false,
@@ -242,7 +245,14 @@ impl AttemptTable {
 
     /// Moves every attempt to the end of the queue, until [`Self::raise_position`] is called for it.
     pub fn reset_positions(&mut self) {
-        self.running.values_mut().for_each(|running| running.position = usize::MAX);
+        for running in self.running.values_mut() {
+            (running.position, running.yields_store) = (usize::MAX, false);
+        }
+    }
+
+    /// Has the attempt `id` leave its store to other jobs, until the positions are next reset.
+    pub fn yield_store(&mut self, id: AttemptId) {
+        self.running.entry(id).and_modify(|running| running.yields_store = true);
     }
 
     /// Moves the attempt `id` up to `position`. Returns it, unless it was that far up already.
@@ -257,7 +267,10 @@ impl AttemptTable {
         let mut attempts: Vec<_> = self.running.values_mut().collect();
         attempts.sort_by_key(|running| (running.position, running.index()));
         for (rank, running) in attempts.into_iter().enumerate() {
-            running.priority = Priority::value_at(running.position, rank);
+            if Priority::yields_store(running.priority) != running.yields_store {
+                self.to_wake.extend(&running.gang);
+            }
+            running.priority = Priority::value_at(running.position, rank, running.yields_store);
         }
     }
 

@@ -1,6 +1,9 @@
 //! The open jobs, and their order in the queue.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridshift_shuffle::Progress;
 use gridshift_storage::StoreId;
@@ -11,7 +14,7 @@ use crate::{
     EndReason, Job, JobId, Queueing,
     attempts::{AttemptTable, RunningAttempt},
     queue::{FairQueue, MAX_AGEING_JOBS_PER_USER, Place, QueuedJob},
-    recent_inputs::RecentInputs,
+    recent_inputs::{RecentInputs, running_work_share},
     work::WorkMeter,
 };
 
@@ -32,6 +35,8 @@ pub struct JobTable {
     queue: FairQueue,
     recent_inputs: RecentInputs,
     work: WorkMeter,
+    /// The stores that attempts mostly waited for when they were last read.
+    limiting_stores: BTreeSet<StoreId>,
     /// The active jobs, first to last.
     order: Vec<JobId>,
     actions: Vec<JobAction>,
@@ -46,6 +51,7 @@ impl JobTable {
             queue,
             recent_inputs: RecentInputs::default(),
             work: WorkMeter::default(),
+            limiting_stores: BTreeSet::new(),
             order: Vec::new(),
             actions: Vec::new(),
         }
@@ -133,15 +139,21 @@ impl JobTable {
     /// Sorts the active jobs by the work that each has left, given local caches of this total size.
     pub(crate) fn reorder(&mut self, attempts: &AttemptTable, local_cache_bytes: u64) {
         self.recent_inputs.set_budget(local_cache_bytes);
+        self.find_limiting_stores(attempts);
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
-            let read: f64 = progress_of(job, attempts).values().map(|progress| progress.done).sum();
-            let remaining_bytes =
-                self.work.remaining_bytes(job, read) * self.recent_inputs.work_share(job);
+            let running = progress_of(job, attempts);
+            let read: f64 = running.values().map(|progress| progress.done).sum();
+            let work_bytes = work_bytes(job, &self.limiting_stores);
+            let store_factor = work_bytes / job.estimate().work_bytes.max(1.0);
+            let remaining_bytes = self.work.remaining_bytes(job, read)
+                * store_factor
+                * self.recent_inputs.work_share(job, &running);
             // A fill comes after every other job, however long it has waited.
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
-            let sub_shuffle_bytes = job.estimate().work_bytes;
-            self.queue.on_progress(job.id(), job.computed() as f64 + read, sub_shuffle_bytes);
+            let sub_shuffle_bytes = work_bytes * running_work_share(&running);
+            let served: f64 = running.values().map(|progress| share_read(job, progress)).sum();
+            self.queue.on_progress(job.id(), job.computed() as f64 + served, sub_shuffle_bytes);
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes }
         });
         let queued = queued.collect();
@@ -150,6 +162,22 @@ impl JobTable {
             self.jobs.entry(id).and_modify(|job| job.set_place(place));
             self.save(id);
         }
+    }
+
+    fn find_limiting_stores(&mut self, attempts: &AttemptTable) {
+        let store = |running: &RunningAttempt| self.jobs.get(&running.job())?.estimate().store;
+        for store in attempts.iter().filter(|running| running.progress.done > 0.0).filter_map(store)
+        {
+            self.limiting_stores.remove(&store);
+        }
+        let waiting = attempts.iter().filter(|running| running.progress.is_store_bound);
+        self.limiting_stores.extend(waiting.filter_map(store));
+    }
+
+    /// Whether `job` has at most half the work of `other` left.
+    fn is_much_shorter(&self, job: &Job, other: &Job) -> bool {
+        let left = |job: &Job| job.uncommitted() as f64 * work_bytes(job, &self.limiting_stores);
+        2.0 * left(job) <= left(other)
     }
 
     /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
@@ -180,7 +208,7 @@ impl JobTable {
             .filter(|running| !running.is_copy() && self.competes_with(job.id(), running));
         let mut rivals = rivals.filter_map(|running| self.get(running.job())).peekable();
         attempts.of_job(job.id()).all(RunningAttempt::is_copy)
-            && (rivals.peek().is_none() || rivals.any(|rival| is_much_shorter(job, rival)))
+            && (rivals.peek().is_none() || rivals.any(|rival| self.is_much_shorter(job, rival)))
     }
 
     /// The attempts that keep the store busy which the job `id` should have. They belong to much longer
@@ -197,7 +225,7 @@ impl JobTable {
         });
         behind.filter_map(move |running| {
             let (job, other) = (job?, self.active(running.job())?);
-            (self.competes_with(id, running) && is_much_shorter(job, other))
+            (self.competes_with(id, running) && self.is_much_shorter(job, other))
                 .then_some((other, running))
         })
     }
@@ -266,10 +294,17 @@ impl JobTable {
     }
 }
 
-/// Whether `job` has at most half the work of `other` left.
-fn is_much_shorter(job: &Job, other: &Job) -> bool {
-    let work_bytes = |job: &Job| job.uncommitted() as f64 * job.estimate().work_bytes;
-    2.0 * work_bytes(job) <= work_bytes(other)
+/// The work of one sub-shuffle of `job`, while these stores are `limiting`.
+fn work_bytes(job: &Job, limiting: &BTreeSet<StoreId>) -> f64 {
+    let estimate = job.estimate();
+    let is_store_bound = estimate.store.is_some_and(|store| limiting.contains(&store));
+    if is_store_bound { store_bound_bytes(job) } else { estimate.work_bytes }
+}
+
+/// The work of one sub-shuffle of `job` if its store is the limit. A region then costs its whole chunks.
+pub(crate) fn store_bound_bytes(job: &Job) -> f64 {
+    let unselected_bytes = job.plan().mean_input_bytes() - job.plan().mean_work_bytes();
+    job.estimate().work_bytes + unselected_bytes.max(0.0)
 }
 
 /// The progress of the sub-shuffles of `job` that are under way, by their indices. One that has
@@ -281,4 +316,10 @@ pub(crate) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, P
         (running.index(), Progress { done, ..running.progress })
     });
     progress.collect()
+}
+
+/// How much of its input an attempt of `job` has read, from 0 to 1. Delivery may come much later.
+pub(crate) fn share_read(job: &Job, progress: &Progress) -> f64 {
+    let read = progress.costs.bytes_read as f64 / job.plan().mean_input_bytes().max(1.0);
+    read.max(progress.done).clamp(0.0, 1.0)
 }

@@ -2,12 +2,13 @@
 //!
 //! A job whose input is cached is several times shorter than one that reads the store, but their
 //! plans are equally large. Nodes do not report what they hold. So the coordinator assumes that the
-//! caches hold the inputs of the short jobs that ended last, as an LRU cache would. A wrong guess
-//! changes only the order of the jobs (journal 070).
+//! caches hold the inputs of the short jobs that ended last, as an LRU cache would, until a running
+//! sub-shuffle's hits say otherwise. A wrong guess changes only the order of the jobs (journal 070).
 
 use std::collections::BTreeMap;
 
 use gridshift_local_cache::ChunkKey;
+use gridshift_shuffle::Progress;
 
 use crate::{Job, JobId};
 
@@ -23,6 +24,24 @@ const MAX_INPUTS_PER_JOB: u64 = 100;
 /// is about twice as large as stored input, so such a job would take half of them or more.
 pub(crate) fn is_long_scan(job: &Job, cache_bytes: u64) -> bool {
     job.estimate().input_bytes > cache_bytes
+}
+
+/// The work that these `running` sub-shuffles are doing, as a share of that work if nothing were cached.
+pub(crate) fn running_work_share(running: &BTreeMap<u64, Progress>) -> f64 {
+    discounted(hit_share(running.values()).unwrap_or(0.0))
+}
+
+fn discounted(cached_share: f64) -> f64 {
+    1.0 - (1.0 - CACHED_WORK_SHARE) * cached_share
+}
+
+/// The share of their input that `running` sub-shuffles have found in the caches, if they have looked.
+fn hit_share<'a>(running: impl IntoIterator<Item = &'a Progress>) -> Option<f64> {
+    let (hit_bytes, all_bytes) = running.into_iter().fold((0, 0), |(hit, all), progress| {
+        let hits = progress.cache_hits;
+        (hit + hits.bytes, all + hits.bytes + hits.missed_bytes)
+    });
+    (all_bytes > 0).then(|| hit_bytes as f64 / all_bytes as f64)
 }
 
 /// The input of one sub-shuffle, by its first and its last chunk.
@@ -47,16 +66,22 @@ impl RecentInputs {
 
     /// The work that `job` has left, as a share of that work if nothing were cached. Committed
     /// sub-shuffles earn no discount, since they are no longer part of the work (journal 180).
-    pub fn work_share(&mut self, job: &Job) -> f64 {
+    pub fn work_share(&mut self, job: &Job, running: &BTreeMap<u64, Progress>) -> f64 {
         let sub_shuffles = job.plan().physical.sub_shuffles();
         if is_long_scan(job, self.budget_bytes) || sub_shuffles > MAX_INPUTS_PER_JOB {
             return 1.0;
         }
         let key = |index| Some((index, job.plan().first_and_last_chunk(index)?));
         let keys = || (0..sub_shuffles).filter_map(key).collect();
-        let cached = (self.of_job.entry(job.id()).or_insert_with(keys).iter())
-            .filter(|&(&index, key)| !job.is_committed(index) && self.recent.contains_key(key));
-        1.0 - (1.0 - CACHED_WORK_SHARE) * cached.count() as f64 / job.uncommitted().max(1) as f64
+        let cached_share = |(index, key): (&u64, &InputKey)| {
+            let guess = f64::from(u8::from(self.recent.contains_key(key)));
+            hit_share(running.get(index)).unwrap_or(guess)
+        };
+        let cached: f64 = (self.of_job.entry(job.id()).or_insert_with(keys).iter())
+            .filter(|&(&index, _)| !job.is_committed(index))
+            .map(cached_share)
+            .sum();
+        discounted(cached / job.uncommitted().max(1) as f64)
     }
 
     /// Whether all the input of the job `id` was read lately.

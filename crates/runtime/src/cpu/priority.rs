@@ -5,7 +5,8 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-/// A value's low bits rank the attempts at one place in the queue, and its high bits are that place.
+/// A value's high bits are a place in the queue. These low bits rank the attempts at that place, but
+/// for the lowest, which is set if the attempt [yields its store](Priority::yields_store).
 const RANK_BITS: u32 = 16;
 
 /// An attempt's priority, in which a **lower** value goes first. Clones share the value, and the
@@ -25,9 +26,14 @@ impl Priority {
     }
 
     /// The value for an attempt that has this `rank` among those at this `position` in the queue.
-    pub fn value_at(position: usize, rank: usize) -> u32 {
-        let clamped = |number: usize| number.min((1 << RANK_BITS) - 1) as u32;
-        clamped(position) << RANK_BITS | clamped(rank)
+    pub fn value_at(position: usize, rank: usize, yields_store: bool) -> u32 {
+        let clamped = |number: usize| number.min((1 << RANK_BITS) - 2) as u32;
+        clamped(position) << RANK_BITS | clamped(2 * rank) | u32::from(yields_store)
+    }
+
+    /// Whether an attempt with this `value` must leave its store to a job on other nodes.
+    pub fn yields_store(value: u32) -> bool {
+        value & 1 == 1
     }
 
     /// Changes the value of this priority and all its clones.

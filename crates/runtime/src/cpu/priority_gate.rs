@@ -11,7 +11,8 @@
 //! ```
 //!
 //! **The store.** No request goes to a store while an attempt of higher priority has input left to
-//! read there. The first job in the queue has an attempt on every node that it can use, so it gets
+//! read there. The first job in the queue has an attempt on every node that it can use. On the other
+//! nodes, the coordinator has much longer jobs [yield the store](Priority::yields_store). So it gets
 //! the whole store, and nobody need know how fast that is.
 //!
 //! **The cores.** While an attempt waits for its slowest owner, later ones must not use the idle
@@ -120,6 +121,14 @@ impl GateState {
         entry.store.is_some_and(|store| self.limiting_stores.contains(&store))
     }
 
+    /// Whether the holder of the ticket `number` must leave `resource` to a job on other nodes.
+    fn yields(&self, number: u64, resource: Resource) -> bool {
+        let GateEntry { priority, store, .. } = &self.entries[&number];
+        matches!(resource, Resource::Store)
+            && store.is_some()
+            && Priority::yields_store(priority.get())
+    }
+
     /// The attempts that the holder of the ticket `number` must wait for, to use `resource`.
     fn blockers(&self, number: u64, resource: Resource) -> impl Iterator<Item = &GateEntry> {
         let waiter = &self.entries[&number];
@@ -189,7 +198,8 @@ impl GateTicket {
         let own = &gate.entries[&self.number].priority;
         let blockers =
             [Resource::Cores, Resource::Store].map(|resource| gate.blockers(self.number, resource));
-        blockers.into_iter().flatten().any(|ahead| ahead.priority.preempts(own))
+        gate.yields(self.number, Resource::Store)
+            || blockers.into_iter().flatten().any(|ahead| ahead.priority.preempts(own))
     }
 
     /// Waits until the attempt may begin more work on the cores.
@@ -212,8 +222,13 @@ impl GateTicket {
         let mut gate = self.gate.subscribe();
         loop {
             let now = Instant::now();
-            let blocker = (gate.borrow_and_update().blockers(self.number, resource).next())
-                .map(|ahead| ahead.deadline);
+            let blocker = {
+                let gate = gate.borrow_and_update();
+                let ahead = gate.blockers(self.number, resource).next();
+                ahead
+                    .map(|ahead| ahead.deadline)
+                    .or(gate.yields(self.number, resource).then_some(now))
+            };
             match blocker {
                 Some(deadline) if deadline <= now => drop(gate.changed().await),
                 Some(deadline) => drop(timeout_at(deadline, gate.changed()).await),
@@ -231,7 +246,9 @@ impl GateTicket {
 #[async_trait]
 impl StoreTurn for GateTicket {
     fn take(&self) -> bool {
-        let may_read = self.gate.borrow().blockers(self.number, Resource::Store).next().is_none();
+        let gate = self.gate.borrow();
+        let may_read = !gate.yields(self.number, Resource::Store)
+            && gate.blockers(self.number, Resource::Store).next().is_none();
         if may_read {
             *self.last_read.lock() = Some(Instant::now());
         }
@@ -268,7 +285,8 @@ mod tests {
 
     /// An attempt of `job` that is reading, with the job's number as its priority.
     fn reading(gate: &PriorityGate, job: u32, store: Option<StoreId>) -> Arc<GateTicket> {
-        let ticket = gate.enter(Priority::new(job.into(), job));
+        let ticket =
+            gate.enter(Priority::new(job.into(), Priority::value_at(0, job as usize, false)));
         ticket.set_store(store);
         ticket.set_state(ReadState::Reading);
         ticket
@@ -285,7 +303,7 @@ mod tests {
             [(its_job, false, 0), (other_job, false, 3), (other_job, true, 0)]
         {
             let gate = PriorityGate::default();
-            let (first, ticket) = (reading(&gate, 1, None), gate.enter(Priority::new(job, 2)));
+            let (first, ticket) = (reading(&gate, 1, None), gate.enter(Priority::new(job, 4)));
             let mut later = pin!(ticket.wait_for_cores());
             sleep(Duration::from_secs(9)).await;
             assert!(poll!(&mut later).is_pending());
@@ -311,6 +329,20 @@ mod tests {
         assert!(!second.take());
         first.set_state(ReadState::Finishing);
         assert!(second.take() && may_use_cores(&second));
+    }
+
+    #[tokio::test]
+    async fn an_attempt_that_yields_its_store_reads_on_once_it_no_longer_does() {
+        let (gate, priority) =
+            (PriorityGate::default(), Priority::new(1, Priority::value_at(1, 1, true)));
+        let ticket = gate.enter(priority.clone());
+        ticket.set_store(ARCHIVE);
+        let mut read = pin!(ticket.wait_for_store());
+        assert!(poll!(&mut read).is_pending() && !ticket.take());
+        assert!(ticket.is_behind_another_job() && may_use_cores(&ticket));
+        priority.set(Priority::value_at(1, 1, false));
+        gate.recheck();
+        assert!(poll!(&mut read).is_ready() && ticket.take());
     }
 
     #[tokio::test]

@@ -11,8 +11,8 @@
 //! The jobs of the slow store then take their turns after all others, for as long as the job that
 //! preempted them is open, and is much quicker than they are.
 //!
-//! **For a much shorter job on the same store** (journal 764), which gets the store only on the nodes
-//! where it has space.
+//! **For a much shorter job on the same store** (journal 764), which otherwise could not start. Once it
+//! runs, longer jobs only pause their reads, and lose nothing (journal 1441).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +29,7 @@ use crate::{
     Job, JobId,
     attempts::{AttemptTable, RunningAttempt},
     job::silence::SUSPECT_SILENCE,
+    job_table::{share_read, store_bound_bytes},
     state::ClusterState,
 };
 
@@ -51,6 +52,9 @@ const MAX_PREEMPTED_SILENCE: Duration = Duration::from_secs(45);
 const MAX_OVERTAKERS: usize = 3;
 /// A job does not preempt on its own store to save less than this share of its work.
 const MIN_OVERTAKING_GAIN: f64 = 0.1;
+/// Longer jobs pause for a short one for at most this many times what its work would take at their
+/// pace. So a job whose reads are slow, or that cannot use the whole store, does not keep it idle.
+const MAX_PAUSE_FACTOR: f64 = 2.0;
 /// A job that has read nothing is taken to have read this share of a sub-shuffle.
 const MIN_SHARE_READ: f64 = 0.01;
 
@@ -77,6 +81,8 @@ struct SpaceUse {
     /// The work and the time that preemption has cost it.
     lost: Duration,
     yielded: Option<Yield>,
+    /// Until when longer jobs pause their reads for it. `None` until one has.
+    has_store_until: Option<Instant>,
     /// The shorter jobs that have preempted it since its last commit.
     overtakers: BTreeSet<JobId>,
 }
@@ -134,7 +140,8 @@ impl Preemption {
         for (&id, space_use) in &mut self.jobs {
             let Some(job) = state.jobs.active(id) else { continue };
             let running = || state.attempts.of_job(id).filter(|running| !running.is_copy());
-            let read = job.computed() as f64 + running().map(|it| share_read(job, it)).sum::<f64>();
+            let read = job.computed() as f64
+                + running().map(|running| share_read(job, &running.progress)).sum::<f64>();
             space_use.read += (read - space_use.last_read.replace(read).unwrap_or(read)).max(0.0);
             let is_store_bound = running().any(|running| running.progress.is_store_bound);
             if holders.contains(&id) && (space_use.read > 0.0 || is_store_bound) {
@@ -189,7 +196,7 @@ impl Preemption {
         }
         let holders = state.attempts.iter().filter_map(|running| {
             let job = state.jobs.active(running.job())?;
-            let (pace, read) = (self.pace(job.id()), share_read(job, running));
+            let (pace, read) = (self.pace(job.id()), share_read(job, &running.progress));
             let (lost_work, left) = (pace.mul_f64(read), pace.mul_f64(1.0 - read));
             (self.is_stalled(state, id, (job, running)) && may_requeue(now, job, running))
                 .then_some((lost_work, left, running.attempt.id))
@@ -221,14 +228,15 @@ impl Preemption {
         let holders =
             holders.filter(|&(job, running)| may_overtake(job) && may_requeue(now, job, running));
         let holders = holders.map(|(job, running)| {
-            let (bytes, read) = (job.estimate().work_bytes, share_read(job, running));
+            let (bytes, read) = (job.estimate().work_bytes, share_read(job, &running.progress));
             ((bytes * read) as u64, bytes * (1.0 - read), running.attempt.id)
         });
         let mut holders: Vec<_> = holders.collect();
         holders.sort_by_key(|&(lost_bytes, ..)| lost_bytes);
         let job = state.jobs.get(id)?;
         let (bytes, sub_shuffles) = (job.estimate().work_bytes, job.plan().physical.sub_shuffles());
-        let read: f64 = state.attempts.of_job(id).map(|running| share_read(job, running)).sum();
+        let read: f64 =
+            state.attempts.of_job(id).map(|running| share_read(job, &running.progress)).sum();
         // The store would serve the holders that much, at most, while the job waits.
         let gain_bytes = holders.iter().map(|&(_, left_bytes, _)| left_bytes).sum::<f64>();
         let gain_bytes = gain_bytes.min(bytes * (job.uncommitted() as f64 - read));
@@ -238,6 +246,38 @@ impl Preemption {
         let attempts = holders.into_iter().map(|(.., attempt)| attempt).collect();
         (gain_bytes > MIN_OVERTAKING_GAIN * bytes * sub_shuffles as f64)
             .then_some(Victims { attempts, avoided_wait: None })
+    }
+
+    /// Whether longer jobs have ever paused for the job `id`.
+    pub fn has_had_store(&self, id: JobId) -> bool {
+        self.jobs.get(&id).is_some_and(|space_use| space_use.has_store_until.is_some())
+    }
+
+    /// Has the much longer jobs behind `position` leave their store to the job `id`, even on the nodes
+    /// that it does not run on.
+    pub fn pause_longer_jobs(
+        &mut self,
+        now: Instant,
+        state: &mut ClusterState,
+        id: JobId,
+        position: usize,
+    ) {
+        let Some(job) = state.jobs.get(id) else { return };
+        let longer = state.jobs.overtaken_by(id, position, &state.attempts);
+        let longer: Vec<_> = longer.filter(|(_, running)| !running.yields_store).collect();
+        let work_bytes = job.uncommitted() as f64 * store_bound_bytes(job);
+        let at_its_pace = |other: &Job| {
+            self.pace(other.id()).mul_f64(work_bytes / store_bound_bytes(other).max(1.0))
+        };
+        let times = longer.iter().map(|&(other, _)| at_its_pace(other));
+        let Some(expected) = times.filter(|time| !time.is_zero()).min() else { return };
+        let until = &mut self.jobs.entry(id).or_default().has_store_until;
+        if now < *until.get_or_insert(now + expected.mul_f64(MAX_PAUSE_FACTOR)) {
+            let paused: Vec<_> = longer.iter().map(|(_, running)| running.attempt.id).collect();
+            for attempt in paused {
+                state.attempts.yield_store(attempt);
+            }
+        }
     }
 
     /// Whether `running` waits for a store that the job `id` does not read, and may still give way.
@@ -320,10 +360,4 @@ fn silence(running: &RunningAttempt) -> Duration {
 
 fn store_of(state: &ClusterState, id: JobId) -> Option<StoreId> {
     state.jobs.get(id)?.estimate().store
-}
-
-/// How much of its input `running` has read, from 0 to 1. A long batch delivers only at its end.
-fn share_read(job: &Job, running: &RunningAttempt) -> f64 {
-    let read = running.progress.costs.bytes_read as f64 / job.plan().mean_input_bytes().max(1.0);
-    if running.progress.done > 0.0 { running.progress.done } else { read }.clamp(0.0, 1.0)
 }

@@ -1,14 +1,13 @@
-//! Finds a job space on the nodes, if need be by [preemption](super::preemption).
+//! Finds a job space on the nodes and its store's bandwidth, if need be by [preemption](super::preemption).
 
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::Sizing;
+use gridshift_shuffle::{Progress, Sizing};
 
 use super::{DispatchRound, NextSubShuffle, least_failed, preemption::is_stuck};
 use crate::{
     JobId,
     gang::{self, Offer},
     job::PendingReason,
-    state::ClusterState,
 };
 
 impl DispatchRound<'_> {
@@ -24,7 +23,8 @@ impl DispatchRound<'_> {
         let job = state.jobs.get(next.job).ok_or(PendingReason::Priority)?;
         let is_long = !state.jobs.is_short(job, &state.attempts);
         // A job that is to have the store may take the space for short jobs once on every node.
-        let overtakes = self.overtakes(next.job, next.position);
+        let overtakes =
+            state.jobs.overtaken_by(next.job, next.position, &state.attempts).next().is_some();
         let runs_on = |node| state.attempts.on_node(node).any(|running| running.job() == next.job);
         let is_long_on = |offer: &Offer| is_long && (!overtakes || runs_on(offer.id));
         let choose = |mut offers: Vec<Offer>| {
@@ -49,26 +49,25 @@ impl DispatchRound<'_> {
         Ok(gang)
     }
 
-    /// Whether the job `id` is to take its store from a much longer job.
-    pub(super) fn overtakes(&self, id: JobId, position: usize) -> bool {
-        let ClusterState { attempts, jobs, .. } = &*self.state;
-        jobs.overtaken_by(id, position, attempts).next().is_some()
-    }
-
-    /// Preempts the attempts that would go on reading its store, on nodes that have no space for the
-    /// job `id` beside them.
-    pub(super) fn make_space_to_spread(
+    /// Has much longer jobs leave their store to the job `id`, while it has input left to read in its own
+    /// attempts, in the `awaited` ones, or in one that is `pending`.
+    pub(super) fn reserve_store(
         &mut self,
         id: JobId,
         position: usize,
         awaited: &[AttemptId],
+        pending: Option<PendingReason>,
     ) {
-        let (preemption, state) = (&mut self.dispatcher.preemption, &mut *self.state);
-        let Some(mut victims) = preemption.overtaken(self.now, state, id, position) else { return };
-        let nodes =
-            gang::lacking_space_to_spread(state, (id, position), awaited, &victims.attempts);
-        victims.keep_on(&nodes, &state.attempts);
-        preemption.preempt(self.now, state, id, victims);
+        let attempts = &self.state.attempts;
+        let awaited = awaited.iter().filter_map(|&attempt| attempts.get(attempt));
+        let needs_store = awaited.chain(attempts.of_job(id)).any(|running| {
+            let Progress { done, is_store_bound, .. } = running.progress;
+            let has_input_left = done < 1.0 || pending.is_some();
+            !running.is_copy() && has_input_left && (is_store_bound || done == 0.0)
+        });
+        if needs_store {
+            self.dispatcher.preemption.pause_longer_jobs(self.now, self.state, id, position);
+        }
     }
 
     /// Notes whether the job `id` can do nothing for lack of space. If its first attempt is admitted

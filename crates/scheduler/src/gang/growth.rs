@@ -1,10 +1,10 @@
 //! Adding nodes to gangs that run. A node that joins reads batches, and owns shards only if some
 //! have no owner.
 
-use gridshift_runtime::{AttemptId, NodeId};
+use gridshift_runtime::AttemptId;
 
 use super::{
-    offers, offers_without,
+    offers,
     placement::{Offer, least_loaded},
     width::max_readers,
 };
@@ -46,22 +46,6 @@ pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awai
             state.attempts.add_member(id, offer.id);
         }
     }
-}
-
-/// The nodes that [`spread`] lacks space on, and would take if some attempts were `gone`.
-pub(crate) fn lacking_space_to_spread(
-    state: &ClusterState,
-    (job, position): (JobId, usize),
-    awaited: &[AttemptId],
-    gone: &[AttemptId],
-) -> Vec<NodeId> {
-    let Some(running) = narrowest(state, awaited) else { return Vec::new() };
-    let joins = |offer: &Offer| offer.is_spare() && can_spread(state, offer, running);
-    let (now, then) = (offers(state, job, position), offers_without(state, job, position, gone));
-    let joining = now.iter().filter(|offer| joins(offer)).count();
-    let wanted = (max_readers(&running.attempt.task) - running.gang.len()).saturating_sub(joining);
-    let lacking = now.iter().zip(&then).filter(|(now, then)| !joins(now) && joins(then));
-    lacking.map(|(offer, _)| offer.id).take(wanted).collect()
 }
 
 /// The narrowest of the `awaited` attempts that wait for their store, and can use more readers.

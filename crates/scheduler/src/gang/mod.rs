@@ -15,7 +15,7 @@ mod sizing_table;
 mod width;
 
 pub(crate) use self::{
-    growth::{lacking_space_to_spread, refill, spread},
+    growth::{refill, spread},
     placement::{Offer, choose, offers, offers_without},
     sizing_table::{MAX_PREPARATION_WAIT, SizingState, SizingTable},
 };
