@@ -54,6 +54,9 @@ impl AccessChecks {
         gang: &watch::Sender<Vec<Peer>>,
     ) -> Result<(), Outcome> {
         let (peers, attempt) = (gang.borrow().clone(), &copier.attempt);
+        if attempt.is_access_confirmed {
+            return Ok(());
+        }
         let count = attempt.task.sub_shuffle.inputs();
         let parts = split(0..count, (count as usize).div_ceil(peers.len().max(1)));
         let checks = parts.enumerate().map(|(number, inputs)| {

@@ -6,9 +6,11 @@ use std::{
     time::Duration,
 };
 
+use gridshift_local_cache::ChunkKey;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Priority};
 use gridshift_shuffle::{Attempt, Progress, Reuse};
 use gridshift_storage::{CacheKey, Location, Silence};
+use tokio::time::Instant;
 
 use crate::JobId;
 
@@ -29,6 +31,8 @@ pub(crate) struct RunningAttempt {
     pub priority: u32,
     /// Whether it must leave its store to a much shorter job, on all its nodes.
     pub yields_store: bool,
+    /// The inputs that it reads or checks, and when it began.
+    pub confirms_access: Option<([ChunkKey; 2], Instant)>,
     pub progress: Progress,
     /// For how long members have had no answer from a store, for those that report a silence.
     pub silences: BTreeMap<NodeId, Duration>,
@@ -49,6 +53,7 @@ impl RunningAttempt {
             epoch: 0,
             position,
             priority: 0,
+            confirms_access: None,
             yields_store: false,
             progress,
             silences,
@@ -96,6 +101,8 @@ pub(crate) struct AttemptTable {
     /// How many times a node has joined a gang.
     placements: u64,
     to_wake: BTreeSet<NodeId>,
+    /// What the attempts that have succeeded were allowed to read, until the dispatcher takes it.
+    pub confirmed_access: Vec<([ChunkKey; 2], Instant)>,
 }
 
 impl AttemptTable {
@@ -176,6 +183,13 @@ impl AttemptTable {
             running.gang.push(node);
             self.to_wake.extend([node, running.leader.id]);
         }
+    }
+
+    /// The attempt `id` has succeeded, so the store has let it read its inputs. That does not follow
+    /// under a later leader, which may only have found a manifest.
+    pub fn confirm_access(&mut self, id: AttemptId) {
+        let running = self.get(id).filter(|running| running.epoch == 0);
+        self.confirmed_access.extend(running.and_then(|running| running.confirms_access));
     }
 
     /// Stops an attempt.

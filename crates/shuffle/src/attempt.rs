@@ -192,6 +192,9 @@ pub struct Attempt<T = Task> {
     pub claim: Option<Claim>,
     /// The user who may fetch the attempt's timeline, if one is to be recorded.
     pub traced_for: Option<String>,
+    /// Whether the store has let nodes read every input since the job was submitted, so that cached
+    /// data need no check.
+    pub is_access_confirmed: bool,
     /// Whether the attempt fills the cache, or copies from it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
@@ -217,6 +220,7 @@ impl<T> Attempt<T> {
             claim: self.claim,
             traced_for: self.traced_for.clone(),
             reuse: self.reuse.clone(),
+            is_access_confirmed: self.is_access_confirmed,
             sizing: self.sizing.clone(),
             recent_since: self.recent_since,
             local_cache: self.local_cache.clone(),

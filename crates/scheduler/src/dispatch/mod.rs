@@ -11,6 +11,7 @@
 //! ```
 
 mod cached;
+mod confirmed_access;
 mod preemption;
 mod space;
 
@@ -25,7 +26,7 @@ use gridshift_storage::{RecentSince, StoreId};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
-use self::preemption::Preemption;
+use self::{confirmed_access::ConfirmedAccess, preemption::Preemption};
 use crate::{
     CacheKeyRequest, EndReason, Job, JobId, SchedulerAction, SizedSubShuffle, SizingRequest,
     attempts::RunningAttempt,
@@ -54,6 +55,7 @@ pub(crate) struct Dispatcher {
     last_attempt_id: u64,
     sizings: SizingTable,
     preemption: Preemption,
+    confirmed_access: ConfirmedAccess,
     /// The requests for cache keys that have yet to be handed to a thread.
     key_requests: Vec<CacheKeyRequest>,
 }
@@ -61,14 +63,25 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     /// Attempt ids count up from `seed`.
     pub fn new(timeouts: Timeouts, settle_time: Duration, seed: u64) -> Self {
-        let (sizings, preemption, key_requests) = Default::default();
-        Self { timeouts, settle_time, last_attempt_id: seed, sizings, preemption, key_requests }
+        let (sizings, preemption, confirmed_access, key_requests) = Default::default();
+        Self {
+            timeouts,
+            settle_time,
+            last_attempt_id: seed,
+            sizings,
+            preemption,
+            confirmed_access,
+            key_requests,
+        }
     }
 
     /// Starts all that fits, and ranks all that runs.
     pub fn dispatch(&mut self, now: Instant, state: &mut ClusterState) {
         self.sizings.retain(|job| state.jobs.active(job).is_some());
         self.preemption.observe(now, state);
+        for (inputs, began) in state.attempts.confirmed_access.drain(..) {
+            self.confirmed_access.add(inputs, began);
+        }
         state.attempts.reset_positions();
         let store_bound = state.attempts.iter().filter(|running| running.progress.is_store_bound);
         let limiting_stores =
@@ -141,14 +154,11 @@ impl DispatchRound<'_> {
         let (order, mut queue_places) = (self.dispatcher.preemption.turns(self.state), 1..);
         for (position, id) in order.into_iter().enumerate() {
             let awaited = self.prioritize_awaited(id, position);
-            let overtakes = !awaited.is_empty() && self.overtakes(id, position);
-            if overtakes {
-                self.make_space_to_spread(id, position, &awaited);
-            }
             let pending = self.give_turn(id, position);
-            if pending.is_none() || overtakes && pending == Some(PendingReason::Resources) {
+            if pending.is_none() {
                 gang::spread(self.state, id, position, &awaited);
             }
+            self.reserve_store(id, position, &awaited, pending);
             self.watch_wait_for_space(id, pending);
             if self.must_run_alone(id) {
                 self.gang_searches_left = 0;
@@ -408,6 +418,7 @@ impl DispatchRound<'_> {
             recent_since: RecentSince::ago(self.dispatcher.settle_time),
             local_cache: local_cache.map(Into::into),
             resumed_order: None,
+            is_access_confirmed: false,
             tuning: self.state.tuning,
         }
     }
@@ -416,15 +427,25 @@ impl DispatchRound<'_> {
     fn launch(
         &mut self,
         next: NextSubShuffle,
-        attempt: Attempt,
+        mut attempt: Attempt,
         gang: &[NodeId],
         desired_width: u32,
     ) {
+        let (id, job, confirmed) = (attempt.id, self.job(next), &self.dispatcher.confirmed_access);
+        let submitted = self.now.checked_sub(job.age(self.now)).unwrap_or(self.now);
+        let inputs = job.plan().input_box(next.index);
+        attempt.is_access_confirmed =
+            inputs.is_some_and(|inputs| confirmed.holds_since(inputs, submitted));
+        let asks_for_all_inputs = !attempt.is_access_confirmed
+            && attempt.reuse != Reuse::Found
+            && attempt.resumed_order.is_none();
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
         let leader = leader.expect("a gang has live nodes").clone();
-        let id = attempt.id;
-        attempts.insert(RunningAttempt::new(attempt.into(), leader, desired_width, next.position));
+        attempts.insert(RunningAttempt {
+            confirms_access: inputs.zip(asks_for_all_inputs.then_some(self.now)),
+            ..RunningAttempt::new(attempt.into(), leader, desired_width, next.position)
+        });
         for &node in gang {
             attempts.add_member(id, node);
         }

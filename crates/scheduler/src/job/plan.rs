@@ -219,6 +219,21 @@ impl JobPlan {
         Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
     }
 
+    /// The inputs of sub-shuffle `index`, if they are all the stored chunks between two corners.
+    pub(crate) fn input_box(&self, index: u64) -> Option<[ChunkKey; 2]> {
+        let corners = self.first_and_last_chunk(index)?;
+        let sub_shuffle = self.physical.sub_shuffle(index);
+        let stored = self.physical.stage_of(&sub_shuffle).pipeline.stored_input()?;
+        let [first, last] =
+            [0, sub_shuffle.inputs() - 1].map(|input| sub_shuffle.input(input).index);
+        let sides = first.iter().zip(&last).map(|(first, last)| last.abs_diff(*first) + 1);
+        let is_full = sides.product::<u64>() == u64::from(sub_shuffle.inputs());
+        // Two snapshots of a table may have other objects at the same indices.
+        let has_table =
+            self.arrays[sub_shuffle.stage].iter().flatten().any(|array| array.needs_table());
+        (is_full && stored.view.is_none() && !has_table).then_some(corners)
+    }
+
     /// What the user should be told of how the source is read.
     pub fn source_warnings(&self) -> BTreeSet<&String> {
         self.arrays.iter().flatten().flatten().flat_map(|array| array.warnings()).collect()

@@ -130,6 +130,9 @@ impl<'a> Supervisor<'a> {
     }
 
     fn on_outcome(&mut self, id: AttemptId, outcome: Outcome) {
+        if matches!(outcome, Outcome::Committed { .. } | Outcome::Precomputed { .. }) {
+            self.state.attempts.confirm_access(id);
+        }
         let is_given_up = match &outcome {
             Outcome::Precomputed { .. } => false,
             Outcome::Failed(error) => precompute::give_up(self.state, id, error),

@@ -209,8 +209,12 @@ impl<'a> Inputs<'a> {
 
     /// Fails if the store denies reading an input with one of these `numbers`.
     pub async fn check_readable(&self, numbers: Range<u32>) -> Result<()> {
-        let inputs: Vec<_> = numbers.map(|input| self.task.sub_shuffle.input(input)).collect();
-        self.source.check_readable(&inputs).await
+        let (end, len) = (numbers.end, UNRESERVED_VERSION_LOOKUPS as usize);
+        for first in numbers.step_by(len) {
+            let inputs = (first..end).take(len).map(|input| self.task.sub_shuffle.input(input));
+            self.source.check_readable(&inputs.collect::<Vec<_>>()).await?;
+        }
+        Ok(())
     }
 
     /// All inputs in order, `len` at a time.

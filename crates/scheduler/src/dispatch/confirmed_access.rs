@@ -1,0 +1,56 @@
+//! When the store last let the nodes read each sub-shuffle's inputs (journal 1443).
+//!
+//! Cached data may serve a job only if the store has allowed reading every input **after that job was
+//! submitted**. Asking takes a request for each object. But one answer holds for all jobs that were
+//! open when it was asked for, so long jobs and the jobs of a burst seldom have to ask again.
+
+use std::collections::BTreeMap;
+
+use gridshift_local_cache::ChunkKey;
+use tokio::time::Instant;
+
+/// How many boxes of inputs are remembered. One that is forgotten is only checked again.
+const MAX_BOXES: usize = 1000;
+
+/// All the stored chunks of one array from a first to a last, along each axis.
+type InputBox = [ChunkKey; 2];
+
+/// For each box, when the last attempt began that then read or checked all of it.
+#[derive(Default)]
+pub(super) struct ConfirmedAccess(BTreeMap<InputBox, Instant>);
+
+impl ConfirmedAccess {
+    /// Whether all of `inputs` could be read after `submitted`.
+    pub fn holds_since(&self, inputs: InputBox, submitted: Instant) -> bool {
+        self.0.get(&inputs).is_some_and(|&began| began > submitted)
+    }
+
+    /// An attempt that `began` then has read or checked all of `inputs`.
+    pub fn add(&mut self, inputs: InputBox, began: Instant) {
+        self.0.entry(inputs).and_modify(|last| *last = began.max(*last)).or_insert(began);
+        if self.0.len() > MAX_BOXES
+            && let Some((&oldest, _)) = self.0.iter().min_by_key(|&(_, began)| began)
+        {
+            self.0.remove(&oldest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_check_holds_only_for_its_own_inputs_and_for_jobs_submitted_before_it_began() {
+        let (year, half_year) = ([0, 364].map(ChunkKey::from), [0, 180].map(ChunkKey::from));
+        let start = Instant::now();
+        let [before, began, after] = [0, 1, 2].map(|seconds| start + Duration::from_secs(seconds));
+        let mut confirmed = ConfirmedAccess::default();
+        confirmed.add(half_year, began);
+        confirmed.add(half_year, before);
+        assert!(confirmed.holds_since(half_year, before));
+        assert!(!confirmed.holds_since(half_year, after) && !confirmed.holds_since(year, before));
+    }
+}
