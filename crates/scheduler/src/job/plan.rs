@@ -230,7 +230,7 @@ impl JobPlan {
         let is_full = sides.product::<u64>() == u64::from(sub_shuffle.inputs());
         // Two snapshots of a table may have other objects at the same indices.
         let has_table =
-            self.arrays[sub_shuffle.stage].iter().flatten().any(|array| array.needs_table());
+            self.arrays[sub_shuffle.stage].iter().flatten().any(SourceArray::needs_table);
         (is_full && stored.view.is_none() && !has_table).then_some(corners)
     }
 

@@ -102,3 +102,51 @@ async fn the_daily_means_of_a_region_are_cached_since_they_cost_a_global_read() 
     assert!(attempt.task.max_result_bytes() > attempt.tuning.small_result_bytes);
     assert!(matches!(attempt.reuse, Reuse::Keep(_)));
 }
+
+#[tokio::test]
+async fn a_region_costs_its_whole_chunks_only_if_the_store_is_the_limit() {
+    let isel = ["lat=0:3", "lon=0:6"].map(|range| range.parse().unwrap()).into();
+    let three_years_of_a_region = RequestFlags { isel, ..yearly_p90("2018..2020") };
+    for (is_store_bound, first) in [(false, 2), (true, 1)] {
+        let mut cluster = TestCluster::new(Queueing::Fair);
+        cluster.add([stored(&job(1, "ada", 1, "2019..2020").await)]);
+        cluster.report(1, Progress { done: 0.01, is_store_bound, ..Progress::default() });
+        cluster.add([stored(&job_asking("300x600", 2, "bo", 2, &three_years_of_a_region).await)]);
+        assert_eq!(cluster.scheduler.jobs().order()[0], JobId(first));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_job_leaves_the_store_to_a_short_one_but_not_for_ever() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    let yields = |cluster: &TestCluster, id| {
+        cluster.scheduler.state.attempts.of_job(JobId(id)).any(|running| running.yields_store)
+    };
+    cluster.add([stored(&job(1, "ada", 1, "1980..2024").await)]);
+    cluster.report(1, Progress { done: 0.5, is_store_bound: true, ..Progress::default() });
+    tokio::time::advance(Duration::from_millis(100)).await;
+    cluster.add([stored(&job(2, "bo", 2, "2019..2020").await)]);
+    assert!(yields(&cluster, 1) && !yields(&cluster, 2));
+
+    tokio::time::advance(Duration::from_secs(1)).await;
+    cluster.add([]);
+    assert!(
+        !yields(&cluster, 1),
+        "the short job has had the time for five years, and read nothing"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_checks_its_access_unless_the_inputs_were_read_after_its_job_was_submitted() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    let earlier = job(2, "bo", 1, "2019..2019").await;
+    tokio::time::advance(Duration::from_millis(1)).await;
+    cluster.submit(1, "ada", 1, "2019..2019").await;
+    tokio::time::advance(Duration::from_millis(1)).await;
+    cluster.add([earlier, job(3, "cy", 1, "2019..2019").await]);
+    cluster.commit(cluster.first().unwrap().attempt.id);
+    for (id, is_confirmed) in [(2, true), (3, false)] {
+        let copy = cluster.scheduler.state.attempts.of_job(JobId(id)).next().unwrap();
+        assert!(copy.is_copy() && copy.attempt.is_access_confirmed == is_confirmed);
+    }
+}

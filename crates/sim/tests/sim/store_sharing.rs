@@ -205,32 +205,16 @@ fn check_slowdown(slowdown: f64) {
 
 #[test]
 fn two_years_take_hardly_longer_beside_thirty_on_small_nodes() {
-    [8, 1, 16]
-        .into_par_iter()
-        .for_each(|nodes| check_slowdown(slowdown_beside_thirty(nodes, 0, Duration::ZERO)));
+    [(8, 0), (1, 0), (16, 0), (4, 8)].into_par_iter().for_each(|(nodes, spare_mib)| {
+        check_slowdown(slowdown_beside_thirty(nodes, spare_mib, Duration::ZERO));
+    });
 }
 
-/// With space for one year at a time, 5 ms in the job's arrival decide on which side of the limit one
-/// run falls (journal 1165). The next two tests have arrivals that miss it.
+/// The second year has no space until the first commits. The long job must send no requests in between.
 #[test]
-fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_on_average() {
-    let delays = (0..8).into_par_iter().map(|eighths| eighths * Duration::from_millis(125));
-    let slowdowns: Vec<_> = delays.map(|delay| slowdown_beside_thirty(4, 8, delay)).collect();
-    assert!(slowdowns.iter().all(|&slowdown| slowdown <= 1.21), "{slowdowns:?}");
-    check_slowdown(slowdowns.iter().sum::<f64>() / 8.0);
-}
-
-#[test]
-#[should_panic(expected = "the long job kept the store")]
-fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_at_the_first_arrival() {
-    check_slowdown(slowdown_beside_thirty(4, 8, Duration::ZERO));
-}
-
-/// The second year has no space until the first commits, and the long job sends requests in between.
-#[test]
-#[should_panic(expected = "the long job kept the store")]
-fn two_years_of_a_few_seconds_do_not_wait_for_requests_that_have_been_sent() {
-    check_slowdown(slowdown_beside_thirty(4, 8, Duration::from_millis(500)));
+fn two_years_with_space_for_one_take_hardly_longer_beside_thirty_whenever_they_arrive() {
+    let delays = (1..8).into_par_iter().map(|eighths| eighths * Duration::from_millis(125));
+    delays.for_each(|delay| check_slowdown(slowdown_beside_thirty(4, 8, delay)));
 }
 
 /// Short jobs, between which a long one cannot finish a year, on a node with space for one of them.
