@@ -147,7 +147,8 @@ impl CachedFetch {
         }
         let cached = inputs.iter().zip(&hits).filter(|(_, hit)| hit.is_some());
         let cached: Vec<_> = cached.map(|(input, _)| input.clone()).collect();
-        if !cached.is_empty() && self.source.check_readable(&cached).await.is_err() {
+        let needs_check = !cached.is_empty() && !context.attempt.is_access_confirmed;
+        if needs_check && self.source.check_readable(&cached).await.is_err() {
             // The reads will say what is wrong, if it lasts.
             hits.fill(None);
         }
