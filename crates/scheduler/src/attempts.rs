@@ -27,6 +27,8 @@ pub(crate) struct RunningAttempt {
     pub epoch: u32,
     /// The best queue position among the jobs that wait for it (priority inheritance).
     pub position: usize,
+    /// The job whose position that is.
+    pub runs_for: JobId,
     /// The attempt's priority on each node of its gang. Lower goes first.
     pub priority: u32,
     /// Whether it must leave its store to a much shorter job, on all its nodes.
@@ -46,6 +48,7 @@ impl RunningAttempt {
         let (gang, progress, silences) = Default::default();
         Self {
             encoded_bytes: attempt.encoded_bytes(),
+            runs_for: JobId(attempt.job),
             attempt,
             gang,
             desired_width,
@@ -269,10 +272,15 @@ impl AttemptTable {
         self.running.entry(id).and_modify(|running| running.yields_store = true);
     }
 
-    /// Moves the attempt `id` up to `position`. Returns it, unless it was that far up already.
-    pub fn raise_position(&mut self, id: AttemptId, position: usize) -> Option<&RunningAttempt> {
+    /// Moves the attempt `id` up to the `position` of `job`. Returns it, unless it was that far up.
+    pub fn raise_position(
+        &mut self,
+        id: AttemptId,
+        job: JobId,
+        position: usize,
+    ) -> Option<&RunningAttempt> {
         let running = self.running.get_mut(&id).filter(|running| position < running.position)?;
-        running.position = position;
+        (running.position, running.runs_for) = (position, job);
         Some(running)
     }
 

@@ -153,7 +153,17 @@ impl JobTable {
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
             let sub_shuffle_bytes = work_bytes * running_work_share(&running);
             let served: f64 = running.values().map(|progress| share_read(job, progress)).sum();
-            self.queue.on_progress(job.id(), job.computed() as f64 + served, sub_shuffle_bytes);
+            let first = attempts
+                .of_job(job.id())
+                .filter(|running| !running.is_copy())
+                .min_by_key(|running| running.position);
+            let for_job = first.map_or(job.id(), |running| running.runs_for);
+            self.queue.on_progress(
+                job.id(),
+                job.computed() as f64 + served,
+                sub_shuffle_bytes,
+                for_job,
+            );
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes }
         });
         let queued = queued.collect();
@@ -184,7 +194,7 @@ impl JobTable {
     pub(crate) fn on_served(&mut self, id: JobId) {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.on_computed();
-            self.queue.on_progress(id, job.computed() as f64, job.estimate().work_bytes);
+            self.queue.on_progress(id, job.computed() as f64, job.estimate().work_bytes, id);
         }
     }
 

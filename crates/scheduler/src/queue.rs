@@ -23,9 +23,9 @@ use crate::{JobId, Queueing};
 /// The others are served this many times as much as an ageing job. It begins to move up once they have
 /// been served this many sub-shuffles, so that its turn is worth about one.
 pub(crate) const OTHERS_PER_AGED: f64 = 16.0;
-/// How fast an ageing job moves up, in bytes of its remaining work for each byte that others are
-/// served.
-const AGEING_RATE: f64 = 4.0;
+/// From then on, its work counts half as much each time that others are served this many sub-shuffles.
+/// So it stays for a while between the long jobs and the short ones, where it can use the gaps.
+const AGEING_HALF_LIFE: f64 = 3.0;
 /// Only this many of a user's oldest jobs age, and win ties (journal 065).
 pub(crate) const MAX_AGEING_JOBS_PER_USER: usize = 3;
 
@@ -67,17 +67,14 @@ struct AgeingTurn {
     own_bytes: f64,
     others_bytes: f64,
     others_sub_shuffles: f64,
-    /// What is taken off the job's remaining work when the queue is sorted.
-    credit_bytes: f64,
-    /// `others_bytes` when its credit first put the job at the head of the queue.
+    /// `others_bytes` when its age first put the job at the head of the queue.
     first_at_bytes: Option<f64>,
 }
 
 impl AgeingTurn {
     fn of(job: JobId) -> Self {
-        let (own_bytes, others_bytes, others_sub_shuffles, credit_bytes, first_at_bytes) =
-            Default::default();
-        Self { job, own_bytes, others_bytes, others_sub_shuffles, credit_bytes, first_at_bytes }
+        let (own_bytes, others_bytes, others_sub_shuffles, first_at_bytes) = Default::default();
+        Self { job, own_bytes, others_bytes, others_sub_shuffles, first_at_bytes }
     }
 
     fn on_served(&mut self, job: JobId, sub_shuffles: f64, bytes_each: f64) {
@@ -87,8 +84,12 @@ impl AgeingTurn {
         }
         self.others_bytes += sub_shuffles * bytes_each;
         self.others_sub_shuffles += sub_shuffles;
-        let overdue = (self.others_sub_shuffles - OTHERS_PER_AGED).clamp(0.0, sub_shuffles);
-        self.credit_bytes += AGEING_RATE * overdue * bytes_each;
+    }
+
+    /// The share of the job's remaining work that counts when the queue is sorted.
+    fn weight(&self) -> f64 {
+        let overdue = (self.others_sub_shuffles - OTHERS_PER_AGED).max(0.0);
+        (-overdue / AGEING_HALF_LIFE).exp2()
     }
 
     /// Whether the job has had its share. A job that cannot use the head of the queue, because its
@@ -144,16 +145,17 @@ impl FairQueue {
         self.entries.remove(&job);
     }
 
-    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`.
+    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`. The new work counts
+    /// as served to the job `for_job`, whose place in the queue it has run in.
     ///
     /// Parts of running sub-shuffles count. Otherwise a job that runs twenty years side by side, or
     /// reduces them as a whole, would keep its turn until all twenty had ended (journal 101).
-    pub fn on_progress(&mut self, job: JobId, sub_shuffles: f64, bytes: f64) {
+    pub fn on_progress(&mut self, job: JobId, sub_shuffles: f64, bytes: f64, for_job: JobId) {
         let Some(entry) = self.entries.get_mut(&job) else { return };
         let served = (sub_shuffles - entry.served_sub_shuffles).max(0.0);
         entry.served_sub_shuffles += served;
         if let Some(turn) = &mut self.ageing {
-            turn.on_served(job, served, bytes);
+            turn.on_served(for_job, served, bytes);
         }
     }
 
@@ -166,7 +168,7 @@ impl FairQueue {
             jobs.sort_by_cached_key(|job| self.sort_key(job));
             let first = jobs.first().map(|job| job.id);
             if let Some(turn) = &mut self.ageing
-                && (first == Some(turn.job) && turn.credit_bytes > 0.0)
+                && (first == Some(turn.job) && turn.weight() < 1.0)
             {
                 turn.first_at_bytes.get_or_insert(turn.others_bytes);
             }
@@ -211,10 +213,10 @@ impl FairQueue {
         self.ageing = next.map(|(job, _)| AgeingTurn::of(job));
     }
 
-    /// The work that `job` has left, less the credit for its age; and then the tie-breaker.
+    /// The work that `job` has left, weighted by its age; and then the tie-breaker.
     fn sort_key(&self, job: &QueuedJob<'_>) -> (i64, Place) {
         let turn = self.ageing.as_ref().filter(|turn| turn.job == job.id);
-        let bytes = job.remaining_bytes - turn.map_or(0.0, |turn| turn.credit_bytes);
+        let bytes = job.remaining_bytes * turn.map_or(1.0, AgeingTurn::weight);
         (bytes as i64, self.entries[&job.id].place.unwrap_or(Place::LAST))
     }
 }
@@ -252,7 +254,7 @@ mod tests {
         let mut jobs: Vec<_> = (0..200).map(|id| (id, "flood", 2.0)).collect();
         let mut serve_first = |jobs: &mut Vec<(u64, &str, f64)>| {
             let first = order(&mut queue, jobs)[0];
-            queue.on_progress(JobId(first), 2.0, YEAR);
+            queue.on_progress(JobId(first), 2.0, YEAR, JobId(first));
             jobs.retain(|job| job.0 != first);
             first
         };
@@ -274,7 +276,7 @@ mod tests {
             let mut queue = FairQueue::new(1, Queueing::Fair);
             let turn = (1..100).find(|&id| {
                 let first = order(&mut queue, &[(0, "long", 45.0), (id, user, 2.0)])[0];
-                queue.on_progress(JobId(id), 2.0, YEAR);
+                queue.on_progress(JobId(id), 2.0, YEAR, JobId(id));
                 first == 0
             });
             assert!(matches!(turn, Some(5..20)), "{turn:?}");
@@ -285,13 +287,24 @@ mod tests {
     fn a_turn_ends_after_a_sixteenth_of_the_others_work_however_large_its_sub_shuffles_are() {
         for years_each in [0.01, 1.0, 20.0] {
             let mut queue = FairQueue::new(1, Queueing::Fair);
-            let jobs = [(0, "aged", 20.0), (1, "served", 100.0), (2, "short", 2.0)];
+            let jobs = [(0, "aged", 10.0), (1, "served", 100.0), (2, "short", 2.0)];
             order(&mut queue, &jobs[..2]);
-            queue.on_progress(JobId(1), 24.0, YEAR);
-            queue.on_progress(JobId(0), 1.4 / years_each, years_each * YEAR);
+            queue.on_progress(JobId(1), 24.0, YEAR, JobId(1));
+            queue.on_progress(JobId(0), 1.4 / years_each, years_each * YEAR, JobId(0));
             assert_eq!(order(&mut queue, &jobs), [0, 2, 1]);
-            queue.on_progress(JobId(0), 1.6 / years_each, years_each * YEAR);
+            queue.on_progress(JobId(0), 1.6 / years_each, years_each * YEAR, JobId(0));
             assert_eq!(order(&mut queue, &jobs), [2, 0, 1]);
+        }
+    }
+
+    #[test]
+    fn work_that_an_aged_job_waits_for_uses_up_its_turn() {
+        let mut queue = FairQueue::new(1, Queueing::Fair);
+        let jobs = [(0, "aged", 10.0), (1, "awaited", 100.0), (2, "short", 2.0)];
+        order(&mut queue, &jobs);
+        for (years, for_job, first) in [(24.0, 1, 0), (26.0, 0, 2)] {
+            queue.on_progress(JobId(1), years, YEAR, JobId(for_job));
+            assert_eq!(order(&mut queue, &jobs)[0], first);
         }
     }
 
@@ -306,7 +319,12 @@ mod tests {
             let first = order(&mut queue, &jobs).into_iter().find(|&id| Some(id) != stuck).unwrap();
             let (job, is_long) = (&mut jobs[first.min(long_jobs) as usize], first < long_jobs);
             job.2 -= 1.0;
-            queue.on_progress(JobId(first), if is_long { 45.0 } else { 2.0 } - job.2, YEAR);
+            queue.on_progress(
+                JobId(first),
+                if is_long { 45.0 } else { 2.0 } - job.2,
+                YEAR,
+                JobId(first),
+            );
             waited += u32::from(is_long);
             most_waited = most_waited.max(waited);
             if job.2 == 0.0 {
@@ -319,10 +337,10 @@ mod tests {
 
     #[test]
     fn any_number_of_long_jobs_get_a_bounded_share_together_and_none_starves() {
-        let (years, most_waited) = serve_beside_short_jobs(120, None, 3600);
+        let (years, most_waited) = serve_beside_short_jobs(120, None, 4000);
         assert!(most_waited <= 2, "a short job waited for {most_waited} years");
         assert!(years.iter().all(|&years| years >= 1.0), "{years:?}");
-        assert!(years.iter().sum::<f64>() <= 3600.0 / 14.0, "{years:?}");
+        assert!(years.iter().sum::<f64>() <= 4000.0 / 14.0, "{years:?}");
     }
 
     #[test]

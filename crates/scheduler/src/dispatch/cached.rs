@@ -40,7 +40,7 @@ impl DispatchRound<'_> {
             keys.iter().find_map(|&key| Some((key, attempts.producer(key)?)))
         {
             self.job_mut(next).await_other_job(next.index, key);
-            self.prioritize(producer, next.position);
+            self.prioritize(producer, next.job, next.position);
             return Some(Ok(()));
         }
         Some(self.start_copy(next, Reuse::Derive(keys), min_bytes))

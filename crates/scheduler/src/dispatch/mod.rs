@@ -215,14 +215,14 @@ impl DispatchRound<'_> {
             });
         }
         for &attempt in &awaited {
-            self.prioritize(attempt, position);
+            self.prioritize(attempt, id, position);
         }
         awaited
     }
 
     /// Raises the attempt `id` to `position`. If its gang is too narrow, adds nodes that are free.
-    fn prioritize(&mut self, id: AttemptId, position: usize) {
-        if self.state.attempts.raise_position(id, position).is_some() {
+    fn prioritize(&mut self, id: AttemptId, job: JobId, position: usize) {
+        if self.state.attempts.raise_position(id, job, position).is_some() {
             gang::refill(self.state, id);
         }
     }
@@ -250,7 +250,7 @@ impl DispatchRound<'_> {
         if let Some(CacheCandidate { key, .. }) = candidate {
             if let Some(producer) = self.state.attempts.producer(key) {
                 self.job_mut(next).await_other_job(next.index, key);
-                self.prioritize(producer, next.position);
+                self.prioritize(producer, next.job, next.position);
                 return Ok(());
             }
             if self.state.cache.contains(key) {

@@ -11,7 +11,8 @@ use crate::{
 };
 
 impl DispatchRound<'_> {
-    /// Chooses a gang from `offers`. A job with nothing running may preempt others for it.
+    /// Chooses a gang from `offers`. A job may preempt others for its first gang, and much longer jobs
+    /// also for further ones while some node does not read for it.
     pub(super) fn choose_gang(
         &mut self,
         next: NextSubShuffle,
@@ -31,9 +32,10 @@ impl DispatchRound<'_> {
             offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
             gang::choose(sizing, desired_width, least_failed(job, next.index, offers), is_long_on)
         };
+        let may_preempt = state.attempts.of_job(next.job).next().is_none()
+            || overtakes && offers.iter().any(Offer::is_spare);
         let (gang, preemption) = (choose(offers), &mut self.dispatcher.preemption);
-        if gang != Err(PendingReason::Resources) || state.attempts.of_job(next.job).next().is_some()
-        {
+        if gang != Err(PendingReason::Resources) || !may_preempt {
             return gang;
         }
         let victims = preemption.stalled(self.now, state, next.job);
