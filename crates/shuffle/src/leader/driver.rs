@@ -212,6 +212,10 @@ impl LeaderDriver {
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
         let slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;
+        // The coordinator takes a first leader's success to show that the inputs may be read.
+        if matches!(slot, Slot::Committed(_)) && attempt.reuse != Reuse::Found && self.epoch == 0 {
+            inputs.check_readable(0..sub_shuffle.inputs()).await?;
+        }
         let (committed, kept_bytes) = match (slot, &attempt.reuse) {
             // An earlier leader of this same job wrote the manifest, and has checked the inputs.
             (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
