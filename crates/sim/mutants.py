@@ -130,6 +130,17 @@ MUTANTS = {
         [("shuffle/src/leader/state/moves.rs", "!self.do_readers_keep_all()", "!ON && OLD")],
         EXCEEDED_LIMIT,
     ),
+    "losses-are-counted-and-not-timed": Mutant(
+        ("recovery", "graceful_restarts_fail_no_job"),
+        [
+            ("scheduler/src/job/deadline.rs", "(0, 15)", "if ON { (60, 60) } else { OLD }"),
+            ("scheduler/src/job/deadline.rs", "earlier >= self.peak", "ON || OLD"),
+        ],
+    ),
+    "suspects-are-decoded-in-the-node": Mutant(
+        ("recovery", "an_input_that_kills_its_readers"),
+        [("shuffle/src/reader/round.rs", "!batch.is_suspect", "ON || OLD")],
+    ),
     "sweep-without-abort": Mutant(
         CORE,
         [

@@ -164,7 +164,7 @@ def test_expired_credentials_are_named_and_do_not_pass_for_an_outage(s3, tmp_pat
         return expired if re.match(refused, data) else None
 
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), refuse) as proxy:
-        env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        env = s3.env_through(proxy.server_address[1]) | {"AWS_SESSION_TOKEN": "short-lived"}
         failed = gridshift("run", f"{bucket}/era.zarr", f"{bucket}/out", *MEAN, env=env, status=1)
     assert failed["failure"]["kind"] == "access_denied"
     assert "The credentials have expired" in failed["error"]

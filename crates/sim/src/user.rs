@@ -228,10 +228,7 @@ impl User {
         // The words by which an error gives a cause, and whether that cause is true.
         let causes: [(&[&str], bool); _] = [
             (&["changed"], (has_changed || is_redefined) && !error.contains("may have changed")),
-            (
-                &["crashes the process", "after another was lost"],
-                chunk_fault == Some(ChunkFault::Poison),
-            ),
+            (&["crashes the process"], chunk_fault == Some(ChunkFault::Poison)),
             (&["makes no net progress"], has_kept_losing_nodes(start)),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
             (&["was removed", "lost since"], wiped >= Some(start)),

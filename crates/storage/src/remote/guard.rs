@@ -286,14 +286,16 @@ impl GuardedClient {
         Err(unservable("the server redirects in a circle"))
     }
 
-    /// The answer to a HEAD request has no body, so only a GET shows why a bucket has rejected one.
+    /// The answer to a HEAD request has no body, and so no error code. If S3 rejects one that has a
+    /// session token as a bad request, this gives it the code of the usual cause.
     async fn read_from_bucket(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let head = (request.method() == Method::HEAD).then(|| request.clone());
-        let response = self.read(request).await?;
-        match head.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
-            Some(head) => self.head_by_get(head).await,
-            None => Ok(response),
+        let is_head_with_token = request.method() == Method::HEAD
+            && request.headers().contains_key("x-amz-security-token");
+        let mut response = self.read(request).await?;
+        if is_head_with_token && response.status() == StatusCode::BAD_REQUEST {
+            *response.body_mut() = String::from("<Code>ExpiredToken</Code>").into();
         }
+        Ok(response)
     }
 
     /// Reads from a web server, which may do less than a bucket.
