@@ -1,0 +1,11 @@
+# 1362: Nodes do not yet report which stores they can reach
+
+The third of the proposed rules for failures was not built. Each job still finds out for itself which nodes its store does not answer, with three patiences and one refund
+(`job/silence.rs`, `outage.rs`). Since [1361](1361-decoding-in-a-child-process.md), the seed of [755](755-silent-nodes-found-by-each-job.md) ends after 204 s, where it took 363. The promise is 180.
+
+Whoever builds it must settle two things.
+
+- A node cannot tell by itself whether it or one object is at fault. One chunk on tape, or one user's file that hangs, would take node after node away from everybody's jobs.
+  So a node may count as cut off only if another has just read the same object.
+- Without the refund, twelve nodes that fall silent in turn waste more than [the deadline](1360-one-deadline-without-net-progress.md), and fail a job that the thirteenth could do.
+  Nodes must therefore probe the stores of open jobs before they get work.
