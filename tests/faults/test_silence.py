@@ -154,17 +154,20 @@ def test_a_bucket_may_take_longer_than_a_requests_timeout_to_copy_a_large_file(s
     assert len(copies) == 1
 
 
-@pytest.mark.parametrize("refused", [rb"\w+ /", rb"GET \S*/t2m/c/9/0/0", rb"HEAD \S*/out/"])
+@pytest.mark.parametrize("refused", ["the source", "a chunk", "DEST"])
 def test_expired_credentials_are_named_and_do_not_pass_for_an_outage(s3, tmp_path, refused):
     bucket = s3.bucket()
     s3.upload(write(weather(730), tmp_path / "era.zarr", {"time": 73}), f"{bucket}/era.zarr")
     expired = last_reply(400, b"<Error><Code>ExpiredToken</Code></Error>")
+    source = synthetic("2019..2019", "2x2") if refused == "DEST" else f"{bucket}/era.zarr"
+    # The server itself accepts no session token.
+    token = {} if refused == "a chunk" else {"AWS_SESSION_TOKEN": "short-lived"}
 
     def refuse(data: bytes) -> bytes | None:
-        return expired if re.match(refused, data) else None
+        return expired if token or re.match(rb"GET \S*/t2m/c/9/0/0", data) else None
 
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), refuse) as proxy:
-        env = s3.env_through(proxy.server_address[1]) | {"AWS_SESSION_TOKEN": "short-lived"}
-        failed = gridshift("run", f"{bucket}/era.zarr", f"{bucket}/out", *MEAN, env=env, status=1)
+        env = s3.env_through(proxy.server_address[1]) | token
+        failed = gridshift("run", source, f"{bucket}/out", *MEAN, env=env, status=1)
     assert failed["failure"]["kind"] == "access_denied"
     assert "The credentials have expired" in failed["error"]

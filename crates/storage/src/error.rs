@@ -276,7 +276,7 @@ impl StoreErrorKind {
         use object_store::Error as E;
         match error {
             E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
-            _ if is_expired(error) => Self::Forbidden,
+            _ if is_expired(error) || has_code(error, &["InvalidToken"]) => Self::Forbidden,
             E::NotFound { .. } | E::InvalidPath { .. } => Self::BadPath,
             E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
             _ if cause_of::<Unservable>(error).is_some() => Self::Unsupported,
