@@ -23,6 +23,8 @@ use serde::{Deserialize, Serialize};
 /// The rest of the promised three minutes is for finding the queued jobs whose store is gone too, and
 /// for closing a DEST that is silent.
 pub(crate) const MAX_WASTED_TIME: Duration = Duration::from_secs(110);
+/// A job that has given up is not tried again with less time left than a leader needs to give up on DEST.
+const MIN_RETRY_TIME: Duration = Duration::from_secs(15);
 /// Nodes that go within this time are one setback.
 const GROUP_LOSS_TIME: Duration = Duration::from_secs(2);
 /// A job is gaining if it has got further than between any of its last so many setbacks.
@@ -106,6 +108,9 @@ impl Deadline {
         if self.earlier_peaks.iter().any(|&earlier| earlier >= self.peak) {
             self.wasted += setback.wasted_time(age.saturating_sub(self.counted_until));
         }
+        if setback == Setback::GaveUp && self.wasted + MIN_RETRY_TIME > MAX_WASTED_TIME {
+            self.wasted = self.wasted.max(MAX_WASTED_TIME);
+        }
         self.earlier_peaks.rotate_right(1);
         self.earlier_peaks[0] = std::mem::take(&mut self.peak);
         (self.counted_until, self.last_setback) = (age, Some(age));
@@ -175,6 +180,16 @@ mod tests {
         let slow_gain = || (1..10_000).map(|step| f64::from(step) / 1e4);
         assert_eq!(failed_s(1, slow_gain()), None);
         assert_eq!(failed_s(60, [2.0].into_iter().chain(slow_gain())), None);
+    }
+
+    #[test]
+    fn no_try_begins_that_would_end_after_the_deadline() {
+        let mut deadline = Deadline::default();
+        let failed_s = (17..999).step_by(17).find(|&second| {
+            deadline.on_setback(Duration::from_secs(second), Setback::GaveUp);
+            deadline.has_passed()
+        });
+        assert_eq!(failed_s, Some(102));
     }
 
     #[test]

@@ -165,6 +165,17 @@ fn a_job_whose_nodes_all_fall_silent_in_turn_fails_within_three_minutes() {
     assert!(failed_s < 183.0, "the job failed only after {failed_s} s");
 }
 
+/// A known issue: nodes do not report which stores they can reach (journal 1362).
+#[test]
+#[should_panic(expected = "each job found the silent node for itself")]
+fn a_second_job_does_not_wait_for_a_node_that_the_first_found_silent() {
+    let faults = vec![for_good(FaultTarget::Actor, FaultKind::SilentSource, FIRST_READ)];
+    let jobs = vec![(3.0, days()), (100.0, days())];
+    let report = run(&Scenario { nodes: 3, faults, ..Scenario::of_jobs(0, jobs) });
+    let waits = report.count(&pattern!(Engine(NodeTakenOffJob { .. })));
+    assert!(waits < 2, "each job found the silent node for itself");
+}
+
 #[test]
 fn a_job_finds_the_few_nodes_that_its_source_answers() {
     for kind in [FaultKind::SilentSource, FaultKind::SilentChunks] {
