@@ -316,7 +316,7 @@ def small_volume(new_volume):
 
 def test_the_cache_leaves_room_on_its_volume(new_cluster, small_volume, tmp_path):
     cluster = new_cluster(1, "--cache=32GiB", location=small_volume / "cluster")
-    daily = ("--reduce=mean", "--by=day", "--codec=none")
+    daily = ("--reduce=mean", "--by=day", "--chunks=time=day", "--codec=none")
     cluster.run("synth://?years=2000..2000&grid=30x30", tmp_path / "out", *daily)
     assert 0 < folder_bytes(small_volume / "cluster/cache") < 0.9 * (4 << 20)
     assert not cluster.events("cluster_full")

@@ -105,6 +105,23 @@ def test_an_owner_killed_while_it_streams(place, s3, budgeted, assert_as_in_memo
     assert_as_in_memory(SOURCE, folder / "out", request)
 
 
+@pytest.mark.parametrize("codec", ["zstd", "none", "gzip:2"])
+def test_a_shard_of_large_chunks_is_streamed(place, s3, budgeted, assert_as_in_memory, codec):
+    source, (url, folder) = synthetic("2019..2019", "500x600"), place
+    request = ("--isel=time=0:70", f"--codec={codec}")
+    nodes = small_nodes(budgeted, 2, s3, env={"GRIDSHIFT_TUNING": "min_streamed_chunk_bytes=1MiB"})
+
+    with nodes.enforced():
+        nodes.cluster.run(source, f"{url}/out", *request)
+
+    gridshift("run", source, folder / "maps", *request, "--chunks=time=1", "--threads=2")
+    sharded, maps = (xr.open_zarr(folder / name, chunks=None).t2m for name in ("out", "maps"))
+    assert (sharded.encoding["chunks"], sharded.encoding["shards"][0]) == ((1, 500, 600), 5)
+    np.testing.assert_array_equal(sharded, maps)
+    assert_verified_and_swept(f"{url}/out", folder / "out", s3)
+    assert_as_in_memory(source, folder / "out", request)
+
+
 def test_the_result_cache_does_without_it(tmp_path, s3, budgeted):
     nodes = small_nodes(budgeted, 1, s3, "--cache=4GiB")
 

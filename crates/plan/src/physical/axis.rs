@@ -70,6 +70,12 @@ impl AxisPlan {
         Self { selection, inputs, tiling, halo, bounds, tiles_per_shard: 1, groupings: Vec::new() }
     }
 
+    /// Merges neighbouring slices until each but the last has at least `min_tiles`.
+    pub fn merge_slices(&mut self, min_tiles: u64) {
+        let end = self.tiling.tiles.count();
+        self.bounds.dedup_by(|bound, kept| *bound - *kept < min_tiles && *bound < end);
+    }
+
     /// Merges each run of `tiles` tiles into one. That number must divide each of the
     /// [`Self::slice_boundaries`].
     pub fn coalesce_tiles(&mut self, tiles: u64) {

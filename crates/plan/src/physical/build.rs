@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 
 use gridshift_grid::{
-    AxisChunks, Frequency, InvalidRequest, Labels, Period, Region, index::product,
+    AxisChunks, Frequency, InvalidRequest, Labels, Period, Region,
+    index::{length, product, total},
 };
 use gridshift_reduce::Expr;
 
 use super::{
     axis::AxisPlan,
     boxes,
+    commits::{self, StageBytes},
     groupings::Groupings,
     output::Output,
     push_down, sharding,
     stage::{Stage, in_source_order},
-    tiling::{self, AxisRequest, Groups, TileRules, Tiling},
+    tile_size::{self, TileRules},
+    tiling::{self, AxisRequest, Groups, PeriodLayout, Tiling},
 };
 use crate::{
     bound::{
@@ -278,6 +281,7 @@ impl<'a> StageBuilder<'a> {
                 role,
                 groups,
                 size,
+                is_asked: lowered.chunks.contains_key(&axis.dim),
                 groups_per_tile,
                 halo,
                 times: self.graph.times(axis).filter(|_| is_time),
@@ -293,6 +297,64 @@ impl<'a> StageBuilder<'a> {
             }
         };
         lowered.axes.iter().enumerate().map(request).map(AxisRequest::in_blocks).collect()
+    }
+
+    /// What decides the tiles of `lowered`, whose input chunks are those of `grid`.
+    fn tile_rules(
+        &self,
+        lowered: &LoweredStage,
+        pipeline: &Pipeline,
+        grid: &[AxisChunks],
+    ) -> TileRules {
+        let is_intermediate = lowered.targets.iter().all(|target| target.written.is_none());
+        let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
+        let (reduces, has_tile_ops) =
+            (!lowered.program.branches.is_empty(), !lowered.program.tile_ops.is_empty());
+        // The owner then holds several copies of each element of a tile.
+        let holds_copies =
+            matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
+        let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
+        let function = lowered.program.function.as_ref();
+        let exact = function.filter(|function| function.needs_exact_blocks);
+        let loads_tiles = holds_copies || has_window || function.is_some();
+        let computes = reduces || has_tile_ops || function.is_some() || pipeline.fold().is_some();
+        let has_gaps = pipeline.inputs().iter().any(|input| input.view.is_some());
+        let read_lengths = grid.iter().zip(&lowered.axes).map(|(chunks, axis)| {
+            length(&chunks.stored_range(&chunks.chunks_in(axis.range.clone())))
+        });
+        TileRules {
+            computes,
+            read_bytes: product(read_lengths.chain([pipeline.element_bytes()])),
+            calls_function: function.is_some(),
+            is_intermediate,
+            copies_chunks: !computes && !has_gaps && lowered.map.is_none(),
+            has_small_steps: !computes
+                && (has_gaps || pipeline.is_dependent() && lowered.map.is_some()),
+            loads_tiles,
+            streams_files: !reduces && !loads_tiles && self.write.codec.can_stream(),
+            may_coalesce: exact.is_none(),
+            keeps_values: loads_tiles
+                || reductions.any(|reduction| reduction.spec().is_order_statistic()),
+            calls_function_on_series: function
+                .zip(lowered.outer)
+                .is_some_and(|(function, time)| function.axes[time].is_core),
+            layout: PeriodLayout {
+                is_rectilinear: self.write.layout == Layout::Rectilinear,
+                may_split: self.may_split && !is_intermediate,
+            },
+            element_bytes: if matches!(pipeline.reader, Reader::Joined { .. }) {
+                boxes::JOINED_ELEMENT_BYTES
+            } else if holds_copies {
+                SERIES_ELEMENT_BYTES
+            } else if has_window {
+                // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
+                4 * pipeline.element_bytes()
+            } else if function.is_some() {
+                FUNCTION_TILE_DIVISOR * pipeline.element_bytes()
+            } else {
+                pipeline.element_bytes()
+            },
+        }
     }
 
     /// Cuts each axis into tiles, slices and shards.
@@ -318,46 +380,9 @@ impl<'a> StageBuilder<'a> {
                 .max()
                 .or(own)
         };
-        let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
-        let (reduces, has_tile_ops) =
-            (!lowered.program.branches.is_empty(), !lowered.program.tile_ops.is_empty());
-        // The owner then holds several copies of each element of a tile.
-        let holds_copies =
-            matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
-        let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
-        let function = lowered.program.function.as_ref();
-        let exact = function.filter(|function| function.needs_exact_blocks);
-        let loads_tiles = holds_copies || has_window || function.is_some();
-        let rules = TileRules {
-            computes: reduces || has_tile_ops || function.is_some() || pipeline.fold().is_some(),
-            is_intermediate,
-            has_gaps: pipeline.inputs().iter().any(|input| input.view.is_some()),
-            maps_results: pipeline.is_dependent() && lowered.map.is_some(),
-            loads_tiles,
-            streams_files: !reduces && !loads_tiles && self.write.codec.can_stream(),
-            may_coalesce: exact.is_none(),
-            keeps_values: loads_tiles
-                || reductions.any(|reduction| reduction.spec().is_order_statistic()),
-            calls_function_on_series: function
-                .zip(lowered.outer)
-                .is_some_and(|(function, time)| function.axes[time].is_core),
-            is_rectilinear: self.write.layout == Layout::Rectilinear,
-            may_split: self.may_split && !is_intermediate,
-            element_bytes: if matches!(pipeline.reader, Reader::Joined { .. }) {
-                boxes::JOINED_ELEMENT_BYTES
-            } else if holds_copies {
-                SERIES_ELEMENT_BYTES
-            } else if has_window {
-                // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
-                4 * pipeline.element_bytes()
-            } else if function.is_some() {
-                FUNCTION_TILE_DIVISOR * pipeline.element_bytes()
-            } else {
-                pipeline.element_bytes()
-            },
-        };
-        let tilings = tiling::tile(requests, &rules, order[0], groups_in_tile)?;
-        if let Some(function) = exact {
+        let rules = self.tile_rules(lowered, pipeline, grid);
+        let tilings = tile_size::tile(requests, &rules, order[0], groups_in_tile)?;
+        if let Some(function) = lowered.program.function.as_ref().filter(|_| !rules.may_coalesce) {
             tiling::check_periods_are_tiles(requests, &tilings, &function.code.name)?;
         }
 
@@ -365,12 +390,12 @@ impl<'a> StageBuilder<'a> {
         let reads_source =
             pipeline.inputs().iter().any(|input| matches!(input.origin, Origin::Source { .. }));
         let time_groupings = groupings(&tilings[order[0]]);
-        let is_linked = pipeline.is_dependent()
-            || lowered.targets.iter().any(|target| target.written.is_none())
+        let is_read_later = lowered.targets.iter().any(|target| target.written.is_none())
             || pipeline
                 .outputs()
                 .iter()
                 .any(|(_, number)| time_groupings.get(*number).is_some_and(needs_copy));
+        let is_linked = pipeline.is_dependent() || is_read_later;
         let bytes = product(lowered.axes.iter().map(Axis::len).chain([pipeline.element_bytes()]));
         let linked =
             (bytes / MIN_LINKED_BYTES).clamp(FEW_LINKED_SUB_SHUFFLES, MAX_LINKED_SUB_SHUFFLES);
@@ -392,7 +417,19 @@ impl<'a> StageBuilder<'a> {
         };
         let mut axes = in_source_order(order.iter().map(cut).collect(), order);
         axes[order[0]].groupings = time_groupings;
-        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), &rules);
+        let (time, arrays) = (order[0], pipeline.outputs());
+        let written = arrays.iter().map(|(array, grouping)| {
+            let lengths = axes.iter().map(|axis| axis.result_chunks(*grouping).extent());
+            product(lengths.chain([array.cell_bytes()]))
+        });
+        let (read, written) = (rules.read_bytes, total(written));
+        let bytes = StageBytes { read, written, is_reduced: rules.computes };
+        if !is_linked {
+            commits::merge_slices(&mut axes, time, &requests[time], &bytes);
+        }
+        // A later stage reads whole files, and a function needs many owners.
+        let by_bytes = (!is_read_later && !rules.calls_function).then_some(requests);
+        sharding::choose_shards(&mut axes, time, &arrays, &rules, by_bytes);
         Ok(axes)
     }
 

@@ -1,13 +1,15 @@
 //! The physical plan: stages that are cut into tiles and sub-shuffles.
 //!
-//! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` cuts its
-//! selection into tiles, `groupings` fits its periods into those, `axis` groups the tiles into slices, `sharding` groups them into files, and
+//! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` and
+//! `tile_size` cut its selection into tiles, `groupings` fits its periods into those, `axis` groups the tiles into
+//! slices, `commits` merges those that are small, `sharding` groups tiles into files, and
 //! `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
 //! finished plan.
 
 mod axis;
 mod boxes;
 mod build;
+mod commits;
 mod dependencies;
 mod explain;
 mod groupings;
@@ -17,6 +19,7 @@ mod push_down;
 mod result_period;
 mod sharding;
 mod stage;
+mod tile_size;
 mod tiling;
 
 use std::{

@@ -15,19 +15,25 @@ use gridshift_reduce::OutputArray;
 
 use super::{
     axis::AxisPlan,
-    tiling::{MAX_AUTO_TILE_BYTES, TileRules},
+    tile_size::{FEW_PARTS, MAX_AUTO_TILE_BYTES, TileRules},
+    tiling::AxisRequest,
 };
 
-/// Shards grow until one slice of time has at most this many files, over all arrays. Other slices
-/// do not count, so that a year is stored the same way in every request (journal 002).
-const MAX_FILES_PER_PERIOD: u64 = 2000;
+/// Shards grow until a year has at most this many files, over all arrays. Other years do not count,
+/// so that a year is stored the same way in every request (journal 002).
+const MAX_FILES_PER_YEAR: u64 = 2000;
+/// Shards stop growing when a slice of time has this many, since each has one owner and one core.
+const MIN_SHARDS_PER_SLICE: u64 = 16;
+/// If the request names no chunks, shards also grow until each is this much work for its owner.
+const WANTED_SHARD_BYTES: u64 = 64_000_000;
+const MONTHS_PER_YEAR: u64 = 12;
 /// Result chunks of at least this size are worth a file each. A shard of them can be streamed.
 pub const LARGE_CHUNK_BYTES: u64 = 1 << 20;
 /// Large chunks are sharded too, if a sub-shuffle would otherwise have more files than this. Its
 /// leader, its routing table and its manifest have an entry for each (journal 1420).
 const MAX_FILES_PER_SUB_SHUFFLE: u64 = 1 << 16;
 /// The largest shard that is made in memory.
-const MAX_SHARD_BYTES: u64 = 64 << 20;
+const MAX_SHARD_BYTES: u64 = 96 << 20;
 /// The most input of a shard whose owner must hold all values, unless one tile has more.
 const MAX_HELD_SHARD_BYTES: u64 = 64 << 30;
 /// The size of one chunk's entry in a shard's index.
@@ -45,12 +51,13 @@ const MAX_UNCOALESCED_TILES: u64 = 1 << 14;
 const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 
 /// Chooses the shard shape. It grows along its shortest side until no slice of the `time` axis has
-/// too many files.
+/// too many files. Without `requests`, each slice may have as many as a year.
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
     arrays: &[(OutputArray, usize)],
     rules: &TileRules,
+    requests: Option<&[AxisRequest]>,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
     let is_rectilinear = axes
@@ -65,9 +72,22 @@ pub(super) fn choose_shards(
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let element_bytes = rules.element_bytes;
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
-    let has_many_files = |shard: &ShardDimensions| {
-        shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / arrays.len() as u64
-    };
+    let slices = requests.map_or(1, |requests| requests[time].per_year(axes[time].slices()));
+    let (tiles, per_year) =
+        (shard.volume(ShardSide::shards), MAX_FILES_PER_YEAR / arrays.len() as u64);
+    let is_free = requests.is_some_and(|requests| {
+        let steps = requests[time].per_year(requests[time].steps());
+        tiles.saturating_mul(slices).max(steps) > FEW_PARTS
+            && requests.iter().all(|request| !request.is_asked)
+    });
+    // An owner's work is its tiles' input, unless readers aggregate and many gangs run side by side.
+    let has_light_owners = rules.computes && !rules.keeps_values && slices >= MONTHS_PER_YEAR;
+    let tile_bytes = if has_light_owners { chunk_bytes } else { shard.tile_bytes() };
+    let by_bytes = tiles.saturating_mul(tile_bytes) / WANTED_SHARD_BYTES;
+    let max_shards = (per_year / slices)
+        .min(if is_free { by_bytes } else { u64::MAX })
+        .max(MIN_SHARDS_PER_SLICE.min(per_year));
+    let has_many_files = |shard: &ShardDimensions| shard.volume(ShardSide::shards) > max_shards;
     if is_rectilinear || !has_many_files(&shard) {
         return;
     }
@@ -87,9 +107,10 @@ pub(super) fn choose_shards(
         return;
     }
     let max_input_bytes = if rules.keeps_values { MAX_HELD_SHARD_BYTES } else { u64::MAX };
-    if chunk_bytes < LARGE_CHUNK_BYTES {
+    if chunk_bytes < LARGE_CHUNK_BYTES || is_free {
         shard.grow_while(has_many_files, MAX_SHARD_BYTES, max_input_bytes);
-    } else if rules.streams_files {
+    }
+    if chunk_bytes >= LARGE_CHUNK_BYTES && rules.streams_files {
         let overloads_leader = |shard: &ShardDimensions| {
             shard.volume(ShardSide::shards_per_slice) > MAX_FILES_PER_SUB_SHUFFLE
         };
@@ -114,9 +135,8 @@ impl ShardDimensions {
         max_file_bytes: u64,
         max_input_bytes: u64,
     ) {
-        let tile_bytes = self.volume(|side| side.tile_length).saturating_mul(self.element_bytes);
         let max_tiles = (max_file_bytes / self.chunk_bytes.saturating_add(INDEX_ENTRY_BYTES))
-            .min(max_input_bytes / tile_bytes);
+            .min(max_input_bytes / self.tile_bytes());
         while is_too_small(self) {
             let tiles = self.volume(|side| side.len);
             let can_grow = |side: &&mut ShardSide| {
@@ -127,6 +147,11 @@ impl ShardDimensions {
                 None => break,
             }
         }
+    }
+
+    /// The input of the largest tile.
+    fn tile_bytes(&self) -> u64 {
+        self.volume(|side| side.tile_length).saturating_mul(self.element_bytes)
     }
 
     /// The size of an input chunk's piece of the shard, if the shard were one tile.

@@ -22,25 +22,8 @@ use crate::{
     sub_shuffle::AxisGroups,
 };
 
-/// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
-/// values, 197 MB, fits.
-pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
-/// The number of cells in a tile whose size the planner chooses: that of the main job.
-const DEFAULT_TILE_CELLS: u64 = 75 * 75;
-/// Tiles that may lie in scratch grow past [`MAX_AUTO_TILE_BYTES`] if there would be more of them than
-/// this, since a reader makes a block for each tile from every batch (journal 1420).
-const MAX_AUTO_TILES: u64 = 1 << 17;
-/// The most input in a tile that has grown for that reason.
-const MAX_SPILLED_TILE_BYTES: u64 = 16 * MAX_AUTO_TILE_BYTES;
-
-/// A reduced series with no more tiles than this is left as it is.
-const MAX_SERIES_TILES: u64 = 1000;
-/// The same for a series that is made from an earlier stage's results, as a weighted mean is. Python takes a
-/// millisecond to read each chunk, which is longer than such a tile takes to compute (journal 166).
-const MAX_LATER_SERIES_TILES: u64 = 64;
-/// Tiles of anomalies grow to this many cells, 1 MiB of `float64`. The stage has few sub-shuffles, so
-/// each would otherwise commit a great many small files (journal 131).
-const MIN_MAPPED_TILE_CELLS: u64 = 1 << 17;
+/// Slices are merged until they read or write about this much.
+pub(super) const COMMIT_BYTES: u64 = 1_000_000_000;
 
 /// Along a series, a tile whose length the planner chooses is this many times as long as its halo, so
 /// that halos add 3% to what is sent (journal 1061).
@@ -48,37 +31,13 @@ const HALOS_PER_TILE: u64 = 32;
 /// The least length of such a tile. Shorter ones would make many small files.
 const MIN_SERIES_TILE_LENGTH: u64 = 1024;
 
-/// The most cells in a tile's grouping whose chunks the plan does not ask for, such as the daily
-/// maxima on the way to a yearly quantile. Each takes an accumulator at the tile's owner.
-const MAX_INNER_CELLS: u64 = 1 << 19;
-
-/// What decides the tiles of a stage, beside what is asked of each axis.
-#[allow(clippy::struct_excessive_bools, reason = "they are independent")]
-pub(super) struct TileRules {
-    /// Whether the stage has a branch or a tile operation.
-    pub computes: bool,
-    /// Whether only later stages read what the stage writes.
-    pub is_intermediate: bool,
-    /// Whether the stage selects with gaps. A time step may then have as few elements as some stations.
-    pub has_gaps: bool,
-    /// Whether the stage maps the result of an earlier one, as anomalies do.
-    pub maps_results: bool,
-    /// Whether a branch needs all of a cell's values in one place.
-    pub keeps_values: bool,
-    /// Whether an owner must have a whole tile in memory. Otherwise the tile may lie in scratch.
-    pub loads_tiles: bool,
-    /// Whether an owner can write a file without having all of it in memory.
-    pub streams_files: bool,
-    /// Whether several result chunks may be shuffled as one tile.
-    pub may_coalesce: bool,
-    /// Whether the stage calls a user's function that has time among its core dimensions.
-    pub calls_function_on_series: bool,
-    /// Whether unequal periods may be stored on a rectilinear grid.
+/// How calendar periods of unequal length may be stored.
+#[derive(Clone, Copy)]
+pub(super) struct PeriodLayout {
+    /// Whether they may be stored on a rectilinear grid.
     pub is_rectilinear: bool,
-    /// Whether unequal periods may be stored in a Zarr group each.
+    /// Whether they may be stored in a Zarr group each.
     pub may_split: bool,
-    /// The size of one shuffled element.
-    pub element_bytes: u64,
 }
 
 /// The groups of one axis of a stage.
@@ -100,6 +59,8 @@ pub(super) struct AxisRequest<'a> {
     /// The groups of the axis, if its role is to be grouped.
     pub groups: Option<Groups<'a>>,
     pub size: Option<ChunkSize>,
+    /// Whether a rechunk in the plan names the axis. Otherwise `size` is the planner's choice.
+    pub is_asked: bool,
     /// The length of a tile in those periods or blocks, if it is asked for in place of `size`.
     pub groups_per_tile: Option<u64>,
     /// The dates of the axis, if it is the time axis and has them.
@@ -128,58 +89,6 @@ pub(super) struct Tiling {
     pub chunks_per_tile: u64,
 }
 
-/// The tiles of all axes of a stage. Given the tiling of the `time` axis, `inner_groups` returns the
-/// most groups along it in a tile, if the stage has groupings whose chunks nobody asked for.
-pub(super) fn tile(
-    requests: &[AxisRequest],
-    rules: &TileRules,
-    time: usize,
-    inner_groups: impl FnOnce(&Tiling) -> Option<u64>,
-) -> Result<Vec<Tiling>, InvalidRequest> {
-    let mut tilings: Vec<_> =
-        requests.iter().map(|request| request.tile(rules)).collect::<Result<_, _>>()?;
-    let block_length = |request: &AxisRequest| match request.groups {
-        Some(Groups::Blocks(_, length)) => length,
-        _ => 1,
-    };
-    let element_bytes = product(requests.iter().map(block_length).chain([rules.element_bytes]));
-    let rules = &TileRules { element_bytes, ..*rules };
-    if rules.computes {
-        let inner_cells =
-            inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
-        let cell_limit = inner_cells.min(function_cells(requests, rules));
-        shrink_for_reduction(requests, &mut tilings, rules, cell_limit.max(1));
-        let cells = if rules.is_intermediate { MIN_MAPPED_TILE_CELLS } else { DEFAULT_TILE_CELLS };
-        let max_tiles = if rules.maps_results { MAX_LATER_SERIES_TILES } else { MAX_SERIES_TILES };
-        lengthen_series(requests, &mut tilings, rules.element_bytes, cells, max_tiles);
-    } else if rules.maps_results || rules.has_gaps {
-        lengthen_series(requests, &mut tilings, rules.element_bytes, MIN_MAPPED_TILE_CELLS, 1);
-    } else if requests.iter().any(AxisRequest::is_cropped) {
-        // One cell's series would otherwise be a sub-shuffle and a file for each hour (journal 167).
-        let (bytes, cells) = (rules.element_bytes, MIN_MAPPED_TILE_CELLS);
-        lengthen_series(requests, &mut tilings, bytes, cells, MAX_SERIES_TILES);
-    }
-    for (request, tiling) in requests.iter().zip(&mut tilings) {
-        if let Some(Groups::Blocks(extents, _)) = &request.groups {
-            let per_tile = tiling.tiles.longest();
-            *tiling = Tiling::reduced(AxisGroups { extents: extents.clone(), per_tile });
-        }
-        check_count(request.dim, "tiles", tiling.tiles.count())?;
-    }
-    Ok(tilings)
-}
-
-/// The most cells in a tile of a user's function. A fit may take a second for each cell, so even a small
-/// input is cut into enough tiles for many cores.
-fn function_cells(requests: &[AxisRequest], rules: &TileRules) -> u64 {
-    const MIN_TILES: u64 = 64;
-    const MIN_CELLS: u64 = 256;
-
-    let free = requests.iter().filter(|request| request.is_free());
-    let cells = product(free.map(|request| length(&request.selection)));
-    if rules.calls_function_on_series { (cells / MIN_TILES).max(MIN_CELLS) } else { u64::MAX }
-}
-
 /// Refuses calendar periods that the tiles only approximate, for a `function` that needs its blocks.
 pub(super) fn check_periods_are_tiles(
     requests: &[AxisRequest],
@@ -196,78 +105,41 @@ pub(super) fn check_periods_are_tiles(
     Err(InvalidRequest::option(Flag::Chunks, problem, "give it all of time as one chunk"))
 }
 
-/// Cuts large tiles to about 75 x 75 cells, along the axes for which the request gives no length.
-/// Otherwise a year of the whole globe would be one tile, with one owner. No such tile gets more
-/// than `cell_limit` cells.
-fn shrink_for_reduction(
-    requests: &[AxisRequest],
-    tilings: &mut [Tiling],
-    rules: &TileRules,
-    cell_limit: u64,
-) {
-    let volume = |axes: &[usize]| product(axes.iter().map(|axis| tilings[*axis].tiles.longest()));
-    let (free, fixed): (Vec<_>, Vec<_>) =
-        (0..requests.len()).partition(|axis| requests[*axis].is_free());
-    let footprint = |&axis: &usize| {
-        let AxisRequest { selection, halo, .. } = &requests[axis];
-        let (core, halo) = (tilings[axis].tiles.longest(), halo.unwrap_or_default());
-        length(selection).min(core + halo.before + halo.after)
-    };
-    let cell_bytes = product(fixed.iter().map(footprint).chain([rules.element_bytes]));
-    let all_cells = product(free.iter().map(|axis| tilings[*axis].tiles.extent()));
-    let spilled_cells = (all_cells / MAX_AUTO_TILES).min(MAX_SPILLED_TILE_BYTES / cell_bytes);
-    let max_cells = (MAX_AUTO_TILE_BYTES / cell_bytes).min(cell_limit);
-    if volume(&free) <= max_cells {
-        return;
-    }
-    // A quantile needs all of a cell's values in one place, so its tiles may have to be smaller
-    // still. The other reductions keep only an accumulator for each cell.
-    let held_cells = if rules.loads_tiles { max_cells } else { max_cells.max(spilled_cells) };
-    let mut cells = if rules.keeps_values { held_cells.max(1) } else { u64::MAX };
-    cells = cells.min(DEFAULT_TILE_CELLS).min(cell_limit);
-    // The last two axes come first, so that a piece is made of long rows.
-    for pair in free.rchunks(2) {
-        let mut pair = pair.to_vec();
-        pair.sort_by_key(|axis| tilings[*axis].tiles.longest());
-        for (place, axis) in pair.iter().enumerate() {
-            let share = if place + 1 < pair.len() { cells.isqrt() } else { cells };
-            let tiles = &mut tilings[*axis].tiles;
-            *tiles = AxisChunks::regular(tiles.extent(), share.min(tiles.longest()));
-            cells /= tiles.longest();
-        }
-    }
-}
-
-/// Lengthens tiles in time towards `cells` each, if there are more than `max_tiles` and the request
-/// gives no length for time. Otherwise the global mean of each hour would be a tile, a sub-shuffle and a
-/// file of its own (journal 029).
-fn lengthen_series(
-    requests: &[AxisRequest],
-    tilings: &mut [Tiling],
-    element_bytes: u64,
-    cells: u64,
-    max_tiles: u64,
-) {
-    let has_time = requests.iter().any(|request| request.times.is_some());
-    let is_free = |axis_request: &AxisRequest| {
-        (axis_request.times.is_some() || axis_request.has_dates && !has_time)
-            && axis_request.is_free()
-    };
-    let Some(time) = requests.iter().position(is_free) else { return };
-    let elements = product(tilings.iter().map(|tiling| tiling.tiles.longest()));
-    let now = product(tilings.iter().map(|tiling| tiling.result_chunks().longest()));
-    let factor = (MAX_AUTO_TILE_BYTES / element_bytes / elements).min(cells / now);
-    let tiles = &mut tilings[time].tiles;
-    if tiles.count() > max_tiles && factor > 1 {
-        *tiles =
-            AxisChunks::regular(tiles.extent(), (factor * tiles.longest()).min(tiles.extent()));
-    }
-}
-
 impl AxisRequest<'_> {
     /// Whether the selection is shorter than an input chunk, and no tile length is asked for.
-    fn is_cropped(&self) -> bool {
+    pub fn is_cropped(&self) -> bool {
         self.size.is_none() && length(&self.selection) < self.stored_length
+    }
+
+    /// The number of its periods, or on a kept axis of its input chunks.
+    pub fn steps(&self) -> u64 {
+        match (&self.groups, self.role) {
+            (Some(Groups::Periods(_, extents)), _) => extents.count(),
+            (_, AxisRole::Kept) => length(&self.selection).div_ceil(self.stored_length),
+            _ => 1,
+        }
+    }
+
+    /// Whether the tiles of `tiling` are calendar periods of a month or more.
+    pub fn has_long_periods(&self, tiling: &Tiling) -> bool {
+        let (Some(Groups::Periods(by, _)), Some(groups)) = (&self.groups, &tiling.groups) else {
+            return false;
+        };
+        by.frequency.mean_seconds().saturating_mul(groups.per_tile.cast_signed())
+            >= Frequency::from(Period::Month).mean_seconds()
+    }
+
+    /// How many of so many equal `parts` of the selection lie in one year. Without dates, all do.
+    pub fn per_year(&self, parts: u64) -> u64 {
+        let years = self.times.map(|times| times.periods(Period::Year, &self.selection));
+        let years = years.map_or(1, |years| years.start.abs_diff(years.end - 1) + 1);
+        ((parts + (years - 1) / 2) / years).max(1)
+    }
+
+    /// The most of so many equal `parts` that are merged into one commit: those of a year, or more if
+    /// the stage, which reads `read_bytes`, is so small that little is lost with them.
+    pub fn max_in_commit(&self, parts: u64, read_bytes: u64) -> u64 {
+        self.per_year(parts).max(COMMIT_BYTES / read_bytes.div_ceil(parts)).min(parts)
     }
 
     /// The same request in blocks, if the axis has any.
@@ -283,7 +155,7 @@ impl AxisRequest<'_> {
     }
 
     /// Whether the planner may choose the length of the tiles.
-    fn is_free(&self) -> bool {
+    pub fn is_free(&self) -> bool {
         self.role == AxisRole::Kept && self.size.is_none() && self.halo.is_none()
     }
 
@@ -313,7 +185,7 @@ impl AxisRequest<'_> {
         }
     }
 
-    fn tile(&self, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
+    pub fn tile(&self, layout: PeriodLayout) -> Result<Tiling, InvalidRequest> {
         if let Some(halo) = self.halo {
             return Ok(self.along_series(halo));
         }
@@ -321,7 +193,7 @@ impl AxisRequest<'_> {
         match (self.role, &self.groups, self.size) {
             (_, Some(Groups::Periods(by, extents)), _) => self.grouped(by, extents.clone()),
             (_, Some(Groups::Key(keyed, place)), _) => Ok(Tiling::keyed(keyed, *place)),
-            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, rules),
+            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, layout),
             (AxisRole::Kept, _, size) => {
                 let step = match size {
                     None => self.stored_length,
@@ -338,14 +210,14 @@ impl AxisRequest<'_> {
     }
 
     /// A tile for each period that holds any times.
-    fn in_periods(&self, period: Period, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
+    fn in_periods(&self, period: Period, layout: PeriodLayout) -> Result<Tiling, InvalidRequest> {
         let (times, numbers) = self.periods(period)?;
         let periods = times.split(period, numbers, &self.selection);
         let unequal = AxisChunks::from_lengths(periods.lengths().filter(|len| *len > 0));
         let regular = AxisChunks::regular(unequal.extent(), unequal.longest());
         let is_regular = regular_if_possible(unequal.clone()) == regular;
-        let has_group_per_tile = !is_regular && !rules.is_rectilinear;
-        if has_group_per_tile && !rules.may_split {
+        let has_group_per_tile = !is_regular && !layout.is_rectilinear;
+        if has_group_per_tile && !layout.may_split {
             // Only a rechunk is split into groups. Here chunks are as long as the longest period.
             return Ok(Tiling::kept(regular));
         }
@@ -431,7 +303,7 @@ impl Tiling {
         }
     }
 
-    fn reduced(groups: AxisGroups) -> Self {
+    pub fn reduced(groups: AxisGroups) -> Self {
         let tiles = 0..groups.extents.count().div_ceil(groups.per_tile);
         let lengths = tiles
             .map(|tile| length(&groups.extents.stored_range(&groups.of_tiles(tile..tile + 1))));
@@ -442,6 +314,21 @@ impl Tiling {
     /// Merges each run of `tiles` tiles into one. Their result chunks must all have the same
     /// length.
     pub fn coalesce(&mut self, tiles: u64) {
+        self.merge(tiles);
+        self.chunks_per_tile = tiles;
+    }
+
+    /// Makes tiles and their result chunks `factor` times as long, but no longer than the axis.
+    pub fn lengthen(&mut self, factor: u64) {
+        self.merge(factor);
+        let extent = self.tiles.extent();
+        match &mut self.groups {
+            Some(groups) => groups.per_tile = groups.per_tile.min(groups.extents.count()),
+            None => self.tiles = AxisChunks::regular(extent, self.tiles.longest().min(extent)),
+        }
+    }
+
+    fn merge(&mut self, tiles: u64) {
         if let Some(groups) = self.groups.take() {
             let coalesced =
                 Self::reduced(AxisGroups { per_tile: groups.per_tile * tiles, ..groups });
@@ -449,7 +336,6 @@ impl Tiling {
         } else {
             self.tiles = AxisChunks::regular(self.tiles.extent(), self.tiles.longest() * tiles);
         }
-        self.chunks_per_tile = tiles;
     }
 
     /// The result's cells in each tile.

@@ -8,6 +8,7 @@ mod footprints;
 mod logical;
 mod properties;
 mod refusals;
+mod sizes;
 mod snapshots;
 mod sources;
 mod stages;

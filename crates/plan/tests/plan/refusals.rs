@@ -95,7 +95,8 @@ fn counts_that_would_overflow_are_refused() {
     let one_chunk = source(&[("y", 1 << 21, 1 << 21), ("x", 1 << 21, 1 << 21)]);
     assert_refused(&one_chunk, "--chunks y=16,x=16", "tiles in one sub-shuffle");
     assert_refused(&cells, "--chunks y=all,x=all", "input chunks in one sub-shuffle");
-    assert_refused(&cells, "", "sub-shuffles");
+    let rows = source(&[("y", 1 << 22, 1), ("x", 8, 1)]);
+    assert_refused(&rows, "--chunks y=1", "sub-shuffles");
     assert_refused(
         &source(&[("y", 1 << 40, 1 << 40), ("x", 1 << 40, 1 << 40)]),
         "",

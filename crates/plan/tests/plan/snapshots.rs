@@ -99,7 +99,7 @@ fn chunks_of_one_cell_are_shuffled_in_larger_tiles() {
 fn a_series_of_regional_means_is_not_cut_into_hours() {
     let region = "--sel time=2019 --isel lat=:100 --isel lon=:200 --over lat,lon --reduce mean";
     let sub_shuffles = |options: &str| plan(&archive(1), options).unwrap().sub_shuffles();
-    assert_eq!(sub_shuffles(region), 3);
+    assert_eq!(sub_shuffles(region), 1);
     assert_eq!(sub_shuffles(&format!("{region} --chunks time=1")), 8760);
 }
 

@@ -49,7 +49,10 @@ impl GangDemand {
         // With fewer than two shards each, some owners would have twice the work of others.
         let efficient = Sizing::max_owners(inputs, chunk_bytes, self.node).min(shards / 2);
         let by_input = bytes.div_ceil(tuning.member_input_bytes);
-        let usual = efficient.max(narrow).min(wide).min(by_input).max(1);
+        // A lone node sends nothing over the network, and needs no others if each input is one tile.
+        let is_local =
+            sub_shuffle.inputs() == sub_shuffle.tiles() && sub_shuffle.max_pieces_per_tile() == 1;
+        let usual = if is_local { 1 } else { efficient.max(narrow).min(wide).min(by_input).max(1) };
 
         let gangs = self.nodes.div_ceil(usual).max(1);
         let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);

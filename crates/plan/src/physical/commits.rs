@@ -1,0 +1,64 @@
+//! Merges slices that are too small to be worth a commit each (journal 1421).
+//!
+//! A sub-shuffle costs a gang, a manifest and several synced writes, however little it holds. So a
+//! stage with many slices has them merged by their bytes. The slices of the time axis stay as they are
+//! if the request names its chunks, and yearly results are committed year by year.
+
+use gridshift_grid::index::product;
+
+use super::{
+    axis::AxisPlan,
+    tile_size::FEW_PARTS,
+    tiling::{AxisRequest, COMMIT_BYTES},
+};
+
+/// Slices of a reduction are merged until they write about this much. Each cell takes an accumulator.
+const REDUCED_COMMIT_BYTES: u64 = 64_000_000;
+/// A month or a season is committed, cached and shared by itself if it reads at least this much.
+const MIN_PERIOD_BYTES: u64 = 64_000_000;
+/// The most sub-shuffles that one slice of time is cut into: one for each node of a large cluster.
+const MAX_SLICES_IN_SPACE: u64 = 1024;
+
+/// The sizes of a stage.
+pub(super) struct StageBytes {
+    /// The decoded size of the input chunks that it reads.
+    pub read: u64,
+    /// The size of all its outputs.
+    pub written: u64,
+    /// Whether those are reductions.
+    pub is_reduced: bool,
+}
+
+/// Merges the slices of `axes`, first along the axis `time`, of which `request` is asked.
+pub(super) fn merge_slices(
+    axes: &mut [AxisPlan],
+    time: usize,
+    request: &AxisRequest,
+    bytes: &StageBytes,
+) {
+    let mut min_slices_in_space = FEW_PARTS;
+    let along_time = &mut axes[time];
+    if request.steps() > FEW_PARTS && !request.is_asked {
+        let tiles = along_time.tiling.tiles.count();
+        if !request.has_long_periods(&along_time.tiling) {
+            let wanted_bytes = if bytes.is_reduced { REDUCED_COMMIT_BYTES } else { COMMIT_BYTES };
+            let wanted = wanted_bytes.div_ceil(bytes.written.div_ceil(tiles));
+            let wanted = wanted.min(request.max_in_commit(tiles, bytes.read));
+            // A shard's length must divide a slice's, so that gets a large power of two as a factor.
+            along_time.merge_slices(wanted.next_multiple_of((wanted / 8).next_power_of_two()));
+            min_slices_in_space = 1;
+        } else if bytes.read / tiles < MIN_PERIOD_BYTES {
+            along_time.merge_slices(request.per_year(tiles));
+        }
+    }
+    let by_bytes = bytes.read / along_time.slices() / COMMIT_BYTES;
+    let max_slices = by_bytes.clamp(min_slices_in_space, MAX_SLICES_IN_SPACE).next_power_of_two();
+    let others = axes.iter_mut().enumerate().filter(|(at, _)| *at != time);
+    let mut others: Vec<_> = others.map(|(_, axis)| (axis, 1)).collect();
+    while product(others.iter().map(|(axis, _)| axis.slices())) > max_slices
+        && let Some((axis, tiles)) = others.iter_mut().max_by_key(|(axis, _)| axis.slices())
+    {
+        *tiles *= 2;
+        axis.merge_slices(*tiles);
+    }
+}
