@@ -24,7 +24,7 @@ LONG_JOBS = {
     "rechunk": (AMPLE, "1980..2024", "300x300", "--chunks=time=year,lat=75,lon=75", "--sink"),
     "passes": (CROWDED, "2000..2001", "600x600", RECHUNK, "--sink"),
     "finishing": (AMPLE, "2000", "90x90", "--chunks=time=all,lat=45,lon=45", "--codec=zstd:19"),
-    "copying": (AMPLE, "1980..2024", "100x100", "--reduce=mean", "--by=day"),
+    "copying": (AMPLE, "1980..2024", "100x100", "--reduce=mean", "--by=day", "--chunks=time=day"),
 }
 
 

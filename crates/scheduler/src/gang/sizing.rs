@@ -8,7 +8,7 @@ use gridshift_shuffle::{FoundCheckpoint, Gang, Sizing, Task};
 use gridshift_storage::{Claim, Location, StoreProvider};
 use gridshift_tuning::Tuning;
 
-use super::{GangDemand, Offer, placement::effective_nodes};
+use super::{GangDemand, Offer, placement::effective_nodes, width::width_for_owners};
 use crate::{Job, JobId, JobPlan, job::CacheCandidate, largest_nodes, precompute::WiderTask};
 
 /// A sub-shuffle that has been sized, and waits for its gang.
@@ -177,8 +177,7 @@ impl SizingRequest {
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
             let (owners, sizing) = size(desired_width)?;
-            // More owners are cheaper than more passes. An eighth is added, since some may be lost.
-            let owners = (owners + owners / 8).min(nodes.len() as u64) as u32;
+            let owners = width_for_owners(owners, nodes.len());
             if owners <= desired_width {
                 return Some(sizing);
             }

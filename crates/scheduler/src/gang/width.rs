@@ -63,7 +63,7 @@ impl GangDemand {
     }
 
     /// Sizes `task` for `gang`, or for a wider one of at most so many `nodes` if that would need several
-    /// passes: more owners are cheaper than reading the input again. Returns the gang and its sizing.
+    /// passes. Returns the gang and its sizing.
     pub fn size_for_one_pass(
         task: &Task,
         source: &dyn Source,
@@ -72,14 +72,19 @@ impl GangDemand {
     ) -> (Gang, Sizing) {
         let sizing = Sizing::new(task, source, gang);
         let owners = sizing.passes(Gang { width: 1, ..gang }).unwrap_or(0);
-        // An eighth is added, since some may be lost.
-        let wider = Gang { width: (owners + owners / 8).min(nodes as u64) as u32, ..gang };
+        let wider = Gang { width: width_for_owners(owners, nodes), ..gang };
         if wider.width <= gang.width {
             return (gang, sizing);
         }
         let resized = Sizing::new(task, source, wider);
         (wider, if resized.space_on(gang.node).is_some() { resized } else { sizing })
     }
+}
+
+/// The width for a sub-shuffle that takes so many `owners` to hold all its tiles at once, among so many
+/// `nodes`. More owners are cheaper than more passes. An eighth is added, since some may be lost.
+pub(super) fn width_for_owners(owners: u64, nodes: usize) -> u32 {
+    (owners + owners / 8).min(nodes as u64) as u32
 }
 
 /// The widest gang that `task` can gain from. Each further member takes work from the others, but
