@@ -8,6 +8,7 @@ use super::{context::ReaderContext, routes::Routes};
 use crate::{config::Round, wire::ReadRequest};
 
 /// The inputs that are read for one batch, round by round.
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct BatchInputs {
     /// The inputs' numbers in the sub-shuffle.
     numbers: Vec<u32>,
