@@ -314,8 +314,8 @@ def test_a_repeated_submission_is_not_acknowledged_if_it_was_taken_back(s3, new_
         answer = pool.submit(cluster.run, *words, status=1)
         (record,) = wait_until(lambda: list(s3.path(bucket).glob("cluster/jobs/[!.]*")), "a record")
         cluster.kill()
-        note = f"out/__gridshift/{record.name}/generations/0.closed"
-        (s3.path(bucket) / note).write_text("taken back")
+        (generations,) = s3.path(bucket).glob("out/__gridshift/*/generations")
+        (generations / "0.closed").write_text("taken back")
         cluster.add(1, env=env_through(second, s3))
         assert "will not run" in answer.result()["error"]
 
