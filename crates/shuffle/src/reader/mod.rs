@@ -146,8 +146,7 @@ impl Reader {
         let mut awaits_store = false;
         match outcome {
             Ok((mut batch, _permits)) => {
-                let routes = self.routes.borrow().clone();
-                batch.reroute(&self.context, &read, routes);
+                batch.reroute(&self.context, &read, self.routes_with_owners().await);
                 self.write_frames(batch, &in_flight).await;
             }
             Err(error)
@@ -164,6 +163,15 @@ impl Reader {
         if awaits_store {
             Box::pin(self.await_store(&read, &in_flight)).await;
         }
+    }
+
+    /// The newest routes. While every shard starts again they have no owners, and blocks that were
+    /// written for the old ones might be of no use. So this waits a little for the new owners.
+    async fn routes_with_owners(&self) -> Arc<Routes> {
+        let mut routes = self.routes.subscribe();
+        let has_owners = routes.wait_for(|routes| !routes.table.ownerships.is_empty());
+        tokio::time::timeout(self.context.worker.timeouts.report_interval(), has_owners).await.ok();
+        self.routes.borrow().clone()
     }
 
     /// Tries a batch that could not be read until it can, and then lets the member work again. Others
