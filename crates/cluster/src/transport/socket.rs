@@ -1,6 +1,7 @@
 //! The TCP socket beneath TLS: how it notices a lost peer, and how it saves system calls.
 
 use std::{
+    cell::Cell,
     io::{self, IoSlice},
     os::fd::AsRawFd,
     pin::Pin,
@@ -29,9 +30,14 @@ const TCP_KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 /// The time between TCP keepalive probes.
 const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
+thread_local! {
+    /// The buffer that this thread used up last. Allocating one makes glibc consolidate its free lists.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 /// A socket that reads ahead, because rustls asks for only 4 KiB at a time.
 ///
-/// The buffer is freed as soon as it is used up, so that hundreds of idle connections hold none.
+/// The buffer is given up as soon as it is used up, so that hundreds of idle connections hold none.
 pub(super) struct Socket {
     tcp: TcpStream,
     ahead: Vec<u8>,
@@ -108,15 +114,21 @@ impl AsyncRead for Socket {
         let Self { tcp, ahead, taken, .. } = self.get_mut();
         if ahead.is_empty() {
             ready!(tcp.poll_read_ready(context))?;
-            let mut buffer = Vec::with_capacity(SOCKET_READ_BYTES);
-            ready!(tokio_util::io::poll_read_buf(Pin::new(tcp), context, &mut buffer))?;
+            let mut buffer = SPARE_BUFFER.take();
+            buffer.clear();
+            buffer.reserve_exact(SOCKET_READ_BYTES);
+            if tokio_util::io::poll_read_buf(Pin::new(tcp), context, &mut buffer)?.is_pending() {
+                SPARE_BUFFER.set(buffer);
+                return Poll::Pending;
+            }
             *ahead = buffer;
         }
         let len = into.remaining().min(ahead.len() - *taken);
         into.put_slice(&ahead[*taken..][..len]);
         *taken += len;
         if *taken == ahead.len() {
-            (*ahead, *taken) = (Vec::new(), 0);
+            SPARE_BUFFER.set(std::mem::take(ahead));
+            *taken = 0;
         }
         Poll::Ready(Ok(()))
     }
