@@ -192,6 +192,7 @@ fn reduce(op: &Reduction, values: &mut [f64]) -> f64 {
         _ if values.is_empty() => return f64::NAN,
         ("mean", _) => return values.iter().sum::<f64>() / values.len() as f64,
         ("median", _) => 0.5,
+        ("min", _) => 0.0,
         ("max", _) => 1.0,
         (_, Some(levels)) => levels[0],
         _ => unreachable!("no workload asks for {op}"),

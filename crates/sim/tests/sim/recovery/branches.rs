@@ -26,6 +26,22 @@ fn a_member_killed_while_reading_or_staging() {
     }
 }
 
+/// Minima of both signs do not pack, so a batch's first rounds flush some. A reader that is killed has
+/// delivered some of those blocks, and the blocks of the next reading must complete them.
+#[test]
+fn a_reader_killed_after_flushing_partial_aggregates() {
+    const SIDE: u64 = 512;
+    let minimum = Workload::of(Some(Reduction::of("min")));
+    let workload = shaped(minimum, 60, (SIDE, SIDE), (32, 32), ValuePattern::Noise);
+    let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Reading, 30), 60);
+    let scenario = Scenario { nodes: 3, ..scenario(workload, &[killed]) }.with_spare_memory(0);
+    let may_flush =
+        pattern!(Engine(LeaderStarted { aggregates_partially: true, blocks_per_batch: 3.., .. }));
+    // Without flushing, a batch sends four bytes for each cell.
+    let has_flushed = |report: &RunReport| report.carried_bytes > 25 * SIDE * SIDE;
+    check(&scenario, |report| report.has(&may_flush) && has_flushed(report) && never_fails(report));
+}
+
 #[test]
 fn shards_whose_bounds_miss_are_sent_again() {
     let missed =
