@@ -41,16 +41,12 @@ const AMPLE_MEMORY_DIVISOR: u64 = 3;
 const MAX_MEMORY_SHARE: f64 = 0.5;
 /// The greatest share of a node's memory that they take together with the batch's input chunks.
 const MAX_READING_SHARE: f64 = 0.875;
-/// The share of the memory that is left to quantiles of the same request, for their bounds and tiles.
-const QUANTILES_SHARE: f64 = 0.375;
 /// Packed partial results get this many times their expected size if memory is ample. Sums of rain
 /// take twice as much as those of temperatures.
 const PACKED_HEADROOM: f64 = 4.0;
 /// Readers keep partial results only if one tile's block takes at most a node's memory divided by
 /// this.
 const BLOCK_MEMORY_DIVISOR: u64 = 24;
-/// Frames and the compaction of a tile take about as much memory as this many of its blocks.
-const BLOCKS_IN_WORK: u64 = 8;
 /// Readers keep partial results only if sending them takes at most this share of the input's bytes.
 const MAX_SHARE_SENT: f64 = 0.5;
 /// About the length of a block in which nothing is flushed, with its header in a frame.
@@ -101,14 +97,14 @@ impl Sizing {
 impl Sizer<'_> {
     /// `candidate` with packed partial results, if it has any. They get memory for the worst case if
     /// that is ample, and otherwise as much as they are expected to use.
-    pub(super) fn packed(&self, candidate: &Candidate) -> Option<Candidate> {
+    pub(super) fn packed(&self, candidate: &Candidate, memory_bytes: u64) -> Option<Candidate> {
         let with_memory = |ppm| {
             let options = ExchangeOptions { partial_memory_ppm: Some(ppm), ..candidate.options };
             Candidate::new(self.task, options, &self.largest_tile)
         };
         candidate.costs.partial?;
         let (least, most) = (with_memory(0), with_memory(u32::MAX));
-        let (partial, memory_bytes) = (least.costs.partial?, self.gang.node.usable_bytes());
+        let partial = least.costs.partial?;
         let ample_bytes = self.ample_bytes(memory_bytes);
         let batching = self.long_batching(&least, partial, memory_bytes);
         let tiles = self.tiles_per_batch(&least.costs, batching);
@@ -124,10 +120,8 @@ impl Sizer<'_> {
         };
         let expected_bytes = (partial.expected_block_bytes * tiles) as f64;
         let needed_bytes = share_needed * expected_bytes;
-        let other_bytes = self.round_bytes(batching.max_round_inputs().into())
-            + BLOCKS_IN_WORK * partial.block_bytes;
-        let reading_share = MAX_READING_SHARE - least.costs.values.map_or(0.0, |_| QUANTILES_SHARE);
-        let free_bytes = (reading_share * memory_bytes as f64 - other_bytes as f64)
+        let round_bytes = self.round_bytes(batching.max_round_inputs().into());
+        let free_bytes = (MAX_READING_SHARE * memory_bytes as f64 - round_bytes as f64)
             .min(MAX_MEMORY_SHARE * memory_bytes as f64)
             - partial.reader_bytes(tiles) as f64;
         let bytes = (ample_bytes as f64).clamp(needed_bytes, PACKED_HEADROOM * needed_bytes);
@@ -196,15 +190,20 @@ impl Sizer<'_> {
         let rounds = if costs.values.is_some() || partial.may_flush {
             // Half of the blocks are left for the first rounds, which are shorter with feedback.
             inputs = inputs.min(u64::from(round) * u64::from(MAX_BLOCKS_PER_BATCH / 2));
-            let min_inputs = if costs.feedback.is_some() { short.min_inputs } else { round };
+            // A batch has two rounds in flight before feedback comes, so each is half a short batch.
+            let min_inputs =
+                if costs.feedback.is_some() { short.min_inputs.div_ceil(2) } else { round };
             Rounds::SendEach { min_inputs, max_inputs: round }
         } else {
             Rounds::SendLast { inputs: round }
         };
         let wave = self.gang.width * permits;
         // With one wave, shorter batches at the end would only make a second, of few readers.
-        // The threads of a lone node are equally fast.
-        let last_inputs = if self.gang.width > 1 && self.inputs > inputs * u64::from(wave) {
+        // The threads of a lone node are equally fast. With feedback, each batch begins with short rounds.
+        let last_inputs = if self.gang.width > 1
+            && costs.feedback.is_none()
+            && self.inputs > inputs * u64::from(wave)
+        {
             self.inputs / self.batches_with_gain(LAST_BATCHES_GAIN, partial).max(1)
         } else {
             inputs

@@ -123,9 +123,8 @@ impl<'a> Sizer<'a> {
         let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.pipeline.element_bytes());
         let (largest_tile, max_tile_inputs) =
             (sub_shuffle.largest_tile(), sub_shuffle.max_pieces_per_tile());
-        let unpacked = candidates(task, gang, &largest_tile, max_tile_inputs);
-        let mut sizer = Self {
-            candidates: Vec::new(),
+        Self {
+            candidates: candidates(task, gang, &largest_tile, max_tile_inputs),
             group_order: GroupOrder::of(&sub_shuffle.tile(0)),
             task,
             source,
@@ -136,20 +135,35 @@ impl<'a> Sizer<'a> {
             tiles: sub_shuffle.tiles().into(),
             chunk_bytes: sub_shuffle.largest_input_elements() * element_bytes,
             selected_bytes: sub_shuffle.elements() * element_bytes,
-        };
-        for candidate in unpacked {
-            let packed = sizer.packed(&candidate);
-            sizer.candidates.extend([candidate].into_iter().chain(packed));
         }
-        sizer
     }
 
     /// A sizing in which each part takes a modest share of `memory_bytes`, or else the least that
     /// it can work in. Tiles are compacted as `compaction` says, if that pays.
     pub fn size(&self, memory_bytes: u64, compaction: Compaction) -> Sizing {
-        let flow = self.candidates.iter().find_map(|candidate| self.flow(candidate, memory_bytes));
-        let flow = flow.expect("an exchange without options always fits");
-        self.size_flow(&flow, memory_bytes, compaction)
+        let size = |candidate| match self.flow(candidate, memory_bytes) {
+            Some(flow) => Some(self.size_flow(&flow, memory_bytes, compaction)),
+            None => self.size_packed(candidate, memory_bytes, compaction),
+        };
+        self.candidates.iter().find_map(size).expect("an exchange without options always fits")
+    }
+
+    /// Sizes `candidate` with packed partial results. Their reader takes most of the memory that it is
+    /// offered, so it is offered less and less until the owner, feedback and a short job fit beside it.
+    fn size_packed(
+        &self,
+        candidate: &Candidate,
+        memory_bytes: u64,
+        compaction: Compaction,
+    ) -> Option<Sizing> {
+        let max_bytes = self.gang.node.usable_bytes() - self.gang.node.short_job_bytes();
+        (2..=8).rev().map(|eighths| memory_bytes / 8 * eighths).find_map(|offered_bytes| {
+            let packed = self.packed(candidate, offered_bytes)?;
+            let sizing =
+                self.size_flow(&self.flow(&packed, offered_bytes)?, offered_bytes, compaction);
+            (sizing.min_reservation_bytes() + sizing.reader.feedback_bytes <= max_bytes)
+                .then_some(sizing)
+        })
     }
 
     fn size_flow(&self, flow: &Flow, memory_bytes: u64, compaction: Compaction) -> Sizing {

@@ -30,7 +30,7 @@ fn a_member_killed_while_reading_or_staging() {
 /// delivered some of those blocks, and the blocks of the next reading must complete them.
 #[test]
 fn a_reader_killed_after_flushing_partial_aggregates() {
-    const SIDE: u64 = 512;
+    const SIDE: u64 = 416;
     let minimum = Workload::of(Some(Reduction::of("min")));
     let workload = shaped(minimum, 60, (SIDE, SIDE), (32, 32), ValuePattern::Noise);
     let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Reading, 30), 60);
