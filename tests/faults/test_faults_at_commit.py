@@ -312,7 +312,7 @@ def test_a_repeated_submission_is_not_acknowledged_if_it_was_taken_back(s3, new_
         cluster.add(1, env=env_through(first, s3))
         words = (SOURCE, f"{bucket}/out", *MEAN, "--detach", "--patience=120s")
         answer = pool.submit(cluster.run, *words, status=1)
-        (record,) = wait_until(lambda: list(s3.path(bucket).glob("cluster/jobs/[!.]*")), "a record")
+        (_,) = wait_until(lambda: list(s3.path(bucket).glob("cluster/jobs/[!.]*")), "a record")
         cluster.kill()
         (generations,) = s3.path(bucket).glob("out/__gridshift/*/generations")
         (generations / "0.closed").write_text("taken back")
