@@ -175,7 +175,7 @@ def measure_days(options, variant: str, seed: int):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add_options(parser, variants=["cache", "both"])
-    parser.set_defaults(nodes=8, read_s=3.0)
+    parser.set_defaults(nodes=8, read_s=2.0)
     add = parser.add_argument
     add("--seeds", nargs="+", type=int, default=[31, 32, 33], help="a run for each")
     add("--days", type=int, default=1, help="in each run; later days find the caches filled")

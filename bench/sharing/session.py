@@ -153,7 +153,9 @@ class Session:
         if is_cancelled:
             counts = select_statistic(result, request.variable, "count")
             (present,) = np.nonzero((counts >= 0).any(["lat", "lon"]).values)
-            require(len(present), response.status["sub_shuffles_committed"], "number of periods")
+            # A period that commits while its job is being cancelled may not be counted.
+            counted = response.status["sub_shuffles_committed"]
+            require(len(present) >= counted, True, f"periods: {len(present)} of {counted}")
             result, periods = result.isel(time=present), [periods[at] for at in present]
         for (dim, labels), part in zip(coordinates(self.archive.grid).items(), region, strict=True):
             require(result[dim], labels[part], dim)
