@@ -22,8 +22,8 @@ const MAX_LAG_ROUNDS: u32 = 4;
 const MAX_SAMPLE_INPUTS: u32 = 4;
 /// Readers together send this much more than the sample, so that it need not wait for the slowest.
 const SAMPLE_MARGIN: f64 = 1.15;
-/// Asking is worth its message if an input has this much for each owner (journal 030).
-const MIN_ASKING_BYTES: u64 = 200 << 10;
+/// Asking is worth its message if an input has a frame's target length divided by this for each owner.
+const ASKING_DIVISOR: u64 = 5;
 /// How many owners a reader asks at one time.
 const CONCURRENT_ASKS: usize = 24;
 /// A reader waits for the first feedback for at most so many peer timeouts.
@@ -35,7 +35,8 @@ pub(super) fn sample_rounds(context: &ReaderContext) -> Option<u32> {
     let (sub_shuffle, sizing) = (context.sub_shuffle(), context.sizing());
     let (tile, readers) = (sub_shuffle.tile(0), sizing.exchange.readers.max(1));
     if !sizing.exchange.uses_feedback
-        || sizing.reader.stride_bytes / u64::from(readers) < MIN_ASKING_BYTES
+        || sizing.reader.stride_bytes / u64::from(readers)
+            < sizing.frames.target_bytes / ASKING_DIVISOR
     {
         return None;
     }
@@ -102,6 +103,7 @@ impl Reader {
         });
         let most = owners - ((owners as f64 * SLOW_OWNER_SHARE) as usize).min(CONCURRENT_ASKS);
         let patience = FIRST_FEEDBACK_PATIENCE * context.worker.timeouts.peer();
-        timeout(patience, answers.wait_for(|&count| count >= most)).await.ok();
+        let has_come = timeout(patience, answers.wait_for(|&count| count >= most)).await.is_ok();
+        tracing::debug!(has_come, "waited for the first feedback");
     }
 }

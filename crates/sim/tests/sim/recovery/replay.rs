@@ -89,3 +89,22 @@ fn kept_blocks_give_their_space_to_spill() {
             && report.count(&pattern!(Engine(ShardsAssigned { .. }))) == 2
     });
 }
+
+/// Inputs are large, so that readers wait for the first bounds. The fault strikes about then.
+#[test]
+fn readers_that_wait_for_the_first_bounds_go_on_after_a_loss() {
+    let workload = Workload { hours: 600, grid: (240, 360), tile: (40, 60), ..p90() };
+    for (kind, delay_ms) in [(FaultKind::Kill, 30), (FaultKind::Pause, 5)] {
+        let delay = Duration::from_millis(delay_ms);
+        let faults = vec![Fault::after_reading_for(delay, FaultTarget::Member, kind)];
+        let mut scenario =
+            Scenario { nodes: 24, faults, ..Scenario::in_short_batches(workload.clone()) };
+        scenario.tuning.frame_target_bytes = 64 << 10;
+        scenario.tuning.member_input_bytes = MIB;
+        scenario.tuning.narrow_gang_width = 24;
+        let report = run(&scenario);
+        let has_waited = report.log.contains("waited for the first feedback has_come=true");
+        let holds = report.violation.is_none() && never_fails(&report) && report.reads < 660;
+        assert_run(0, &scenario, &report, has_waited && holds);
+    }
+}
