@@ -164,10 +164,10 @@ fn finishing_bytes(
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
     let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
-    let pruning_bytes = pruned.map_or(0, |pruned| {
-        pruned.loading_bytes + pruned.tile_bytes.next_power_of_two() + resident.end
-    });
-    let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes).max(pruning_bytes);
+    let ample_bytes = match pruned {
+        Some(pruned) => pruned.loading_bytes + pruned.tile_bytes.next_power_of_two() + resident.end,
+        None => (tile.loading_bytes + resident.end).min(optional_bytes),
+    };
     // A block is read back beside its decompressed form, in a buffer whose size class adds an eighth.
     let max_pruned_bytes = tile.longest_run_bytes - RECORD_OVERHEAD_BYTES
         + ample_bytes.saturating_sub(min_bytes) / 9 * 4;

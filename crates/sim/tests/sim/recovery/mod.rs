@@ -8,6 +8,7 @@ mod busy_nodes;
 mod checkpoints;
 mod churn;
 mod final_check;
+mod no_disk;
 mod poison;
 mod replay;
 mod restarts;
