@@ -17,3 +17,13 @@ Many equal values at an upper bound defeat pruning. If it frees less than an eig
 in as many passes as that takes. So the sizing must still have room for one such shard, and the memory to compact it.
 
 Memory that stands in for a disk had one lock for a whole ownership. It now has one for each 8 MiB. We did not measure that by itself.
+
+**Measured.** A synthetic year of 12.6 GB on one node with 8 threads, 2 GiB and no disk, in single runs on a **busy** machine:
+
+| | Reads before | After (e17c29d2d) | Processor seconds before | After |
+|---|---|---|---|---|
+| p90 | 2 | 1 | 9.6 | 8.4 |
+| median | 11 | 1 | 21.3 | 11.0 |
+
+**The cores are not kept busy:** 55% for that p90, 27% for the median, and 62 to 74% with ample memory. Each pruning of the median reserved the memory to load a worst-case tile, so few could run at once.
+It now reserves a fifth of that. We did not find the cause of the rest.

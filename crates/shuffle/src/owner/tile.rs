@@ -75,15 +75,16 @@ pub(super) struct OwnedTile {
 pub(super) struct TileState {
     missing: BlockSet,
     summary: ReadSummary,
-    feedback_due_at: Vec<u64>,
+    uses_feedback: bool,
     feedback: Option<Feedback>,
     step: u8,
     pruned_bytes: Option<u64>,
 }
 
 impl TileState {
+    /// Whether the blocks may have been filtered, even by feedback that never reached the tile.
     pub fn has_feedback(&self) -> bool {
-        self.feedback.is_some()
+        self.uses_feedback
     }
 }
 
@@ -138,8 +139,8 @@ impl OwnedTile {
             missing,
             buffer,
             summary,
-            uses_feedback: _,
-            feedback_due_at,
+            uses_feedback,
+            feedback_due_at: _,
             feedback,
             step,
             pruned_bytes,
@@ -147,7 +148,7 @@ impl OwnedTile {
         (summary.elements == 0 || !buffer.run_lens().is_empty()).then(|| TileState {
             missing: missing.lock().clone(),
             summary: *summary,
-            feedback_due_at: feedback_due_at.clone(),
+            uses_feedback: *uses_feedback,
             feedback: feedback.clone(),
             step: *step,
             pruned_bytes: *pruned_bytes,
@@ -160,7 +161,7 @@ impl OwnedTile {
         TileState {
             missing: *self.missing.lock(),
             summary: self.summary,
-            feedback_due_at: self.feedback_due_at,
+            uses_feedback: _,
             feedback: self.feedback,
             step: self.step,
             pruned_bytes: self.pruned_bytes,
