@@ -15,7 +15,7 @@ use super::{
 const MIN_EXCESS: f64 = 1.25;
 
 impl Leader {
-    /// Gives members that own nothing their fair share, from the owners that have more than theirs.
+    /// Gives members that have owned nothing their fair share, from owners that have more.
     pub(super) fn move_shards(&mut self, now: Instant) {
         // Owners are not the limit of a gang that waits for its store.
         let may_gain = !self.queue.is_empty() && self.summary.mostly_waits_for_store != Some(true);
@@ -23,8 +23,10 @@ impl Leader {
             return;
         }
         let candidates = self.candidates().filter(|(_, candidate)| !candidate.is_last_resort);
-        let (takers, owners): (Vec<_>, Vec<_>) =
+        let (mut takers, owners): (Vec<_>, Vec<_>) =
             candidates.partition(|(_, candidate)| candidate.owned_elements == 0);
+        // A member that has lost its shards once may lose them again.
+        takers.retain(|(peer, _)| !self.ownerships.past_owners.contains(&peer.id));
         let throughput = |members: &[(_, OwnerCandidate)]| {
             members.iter().map(|(_, member)| member.throughput as f64).sum::<f64>()
         };

@@ -1,6 +1,6 @@
 //! The current ownerships, indexed by shard and by owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_runtime::NodeId;
 
@@ -25,6 +25,8 @@ pub(super) struct OwnershipTable {
     number_of_shard: Vec<Option<u64>>,
     /// The numbers of each owner's ownerships, and the elements of all their shards.
     owners: BTreeMap<NodeId, (Vec<u64>, u64)>,
+    /// Every node that has had an ownership.
+    pub past_owners: BTreeSet<NodeId>,
     owned_shards: usize,
     /// Whether readers need a new routing table.
     pub has_new_routes: bool,
@@ -37,6 +39,7 @@ impl OwnershipTable {
             shard_sizes,
             entries: BTreeMap::new(),
             owners: BTreeMap::new(),
+            past_owners: BTreeSet::new(),
             owned_shards: 0,
             has_new_routes: true,
         }
@@ -117,6 +120,7 @@ impl OwnershipTable {
             *elements += self.shard_sizes[shard as usize].elements;
         }
         self.owned_shards += ownership.shards.len();
+        self.past_owners.insert(ownership.owner.id);
         let is_adopted = offered_in == 0;
         self.entries.insert(ownership.number, Entry { ownership, offered_in, is_adopted });
     }

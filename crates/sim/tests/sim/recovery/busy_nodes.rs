@@ -90,7 +90,9 @@ fn members_whose_reads_failed_in_a_short_outage_are_given_shards_again() {
     let outage = fault(FaultTarget::Third, FaultKind::NoStore, (FaultPhase::Reading, 9), 10);
     let users = vec![UserScript { start: Duration::from_secs(1), workload: 1, interruption: None }];
     let input_store = InputStore::UncompressedObjects;
-    let scenario = Scenario { users, input_store, faults: vec![outage], ..Scenario::draw(4586) };
+    let mut scenario =
+        Scenario { users, input_store, faults: vec![outage], ..Scenario::draw(4586) };
+    scenario.workloads[1].hours = 4400;
     let later_owners = |report: &RunReport| {
         let later = report.events.iter().skip_while(|(_, it)| !matches!(it, FaultInjected { .. }));
         let owners = later.filter_map(|(_, event)| match event {
@@ -99,7 +101,10 @@ fn members_whose_reads_failed_in_a_short_outage_are_given_shards_again() {
         });
         owners.collect::<std::collections::BTreeSet<_>>().len()
     };
-    check(&scenario, |report| later_owners(report) > 5);
+    check(&scenario, |report| {
+        report.has(&pattern!(Engine(ShardsAssigned { shards: 8, deferred: 4 })))
+            && later_owners(report) > 5
+    });
 }
 
 /// A flaky store must not have a member reinstated for ever. The first node's reads fail, so it
