@@ -26,4 +26,4 @@ Memory that stands in for a disk had one lock for a whole ownership. It now has 
 | median | 11 | 1 | 21.3 | 11.0 |
 
 **The cores are not kept busy:** 55% for that p90, 27% for the median, and 62 to 74% with ample memory. Each pruning of the median reserved the memory to load a worst-case tile, so few could run at once.
-It now reserves a fifth of that. We did not find the cause of the rest.
+It now reserves a fifth of that, and alternating runs took 1.8, 1.9 and 3.4 s for 4.6, 4.9 and 5.6. A p90 of 63 GB in 8 GiB was read once, with the cores 42% busy. We did not find the cause of that.
