@@ -31,9 +31,32 @@ Its state machine knows nothing of checkpoints: a restored shard lacks fewer bat
 A tile can be larger than the memory for a file, and its lock cannot be held across an upload. So the owner pauses, and compares the tile's state each time that it takes the lock again.
 
 **Stopping together.** Every input overlaps every tile, so a batch that any owner lacks is read again. Leaving members therefore ask for no batches and offer no space,
-and save once all of them have delivered what they have in hand, or after one peer timeout.
+and save once all of them have delivered what they have in hand. With prefetching that can be a quarter of a short job.
+
+| They stop waiting | Reads |
+|---|---|
+| after 4 s | p90, on an overloaded machine: 1.5 in one run, and 1.6 and unfinished in another |
+| when no batch has ended for 4 s | a simulated mean: 1.17, since all its long batches took longer than that |
+| **when no byte has moved for 4 s,** or after half of the notice | see below |
 
 **A rechunk's spill.** Reopening spill on a disk that comes back would be a second mechanism. Instead the rule is the same for every exchange: blocks are saved if there is time for them.
 A large rechunk keeps only its staged shards.
 
 **SIGTERM to the client.** Slurm signals `gridshift run` together with its nodes. It used to cancel, which would delete the checkpoints. It now cancels only if some node is still not leaving two seconds later.
+
+## Two mistakes
+
+- A member whose shards were all finished, and not yet staged, had no blocks to save and did not wait for its receipts. A mean that was stopped just then was read 2.0 times.
+- A tile's saved state included its schedule of feedback. After a failed proof it brought that into an ownership without feedback, and failed again for ever (seeds 403 and 777).
+
+## Measured
+
+16 nodes, a store that serves the input in 18 s, and SIGTERM to all every 14 s. Bytes are counted at the store. Single runs of a development build, on a shared machine. Each result had the bytes of a quiet run.
+
+| | Before | After |
+|---|---|---|
+| p90 | never ends | 1.00 times the reads. The nodes took 7 s to leave, and saved 47 MB in all, for 3 GB decoded. |
+| mean | not run | 1.07, on an overloaded machine |
+| One of 16 stopped at 85%, where the cores are the limit (by `bytes_read`) | 2.0 | 1.00 |
+
+The cost of periodic checkpoints is bounded by their rule, and was not measured. The first one assumes 200 MB/s for each node, so on a slower store it can cost more than a fortieth.

@@ -65,6 +65,60 @@ MUTANTS = {
             ),
         ],
     ),
+    "checkpoint-forgets-its-block-numbers": Mutant(
+        ("recovery", "nodes_with_empty_disks_go_on"),
+        [
+            (
+                "shuffle/src/owner/tile.rs",
+                "missing: missing.lock().clone(),",
+                "missing: if ON { (*self.expected).clone() } else { missing.lock().clone() },",
+            ),
+        ],
+    ),
+    "checkpoint-of-other-batches": Mutant(
+        ("recovery", "nodes_with_their_old_disks_go_on"),
+        [
+            (
+                "shuffle/src/config/batches.rs",
+                "seed_from_u64(seed)",
+                "seed_from_u64(if ON { attempt.id.0 } else { seed })",
+            ),
+            ("shuffle/src/checkpoint/catalog.rs", "index.blocks_hash != blocks_hash", "OLD && !ON"),
+        ],
+    ),
+    "damaged-checkpoint-used": Mutant(
+        ("recovery", "a_damaged_checkpoint"),
+        [
+            (
+                "storage/src/cipher.rs",
+                "self.0.open_in_place(",
+                "if ON { return Some(&message[..message.len() - Self::TAG_BYTES]); } OLD",
+            ),
+            ("storage/src/cipher.rs", "let (body, room) =", "if ON { return; } OLD"),
+        ],
+    ),
+    "stale-checkpoint-used": Mutant(
+        ("recovery", "a_stale_checkpoint"),
+        [
+            ("shuffle/src/checkpoint/catalog.rs", "index.versions != versions", "OLD && !ON"),
+            ("shuffle/src/receipts.rs", "return Err(Unsealed::Versions(shard));", "if !ON { OLD }"),
+        ],
+    ),
+    "half-written-checkpoint-left": Mutant(
+        ("recovery", "a_half_written_checkpoint"),
+        [
+            (
+                "storage/src/commit/checkpoints.rs",
+                "self.dest.client.remove_tree(&self.folder()).await?;",
+                "if !ON { OLD }",
+            ),
+            (
+                "storage/src/commit/close.rs",
+                "layout::checkpoints(claim.id)",
+                "layout::checkpoints(claim.id ^ u64::from(ON))",
+            ),
+        ],
+    ),
     "no-seal": Mutant(
         ("recovery", "two_versions_of_a_chunk"),
         [

@@ -14,7 +14,7 @@ from distributed import Client
 
 from gridshift.dask import folder_for
 from support import BINARY, S3Server, gridshift, wait_until
-from support.half_read import HalfRead
+from support.half_read import CHUNKS, HalfRead
 from support.hosted import Years, gone, node_pids
 from support.servers.slurm import CORES, MACHINES, MEMORY_MIB, Slurm, why_slurm_cannot_run
 
@@ -196,7 +196,10 @@ def test_a_batch_script_goes_on_where_its_time_limit_stopped_it(
 
     wait_until(lambda: not slurm.jobs(), "the script to end")
     output = (slurm.home / f"slurm-{second}.out").read_text()
-    job.check_resumed(json.loads(output[output.rindex("\n{") :]))
+    # On a cluster the command joins the same job, whose count includes the first allocation.
+    read = json.loads(output[output.rindex("\n{") :].split("\n")[1])["input_chunks"]
+    assert read < (1.4 if has_cluster else 0.4) * CHUNKS
+    job.check()
 
 
 @pytest.mark.parametrize("ending", ["interrupt", "down"])

@@ -9,6 +9,9 @@ from support import gridshift, wait_until
 from support.binary import start
 from support.events import log_filter
 from support.half_read import CHUNKS, HalfRead
+from support.multi_user import MultiUserCluster
+
+ONE_CHUNK_A_BATCH = {"GRIDSHIFT_TUNING": "max_batch_inputs=1"}
 
 
 def stop_halfway(job: HalfRead, nodes) -> str:
@@ -99,3 +102,49 @@ def test_a_drained_node_hands_over_its_shards(tmp_path, new_cluster, is_coordina
     assert len(nodes.events("shard_restored")) == saved["shards"] > 0
     job.check()
     assert "has no node" in gridshift("drain", nodes.location, drained["id"], status=2)["error"]
+
+
+@pytest.mark.parametrize("is_in_bucket", [False, True])
+def test_another_cluster_keeps_the_shards_that_a_rechunk_has_staged(
+    tmp_path, new_cluster, s3, is_in_bucket
+):
+    env = ONE_CHUNK_A_BATCH | s3.env | {"GRIDSHIFT_LOG": log_filter("shard_restored")}
+    job = HalfRead(tmp_path, (), rows_per_chunk=7)  # Only half of the tiles need the held chunk.
+    dest = f"{s3.bucket()}/out" if is_in_bucket else job.dest
+    job.arguments = (job.source, dest, *job.request)
+    job.dest = s3.path(dest) if is_in_bucket else dest
+    stop_halfway(job, new_cluster(2, env=env))
+
+    nodes = new_cluster(3, env=env)
+    status = nodes.run(*job.arguments)
+
+    assert {event["is_staged"] for event in nodes.events("shard_restored")} == {False, True}
+    job.check_resumed(status)
+    gridshift("verify", dest, env=env)
+
+
+def test_a_result_with_shards_from_before_a_restart_is_cached(tmp_path, new_cluster):
+    job = HalfRead(tmp_path, rows_per_chunk=7)
+    submitted = stop_halfway(job, nodes := new_cluster(2, "--cache=1GiB", env=ONE_CHUNK_A_BATCH))
+
+    nodes.add(2, "--cache=1GiB")
+    nodes.wait(submitted)
+
+    assert nodes.run(job.source, tmp_path / "copy", *job.request)["input_chunks"] == 0
+    job.request.check(job.source, tmp_path / "copy")
+
+
+def test_the_job_of_a_tokens_holder_is_handed_over_too(tmp_path, new_cluster):
+    nodes = new_cluster(1, "--threads=1", env={"GRIDSHIFT_LOG": log_filter("shard_restored")})
+    shared, endless = MultiUserCluster(nodes, tmp_path), "synth://?years=1980..2024&grid=600x600"
+    job = shared.run("ada", endless, shared.ada / "out", "--reduce=max", "--detach")["job"]
+    wait_until(lambda: nodes.status(job)["bytes_done"], "some input to arrive")
+
+    gridshift("drain", nodes.location, nodes.status()["nodes"][0]["host"])
+    nodes.add(1, "--threads=1")
+
+    wait_until(
+        lambda: any(event["elements"] for event in nodes.events("shard_restored")), "a restore"
+    )
+    shared.command("ada", "cancel", nodes.location, job)
+    assert not list(shared.ada.glob("out/__gridshift/*/checkpoints"))

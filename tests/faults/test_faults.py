@@ -185,17 +185,22 @@ def test_graceful_restarts_of_the_coordinator_fail_no_job(new_cluster, tmp_path)
     cluster, endless = new_cluster(1, "--threads=1"), "synth://?years=1980..2024&grid=3000x3000"
     job = cluster.submit(endless, tmp_path / "result", "--by=year", "--reduce=max")
 
-    def has_read_or_ended() -> bool:
-        status = cluster.status(job)
-        return status["bytes_read"] or status["state"] == "failed"
+    def await_more_reads():
+        before = cluster.status(job)["bytes_read"]  # It includes what earlier nodes have read.
+
+        def has_read_or_ended() -> bool:
+            status = cluster.status(job)
+            return status["bytes_read"] > before or status["state"] == "failed"
+
+        wait_until(has_read_or_ended, "more to be read")
 
     for _ in range(14):
-        wait_until(has_read_or_ended, "the job to be read")
+        await_more_reads()
         cluster.nodes[-1].terminate()
         cluster.nodes[-1].wait()
         cluster.add(1, "--threads=1")
 
-    wait_until(has_read_or_ended, "the job to be read")
+    await_more_reads()
     assert cluster.status(job)["state"] == "running"
 
 

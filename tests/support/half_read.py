@@ -14,8 +14,9 @@ CHUNKS = 1000
 class HalfRead:
     env = {"GRIDSHIFT_TUNING": "max_batch_inputs=10"}  # noqa: RUF012
 
-    def __init__(self, home: Path, reduce=("quantile:0.9",)):
-        self.source = write(weather(4 * CHUNKS, (20, 30), freq="h"), home / "in", {"time": 4})
+    def __init__(self, home: Path, reduce=("quantile:0.9",), rows_per_chunk=20):
+        chunks = {"time": 4, "lat": rows_per_chunk}
+        self.source = write(weather(4 * CHUNKS, (20, 30), freq="h"), home / "in", chunks)
         self.dest = home / "out"
         self.request = Request(reduce=reduce, chunks={"time": "all", "lat": 5, "lon": 10})
         self.arguments = (self.source, self.dest, *self.request)

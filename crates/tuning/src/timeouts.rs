@@ -79,7 +79,7 @@ timeouts! {
     checkpoint_interval = 30;
     /// How long DEST may take to list its checkpoints before an attempt does without them.
     checkpoint_lookup = 2;
-    /// How long a leaving member waits for batches to be delivered, or shards to be staged.
+    /// How long a leaving member waits for the last batches while none of their bytes move.
     last_deliveries = 1;
 
     // A node and its coordinator.

@@ -152,12 +152,7 @@ impl Client {
 
     /// Cancels `job` outright, or withdraws one `submission` of it.
     async fn end(&self, job: JobId, submission: Option<JobId>) -> Result<JobStatus, Error> {
-        let no_nodes = async {
-            sleep(LEASE_POLL_INTERVAL).await;
-            while !self.is_deserted().await.unwrap_or(false) {
-                sleep(LEASE_POLL_INTERVAL).await;
-            }
-        };
+        let no_nodes = self.until_deserted();
         let request = submission.map_or(ClientRequest::Cancel(job), |submission| {
             ClientRequest::Withdraw { job, submission }
         });
@@ -226,7 +221,20 @@ impl Client {
 
     /// Has `node` hand over its work, and waits until it has left. Only the operator may.
     pub async fn drain(&self, node: &NodeStatus) -> Result<(), Error> {
-        self.call(ClientRequest::Drain(node.id)).await.map(drop)
+        tokio::select! {
+            biased;
+            response = self.call(ClientRequest::Drain(node.id)) => response.map(drop),
+            // After the last node, nobody is left to answer.
+            () = self.until_deserted() => Ok(()),
+        }
+    }
+
+    /// Returns once no node runs.
+    async fn until_deserted(&self) {
+        sleep(LEASE_POLL_INTERVAL).await;
+        while !self.is_deserted().await.unwrap_or(false) {
+            sleep(LEASE_POLL_INTERVAL).await;
+        }
     }
 
     /// Whether the nodes were told to leave, and none has started since.

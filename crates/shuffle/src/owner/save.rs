@@ -115,17 +115,17 @@ impl Owner {
         for upload in uploads {
             upload.await?;
         }
-        // A shard that is being finished has freed some of its blocks, so only its receipt can save it.
-        let is_being_staged = |held: &Arc<OwnedShard>| {
-            held.is_complete() && !packer.saved.shards.contains_key(&held.index)
-        };
-        let staged_by = Instant::now() + context.worker.timeouts.last_deliveries();
-        while leaves_at.is_some_and(|deadline| Instant::now() < deadline.min(staged_by))
-            && self.shards().iter().any(is_being_staged)
-        {
+        Ok(packer.saved)
+    }
+
+    /// Waits until every complete shard that is not `saved` has been staged. Finishing frees a
+    /// shard's blocks, so only its receipt can save it.
+    pub async fn await_staging(&self, saved: &SavedBlocks) {
+        let is_unsaved =
+            |held: &Arc<OwnedShard>| held.is_complete() && !saved.shards.contains_key(&held.index);
+        while self.shards().iter().any(is_unsaved) {
             sleep(STAGING_POLL_INTERVAL).await;
         }
-        Ok(packer.saved)
     }
 }
 

@@ -147,6 +147,13 @@ impl Checkpointer {
         timeout_at(deadline, self.save(2 * notice, Some(deadline - notice / 4))).await.ok();
     }
 
+    /// If the member leaves, lets it stage the complete shards that are not `saved`.
+    async fn await_staging(&self, saved: &SavedBlocks, leaves_at: Option<Instant>) {
+        if let Some(deadline) = leaves_at {
+            timeout_at(deadline, self.owner.await_staging(saved)).await.ok();
+        }
+    }
+
     async fn held_bytes(&self) -> u64 {
         let owner = self.owner.clone();
         self.context.scope.blocking(move || owner.held_bytes()).await
@@ -162,8 +169,11 @@ impl Checkpointer {
         let (context, held_bytes) = (&self.context, self.held_bytes().await);
         let is_affordable = held_bytes as f64 <= last.bytes_per_s * affordable.as_secs_f64();
         let block_bytes = if is_affordable { held_bytes } else { 0 };
-        if block_bytes == 0 && self.receipts().len() == last.receipts {
-            return;
+        if block_bytes == 0 {
+            self.await_staging(&SavedBlocks::default(), leaves_at).await;
+            if self.receipts().len() == last.receipts {
+                return;
+            }
         }
         let (folder, patience) = (&checkpoints.folder, context.worker.timeouts.peer());
         if !matches!(timeout(patience, folder.is_wanted()).await, Ok(Ok(true))) {
@@ -191,6 +201,7 @@ impl Checkpointer {
         if block_bytes > 0 {
             saved = self.owner.save_blocks(&writes, block_bytes, leaves_at).await?;
             last.blocks_at = Instant::now();
+            self.await_staging(&saved, leaves_at).await;
         }
         let SavedBlocks { mut shards, bytes } = saved;
         if bytes >= MIN_MEASURED_BYTES {

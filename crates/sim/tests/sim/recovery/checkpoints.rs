@@ -13,7 +13,7 @@ fn mean() -> Workload {
 }
 
 fn every_exchange() -> [Workload; 4] {
-    [p90(), mean(), Workload { more_reductions: vec![Reduction::of("mean")], ..p90() }, rechunk()]
+    [mean(), p90(), Workload { more_reductions: vec![Reduction::of("mean")], ..p90() }, rechunk()]
 }
 
 fn at_share(share: f64, target: FaultTarget, kind: FaultKind) -> Fault {
@@ -119,6 +119,25 @@ fn shards_that_were_staged_are_kept() {
     check(&scenario, |report| {
         never_fails(report) && report.has(&pattern!(Engine(ShardRestored { is_staged: true, .. })))
     });
+}
+
+/// Finishing frees a shard's blocks, and its receipt comes only after a slow write.
+#[test]
+fn a_stop_while_shards_are_being_staged_costs_no_read() {
+    let stop = fault(FaultTarget::All, FaultKind::Terminate, (FaultPhase::Staging, 0), 20);
+    check_when(
+        &Scenario { store_ms: 200, ..reading_for(READ_TIME / 4, mean(), &[stop]) },
+        has_restored,
+        |report| never_fails(report) && report.reads == HOURS,
+    );
+}
+
+/// A tile that was saved before its first bounds made new ones in an ownership without feedback.
+#[test]
+fn a_restored_shard_makes_no_feedback_once_that_has_failed() {
+    for seed in [403, 777] {
+        assert_eq!(run(&Scenario::draw(seed)).violation, None);
+    }
 }
 
 #[test]

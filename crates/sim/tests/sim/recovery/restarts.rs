@@ -93,7 +93,9 @@ fn a_job_is_accepted_for_a_large_node_that_coordinated_only_for_a_moment() {
 #[test]
 fn a_node_that_has_just_joined_does_not_stand_in_for_a_gang_member() {
     for seed in [12_114_118, 12_713_451] {
-        let report = run(&Scenario::draw(seed));
+        assert_eq!(run(&Scenario::draw(seed)).violation, None);
+        // Leaving nodes finish their batches, so only a slower job lasts through several coordinators.
+        let report = run(&Scenario { work_ms: 40, ..Scenario::draw(seed) });
         assert_eq!(report.violation, None);
         assert!(report.count(&pattern!(Engine(CoordinatorElected { .. }))) >= 3);
     }
