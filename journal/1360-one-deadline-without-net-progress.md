@@ -23,6 +23,8 @@ Those two numbers are what is left of counting. Nodes that go within 2 s are one
   It is now saved at growing intervals after a setback. That job fails within three minutes, on one node and on three.
 - I expected `a_healthy_job_outlives_thirty_coordinators` to pass unchanged. Its job needs 800 s, and loses one of two or three nodes every few seconds. It now fails after 116 or 117 s.
   On five nodes the thirty kills take 62 s, and it outlives them. Thirteen kills of its leaders no longer fail a job.
+- A store that answers with errors is now tried for longer than four times. Three jobs took turns at such a DEST, and the first failed after 258 s (seed 51000162 with a lasting fault).
+  Giving up now schedules the check for an outage, as silence did. And no try begins in the last 15 s, since the test of a lost DEST on real nodes took 165 s.
 - **Left open.** On 16 nodes that job fails too, after 117 s, so it showed no gain at all. The likely cause, not confirmed, is that progress is reported by whole rounds, and on that store no round ends in two minutes.
   Counting answered requests as progress was weighed. Answers from DEST would then hide a silent source.
 - A job that kills nodes in some way that [a child process](1361-decoding-in-a-child-process.md) does not catch now does so for 110 s, and no longer 13 times.

@@ -241,6 +241,9 @@ impl<'a> Supervisor<'a> {
             self.count_silence(job_id);
         } else {
             self.set_back(job_id, setback, error);
+            if error.kind == FailureKind::StoreFailed {
+                self.check_outage_by_deadline(job_id);
+            }
         }
         remedy(self, id);
     }

@@ -80,10 +80,17 @@ impl Supervisor<'_> {
             let message = format!("job {}: node {node} gets no answer from {object}", job.id());
             faults.add(self.now, Audience::User(job.record().user.clone()), message);
         }
-        let in_vain = job.record().deadline.wasted();
         jobs.probe_nodes(job_id, object);
-        jobs.check_outage(job_id, MAX_WASTED_TIME.saturating_sub(in_vain));
+        self.check_outage_by_deadline(job_id);
         true
+    }
+
+    /// Has the stores of the job `id` checked by the time that its deadline would pass. Jobs that take
+    /// turns at a store which is gone would otherwise each waste only a part of theirs.
+    pub(super) fn check_outage_by_deadline(&mut self, id: JobId) {
+        let Some(job) = self.state.jobs.active(id) else { return };
+        let left = MAX_WASTED_TIME.saturating_sub(job.record().deadline.wasted());
+        self.state.jobs.check_outage(id, left);
     }
 
     /// A leader or a gang of the job `id` gives up, so the job's silence so far has been in vain.

@@ -54,6 +54,12 @@ fn queued_jobs_all_fail_within_three_minutes_when_only_chunks_get_no_answer() {
     check_queued_jobs_fail_in_time(FaultKind::SilentChunks);
 }
 
+/// Three jobs with one result each gave up on DEST five times, and then left the turn to the next.
+#[test]
+fn jobs_that_take_turns_at_a_dest_that_is_gone_all_fail_within_three_minutes() {
+    assert_eq!(run(&Scenario::draw_with_lasting_fault(51_000_162)).violation, None);
+}
+
 #[test]
 fn queued_jobs_outlast_a_short_outage() {
     for (kind, seconds) in
