@@ -17,6 +17,7 @@ from support.faults import Held, Proxy
 from support.servers.clouds import WebServer, files_in
 
 MEAN = ("--var=t2m", "--reduce=mean")
+LONG_BATCHES = {"GRIDSHIFT_TUNING": "long_batch_bytes=512GiB"}
 TINY = archives.synthetic("2000", "4x4")
 # Its accumulators are large, so its eight threads borrow nearly all of a node's memory.
 CROWDED_NODE, CROWDING_GRID = ("--threads=8", "--memory=256MiB"), "400x400"
@@ -43,7 +44,7 @@ def begin_mean(cluster, source, dest) -> str:
 
 
 def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, tmp_path):
-    cluster = new_cluster(1, "--threads=1")
+    cluster = new_cluster(1, "--threads=1", env=LONG_BATCHES)
     mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
     shorter = archives.synthetic("1995..2024", "500x500")
     short = cluster.submit(shorter, tmp_path / "short", *MEAN, "--user=bo")
@@ -57,7 +58,7 @@ def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, t
 
 
 def test_a_paused_mean_goes_on_when_the_short_job_has_ended(new_cluster, tmp_path):
-    cluster = new_cluster(1, "--threads=1", "--log", log_filter("batch_paused"))
+    cluster = new_cluster(1, "--threads=1", "--log", log_filter("batch_paused"), env=LONG_BATCHES)
     mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
     assert not cluster.events("batch_paused")
     cluster.run(archives.synthetic("2024", "300x300"), tmp_path / "short", *MEAN, "--user=bo")
@@ -69,7 +70,9 @@ def test_a_paused_mean_goes_on_when_the_short_job_has_ended(new_cluster, tmp_pat
 
 
 def test_a_long_mean_gives_back_the_memory_that_it_borrowed(new_cluster, stored, tmp_path):
-    cluster = new_cluster(1, *CROWDED_NODE, "--log", log_filter("batch_preempted"))
+    cluster = new_cluster(
+        1, *CROWDED_NODE, "--log", log_filter("batch_preempted"), env=LONG_BATCHES
+    )
     mean = begin_mean(cluster, archives.synthetic("1925..2024", CROWDING_GRID), tmp_path / "mean")
     cluster.run(stored, tmp_path / "short", "--reduce=median", "--user=bo")
     assert cluster.status(mean)["bytes_sent"] == 0, "no batch has ended"
@@ -87,7 +90,7 @@ def test_a_mean_that_yields_again_and_again_has_the_same_bytes(new_cluster, stor
 
 
 def test_a_cancelled_mean_stops_in_the_middle_of_a_batch(new_cluster, tmp_path):
-    cluster = new_cluster(1, "--threads=1")
+    cluster = new_cluster(1, "--threads=1", env=LONG_BATCHES)
     mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
     gridshift("cancel", cluster.location, mean)
     wait_until(lambda: not cluster.status()["nodes"][0]["memory_used_bytes"], "its memory")

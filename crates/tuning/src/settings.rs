@@ -114,6 +114,9 @@ settings! {
     narrow_batch_bytes: u64 = 8 * MIB, 256 * KIB, 512 * MIB;
     /// The most input chunks in memory for one batch.
     max_batch_inputs: u64 = 1024, 1, 65_536;
+    /// Readers that aggregate take batches of at most about this size, unless they would then send too
+    /// much. A restart loses those in progress (journal 1380).
+    long_batch_bytes: u64 = 2 * GIB, 8 * MIB, 512 * GIB;
     /// A frame is sent once it is this long, and a batch should have this much input for each
     /// owner (journal 022).
     frame_target_bytes: u64 = MIB, 64 * KIB, 64 * MIB;

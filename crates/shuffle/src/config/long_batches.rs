@@ -22,8 +22,6 @@ const LAST_BATCHES_GAIN: u64 = 24;
 const WAVES: u64 = 16;
 /// Batches are not made shorter than this for the sake of [`WAVES`].
 const MIN_BATCH_BYTES: u64 = 8 << 20;
-/// A batch reads more than this only if its gain needs that.
-const MAX_BATCH_BYTES: u64 = 2 << 30;
 /// A long batch of this size takes far longer to read than to ask for.
 const UNQUEUED_BATCH_BYTES: u64 = 256 << 20;
 /// A round has at least this many input chunks if memory is ample, so that one pass over the
@@ -227,7 +225,7 @@ impl Sizer<'_> {
         let permit_bytes = self.inputs * self.chunk_bytes / wave;
         let max_waves = (permit_bytes / MIN_BATCH_BYTES)
             .clamp(BATCHES_PER_PERMIT, if width > 1 { WAVES } else { BATCHES_PER_PERMIT })
-            .max(permit_bytes / MAX_BATCH_BYTES);
+            .max(permit_bytes / self.gang.tuning.long_batch_bytes);
         if self.max_tile_inputs <= wanted.max(2) {
             // A tile gets no more partial results than it has inputs, however many batches there are.
             max_waves * wave
