@@ -20,7 +20,7 @@ MEAN = ("--var=t2m", "--reduce=mean")
 LONG_BATCHES = {"GRIDSHIFT_TUNING": "long_batch_bytes=512GiB"}
 TINY = archives.synthetic("2000", "4x4")
 # Its accumulators are large, so its eight threads borrow nearly all of a node's memory.
-CROWDED_NODE, CROWDING_GRID = ("--threads=8", "--memory=256MiB"), "400x400"
+CROWDED_NODE, CROWDING_GRID = ("--threads=8", "--memory=256MiB"), "375x450"
 MEDIAN = ("--var=t2m", "--reduce=median", "--over=time", "--no-reuse")
 NODE_FOR_ONE_MEDIAN = ("--memory=128MiB", "--threads=2", "--scratch-budget=40MiB")
 
