@@ -28,7 +28,7 @@ A recent file can change under one listed version. The seal sees that, and a res
 Its state machine knows nothing of checkpoints: a restored shard lacks fewer batches, and a staged one sends its receipt. In a quiet job nobody asks, and DEST is not listed until the job closes.
 
 **Files.** A multipart upload for each owner would leave invisible parts behind every kill. So a checkpoint is plain files of up to 32 MiB, and then an index.
-A tile can be larger than the memory for a file, and its lock cannot be held across an upload. So the owner pauses, and compares the tile's state each time that it takes the lock again.
+A tile can be larger than the memory for a file, and its lock cannot be held across an upload. So a leaving owner pauses, and any owner compares the tile's state each time that it takes the lock again.
 
 **Stopping together.** Every input overlaps every tile, so a batch that any owner lacks is read again. Leaving members therefore ask for no batches and offer no space,
 and save once all of them have delivered what they have in hand. With prefetching that can be a quarter of a short job.
@@ -44,8 +44,11 @@ A large rechunk keeps only its staged shards.
 
 **SIGTERM to the client.** Slurm signals `gridshift run` together with its nodes. It used to cancel, which would delete the checkpoints. It now cancels only if some node is still not leaving two seconds later.
 
-## Two mistakes
+## Three mistakes
 
+- Periodic checkpoints began after two minutes, assumed 200 MB/s for *each node*, and paused the owner. On 255 machines a quiet full-size p90, 90% done, began to write 230 GB into a store of 24 GB.
+  The lease could not be renewed, and the job never ended. Now the first comes after ten minutes, and assumes 1 GB/s for the gang. It takes no lock or memory that frames wait for.
+  A save that fails or falls behind removes its files and is the last, and a full store removes all checkpoints. The price: a gang that holds terabytes saves only when it leaves.
 - A member whose shards were all finished, and not yet staged, had no blocks to save and did not wait for its receipts. A mean that was stopped just then was read 2.0 times.
 - A tile's saved state included its schedule of feedback. After a failed proof it brought that into an ownership without feedback, and failed again for ever (seeds 403 and 777).
 
@@ -59,4 +62,4 @@ A large rechunk keeps only its staged shards.
 | mean | not run | 1.07, on an overloaded machine |
 | One of 16 stopped at 85%, where the cores are the limit (by `bytes_read`) | 2.0 | 1.00 |
 
-The cost of periodic checkpoints is bounded by their rule, and was not measured. The first one assumes 200 MB/s for each node, so on a slower store it can cost more than a fortieth.
+The cost of periodic checkpoints is bounded by their rule, and was not measured.

@@ -14,10 +14,12 @@ from support.multi_user import MultiUserCluster
 ONE_CHUNK_A_BATCH = {"GRIDSHIFT_TUNING": "max_batch_inputs=1"}
 
 
-def stop_halfway(job: HalfRead, nodes) -> str:
+def stop_halfway(job: HalfRead, nodes, awaits_staging=False) -> str:
     with job.held():
         submitted = nodes.submit(*job.arguments)
         wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
+        if awaits_staging:
+            wait_until(lambda: list(job.dest.glob("__gridshift/*/staging/*/*.*.*")), "staging")
         for node in nodes.nodes:
             node.terminate()
         assert {node.wait(60) for node in nodes.nodes} == {0}
@@ -113,7 +115,7 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_staged(
     dest = f"{s3.bucket()}/out" if is_in_bucket else job.dest
     job.arguments = (job.source, dest, *job.request)
     job.dest = s3.path(dest) if is_in_bucket else dest
-    stop_halfway(job, new_cluster(2, env=env))
+    stop_halfway(job, new_cluster(2, env=env), awaits_staging=True)
 
     nodes = new_cluster(3, env=env)
     status = nodes.run(*job.arguments)
@@ -125,7 +127,9 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_staged(
 
 def test_a_result_with_shards_from_before_a_restart_is_cached(tmp_path, new_cluster):
     job = HalfRead(tmp_path, rows_per_chunk=7)
-    submitted = stop_halfway(job, nodes := new_cluster(2, "--cache=1GiB", env=ONE_CHUNK_A_BATCH))
+    submitted = stop_halfway(
+        job, nodes := new_cluster(2, "--cache=1GiB", env=ONE_CHUNK_A_BATCH), awaits_staging=True
+    )
 
     nodes.add(2, "--cache=1GiB")
     nodes.wait(submitted)

@@ -332,6 +332,12 @@ define_events! {
         is_leaving: bool,
     } => INFO, "checkpoint_saved", "a checkpoint was saved";
 
+    /// A member has given up a checkpoint, and saves no more periodic ones in this attempt.
+    CheckpointFailed {
+        /// Why it was given up.
+        reason: String,
+    } => WARN, "checkpoint_failed", "a checkpoint could not be saved";
+
     /// A new owner has taken a shard from a checkpoint.
     ShardRestored {
         /// The shard's index.

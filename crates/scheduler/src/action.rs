@@ -20,7 +20,7 @@ pub enum SchedulerAction {
     /// Save the job's record, which has changed.
     SaveRecord(JobId),
     /// Size a sub-shuffle, and call [`crate::Scheduler::on_sized`].
-    Size(SizingRequest),
+    Size(Box<SizingRequest>),
     /// Compute cache keys, and call [`crate::Scheduler::on_cache_keys`].
     ComputeCacheKeys(Vec<CacheKeyRequest>),
     /// Delete a result from the cache.

@@ -345,6 +345,13 @@ fn has_code(error: &impl ToString, codes: &[&str]) -> bool {
     codes.iter().any(|code| error.to_string().contains(&format!("<Code>{code}<")))
 }
 
+/// Whether a bucket has used up its quota or its disks. S3 has no code for that, so these are the
+/// words of the servers that have quotas (journal 418), and of HTTP's status 507.
+pub fn is_bucket_full(error: &object_store::Error) -> bool {
+    let text = error.to_string();
+    ["QuotaExceeded", "StorageFull", "Insufficient Storage"].iter().any(|word| text.contains(word))
+}
+
 /// Whether a write failed because its volume or its quota is full.
 pub(crate) fn is_full(error: &object_store::Error) -> bool {
     StoreErrorKind::of(error) == StoreErrorKind::Full

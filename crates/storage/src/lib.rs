@@ -46,7 +46,7 @@ pub use commit::{
     ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile, ResultMetadata, Slot, Staged,
     SubShuffleReport, VerifyReport, is_bookkeeping,
 };
-pub use error::{Error, Fence, Result};
+pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},
     nfs::check_nfs_options,

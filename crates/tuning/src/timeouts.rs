@@ -75,8 +75,10 @@ timeouts! {
     unreachable_owner_backoff = 8;
     /// How long a leader waits for another node to copy a batch of shards from the cache.
     copy_batch = 4;
-    /// How often a member considers saving a checkpoint. A shorter attempt saves none by itself.
+    /// How often a member considers saving a checkpoint.
     checkpoint_interval = 30;
+    /// A member that is not leaving saves no checkpoint of less work than this.
+    min_unsaved_work = 150;
     /// How long DEST may take to list its checkpoints before an attempt does without them.
     checkpoint_lookup = 2;
     /// How long a leaving member waits for the last batches while none of their bytes move.

@@ -242,7 +242,7 @@ impl Coordinator {
                 scope.spawn(self.outage_check.clone().probe_nodes(job, awaited));
             }
             SchedulerAction::SaveRecord(job) => scope.spawn(context.clone().save_record(job)),
-            SchedulerAction::Size(request) => scope.spawn(self.size(request)),
+            SchedulerAction::Size(request) => scope.spawn(self.size(*request)),
             SchedulerAction::ComputeCacheKeys(batch) => scope.spawn(self.compute_cache_keys(batch)),
             SchedulerAction::Evict(key) => {
                 scope.spawn(async move { self.context.store.cache.evict(key).await });

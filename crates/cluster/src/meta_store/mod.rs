@@ -25,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_runtime::Host;
-use gridshift_storage::{Cache, Location, Purpose};
+use gridshift_storage::{Cache, Location, Purpose, is_bucket_full};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path,
 };
@@ -218,11 +218,4 @@ impl MetaStore {
         };
         Ok(objects.iter().filter_map(entry).collect())
     }
-}
-
-/// Whether a bucket has used up its quota or its disks. S3 has no code for that, so these are the
-/// words of the servers that have quotas (journal 418), and of HTTP's status 507.
-fn is_bucket_full(error: &object_store::Error) -> bool {
-    let text = error.to_string();
-    ["QuotaExceeded", "StorageFull", "Insufficient Storage"].iter().any(|word| text.contains(word))
 }

@@ -112,7 +112,8 @@ impl Dispatcher {
     }
 
     pub fn take_actions(&mut self) -> Vec<SchedulerAction> {
-        let sizings = self.sizings.take_requests().into_iter().map(SchedulerAction::Size);
+        let sizings =
+            self.sizings.take_requests().into_iter().map(Box::new).map(SchedulerAction::Size);
         let requests = std::mem::take(&mut self.key_requests);
         let batches = requests.chunks(CACHE_KEY_BATCH_JOBS);
         sizings

@@ -91,7 +91,7 @@ impl Catalog {
         });
         self.may_exist.fetch_or(report.is_leaving || report.has_checkpoint, Relaxed);
         let (versions, may_exist) = (*self.versions.borrow(), self.may_exist.load(Relaxed));
-        CheckpointStatus { versions, may_exist, last_deliveries }
+        CheckpointStatus { versions, may_exist, members: gang.len(), last_deliveries }
     }
 
     fn open(&self) -> Option<Checkpoints> {

@@ -15,14 +15,16 @@ use bytes::Bytes;
 use gridshift_runtime::Scope;
 use gridshift_storage::Result;
 use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::index::{Checkpoints, Index};
 
-/// The writes of one checkpoint. They outlive their scope, since a write cannot be cancelled.
+/// The writes of one checkpoint. They outlive their scope, so that their files can be removed.
 pub(crate) struct CheckpointWrites {
     pub id: u64,
     pub checkpoints: Arc<Checkpoints>,
     scope: Scope,
+    given_up: DropGuard,
     has_index: Arc<AtomicBool>,
     under_way: mpsc::Sender<Infallible>,
     /// Closed once late or unfinished files have been removed.
@@ -49,22 +51,33 @@ impl CheckpointWrites {
             id,
             checkpoints: checkpoints.clone(),
             scope: scope.clone(),
+            given_up: CancellationToken::new().drop_guard(),
             has_index,
             under_way,
             swept,
         })
     }
 
-    /// Starts to write a data `file` at once.
+    /// Starts to write a data `file` at once. It is given up if the checkpoint is.
     pub fn write_data(&self, file: u32, bytes: Bytes) -> impl Future<Output = Result<()>> {
         let (id, folder) = (self.id, self.checkpoints.folder.clone());
-        let write = async move { folder.write_data(id, file, bytes).await };
+        let given_up = self.given_up.token().clone();
+        let write = async move {
+            given_up.run_until_cancelled(folder.write_data(id, file, bytes)).await.unwrap_or(Ok(()))
+        };
         self.scope.run_detached(write, self.under_way.clone())
+    }
+
+    /// Gives the checkpoint up, and waits until its files have been removed.
+    pub async fn give_up(self) {
+        let Self { under_way, given_up, mut swept, .. } = self;
+        drop((under_way, given_up));
+        swept.recv().await;
     }
 
     /// Completes the checkpoint. All its data files must have been written.
     pub async fn write_index(self, index: &Index) -> Result<()> {
-        let Self { id, checkpoints, scope, has_index, under_way, mut swept } = self;
+        let Self { id, checkpoints, scope, has_index, under_way, mut swept, .. } = self;
         let bytes = index.encode(&checkpoints.cipher, id);
         has_index.store(true, Relaxed);
         let write = async move { checkpoints.folder.write_index(id, bytes).await };

@@ -15,11 +15,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_runtime::size_class;
+use gridshift_runtime::{Buffer, size_class};
 use gridshift_storage::{Cipher, Result};
 use gridshift_timing::Activity;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     OwnedShard, Owner,
@@ -38,7 +38,11 @@ const FILE_BYTES: u64 = 32 << 20;
 const MAX_PIECE_BYTES: u64 = 8 << 20;
 /// The room that a file needs beyond the next run: for two tags, and the run's padding in the spill.
 const SLACK_BYTES: usize = 2 * Cipher::TAG_BYTES + PAGE_BYTES as usize;
-/// How many data files are written at once.
+/// A data file takes at most the node's memory divided by this, unless one run is longer.
+const FILE_MEMORY_DIVISOR: u64 = 8;
+/// A checkpoint is given up once it would take this many times the time that it has.
+const HOPELESS_SLOWNESS: f64 = 2.0;
+/// How many data files a leaving owner writes at once.
 const CONCURRENT_FILES: usize = 4;
 /// A shard is left out once it has changed this often while it was saved.
 const MAX_RESTARTS: u32 = 3;
@@ -50,6 +54,8 @@ const STAGING_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) struct TileHeader {
     pub state: TileState,
     pub run_lens: Vec<usize>,
+    /// Spilling reorders the runs, and their lengths may not show that.
+    resident_bytes: u64,
 }
 
 /// The shards whose blocks are in a checkpoint's data files.
@@ -67,55 +73,76 @@ impl Owner {
         tiles.map(|tile| tile.lock().buffer().stored_bytes()).sum()
     }
 
-    /// Writes the owner's shards, which have about `held_bytes`. An owner that `leaves_at` some time
-    /// takes no frames meanwhile, and begins no file after it.
+    /// Writes the owner's shards, which have about `held_bytes`. `None` as soon as its speed shows that
+    /// this will not end by the `deadline`, or if it gets no memory.
+    ///
+    /// An owner that `is_leaving` takes no frames meanwhile. Any other holds nothing that they need.
     pub async fn save_blocks(
         &self,
         writes: &CheckpointWrites,
         held_bytes: u64,
-        leaves_at: Option<Instant>,
-    ) -> Result<SavedBlocks> {
-        let context = &self.context;
-        let has_time = || leaves_at.is_none_or(|deadline| Instant::now() < deadline);
+        deadline: Instant,
+        is_leaving: bool,
+    ) -> Result<Option<SavedBlocks>> {
+        let (context, began) = (&self.context, Instant::now());
+        let _pause = if is_leaving { Some(self.pause().await) } else { None };
+        let max_len = context.budgets.memory.capacity() / FILE_MEMORY_DIVISOR;
         let mut packer = Packer {
             id: writes.id,
             checkpoints: writes.checkpoints.clone(),
             max_piece_len: MAX_PIECE_BYTES.min(context.sizing().owner.finishing_bytes / 2) as usize,
-            wanted_len: (2 * held_bytes + 16 * PAGE_BYTES).min(FILE_BYTES) as usize,
+            wanted_len: (2 * held_bytes + 16 * PAGE_BYTES).min(FILE_BYTES).min(max_len) as usize,
+            max_whole_tile_len: if is_leaving { 0 } else { max_len as usize },
             queue: self.shards(),
             shard: ShardProgress::default(),
             next: Piece { number: 0, file: 0, range: 0..0 },
             saved: SavedBlocks::default(),
         };
-        let (mut uploads, mut pause) = (VecDeque::new(), None);
-        while !packer.queue.is_empty() && has_time() {
-            if pause.is_none() {
-                pause = Some(self.pause().await);
-            }
-            let mut len = packer.wanted_len as u64;
-            let reservation = context.memory.finishing.reserve_up_to(size_class(len)).await;
-            if reservation.bytes() < size_class(len) {
-                // A buffer's size class is up to an eighth more than its length.
-                len = reservation.bytes() / 9 * 8;
-            }
-            let (mut buffer, file) =
-                (context.budgets.buffer_pool.buffer(reservation, len as usize), packer.next.file);
+        let (mut uploads, max_uploads) =
+            (VecDeque::new(), if is_leaving { CONCURRENT_FILES } else { 1 });
+        while !packer.queue.is_empty() {
+            let Some(mut buffer) = self.file_buffer(packer.wanted_len as u64, is_leaving).await
+            else {
+                return Ok(None);
+            };
+            let file = packer.next.file;
             let pack = move || (packer.fill(&mut buffer), buffer, packer);
             let (filled, buffer, returned) = context.compute(Activity::Spill, pack).await;
             packer = returned;
-            pause.take_if(|_| leaves_at.is_none() && packer.shard.tile.is_none());
             if filled > 0 {
                 uploads
                     .push_back(writes.write_data(file, Bytes::from_owner(buffer).slice(..filled)));
             }
-            if uploads.len() == CONCURRENT_FILES {
+            if uploads.len() == max_uploads {
                 uploads.pop_front().expect("there are some").await?;
+                let time_used = began.elapsed().div_duration_f64(deadline - began);
+                let share_done = packer.saved.bytes as f64 / held_bytes as f64;
+                if !packer.queue.is_empty() && time_used > HOPELESS_SLOWNESS * share_done {
+                    return Ok(None);
+                }
             }
         }
         for upload in uploads {
             upload.await?;
         }
-        Ok(packer.saved)
+        Ok(Some(packer.saved))
+    }
+
+    /// A buffer of `len` bytes for a data file. That of a leaving owner may be shorter.
+    async fn file_buffer(&self, mut len: u64, is_leaving: bool) -> Option<Buffer> {
+        let (context, bytes) = (&self.context, size_class(len));
+        let reservation = if is_leaving {
+            context.memory.finishing.reserve_up_to(bytes).await
+        } else {
+            timeout(context.worker.timeouts.rpc(), context.budgets.memory.reserve(bytes))
+                .await
+                .ok()?
+        };
+        if reservation.bytes() < bytes {
+            // A buffer's size class is up to an eighth more than its length.
+            len = reservation.bytes() / 9 * 8;
+        }
+        Some(context.budgets.buffer_pool.buffer(reservation, len as usize))
     }
 
     /// Waits until every complete shard that is not `saved` has been staged. Finishing frees a
@@ -136,6 +163,8 @@ struct Packer {
     max_piece_len: usize,
     /// The length of the buffer that the next file should get.
     wanted_len: usize,
+    /// A file is made as long as this if a tile then fits in it. A busy tile can be copied in no other way.
+    max_whole_tile_len: usize,
     /// The shards that are left. The last is being copied.
     queue: Vec<Arc<OwnedShard>>,
     shard: ShardProgress,
@@ -199,7 +228,7 @@ impl Packer {
     /// Copies what is left of `tile`.
     fn copy_tile(&mut self, tile: &OwnedTile, file: &mut [u8]) -> Result<(), Interrupted> {
         let (state, run_lens) = (tile.state().ok_or(Interrupted::Gone)?, tile.buffer().run_lens());
-        let header = TileHeader { state, run_lens };
+        let header = TileHeader { state, run_lens, resident_bytes: tile.buffer().resident_bytes() };
         let runs_done = match self.shard.tile.take() {
             Some((begun, runs_done)) if begun == header => runs_done,
             Some(_) => return Err(Interrupted::Changed),
@@ -208,8 +237,12 @@ impl Packer {
                 let (len, runs) = (record_len(&record), header.run_lens.iter());
                 let whole_len = len + runs.map(|run| run + Cipher::TAG_BYTES).sum::<usize>();
                 // A tile that fits one file is copied at one time, so that it cannot change.
-                if self.next.range.end > 0 && !self.has_room(whole_len, file) {
-                    return Err(Interrupted::Full(len));
+                if !self.has_room(whole_len, file) {
+                    // The tile may grow before the next file is filled.
+                    let ample_len = whole_len + whole_len / 8;
+                    if self.next.range.end > 0 || ample_len <= self.max_whole_tile_len {
+                        return Err(Interrupted::Full(ample_len));
+                    }
                 }
                 write_record(self.room_for(len, file)?, &record);
                 self.next.range.end += len as u64;

@@ -32,6 +32,8 @@ pub(crate) struct CheckpointStatus {
     pub versions: Option<u128>,
     /// Whether a new owner should ask for checkpoints.
     pub may_exist: bool,
+    /// The size of the gang, whose members share the store.
+    pub members: usize,
     /// The sum over all leaving members. Only those members are told.
     pub last_deliveries: Option<LastDeliveries>,
 }

@@ -4,7 +4,7 @@ use std::{
     pin::pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,9 +14,10 @@ use gridshift_events::Event;
 use gridshift_runtime::{Peer, Rpc};
 use gridshift_storage::Result;
 use tokio::{
-    sync::{Mutex, watch},
+    sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Reuse,
@@ -30,6 +31,8 @@ use crate::{
 const PERIODIC_COST_DIVISOR: u32 = 40;
 /// The speed at which a member is taken to save, until it has measured that.
 const ASSUMED_BYTES_PER_S: f64 = 200e6;
+/// The speed that a whole gang is taken to get from the store for its first periodic checkpoint.
+const ASSUMED_STORE_BYTES_PER_S: f64 = 1e9;
 /// The time that a smaller checkpoint takes says little about the store's speed.
 const MIN_MEASURED_BYTES: u64 = 64 << 20;
 /// How many shards' checkpoints are asked for in one call.
@@ -50,23 +53,25 @@ pub(crate) struct Checkpointer {
     status: watch::Sender<CheckpointStatus>,
     /// The highest revision that this member knows of.
     revision: AtomicU64,
-    /// Locked while a checkpoint is being saved.
-    last: Mutex<LastSave>,
+    saved_receipts: AtomicUsize,
+    /// Ends periodic checkpoints.
+    leaving: CancellationToken,
 }
 
-struct LastSave {
-    /// When blocks were last saved, or else when the member started.
-    blocks_at: Instant,
-    bytes_per_s: f64,
-    receipts: usize,
+/// What one checkpoint may cost.
+#[derive(Clone, Copy)]
+struct Limits {
+    /// If the owner holds more than this, only receipts are saved.
+    max_bytes: f64,
+    /// When the blocks must have been written.
+    deadline: Instant,
+    is_leaving: bool,
 }
 
 impl Checkpointer {
     pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
-        let last =
-            LastSave { blocks_at: Instant::now(), bytes_per_s: ASSUMED_BYTES_PER_S, receipts: 0 };
-        let (checkpoints, versions, status, revision) = Default::default();
-        Self { context, owner, checkpoints, versions, status, revision, last: last.into() }
+        let (checkpoints, versions, status, revision, saved_receipts, leaving) = Default::default();
+        Self { context, owner, checkpoints, versions, status, revision, saved_receipts, leaving }
     }
 
     fn checkpoints(&self) -> Option<&Arc<Checkpoints>> {
@@ -112,18 +117,37 @@ impl Checkpointer {
         NewestCheckpoints::default()
     }
 
-    /// Saves a checkpoint whenever that costs little beside the work that it protects. Never returns.
+    /// Saves a checkpoint whenever that costs little beside the work that it protects. Returns when one
+    /// has failed, or the member leaves.
     pub async fn save_periodically(&self) {
-        loop {
-            sleep(self.context.worker.timeouts.checkpoint_interval()).await;
-            let unsaved = self.last.lock().await.blocks_at.elapsed();
-            self.save(unsaved / PERIODIC_COST_DIVISOR, None).await;
-        }
+        let timeouts = self.context.worker.timeouts;
+        let (mut blocks_at, mut measured_bytes_per_s) = (Instant::now(), None);
+        let saving = async {
+            loop {
+                sleep(timeouts.min_unsaved_work()).await;
+                let members = self.status.borrow().members as f64;
+                let assumed = ASSUMED_BYTES_PER_S.min(ASSUMED_STORE_BYTES_PER_S / members);
+                let (began, time) = (Instant::now(), blocks_at.elapsed() / PERIODIC_COST_DIVISOR);
+                // A margin, since one save that runs out of time is the last.
+                let max_bytes = measured_bytes_per_s.map_or(assumed, |speed: f64| speed / 2.0)
+                    * time.as_secs_f64();
+                let limits = Limits { max_bytes, deadline: began + time, is_leaving: false };
+                let Some(bytes) = Box::pin(self.save(limits)).await else { return };
+                if bytes > 0 {
+                    blocks_at = Instant::now();
+                }
+                if bytes >= MIN_MEASURED_BYTES {
+                    measured_bytes_per_s = Some(bytes as f64 / began.elapsed().as_secs_f64());
+                }
+            }
+        };
+        self.leaving.run_until_cancelled(saving).await;
     }
 
     /// Lets the batches in hand be delivered, and saves a checkpoint, all within `notice`.
     pub async fn hand_over(&self, notice: Duration) {
         let (deadline, timeouts) = (Instant::now() + notice, self.context.worker.timeouts);
+        self.leaving.cancel();
         if self.checkpoints().is_none() {
             return;
         }
@@ -143,14 +167,21 @@ impl Checkpointer {
             sleep((notice * 3 / 4).saturating_sub(2 * saving).max(notice / 10)).await;
         };
         timeout(notice / 2, select(pin!(deliveries), pin!(patience))).await.ok();
-        // A quarter of the time is kept for the last files and the index.
-        timeout_at(deadline, self.save(2 * notice, Some(deadline - notice / 4))).await.ok();
+        // A quarter of the time is kept for the index, or for removing the files.
+        let max_bytes = 2.0 * ASSUMED_BYTES_PER_S * notice.as_secs_f64();
+        let limits = Limits { max_bytes, deadline: deadline - notice / 4, is_leaving: true };
+        let saving = async {
+            if self.save(limits).await.is_none() {
+                self.save(Limits { max_bytes: 0.0, ..limits }).await;
+            }
+        };
+        timeout_at(deadline, Box::pin(saving)).await.ok();
     }
 
     /// If the member leaves, lets it stage the complete shards that are not `saved`.
-    async fn await_staging(&self, saved: &SavedBlocks, leaves_at: Option<Instant>) {
-        if let Some(deadline) = leaves_at {
-            timeout_at(deadline, self.owner.await_staging(saved)).await.ok();
+    async fn await_staging(&self, saved: &SavedBlocks, limits: Limits) {
+        if limits.is_leaving {
+            timeout_at(limits.deadline, self.owner.await_staging(saved)).await.ok();
         }
     }
 
@@ -159,31 +190,32 @@ impl Checkpointer {
         self.context.scope.blocking(move || owner.held_bytes()).await
     }
 
-    /// Saves the member's receipts, and its blocks if that is expected to take at most `affordable`.
-    /// A member that leaves gives the time after which it begins no more files.
-    async fn save(&self, affordable: Duration, leaves_at: Option<Instant>) {
-        let mut last = self.last.lock().await;
+    /// Saves the member's receipts, and its blocks if the `limits` allow. Returns the bytes of the
+    /// saved blocks. `None` if it has failed, and then leaves no file.
+    async fn save(&self, limits: Limits) -> Option<u64> {
         let (Some(checkpoints), Some(&versions)) = (self.checkpoints(), self.versions.get()) else {
-            return;
+            return Some(0);
         };
         let (context, held_bytes) = (&self.context, self.held_bytes().await);
-        let is_affordable = held_bytes as f64 <= last.bytes_per_s * affordable.as_secs_f64();
-        let block_bytes = if is_affordable { held_bytes } else { 0 };
+        let block_bytes = if held_bytes as f64 <= limits.max_bytes { held_bytes } else { 0 };
         if block_bytes == 0 {
-            self.await_staging(&SavedBlocks::default(), leaves_at).await;
-            if self.receipts().len() == last.receipts {
-                return;
+            self.await_staging(&SavedBlocks::default(), limits).await;
+            if self.receipts().len() == self.saved_receipts.load(Relaxed) {
+                return Some(0);
             }
         }
         let (folder, patience) = (&checkpoints.folder, context.worker.timeouts.peer());
         if !matches!(timeout(patience, folder.is_wanted()).await, Ok(Ok(true))) {
-            return;
+            return Some(0);
         }
         context.report_state.update_now(|pending| pending.has_checkpoint = true);
-        let writing = self.write(checkpoints, versions, block_bytes, leaves_at, &mut last);
-        if let Err(error) = Box::pin(writing).await {
-            tracing::warn!(%error, "a checkpoint could not be saved");
-        }
+        let reason = match Box::pin(self.write(checkpoints, versions, block_bytes, limits)).await {
+            Ok(Some(bytes)) => return Some(bytes),
+            Ok(None) => "there is too little time or memory".into(),
+            Err(error) => error.to_string(),
+        };
+        Event::CheckpointFailed { reason }.emit();
+        None
     }
 
     /// Writes the data files, if about `block_bytes` are to be saved, and then the index.
@@ -192,22 +224,24 @@ impl Checkpointer {
         checkpoints: &Arc<Checkpoints>,
         versions: u128,
         block_bytes: u64,
-        leaves_at: Option<Instant>,
-        last: &mut LastSave,
-    ) -> Result<()> {
-        let (context, began) = (self.context.clone(), Instant::now());
+        limits @ Limits { deadline, is_leaving, .. }: Limits,
+    ) -> Result<Option<u64>> {
+        let context = self.context.clone();
         let writes = CheckpointWrites::begin(&context.scope, checkpoints).await?;
         let mut saved = SavedBlocks::default();
         if block_bytes > 0 {
-            saved = self.owner.save_blocks(&writes, block_bytes, leaves_at).await?;
-            last.blocks_at = Instant::now();
-            self.await_staging(&saved, leaves_at).await;
+            let saving = self.owner.save_blocks(&writes, block_bytes, deadline, is_leaving);
+            let outcome = timeout_at(deadline, saving).await.unwrap_or(Ok(None));
+            saved = match outcome {
+                Ok(Some(saved)) => saved,
+                failed => {
+                    writes.give_up().await;
+                    return failed.map(|_| None);
+                }
+            };
+            self.await_staging(&saved, limits).await;
         }
-        let SavedBlocks { mut shards, bytes } = saved;
-        if bytes >= MIN_MEASURED_BYTES {
-            last.bytes_per_s = bytes as f64 / began.elapsed().as_secs_f64();
-        }
-        let receipts = self.receipts();
+        let (SavedBlocks { mut shards, bytes }, receipts) = (saved, self.receipts());
         let receipt_count = receipts.len();
         shards.extend(receipts);
         let hash = move || blocks_hash(&context.attempt, &context.batches);
@@ -219,10 +253,9 @@ impl Checkpointer {
             shards: shards.into_iter().collect(),
         };
         writes.write_index(&index).await?;
-        last.receipts = receipt_count;
-        let (shards, is_leaving) = (index.shards.len(), leaves_at.is_some());
-        Event::CheckpointSaved { shards, bytes, is_leaving }.emit();
-        Ok(())
+        self.saved_receipts.store(receipt_count, Relaxed);
+        Event::CheckpointSaved { shards: index.shards.len(), bytes, is_leaving }.emit();
+        Ok(Some(bytes))
     }
 
     /// The shards that this member has staged. Precomputed statistics are not staged in DEST.

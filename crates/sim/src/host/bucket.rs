@@ -5,7 +5,7 @@
 use std::{fmt, io, sync::Arc, sync::atomic::AtomicU64, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use gridshift_storage::Location;
 use object_store::{
     Error, ObjectStore, ObjectStoreExt, PutOptions, PutResult, Result, memory::InMemory,
@@ -214,7 +214,24 @@ impl SimStore {
         self.world.triggers.fire(phase, self.pid);
     }
 
+    /// Whether checkpoints have taken the space that `key` needs.
+    fn is_full_for(&self, key: &Path) -> bool {
+        let checkpoints = || {
+            let all: Vec<_> = resolve_now(self.bucket.objects.list(None).collect());
+            let keys = all.into_iter().flatten().map(|object| object.location);
+            keys.filter(|key| key.as_ref().contains("/checkpoints/"))
+        };
+        self.world.has(Condition::SmallStore) && checkpoints().count() >= 3
+            || self.world.has(Condition::SmallDest)
+                && !key.as_ref().starts_with(CLUSTER)
+                && checkpoints().any(|key| key.extension() == Some("index"))
+    }
+
     pub(super) fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
+        if self.is_full_for(key) {
+            let source = io::Error::from(io::ErrorKind::StorageFull).into();
+            return Err(Error::Generic { store: "simulated", source });
+        }
         let put = resolve_now(self.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
         if key.as_ref().starts_with("cluster/lease/") {
             self.world.triggers.record_lease(self.pid, key.as_ref());

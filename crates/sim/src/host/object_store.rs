@@ -45,6 +45,9 @@ impl ObjectStore for SimStore {
         // Copy the bytes, because the caller's buffer holds a reservation of the node's memory.
         let bytes = Bytes::copy_from_slice(&Bytes::from(data));
         self.fire_triggers(key, bytes.len());
+        if key.as_ref().contains("/checkpoints/") {
+            self.world.wait_until_cleared(&[Condition::HungCheckpoints]).await;
+        }
         self.request(key, |this, key| this.write(key, bytes, how)).await
     }
 

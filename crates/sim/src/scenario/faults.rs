@@ -122,6 +122,12 @@ pub enum FaultKind {
     DamageCheckpoints,
     /// Every file of a checkpoint is deleted just before any node reads it.
     LoseCheckpoints,
+    /// The whole store is full while it holds three files of checkpoints.
+    SmallStore,
+    /// DEST is full while it holds a complete checkpoint.
+    SmallDest,
+    /// Writes of checkpoints get no answer.
+    HangCheckpoints,
     /// The nodes' reads of the input get no answer, as on a hard NFS mount whose server is gone.
     SilentSource,
     /// The nodes' writes to their scratch disks do not return.

@@ -37,6 +37,12 @@ pub(crate) enum Condition {
     DamagedCheckpoints,
     /// Every file of a checkpoint is deleted just before it is read.
     LostCheckpoints,
+    /// The whole store is full while it holds three files of checkpoints.
+    SmallStore,
+    /// DEST is full while it holds a complete checkpoint.
+    SmallDest,
+    /// Writes of checkpoints get no answer.
+    HungCheckpoints,
     /// The process's reads of the input hang.
     SilentSource(Pid),
     HungDisk(Pid),

@@ -8,13 +8,14 @@ use std::{collections::BTreeSet, io, ops::Range};
 use bytes::Bytes;
 use futures::try_join;
 use object_store::{PutMode, path::Path};
+use tokio::sync::Notify;
 
 use super::{
     Claim, Destination, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild, place::Move},
     records::layout::{self, SlotId},
 };
-use crate::{Purpose, Result, fs::OpenRoot};
+use crate::{Error, Purpose, Result, fs::OpenRoot};
 
 /// The most names that are listed in a user's DEST.
 const MAX_LISTED_NAMES: u64 = 20_000;
@@ -45,6 +46,21 @@ impl Destination {
         // Like a cached result, a checkpoint must not take the last space of a volume.
         dest.client.extensions.insert(Purpose::ResultCache);
         CheckpointFolder { dest, claim, sub_shuffle }
+    }
+
+    /// Removes the checkpoints of all sub-shuffles, because the store is full. Returns whether there
+    /// were any.
+    pub(super) async fn evict_checkpoints(&self, claim: Claim) -> bool {
+        let folder = |child| match child {
+            ListedChild::Folder(folder) => Some(folder),
+            ListedChild::Object { .. } => None,
+        };
+        let all = layout::checkpoints(claim.id);
+        let folders = self.client.list(&all, MAX_LISTED_NAMES, folder).await.unwrap_or_default();
+        for folder in &folders {
+            self.client.remove_tree(folder).await.ok();
+        }
+        !folders.is_empty()
     }
 }
 
@@ -93,9 +109,31 @@ impl CheckpointFolder {
         Ok(listing)
     }
 
+    /// Writes a file. If the store is full, all checkpoints are removed at once, since the cluster's
+    /// records may need the space, and the write fails.
+    async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
+        let (client, is_full) = (&self.dest.client, Notify::new());
+        let give_up = || {
+            is_full.notify_one();
+            std::future::pending()
+        };
+        tokio::select! {
+            biased;
+            written = client.write_making_room(key, bytes, give_up) => return written,
+            () = is_full.notified() => {}
+        }
+        self.dest.evict_checkpoints(self.claim).await;
+        let source = io::Error::from(io::ErrorKind::StorageFull).into();
+        Err(Error::store(
+            "write",
+            client.name(key),
+            object_store::Error::Generic { store: "store", source },
+        ))
+    }
+
     /// Writes the index of the checkpoint `id`, which completes it.
     pub async fn write_index(&self, id: u64, bytes: Bytes) -> Result<()> {
-        self.dest.client.write(&self.index(id), bytes).await
+        self.write(&self.index(id), bytes).await
     }
 
     /// The index of the checkpoint `id`, if it exists.
@@ -105,7 +143,7 @@ impl CheckpointFolder {
 
     /// Writes one data `file` of the checkpoint `id`.
     pub async fn write_data(&self, id: u64, file: u32, bytes: Bytes) -> Result<()> {
-        self.dest.client.write(&self.data(id).join(file.to_string()), bytes).await
+        self.write(&self.data(id).join(file.to_string()), bytes).await
     }
 
     /// A `range` of one data `file` of the checkpoint `id`, if that exists.

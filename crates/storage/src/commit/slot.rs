@@ -104,7 +104,11 @@ impl Destination {
         file: ResultFile,
     ) -> Result<Staged> {
         let folder = SlotId::new(claim, sub_shuffle).staging();
-        self.only_in_folder_of(claim).stage_in(&folder, writer, file).await
+        let (staged, bytes) = self.to_stage(writer, file)?;
+        let (client, name) =
+            (self.only_in_folder_of(claim).client, layout::staged(&folder, &staged));
+        let written = client.write_making_room(&name, bytes, || self.evict_checkpoints(claim));
+        written.await.map(|()| staged)
     }
 
     /// The same, but it writes nothing if another folder has taken the place of the one with `claim`.
@@ -262,11 +266,17 @@ impl Destination {
         writer: u64,
         file: ResultFile,
     ) -> Result<Staged> {
+        let (staged, bytes) = self.to_stage(writer, file)?;
+        self.client.write(&layout::staged(folder, &staged), bytes).await?;
+        Ok(staged)
+    }
+
+    fn to_stage(&self, writer: u64, file: ResultFile) -> Result<(Staged, Bytes)> {
         let ResultFile { key, bytes, checksum } = file;
         // A key that cannot be published must fail now, before a manifest names it.
         self.final_key(&key)?;
         let staged = Staged { key, writer, len: bytes.len() as u64, checksum };
-        self.client.write(&layout::staged(folder, &staged), bytes).await.map(|()| staged)
+        Ok((staged, bytes))
     }
 
     pub(super) async fn read_slot(

@@ -105,9 +105,43 @@ fn a_node_that_leaves_hands_over_its_shards() {
 
 #[test]
 fn a_long_job_saves_now_and_then_and_survives_a_power_cut() {
-    let time = Duration::from_secs(320);
-    let cut = Fault::after_reading_for(Duration::from_secs(260), FaultTarget::All, FaultKind::Kill);
-    check(&reading_for(time, p90(), &[cut]), has_resumed(1.2));
+    let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
+    check(&reading_for(Duration::from_secs(700), p90(), &[cut]), has_resumed(1.2));
+}
+
+#[test]
+fn a_full_or_hanging_store_costs_the_periodic_checkpoints_and_no_time() {
+    let time = Duration::from_secs(1300);
+    for kind in [FaultKind::SmallStore, FaultKind::HangCheckpoints] {
+        let fault = Fault { duration: time + READ_TIME, ..at_share(0.0, FaultTarget::All, kind) };
+        check(&Scenario { nodes: 4, ..reading_for(time, p90(), &[fault]) }, |report| {
+            never_fails(report)
+                && (1..=4).contains(&report.count(&pattern!(Engine(CheckpointFailed { .. }))))
+                && report.count(&pattern!(Engine(CoordinatorElected { .. }))) == 1
+                && report.reads == HOURS
+                && report.waits_s()[0] < 1.01 * time.as_secs_f64()
+        });
+    }
+}
+
+#[test]
+fn nodes_that_fill_the_store_as_they_leave_free_it_for_the_next() {
+    let mut scenario = restarted(p90());
+    let small = at_share(0.0, FaultTarget::All, FaultKind::SmallStore);
+    scenario.faults.push(Fault { duration: Fault::FOR_GOOD, ..small });
+    check(&scenario, |report| {
+        never_fails(report)
+            && report.has(&pattern!(Engine(CheckpointFailed { .. })))
+            && report.waits_s()[0] < 3.0 * READ_TIME.as_secs_f64()
+    });
+}
+
+#[test]
+fn checkpoints_give_their_space_to_the_result() {
+    let small =
+        Fault { duration: 2 * READ_TIME, ..at_share(0.0, FaultTarget::All, FaultKind::SmallDest) };
+    let faults = [small, at_share(0.3, FaultTarget::Member, FaultKind::Terminate)];
+    check(&reading_for(READ_TIME, p90(), &faults), has_resumed(1.1));
 }
 
 #[test]

@@ -26,6 +26,7 @@ use self::place::Bucket;
 use super::{RecordBudget, records::envelope};
 use crate::{
     Backoff, Error, Location, Result, UploadKind,
+    error::{is_bucket_full, is_full},
     fs::{Links, OpenRoot, SyncBeforeRead},
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
@@ -190,13 +191,26 @@ impl DestClient {
     }
 
     pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
+        self.write_making_room(key, bytes, || async { false }).await
+    }
+
+    /// Like [`Self::write`]. Whenever the store is full, it awaits `make_room`, which says
+    /// whether to try again at once.
+    pub async fn write_making_room<F: Future<Output = bool>>(
+        &self,
+        key: &Path,
+        bytes: Bytes,
+        make_room: impl Fn() -> F,
+    ) -> Result<()> {
         let len = bytes.len() as u64;
         if self.needs_multipart_upload(len) {
-            return self.upload_in_parts(key, &bytes).await;
+            let upload = || again_with_room(|| self.upload(key, &bytes), &make_room);
+            return self.retry("write", key, 0, upload).await;
         }
         let options =
             || PutOptions { extensions: self.extensions.clone(), ..PutOptions::default() };
         let put = || self.store.put_opts(key, bytes.clone().into(), options());
+        let put = || again_with_room(put, &make_room);
         self.retry("write", key, unseen_bytes(&self.location, len), put).await.map(drop)
     }
 
@@ -305,6 +319,20 @@ impl DestClient {
     pub fn damaged(&self, key: &Path, problem: impl Into<String>) -> Error {
         Error::DamagedResult { object: self.name(key), problem: problem.into() }
     }
+}
+
+/// Makes a `write`, and once more if the store was full and `make_room` has freed something.
+async fn again_with_room<T, W, R>(
+    write: impl Fn() -> W,
+    make_room: impl Fn() -> R,
+) -> object_store::Result<T>
+where
+    W: Future<Output = object_store::Result<T>>,
+    R: Future<Output = bool>,
+{
+    let written = write().await;
+    let lacks_room = written.as_ref().is_err_and(|error| is_full(error) || is_bucket_full(error));
+    if lacks_room && Box::pin(make_room()).await { write().await } else { written }
 }
 
 /// Turns "not found" into `None`.

@@ -25,10 +25,6 @@ impl DestClient {
         len > MAX_PUT_BYTES && !self.is_file_system()
     }
 
-    pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
-        self.retry("write", key, 0, || self.upload(key, bytes)).await
-    }
-
     /// The XXH3 of the object at `key`, if it exists and has `len` bytes.
     pub async fn checksum(&self, key: &Path, len: u64) -> Result<Option<u64>> {
         match self.describe(key).await? {
@@ -78,7 +74,7 @@ impl DestClient {
     }
 
     /// A multipart upload: nothing appears at `key` until all of it does.
-    async fn upload(&self, key: &Path, bytes: &Bytes) -> object_store::Result<()> {
+    pub(super) async fn upload(&self, key: &Path, bytes: &Bytes) -> object_store::Result<()> {
         let len = bytes.len() as u64;
         let mut upload = self.store.put_multipart(key).await?;
         let outcome = async {
