@@ -20,7 +20,13 @@ Progress is counted as it is read, since a mean delivers much later, and cached 
 | 0.6.0 | | 70 | 200 |
 | 56d64ab58, two jobs each | 1, 1 | 2, 2 | 2, 2 |
 
+**Two faults that only a busy day showed** ([1442](1442-harder-days.md)), both mended in 39d0a2bf8:
+
+- With precomputing, an aged job often only waits for another job's years. It was never charged, so it kept its turn and lent it to one year after another: a two-year request waited 21 times its time alone. Work now counts for the job in whose place it runs.
+- The job rose linearly, by four times what others were served. So it passed the short jobs about one year after the first long one, and nearly every turn came at their cost. Its weight now halves with every three sub-shuffles.
+
 **Cost.** Long jobs now finish nearly one after another, shortest first. Their total throughput is the same, but with N of them each is sure of only one turn in N.
 
 **Submissions.** We guessed that the scheduler's passes over 2,000 jobs delayed them. They did not: a submission took 0.35 s with 1,800 open, as with 200.
 But 2,000 was the limit on open jobs, so the next one had to wait until some job ended. The limit is now 4,000, of which half is still reserved. The limit on the plans' memory stays, and binds first below about 2 GiB a node.
+With 2,038 jobs open on two nodes of a busy machine, a submission took 0.5 s, and three two-year jobs each queued for 0.04 s and ended within 0.5 s.
