@@ -215,6 +215,12 @@ impl Sizing {
         if self.has_shard_room(space) { space } else { leaving(0) }
     }
 
+    /// What must stay free on `node` beside optional memory that is held until the attempt ends. Where
+    /// memory stands in for scratch, shards need it more.
+    pub(crate) fn memory_left_for_shards(&self, node: Capacity) -> u64 {
+        if node.scratch_bytes >= self.shard_bytes { 0 } else { 2 * self.shard_bytes }
+    }
+
     fn has_shard_room(&self, space: ShardSpace) -> bool {
         space.scratch_bytes.max(space.memory_bytes) >= self.shard_bytes
     }

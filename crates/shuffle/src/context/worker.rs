@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
-use gridshift_runtime::{Budgets, Capacity, NodeId, Peer, PythonPool, Scope};
+use gridshift_runtime::{Budgets, Capacity, MemoryPool, NodeId, Peer, PythonPool, Scope};
 use gridshift_storage::{RecentSince, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
@@ -35,6 +35,8 @@ pub struct WorkerContext {
     pub(crate) links: Links,
     pub(crate) throughput: ThroughputEstimate,
     pub(crate) stuck_memory: StuckMemory,
+    /// Counts the memory that readers' logs have borrowed, which shards may take from them.
+    pub(crate) log_memory: MemoryPool,
     pub(crate) recorder: Recorder,
     /// The idle children that run users' functions.
     pub(crate) python: Arc<PythonPool>,
@@ -72,6 +74,7 @@ impl WorkerContext {
             links: Links::new(timeouts.peer()),
             throughput: ThroughputEstimate::default(),
             stuck_memory: StuckMemory::default(),
+            log_memory: MemoryPool::new(u64::MAX),
             recorder: Recorder::new(capacity.threads),
             cache,
             copy_budget: RecordBudget::new((capacity.headroom_bytes() / 4).min(1 << 30) as u32),

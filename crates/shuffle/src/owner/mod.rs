@@ -56,7 +56,7 @@ use crate::{
     health::Work,
     receipts::PerInputBox,
     shard_buffers::ShardBuffers,
-    wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
+    wire::{Backing, BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
 };
 
 /// A scratch disk is taken out of use when an owner has lost spill more often than this.
@@ -165,6 +165,33 @@ impl Owner {
         adopted
     }
 
+    /// Has borrowers give back the memory that the new ownerships in `routes` need. It waits only
+    /// briefly: shards that cannot be adopted are assigned again.
+    pub async fn make_room_for(self: &Arc<Self>, routes: &RoutingTable) {
+        let is_new_in_memory = |ownership: &&Ownership| {
+            ownership.backing == Backing::Memory
+                && !self.state.lock().ownerships.contains_key(&ownership.number)
+        };
+        let new: Vec<_> = routes.ownerships.iter().filter(is_new_in_memory).cloned().collect();
+        let (owner, context) = (self.clone(), &self.context);
+        if new.is_empty() || context.worker.log_memory.used() == 0 {
+            return;
+        }
+        let need = move |ownership| Spill::memory_bytes(owner.need_bytes(&ownership));
+        let bytes = context.scope.blocking(move || new.into_iter().map(need).sum()).await;
+        let patience = context.worker.timeouts.report_interval();
+        tokio::time::timeout(patience, context.budgets.memory.reserve(bytes)).await.ok();
+    }
+
+    /// The memory or scratch that the shards of `ownership` can need.
+    fn need_bytes(&self, ownership: &Ownership) -> u64 {
+        let (task, exchange) = (&self.context.attempt.task, &*self.context.exchange);
+        let need = |&shard: &u32| {
+            self.context.sizing().shard_need_bytes(task, exchange, shard, ownership.uses_feedback)
+        };
+        ownership.shards.iter().map(need).sum()
+    }
+
     /// Holds a new shard from now on.
     pub fn admit(self: &Arc<Self>, NewShard(held): NewShard) {
         self.state.lock().shards.insert(held.index, held.clone());
@@ -186,11 +213,8 @@ impl Owner {
         let (context, sub_shuffle) = (&*self.context, self.context.sub_shuffle());
         let (task, sizing, exchange) =
             (&context.attempt.task, context.sizing(), &*context.exchange);
-        let needs = ownership
-            .shards
-            .iter()
-            .map(|&shard| sizing.shard_need_bytes(task, exchange, shard, ownership.uses_feedback));
-        let spill = Arc::new(Spill::reserve(context, ownership.backing, needs.sum())?);
+        let spill =
+            Arc::new(Spill::reserve(context, ownership.backing, self.need_bytes(ownership))?);
 
         let (mut offset, mut expected) = (0, PerInputBox::default());
         let mut new_tile = |index: u32| {

@@ -83,6 +83,11 @@ impl SpillExtent {
 }
 
 impl Spill {
+    /// The memory that stands in for a file of `bytes`.
+    pub fn memory_bytes(bytes: u64) -> u64 {
+        bytes - bytes % STRIPE_BYTES + size_class(bytes % STRIPE_BYTES)
+    }
+
     pub fn reserve(context: &OwnerContext, backing: Backing, bytes: u64) -> Option<Self> {
         let budgets = &context.budgets;
         Some(match backing {
@@ -92,10 +97,7 @@ impl Spill {
                 budgets: budgets.clone(),
             },
             Backing::Memory => {
-                let mut reservation = budgets.memory.try_reserve(
-                    bytes - bytes % STRIPE_BYTES + size_class(bytes % STRIPE_BYTES),
-                    0,
-                )?;
+                let mut reservation = budgets.memory.try_reserve(Self::memory_bytes(bytes), 0)?;
                 let stripe = |(_, part): (_, Range<usize>)| {
                     RwLock::new(budgets.buffer_pool.carve(&mut reservation, part.len() as u64))
                 };

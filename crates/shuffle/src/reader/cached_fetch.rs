@@ -84,8 +84,7 @@ impl CachedFetch {
             let fetch = source.fetch_memory(1, sizing.reader.stride_bytes)?;
             let reader = with_fetch(sizing.reader, fetch, sizing.batching.max_round_inputs());
             // Where memory must stand in for scratch, shards need it more than the cache does.
-            let has_scratch = budgets.scratch.capacity() >= sizing.shard_bytes;
-            let free_bytes = if has_scratch { 0 } else { 2 * sizing.shard_bytes };
+            let free_bytes = sizing.memory_left_for_shards(budgets.capacity);
             fetching = Some(budgets.memory.try_reserve(reader.fetching_bytes, free_bytes)?);
             Arc::make_mut(attempt).sizing.reader = reader;
         }

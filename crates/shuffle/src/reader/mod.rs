@@ -70,9 +70,7 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(context: Arc<ReaderContext>, owner: Arc<Owner>) -> Arc<Self> {
         let (sizing, budgets) = (context.sizing(), &context.budgets);
-        // Where memory must stand in for scratch, shards need it more than feedback does.
-        let has_scratch = budgets.scratch.capacity() >= sizing.shard_bytes;
-        let free_bytes = if has_scratch { 0 } else { 2 * sizing.shard_bytes };
+        let free_bytes = sizing.memory_left_for_shards(budgets.capacity);
         let feedback = (budgets.memory.try_reserve(sizing.reader.feedback_bytes, free_bytes))
             .filter(|_| sizing.exchange.uses_feedback)
             .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));

@@ -341,7 +341,8 @@ impl Member {
             needs_inventory: pending.needs_inventory,
             receipts: pending.receipts[session.acknowledged_receipts..].to_vec(),
             space: owner.map(|_| {
-                let free = ShardSpace { scratch_bytes, memory_bytes: budgets.memory.free() };
+                let memory_bytes = budgets.memory.free() + self.worker.log_memory.used();
+                let free = ShardSpace { scratch_bytes, memory_bytes };
                 let free = if pending.is_leaving { ShardSpace::default() } else { free };
                 self.attempt.sizing.space_in(free, budgets.capacity)
             }),
@@ -425,6 +426,7 @@ impl Member {
         let taking_inventory = async {
             let Some(owner) = self.owner().cloned() else { return Inventory::default() };
             if let Some((shards, checkpointer)) = shards.zip(self.checkpointer.get()) {
+                Box::pin(owner.make_room_for(&shards)).await;
                 let owner = owner.clone();
                 let new_shards = self.scope.blocking(move || owner.follow(&shards)).await;
                 Box::pin(checkpointer.restore(leader, new_shards)).await;

@@ -137,14 +137,6 @@ fn with_local_cache(scenario: Scenario) -> Scenario {
     Scenario { local_cache, ..undeclared(scenario) }
 }
 
-/// An expected failure of the target of 2.1 for the wait, which no document promises. The `ceiling` is
-/// just above the worst that these seeds have given (journal 803).
-#[track_caller]
-fn assert_known_miss(wait: f64, ceiling: f64) {
-    assert!(wait > 2.1, "the wait of {wait} now meets the limit, so assert that");
-    assert!(wait <= ceiling, "the wait has grown to {wait}");
-}
-
 #[test]
 fn on_a_saturated_store_six_quantiles_read_once_and_wait_at_most_2_1_times_as_long_as_one() {
     let (read, wait) = six_quantiles(on_a_saturated_store);
@@ -152,10 +144,9 @@ fn on_a_saturated_store_six_quantiles_read_once_and_wait_at_most_2_1_times_as_lo
 }
 
 #[test]
-fn on_busy_cores_six_quantiles_read_once_and_miss_the_limit_on_the_wait() {
+fn on_busy_cores_six_quantiles_read_once_and_wait_at_most_2_1_times_as_long_as_one() {
     let (read, wait) = six_quantiles(|scenario| scenario);
-    assert!(read <= 1.1, "read {read}");
-    assert_known_miss(wait, 2.4);
+    assert!(read <= 1.1 && wait <= 2.1, "read {read}, waited {wait}");
 }
 
 #[test]

@@ -409,7 +409,10 @@ impl Index {
         if self.kept.len() >= steps * INDEX_STEP
             && steps as u64 * step_bytes < memory.capacity() / INDEX_MEMORY_DIVISOR
         {
-            self.reservations.extend(memory.try_reserve(step_bytes, 0));
+            // Segments give way to shards, but the index does not.
+            let free_bytes = (context.sizing().memory_left_for_shards(context.budgets.capacity))
+                .saturating_sub(context.worker.log_memory.used());
+            self.reservations.extend(memory.try_reserve(step_bytes, free_bytes));
         }
         self.kept.len() < self.reservations.len() * INDEX_STEP
     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_runtime::{Buffer, CacheFile};
+use gridshift_runtime::{Buffer, CacheFile, Reservation, size_class};
 use gridshift_timing::{Activity, during};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
@@ -34,9 +34,12 @@ pub(super) struct Extent {
 
 type Segment = RwLock<Place>;
 
+/// A segment's buffer, and its count in the node's `log_memory`.
+type CountedBuffer = (Buffer, Reservation);
+
 enum Place {
     /// A buffer, and how much of it is used.
-    Memory(Buffer, usize),
+    Memory(CountedBuffer, usize),
     /// A file, and the segment's offset in it.
     Scratch(Arc<CacheFile>, u64),
 }
@@ -69,7 +72,7 @@ impl Extent {
     /// the caller `may_block`.
     pub fn read(&self, context: &AttemptContext, into: &mut [u8], may_block: bool) -> Option<bool> {
         let (file, offset) = match &*self.segment.read() {
-            Place::Memory(buffer, _) => {
+            Place::Memory((buffer, _), _) => {
                 into.copy_from_slice(&buffer[self.offset..][..self.len]);
                 return Some(true);
             }
@@ -116,7 +119,11 @@ impl Store {
     }
 
     fn new_segment(&self, context: &AttemptContext) -> Option<Arc<Segment>> {
-        let borrow = || context.budgets.optional_buffer(self.segment_bytes);
+        let borrow = || {
+            let buffer = context.budgets.optional_buffer(self.segment_bytes)?;
+            let bytes = size_class(self.segment_bytes as u64);
+            Some((buffer, context.worker.log_memory.try_reserve(bytes, 0)?))
+        };
         let emptied = if self.holds_too_much(context) { self.spill_oldest(context) } else { None };
         let buffer = emptied.or_else(borrow).or_else(|| self.spill_oldest(context))?;
         Some(Arc::new(RwLock::new(Place::Memory(buffer, 0))))
@@ -155,16 +162,16 @@ impl Store {
     }
 
     /// Moves the oldest full segment to scratch, and returns its buffer.
-    fn spill_oldest(&self, context: &AttemptContext) -> Option<Buffer> {
+    fn spill_oldest(&self, context: &AttemptContext) -> Option<CountedBuffer> {
         let mut oldest = std::iter::from_fn(|| self.segments.lock().full.pop_front());
         let segment = oldest.find_map(|segment| segment.upgrade())?;
         // Whole pages bypass the page cache. The buffer's old contents may be another user's data.
-        if let Place::Memory(buffer, used) = &mut *segment.write() {
+        if let Place::Memory((buffer, _), used) = &mut *segment.write() {
             let padded = used.next_multiple_of(PAGE_BYTES as usize);
             buffer[std::mem::replace(used, padded)..padded].fill(0);
         }
         let written = match &*segment.read() {
-            Place::Memory(buffer, used) => self.write(context, &buffer[..*used]),
+            Place::Memory((buffer, _), used) => self.write(context, &buffer[..*used]),
             Place::Scratch(..) => None,
         };
         let Some(place) = written else {
@@ -204,7 +211,7 @@ impl Store {
 impl Place {
     /// Copies `bytes` to the end of a segment in memory if they fit, and returns their offset.
     fn append(&mut self, bytes: &[u8]) -> Option<usize> {
-        let Self::Memory(buffer, used) = self else { return None };
+        let Self::Memory((buffer, _), used) = self else { return None };
         buffer.get_mut(*used..*used + bytes.len())?.copy_from_slice(bytes);
         Some(std::mem::replace(used, *used + bytes.len()))
     }
