@@ -125,13 +125,8 @@ impl Sizing {
             draws: task.draws(&task.sub_shuffle.tile(0), 0),
         };
         let eager = sizer.size(memory_bytes / 2, Compaction::Eager);
-        // A shard whose feedback fails needs room for the worst case, and must still fit somewhere.
-        let shard_bytes = eager.shard_bytes;
         let multiples = PRUNING_MULTIPLES.into_iter().filter(|_| usual.exchange.uses_feedback);
-        let pruned = multiples.map(|multiple| Self {
-            shard_bytes,
-            ..sizer.size(memory_bytes / 2, pruning(multiple))
-        });
+        let pruned = multiples.map(|multiple| sizer.size(memory_bytes / 2, pruning(multiple)));
         let pruned: Vec<_> = pruned.filter(|sizing| sizing.exchange.uses_feedback).collect();
         let tighter = [eager].into_iter().chain(pruned).chain([sizer.size(0, Compaction::Eager)]);
         tighter

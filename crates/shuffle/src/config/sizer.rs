@@ -170,16 +170,17 @@ impl<'a> Sizer<'a> {
         let Flow { candidate, batching, blocks, frames, batches, sent_bytes } = *flow;
         let owner = OwnerSizing::new(self, flow, memory_bytes, compaction);
         let sub_shuffle = &self.task.sub_shuffle;
-        let shards = sub_shuffle.shard_shapes().into_iter().map(|shape| {
-            let exchange = &*candidate.exchange;
-            (
-                blocks.shard_bytes(sub_shuffle, exchange, shape.example, owner.compaction),
-                shape.count,
-            )
-        });
-        let (shard_bytes, total_bytes) = shards.fold((0, 0), |(largest, total), (bytes, count)| {
-            (bytes.max(largest), total + bytes * count)
-        });
+        let (mut shard_bytes, mut total_bytes) = (0, 0);
+        for shape in sub_shuffle.shard_shapes() {
+            let bytes_with = |compaction| {
+                blocks.shard_bytes(sub_shuffle, &*candidate.exchange, shape.example, compaction)
+            };
+            let bytes = bytes_with(owner.compaction);
+            // A shard whose feedback fails needs room for the worst case, and must still fit somewhere.
+            let unfiltered_bytes = bytes_with(owner.compaction.for_ownership(false));
+            shard_bytes = bytes.max(unfiltered_bytes).max(shard_bytes);
+            total_bytes += bytes * shape.count;
+        }
         Sizing {
             exchange: candidate.options,
             batching,
