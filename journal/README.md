@@ -39,7 +39,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Decisions**
 
 - [001](001-prior-art.md) Prior art: Dask's P2P rechunk, other rechunkers and tree reductions
-- [002](002-planner.md) Splitting a job into independent sub-shuffles, axis by axis
+- [002](002-planner.md) Splitting a job into independent sub-shuffles, axis by axis (**partly superseded by [1421](1421-commit-tile-and-file-chosen-by-bytes.md)**)
 - [031](031-stale-plans.md) Noticing that a source's metadata changed after its job was planned
 - [057](057-logical-plan.md) A request is a graph of operators, not a list of options (**partly superseded by [092](092-a-plan-that-runs.md)**)
 - [092](092-a-plan-that-runs.md) Schemas of operators, stages, and the hash by which a job resumes
@@ -56,6 +56,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1060](1060-a-role-for-each-axis-and-coarsen.md) Grouping any axis: a role for each axis, and `coarsen`
 - [1061](1061-tile-footprints-and-rolling-with-a-halo.md) Tile footprints, and rolling windows with a halo
 - [1062](1062-equal-sources.md) Equal sources in the planner, the catalog and the cache
+- [1420](1420-jobs-over-the-whole-period-and-the-widest-gang.md) Jobs over the whole period had millions of tiles and files, and a gang at most 300 nodes
+- [1421](1421-commit-tile-and-file-chosen-by-bytes.md) The commit, the tile and the file are each chosen by bytes
 
 **Notes on bugs**
 
@@ -339,17 +341,17 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 
 **Decisions**
 
-- [021](021-one-loop.md) One loop for reading, several passes and every repair
+- [021](021-one-loop.md) One loop for reading, several passes and every repair (**partly superseded by [1320](1320-recovery-without-a-barrier.md)**)
 - [028](028-squeezed-parcels.md) Bit-packing the blocks that are sent
 - [038](038-fewer-bytes.md) Fewer bytes and fewer frames on 128 machines
-- [039](039-samples-first.md) Owners that were too busy to compute their quantile bounds
+- [039](039-samples-first.md) Owners that were too busy to compute their quantile bounds (**partly superseded by [1302](1302-pacing-a-wide-gang.md)**)
 - [052](052-decoding.md) Faster decoding of Blosc and zstd, by reusing buffers
 - [053](053-fetching-ahead.md) Prefetching chunks, with a congestion window for each bucket
 - [054](054-a-fast-mean.md) Making a mean faster than a percentile
 - [055](055-rechunk-speed.md) A rechunk's time and memory
 - [056](056-streamed-tiles.md) Streaming rechunk tiles that are larger than memory
 - [115](115-coding-the-bitmaps.md) Compressing a quantile's bitmaps, and what else it sends
-- [116](116-pruning.md) Owners drop the values that new quantile bounds exclude
+- [116](116-pruning.md) Owners drop the values that new quantile bounds exclude (**partly superseded by [1402](1402-the-owners-roofline.md)**)
 - [117](117-bytes-under-load.md) Late quantile bounds made a busy machine send more bytes
 - [151](151-threads-that-take-turns.md) The thread pool left cores idle
 - [155](155-missed-bounds.md) How often quantile bounds miss, and noticing it early
@@ -357,6 +359,14 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [160](160-idle-cores-in-climatologies.md) Idle cores in climatologies and in jobs of several stages
 - [162](162-maps-in-slices.md) Evaluating expressions in slices, and fewer copies for anomalies
 - [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
+- [1301](1301-the-readers-log.md) The reader's log: one mechanism for delivery, replay and moving shards
+- [1302](1302-pacing-a-wide-gang.md) Pacing a wide gang: four designs on 255 machines
+- [1380](1380-packed-partial-aggregates.md) Means in a wide gang: packed partial aggregates, flushed when memory is full
+- [1381](1381-cost-of-a-link-and-a-frame.md) The cost of a TLS handshake and of a frame: a P-256 key
+- [1400](1400-bounds-through-any-number-of-owners.md) Quantile bounds that survive any number of owners
+- [1401](1401-quantile-bytes-in-a-wide-gang.md) The bytes that a quantile sends in a gang of 255 or 600
+- [1402](1402-the-owners-roofline.md) An owner's cycles, memory and spill at full size
+- [1404](1404-nodes-on-one-address.md) Nodes on one address sent most of rain and snow
 
 **Measurements and checks**
 
@@ -369,16 +379,17 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [030](030-wide-gangs.md) Runs on 100 machines, and gangs as wide as the cluster
 - [036](036-what-tls-costs.md) What TLS costs
 - [037](037-cycles.md) A CPU profile of the quantile kernels
-- [040](040-second-reads.md) Why the store served extra bytes, and what a lost node costs
-- [063](063-data-path-removals.md) Five optimisations of the data path, each switched off
+- [040](040-second-reads.md) Why the store served extra bytes, and what a lost node costs (**partly superseded by [1320](1320-recovery-without-a-barrier.md)**)
+- [063](063-data-path-removals.md) Five optimisations of the data path, each switched off (**superseded by [1301](1301-the-readers-log.md)**)
 - [109](109-the-table-again.md) The comparison with Dask, repeated with its fastest sort
 - [110](110-one-node-in-two-gangs.md) Wide gangs on 254 machines, slowed by a node that was in two of them
 - [112](112-eight-cores.md) Why machines of eight cores idled
 - [132](132-climatology-speed.md) The first timings of climatologies, beside Dask and CDO
-- [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster
+- [150](150-waiting-for-bounds.md) Three ways to shorten a wide gang's start, none of which was faster (**partly superseded by [1302](1302-pacing-a-wide-gang.md)**)
 - [152](152-a-year-among-narrow-gangs.md) Splitting a year among narrow gangs is slower than one wide gang
 - [157](157-cycles-again.md) A second CPU profile, after a slowdown of 3 to 10%
 - [939](939-what-the-fixes-cost.md) What the checks of 0.6.0 cost the main job
+- [1300](1300-roofline-of-the-wide-gang.md) The roofline of the wide gang, and what only separate machines can tell
 
 ## Memory and disk budgets
 
@@ -388,6 +399,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [025](025-coordinator-memory.md) Bounding the coordinator's memory: jobs are planned in a subprocess
 - [032](032-child-processes.md) Counting subprocesses in a node's memory budget (**partly superseded by [763](763-a-planner-on-a-small-node.md)**)
 - [077](077-one-account-for-each-volume.md) Caches, spill and records share one account of each volume's space
+- [1403](1403-quantiles-without-a-disk.md) Quantiles in one pass on nodes without a disk
 
 **Notes on bugs**
 
@@ -417,23 +429,27 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [014](014-fair-shares.md) Fair shares: the order of the queue
 - [049](049-preemption.md) Preemption: long jobs give way to short ones
 - [050](050-shared-limits.md) Limits that users share, and two equal requests for one DEST
-- [083](083-sharing-the-store.md) Giving the first job the store's bandwidth
+- [083](083-sharing-the-store.md) Giving the first job the store's bandwidth (**partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)**)
 - [084](084-what-a-job-costs.md) Estimating a job's cost for the queue
 - [760](760-space-held-for-a-slow-store.md) Preempting a job that holds memory while it waits for a slow store
+- [1422](1422-predicting-the-wait-and-each-users-share.md) Predicting a request's wait, and measuring each user's share
+- [1440](1440-one-job-ages-at-a-time.md) One job ages at a time, so aged work has a bounded share
+- [1441](1441-long-jobs-pause-their-reads-on-every-node.md) Long jobs pause their reads on every node, and the request window keeps the store's queue short
 
 **Measurements and checks**
 
 - [035](035-the-slowest-twentieth.md) The least possible 95th percentile of waiting time
 - [070](070-one-archive.md) The benchmark of forty users on one archive (**partly superseded by [101](101-two-days-on-one-archive.md)**)
-- [085](085-what-priority-needs.md) Each priority mechanism switched off, and a request window that stuck
+- [085](085-what-priority-needs.md) Each priority mechanism switched off, and a request window that stuck (**partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)**)
 - [101](101-two-days-on-one-archive.md) The benchmark of two days on one archive, and three bugs that it found
 - [180](180-the-slowest-waits-again.md) Forty users measured again: the discount for cached input counted twice
+- [1442](1442-harder-days.md) Harder days
 
 **Notes on bugs**
 
 - [387](387-planning-beside-a-silent-store.md) Planning waited behind requests on a silent store
 - [750](750-jobs-beside-an-unread-plan.md) One job with an unreadable plan kept all new jobs out
-- [764](764-the-store-on-small-nodes.md) On small nodes, a short job did not get the store before a long one
+- [764](764-the-store-on-small-nodes.md) On small nodes, a short job did not get the store before a long one (**partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)**)
 - [832](832-a-place-in-the-queue.md) A job lost its place in the queue when the coordinator changed
 - [862](862-space-held-for-a-silent-dest.md) A job with a silent DEST held memory that others waited for
 
@@ -450,6 +466,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [090](090-reuse-apart.md) Moving cache hits out of the shuffle crate
 - [106](106-shared-reads.md) Waiting jobs share one read, through precomputed statistics
 - [1163](1163-every-chunk-is-checked-before-a-copy.md) A copy from the cache checks that every input chunk may be read
+- [1443](1443-cheap-checks-of-access.md) Checks of access are shared among nodes, and among the jobs that are open
+- [1462](1462-regions-from-pieces-in-the-local-cache.md) A region reads only its pieces from the local cache
 
 **Notes on bugs**
 
@@ -554,6 +572,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1001](1001-files-of-other-programs-in-dest.md) A job replaces, and `delete` removes, no file of another program
 - [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late (**partly superseded by [1003](1003-a-claim-is-written-only-once.md)**)
 - [1003](1003-a-claim-is-written-only-once.md) A claim is written by a request that succeeds only once
+- [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md) Random claim ids, stalled completions, and files that a deletion keeps
 
 **Measurements and checks**
 
@@ -632,14 +651,19 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [026](026-takeovers.md) What a change of coordinator costs, and how jobs end
 - [033](033-slow-owners.md) Healthy owners were taken for stragglers (**superseded by [080](080-one-straggler-rule.md)**)
 - [034](034-deadly-inputs.md) Finding an input chunk that crashes its readers (**partly superseded by [075](075-blame-and-patience.md)**)
-- [045](045-retry-budget.md) One retry budget, clean exits, and nodes of unequal size
+- [045](045-retry-budget.md) One retry budget, clean exits, and nodes of unequal size (**partly superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [047](047-damaged-and-full.md) A CLUSTER folder that is damaged, full, or without nodes (**partly superseded by [077](077-one-account-for-each-volume.md), [1191](1191-what-an-upgrade-keeps.md)**)
 - [075](075-blame-and-patience.md) Trial reads before a chunk is blamed for crashes, and waiting for a slow cache
 - [080](080-one-straggler-rule.md) One rule for stragglers, in place of six (**partly superseded by [185](185-whose-link-is-slow.md)**)
-- [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
+- [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner (**superseded by [1301](1301-the-readers-log.md)**)
 - [103](103-inherited-bounds.md) Proving a quantile from blocks that a lost owner's bounds had filtered
 - [185](185-whose-link-is-slow.md) Stragglers: telling which end of a link is slow
 - [1161](1161-bytes-read-counts-lost-attempts.md) `bytes_read` counts what lost attempts and lost members read
+- [1320](1320-recovery-without-a-barrier.md) Recovery without a barrier, and a leader for 600 members
+- [1321](1321-shards-move-to-nodes-that-join.md) Shards move to nodes that join a running gang
+- [1340](1340-checkpoints-hand-over-and-drain.md) Checkpoints: progress survives a restart, and a leaving node hands over
+- [1360](1360-one-deadline-without-net-progress.md) One deadline without net progress replaces the retry budget
+- [1361](1361-decoding-in-a-child-process.md) A poison chunk is found by decoding in a child process
 
 **Notes on bugs**
 
@@ -650,15 +674,15 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [662](662-a-late-taking-back.md) Undoing a failed submission removed the record of its repeat
 - [695](695-a-file-as-dest-beside-an-unread-job.md) A DEST that is a file fails, and is not refused, beside an unloaded job
 - [727](727-a-poison-chunk-named-late.md) A job fails minutes after the last crash on a poison chunk
-- [740](740-killed-coordinators.md) Killed coordinators failed a healthy job
+- [740](740-killed-coordinators.md) Killed coordinators failed a healthy job (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [746](746-relays.md) Other nodes relay the calls of a client that cannot reach the coordinator
 - [747](747-corrupt-chunks.md) Why a corrupt chunk is found only when it is read
-- [749](749-a-gang-that-leaves-between-coordinators.md) A rolling restart was charged to a job's retries
+- [749](749-a-gang-that-leaves-between-coordinators.md) A rolling restart was charged to a job's retries (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [752](752-a-poison-chunk-late-in-a-slow-read.md) The simulation's time limit was too short for a poison chunk in a slow read
 - [753](753-crashes-that-are-not-counted.md) A poison chunk can crash eight nodes, not six
-- [756](756-a-retry-among-many-coordinators.md) Coordinators that stop in quick succession cost a job a retry
+- [756](756-a-retry-among-many-coordinators.md) Coordinators that stop in quick succession cost a job a retry (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [757](757-no-node-fits-after-many-restarts.md) "No node has the memory" after many restarts of the only node
-- [802](802-an-outage-spent-the-crashes.md) An outage of DEST used up a job's allowance of crashes
+- [802](802-an-outage-spent-the-crashes.md) An outage of DEST used up a job's allowance of crashes (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [820](820-reads-lost-with-a-coordinator.md) A new coordinator forgot the reads for precomputed statistics (**superseded by [1161](1161-bytes-read-counts-lost-attempts.md)**)
 - [821](821-a-taken-back-job-acknowledged.md) A submission that had been undone was acknowledged
 - [834](834-an-overtaken-submission.md) A repeated submission fails if an equal request overtook it
@@ -674,6 +698,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [380](380-one-deadline-for-silence.md) One deadline for stores that do not answer
 - [411](411-handing-over.md) A coordinator that cannot use a store hands over to another node (**partly superseded by [542](542-more-handovers.md)**)
 - [741](741-which-nodes-a-store-answers.md) Probing which nodes can reach a store (**partly superseded by [952](952-time-lost-on-sick-nodes.md)**)
+- [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach
 
 **Notes on bugs**
 
@@ -696,7 +721,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [953](953-slow-metadata-in-an-outage.md) Slow metadata failed queued jobs in an outage
 - [955](955-a-silent-node-brought-back.md) A node that could not read the source was put back into a gang
 - [957](957-handing-over-for-ever.md) Two coordinators handed over to each other for ever
-- [959](959-silence-that-counted-twice.md) A silent store was charged to both the retries and the deadline
+- [959](959-silence-that-counted-twice.md) A silent store was charged to both the retries and the deadline (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 
 ## Security, permissions and credentials
 
@@ -811,3 +836,4 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [493](493-two-tests-that-passed-by-luck.md) Two tests that passed by luck
 - [787](787-three-missing-tests.md) Tests for three fixes that had none
 - [910](910-an-expected-failure-that-could-pass.md) An expected failure that passed on a busy machine
+- [1460](1460-the-memory-test-needs-its-own-process.md) The simulation's memory test needs a process of its own
