@@ -14,6 +14,7 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 from gridshift import engine
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
+from gridshift.result.snapshot import SnapshotStore, pinned
 from gridshift.result.store import StoredResult, claim_at, default_chunks
 from gridshift.stores import StorageOptions, register
 
@@ -49,7 +50,11 @@ def open(
     IncompleteResult
         If chunks are missing, and `partial` is False.
     """
-    location = register(store, storage_options)
+    return open_stored(pinned(register(store, storage_options)), partial, **options)
+
+
+def open_stored(location: Any, partial: bool = False, **options: Any) -> Any:
+    """Like `open`, for a location that is registered, or for one snapshot of a repository."""
     options.setdefault("chunks", default_chunks())
 
     def dataset(**group: Any) -> xr.Dataset:
@@ -83,7 +88,9 @@ class GridshiftBackend(BackendEntrypoint):
         decode_coords: Any = True,
         concat_characters: bool = True,
     ) -> xr.Dataset:
-        location = absolute(filename_or_obj)
+        location = filename_or_obj
+        if not isinstance(location, SnapshotStore):
+            location = pinned(absolute(location))
         groups = _checked_groups(location, partial, decode_times is not False)
         if (name := (group or "").strip("/")) not in groups:
             raise KeyError(f"{location} has no named group {group!r}, only {sorted(groups)[1:]}")
@@ -98,8 +105,13 @@ class GridshiftBackend(BackendEntrypoint):
         )
 
 
-def _checked_groups(location: str, partial: bool, decode_times: bool) -> dict[str, StoredResult]:
+def _checked_groups(
+    location: str | SnapshotStore, partial: bool, decode_times: bool
+) -> dict[str, StoredResult]:
     """The groups of the very result that was checked, and not of one that has begun there since."""
+    # A snapshot is always whole, whatever a later job is doing.
+    if isinstance(location, SnapshotStore):
+        return StoredResult.groups(location, partial, decode_times)
     before = None
     with contextlib.suppress(Exception):  # The check says better why a store cannot be read.
         before = claim_at(location)

@@ -134,7 +134,7 @@ def _capacity(status: engine.Report) -> str:
 def _open_result(job: str, dest: str) -> xr.Dataset:
     """The result that `job` wrote to `dest`, from where an overwrite may have moved it since."""
     try:
-        result: xr.Dataset = opened_for(job, dest, lambda: backend.open(dest))
+        result: xr.Dataset = opened_for(job, dest, backend.open_stored)
     except ResultReplaced:
         if (name := _result_name(dest)) == dest:
             raise

@@ -26,8 +26,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     commands::{
-        access, doctor, drain, inspect, job, node, precompute, reductions, results, schema, status,
-        synth,
+        access, doctor, drain, inspect, job, node, precompute, reductions, results, schema,
+        snapshot, status, synth,
     },
     output::{ExitState, Output},
 };
@@ -105,6 +105,9 @@ enum Command {
     /// Print the metadata and coordinates that a request would write, for the Python package
     #[command(hide = true)]
     Schema(Box<schema::SchemaCommand>),
+    /// Print where the chunks of an Icechunk snapshot lie, for the Python package
+    #[command(hide = true)]
+    Snapshot(snapshot::SnapshotCommand),
     /// Print which of some results a web server shows as an input, for the Python package
     #[command(hide = true)]
     FindInput(results::FindInputCommand),
@@ -176,6 +179,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Delete(delete) => delete.execute(output).await,
             Command::Share(share) => share.execute(output).await,
             Command::FindInput(find) => find.execute(output).await,
+            Command::Snapshot(snapshot) => snapshot.execute(output).await,
             Command::Synth(synth) => synth.execute(output).await,
             Command::Doctor(doctor) => doctor.execute(output).await,
             Command::Up(up) => up.execute(output).await,

@@ -37,6 +37,7 @@ mod pieces;
 mod range_check;
 mod references;
 mod registry;
+mod repository;
 mod sink;
 mod source;
 mod synthetic;
@@ -54,6 +55,7 @@ pub use mapped::MappedSource;
 pub use pieces::Pieces;
 pub use range_check::RangeCheck;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
+pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,

@@ -89,6 +89,7 @@ impl CacheRestore<'_> {
             hashed_with,
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             files,
+            references: Vec::new(),
         })
     }
 

@@ -166,6 +166,7 @@ impl Sealed {
             hashed_with: Vec::new(),
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
             files,
+            references: Vec::new(),
         }
     }
 }

@@ -46,6 +46,7 @@ pub use commit::{
     ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile, ResultMetadata, Slot, Staged,
     SubShuffleReport, VerifyReport, is_bookkeeping,
 };
+pub use commit::{ChunkFile, Head, RepositoryFiles};
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},

@@ -38,7 +38,7 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport, is_pattern
-from gridshift.result.store import StoredResult, default_chunks, opened_for, planned_objects
+from gridshift.result.store import Stored, StoredResult, default_chunks, opened_for, planned_objects
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
 from gridshift.stores import StorageOptions
 
@@ -339,8 +339,8 @@ class Computation(Schema):
             dest.check_on_cluster()
         run += engine.flags({"cluster": folder, "trace": trace and absolute(trace)})
 
-        def shaped() -> Any:
-            return self._combine(self._parts(_open_groups(dest, default_chunks())), merge_parts)
+        def shaped(stored: Stored) -> Any:
+            return self._combine(self._parts(_open_groups(stored, default_chunks())), merge_parts)
 
         def open_result(job: str) -> Any:
             stores.remember(dest)
@@ -507,6 +507,6 @@ def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
     return part
 
 
-def _open_groups(result: str | Mapping[str, bytes], chunks: Any = None) -> dict[str, xr.Dataset]:
+def _open_groups(result: Stored, chunks: Any = None) -> dict[str, xr.Dataset]:
     groups = StoredResult.groups(result)
     return {name: xr.open_dataset(own, chunks=chunks) for name, own in groups.items()}

@@ -30,6 +30,7 @@ from gridshift.errors import IncompleteResult, ResultReplaced
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.gaps import WithGaps, attrs_with_gaps
+from gridshift.result.snapshot import SnapshotStore, pinned
 from gridshift.stores import zarr_store
 
 _SPLIT = "split_into_groups"
@@ -38,6 +39,8 @@ _DATE_KEYS = (CFTIME_FILL, "units", "calendar")
 """The attributes that say how such dates are stored."""
 _CLAIM = "__gridshift/claim.json"
 """The record that tells a result from any other that has been at its location."""
+Stored = str | Store | Mapping[str, bytes]
+"""A result's location, its store, or its objects by their keys."""
 
 
 def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:
@@ -73,10 +76,10 @@ def intermediate_checksums(location: str) -> dict[int, list[int]]:
     return checksums
 
 
-def opened_for(job: str, location: str, opening: Callable[[], Any]) -> Any:
+def opened_for(job: str, location: str, opening: Callable[[str | SnapshotStore], Any]) -> Any:
     """What `opening` makes of `location`, if that still holds the result that `job` committed."""
     try:
-        return opening()
+        return opening(pinned(location, job))
     finally:
         # A result that is gone never comes back, so one look afterwards is enough.
         if not _Claim(StorePath(zarr_store(location)), claim_at(location)).has_run(job):
@@ -107,12 +110,9 @@ class StoredResult(AbstractDataStore):
 
     @classmethod
     def groups(
-        cls, location: str | Mapping[str, bytes], presence: bool = False, decode_times: bool = True
+        cls, location: Stored, presence: bool = False, decode_times: bool = True
     ) -> dict[str, StoredResult]:
-        """The root, whose name is empty, and each named group. Periods belong to the root.
-
-        In place of a location, the result's objects may be given by their keys.
-        """
+        """The root, whose name is empty, and each named group. Periods belong to the root."""
         root = StorePath(_store(location))
         claim = _Claim(root, claim_of(root))
         if claim.is_deleted():
@@ -134,7 +134,7 @@ class StoredResult(AbstractDataStore):
                 is_withheld = f"{path}/zarr.json" in withheld
                 groups[group]._arrays[name].append(_Array(root / path, node, claim, is_withheld))
         for own in groups.values():
-            own._is_only_planned = not isinstance(location, str)
+            own._is_only_planned = isinstance(location, Mapping)
         return groups
 
     def __dask_tokenize__(self) -> str:
@@ -244,9 +244,9 @@ class _Claim:
             )
 
 
-def _store(location: str | Mapping[str, bytes]) -> Store:
-    if isinstance(location, str):
-        return zarr_store(location)
+def _store(location: Stored) -> Store:
+    if not isinstance(location, Mapping):
+        return zarr_store(location) if isinstance(location, str) else location
     buffer = default_buffer_prototype().buffer
     return MemoryStore({key: buffer.from_bytes(data) for key, data in location.items()})
 
@@ -296,7 +296,8 @@ class _Array:
 
     def is_written_by_job(self) -> bool:
         """Coordinates are written with the metadata, and only they have keys like `c.0`."""
-        return bool(self.metadata["chunk_key_encoding"]["configuration"]["separator"] == "/")
+        # In a repository they have Zarr's default keys, and name no separator.
+        return bool(self.metadata["chunk_key_encoding"].get("configuration") == {"separator": "/"})
 
     def attrs(self) -> dict[str, Any]:
         attrs = dict(self.metadata.get("attributes", {}))

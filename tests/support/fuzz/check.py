@@ -16,6 +16,7 @@ import xarray as xr
 
 import gridshift
 from support.binary import BINARY
+from support.data import repositories
 from support.fuzz.archives import draw_archives, store, store_as_netcdf
 from support.fuzz.grammar import arrays
 from support.fuzz.programs import draw_program, needed
@@ -49,6 +50,15 @@ def by_compute(lazy, folder, options):
 
 def by_zarr(lazy, folder, options):
     return picked(named(lazy).to_zarr(folder / "out", compact=True, **options), lazy).load()
+
+
+def by_icechunk(lazy, folder, options):
+    """Icechunk's own package must read the numbers that Gridshift reads."""
+    result = named(lazy).to_zarr(dest := folder / "out.icechunk", compact=True, **options).load()
+    stored = repositories.read(dest, decode_cf=False)
+    if stored.variables and not stored.equals(gridshift.open(dest, decode_cf=False)):
+        raise Finding("values", "Icechunk reads other values")
+    return picked(result, lazy)
 
 
 def by_saved_plan(lazy, folder, options):
@@ -205,6 +215,7 @@ def fuzz(
         route = r.choice(ROUTES)
         budget = {"nodes": r.choice([1, 2, 3]), "threads": r.choice([1, 2]), "memory": "400MiB"}
         again = (other_paths, budget) if r.random() < 0.12 else None
+        route = by_icechunk if route is by_compute and r.random() < 0.3 else route
         run = functools.partial(
             check, paths=paths, route=route, options={"cluster": cluster}, home=home, again=again
         )

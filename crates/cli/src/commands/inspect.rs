@@ -13,7 +13,7 @@ use gridshift_cluster::{ClusterEstimate, Estimate, NodeOptions, Wait, estimate};
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
 use gridshift_plan::{LogicalPlan, is_scalar, operator::ExtraBytes};
-use gridshift_storage::{Destination, Location, OsStores};
+use gridshift_storage::{Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
 
@@ -271,9 +271,11 @@ pub struct VerifyCommand {
 
 impl VerifyCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let report = Destination::new(self.dest.open()?, self.dest)
-            .verify(!self.quick, gridshift_formats::metadata_format())
-            .await?;
+        let dest = crate::commands::results::destination(&self.dest)?;
+        let mut report = dest.verify(!self.quick, gridshift_formats::metadata_format()).await?;
+        if let Some(repository) = gridshift_formats::Repository::of(&dest) {
+            repository.verify(&mut report, !self.quick).await?;
+        }
         output.answer(&report, &report);
         Ok(if report.is_complete() { ExitState::Done } else { ExitState::Failed })
     }

@@ -10,5 +10,6 @@ pub mod precompute;
 pub mod reductions;
 pub mod results;
 pub mod schema;
+pub mod snapshot;
 pub mod status;
 pub mod synth;

@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::Command};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use gridshift_formats::metadata_format;
+use gridshift_formats::{Repository, metadata_format};
 use gridshift_storage::{
     Deletion, Destination, Error, Location, OsStores, Reader, RecordBudget, StoreProvider,
     WebInputs,
@@ -65,6 +65,9 @@ impl DeleteCommand {
 
 /// Deletes the result at `dest` with this process's rights, and follows no link inside it.
 pub async fn delete(dest: &Location) -> Result<Deletion> {
+    if let Some(repository) = Repository::of(&destination(dest)?) {
+        repository.check_may_be_deleted().await?;
+    }
     Ok(confined(dest).await?.delete(u64::MAX, metadata_format()).await?)
 }
 

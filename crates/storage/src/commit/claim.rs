@@ -267,6 +267,11 @@ impl Destination {
         Ok(self.claim_record().await?.is_some())
     }
 
+    /// Whether DEST holds a result, complete or not, that is not being deleted.
+    pub async fn holds_result(&self) -> Result<bool> {
+        Ok(self.claim_record().await?.is_some_and(|record| !record.is_deleted))
+    }
+
     /// Whether DEST holds the result for which `claim` was given, even if that job has ended.
     pub async fn holds_result_of(&self, claim: Claim) -> Result<bool> {
         Ok(self.claim_record().await?.is_some_and(|record| record.is_live(claim.id)))

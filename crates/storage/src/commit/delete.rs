@@ -25,6 +25,7 @@ use super::{
     ownership::{Documents, Expected, Found, Target},
     records::{contents::RecordedContents, envelope, layout},
     removal::Deletes,
+    repository,
 };
 use crate::{
     Error, Result,
@@ -288,6 +289,9 @@ impl Deleter<'_> {
             {
                 self.delete_bookkeeping(&staging).await?;
             }
+            if self.dest.repository().is_some() {
+                Box::pin(self.delete_repository()).await?;
+            }
             self.delete_files(id).await?;
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
@@ -299,6 +303,29 @@ impl Deleter<'_> {
         self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
         self.delete_targets(self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect())
             .await
+    }
+
+    /// Deletes an Icechunk repository with all its history. The head goes first, so no reader begins on a
+    /// snapshot that has lost files. The other names are never used again.
+    async fn delete_repository(&self) -> Result<()> {
+        self.delete_bookkeeping(&repository::staged_heads()).await?;
+        let reused = repository::REUSED_KEYS.map(|key| vec![(key.into(), Expected::Anything)]);
+        for target in reused {
+            self.delete_targets(target).await?;
+        }
+        for folder in repository::FOLDERS.map(Path::from) {
+            let mut previous = Vec::new();
+            loop {
+                let is_due = repository::has_unique_name;
+                let keys = self.dest.client.first_keys(&folder, DELETE_BATCH, is_due).await?;
+                if keys.is_empty() || keys == previous || !self.check_claim().await? {
+                    break;
+                }
+                self.delete_names(keys.clone()).await?;
+                previous = keys;
+            }
+        }
+        Ok(())
     }
 
     /// On a file system, removes the empty folders below `top`.

@@ -47,6 +47,7 @@ pub(crate) mod records;
 mod removal;
 mod repair;
 mod replace;
+mod repository;
 mod resubmission;
 mod share;
 mod slot;
@@ -68,6 +69,7 @@ pub use self::{
         limits::{ManifestLimits, RecordBudget},
         manifest::{Costs, Counts, Manifest, ManifestSummary, ResultFile, Staged},
     },
+    repository::{ChunkFile, Head, RepositoryFiles},
     slot::{Committed, Slot},
     verify::{Problem, ProblemKind, SubShuffleReport, VerifyReport},
 };

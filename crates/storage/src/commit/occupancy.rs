@@ -26,6 +26,7 @@ impl Destination {
     /// Lists the children of `folder` that may be data. In a user's DEST it stops at the first.
     pub(super) async fn list_data(&self, folder: &Path) -> Result<Vec<ListedChild>> {
         let is_data = |child: &ListedChild| match child {
+            _ if self.is_part_of_repository(child) => false,
             // S3 consoles create a folder as an empty object with the folder's own key.
             ListedChild::Object { key, .. } => !key.is_root(),
             ListedChild::Folder(folder) => folder.as_ref() != BOOKKEEPING,

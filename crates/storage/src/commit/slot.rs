@@ -103,10 +103,11 @@ impl Destination {
         writer: u64,
         file: ResultFile,
     ) -> Result<Staged> {
-        let folder = SlotId::new(claim, sub_shuffle).staging();
-        let (staged, bytes) = self.to_stage(writer, file)?;
-        let (client, name) =
-            (self.only_in_folder_of(claim).client, layout::staged(&folder, &staged));
+        let slot = SlotId::new(claim, sub_shuffle);
+        let (own_writer, chunk) = self.new_chunk(slot, &file.key).unzip();
+        let (staged, bytes) = self.to_stage(own_writer.unwrap_or(writer), file)?;
+        let name = chunk.unwrap_or_else(|| layout::staged(&slot.staging(), &staged));
+        let client = self.only_in_folder_of(claim).client;
         let written = client.write_making_room(&name, bytes, || self.evict_checkpoints(claim));
         written.await.map(|()| staged)
     }
@@ -134,8 +135,11 @@ impl Destination {
     ) -> Result<Option<Staged>> {
         self.final_key(&key)?;
         let client = &self.only_in_folder_of(claim).client;
-        let folder = SlotId::new(claim, sub_shuffle).staging();
-        let streamed = layout::streamed(&folder, writer, &key);
+        let slot = SlotId::new(claim, sub_shuffle);
+        let (folder, chunk) = (slot.staging(), self.new_chunk(slot, &key));
+        let stays = chunk.is_some();
+        let (writer, streamed) =
+            chunk.unwrap_or_else(|| (writer, layout::streamed(&folder, writer, &key)));
         let address = client.name(&streamed);
         let failed = |cause| Error::store("write", &address, cause);
         let uploading = multipart::upload(
@@ -149,6 +153,9 @@ impl Destination {
             return Ok(None);
         };
         let staged = Staged { key, writer, len, checksum };
+        if stays {
+            return Ok(Some(staged));
+        }
         let (from, to) = (streamed, layout::staged(&folder, &staged));
         // A copy that arrived late would bring whatever lies at its source by then.
         let rename = [Move { from, to, len, checksum, mode: PutMode::Create }];
@@ -200,7 +207,8 @@ impl Destination {
     }
 
     /// Commits the sub-shuffle. If another leader was first, its manifest is returned instead.
-    pub async fn commit(&self, claim: Claim, manifest: Manifest) -> Result<Committed> {
+    pub async fn commit(&self, claim: Claim, mut manifest: Manifest) -> Result<Committed> {
+        self.set_references_apart(&mut manifest);
         let slot = SlotId::new(claim, manifest.sub_shuffle);
         let ((), unseen) =
             try_join!(self.check_claim(claim.id), self.first_unseen(slot, &manifest))?;
@@ -257,7 +265,7 @@ impl Destination {
                 return Ok(Some(name));
             }
         }
-        Ok(None)
+        Box::pin(self.first_lost_reference(manifest)).await
     }
 
     pub(super) async fn stage_in(
@@ -306,6 +314,9 @@ impl Destination {
         }
         if !limits.allow(&manifest) {
             return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
+        }
+        if !manifest.references.is_empty() && self.repository().is_none() {
+            return Err(self.occupied("is a repository, whose name must end in .icechunk".into()));
         }
         Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into() }))
     }

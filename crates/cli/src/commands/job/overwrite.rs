@@ -53,6 +53,9 @@ impl Overwrite {
     pub async fn begin(submission: &Submission) -> Result<Self> {
         // A link to a result stays a link.
         let dest = OsStores.resolve_links(&submission.dest).await?;
+        if dest.is_repository() || submission.dest.is_repository() {
+            bail!(UsageError(format!("{dest} is not replaced, since its history would be lost")));
+        }
         check_is_not_read(&dest, submission).await?;
         let Some((parent, name)) = dest.split_name() else {
             bail!(UsageError(format!("cannot overwrite {dest}: there is no place beside it")));

@@ -152,6 +152,9 @@ fn time_breakdown(status: &JobStatus) -> Vec<(&'static str, String)> {
 }
 
 fn opening(dest: &str, groups: &[String]) -> Vec<(&'static str, String)> {
+    if dest.parse().is_ok_and(|dest: gridshift_storage::Location| dest.is_repository()) {
+        return vec![("open", format!("gridshift.open({dest:?}), or Icechunk's branch \"main\""))];
+    }
     let names = match groups {
         [] => return vec![("open", format!("xarray.open_zarr({dest:?})"))],
         [first, _, _, _, .., last] => format!("{first} to {last}"),

@@ -7,15 +7,16 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
+use gridshift_formats::Repository;
 use gridshift_storage::{
-    Deletion, Destination, Error as StoreError, Location, Reader,
+    Deletion, Destination, Error as StoreError, Location, Reader, ResultMetadata,
     acl::{self, Privacy},
     panics,
 };
 use tokio::sync::oneshot;
 
 use crate::{
-    Caller, Error, Policy,
+    Caller, Error, Policy, Submission,
     coordinator::{context::CoordinatorContext, jobs::Quota},
     protocol::{ClientResponse, ResultChange},
 };
@@ -48,6 +49,9 @@ pub(super) async fn change(
         ResultChange::Identify => Ok(ClientResponse::Identified(first_seen)),
         ResultChange::Delete(claim) => {
             super::inputs::check_is_unused(context, &dest).await?;
+            if let Some(repository) = Repository::of(&result) {
+                repository.check_may_be_deleted().await?;
+            }
             let deletion = delete(context, result, claim, quota.share_of(caller).bytes).await?;
             let user = match caller {
                 Caller::User(user) => user.clone(),
@@ -87,6 +91,28 @@ async fn share(
     }
     result.share(claim, readers).await?;
     Ok(ClientResponse::Done)
+}
+
+/// What a job with this `metadata` publishes in `dest`. Refuses one whose snapshot a repository would
+/// not take.
+pub(super) async fn metadata_for(
+    dest: &Destination,
+    real_dest: &Location,
+    submission: &Submission,
+    metadata: ResultMetadata,
+) -> Result<ResultMetadata, Error> {
+    if !submission.sink && dest.location().is_repository() != real_dest.is_repository() {
+        let refusal = format!(
+            "{} is a link to {real_dest}, and only one of them ends in .icechunk\n  Name DEST itself.",
+            dest.location()
+        );
+        return Err(Error::refused(FailureKind::InvalidRequest, refusal));
+    }
+    let Some(repository) = Repository::of(dest).filter(|_| !submission.sink) else {
+        return Ok(metadata);
+    };
+    Box::pin(repository.check_takes(&metadata, false)).await?;
+    Ok(metadata.into_outline())
 }
 
 /// Refuses a `dest` that an account other than the user's has made for them, and could then read.

@@ -319,6 +319,7 @@ impl SubmissionPipeline {
             inputs::check_are_not_read(&plan, also_read, &replaced, &real_dest, stores).await?;
         }
         let dest = context.destination(&submission.dest)?.claiming_for(&user);
+        let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
         let admit_user = || results::admit_user(context, &dest, hash, account.as_ref());
         if !submission.sink
             && let request = (request_hash.as_str(), &*plan, &metadata)

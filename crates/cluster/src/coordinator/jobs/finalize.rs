@@ -23,7 +23,7 @@ use tokio::{
 use super::{
     FinalCheck, JobDirectory,
     records::{self, ClaimedDest},
-    reference_tables, unfenced,
+    reference_tables, snapshot, unfenced,
 };
 use crate::{
     JobId, JobState, JobStatus, coordinator::context::CoordinatorContext, election::StoreAccess,
@@ -86,6 +86,9 @@ impl Finalizer {
         if reason.state == JobState::Committed && record.claim.is_some() {
             let checked = self.final_check.run(&job, &fence.manifests).await;
             reason = checked.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
+        }
+        if reason.state == JobState::Committed {
+            reason = snapshot::commit(&self.context, &job).await.err().unwrap_or(reason);
         }
         let is_complete = reason.state == JobState::Committed;
         let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };

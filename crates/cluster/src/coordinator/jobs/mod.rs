@@ -16,6 +16,7 @@ mod quota;
 pub(crate) mod records;
 mod recovery;
 pub(crate) mod reference_tables;
+mod snapshot;
 mod unfenced;
 mod unloaded;
 

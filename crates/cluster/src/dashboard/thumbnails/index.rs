@@ -74,6 +74,10 @@ fn entries(output: &CommittedOutput) -> Vec<ThumbnailEntry> {
     let (plan, Some((dest, claim))) = (&output.plan.physical, &output.dest) else {
         return Vec::new();
     };
+    // A thumbnail is read from the keys of a plain Zarr store.
+    if dest.is_repository() {
+        return Vec::new();
+    }
     let origin = Arc::new((output.user.clone(), dest.clone(), *claim));
     let maps = plan.stages().iter().enumerate().filter(|(_, stage)| map_axes(stage).is_some());
     let periods =

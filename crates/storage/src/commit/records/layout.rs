@@ -43,7 +43,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "checkpoints claim closed contents copy create delete generations \
+    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete generations \
                          index intent json kept \
                          new outline pending probe published repeated slots staged staging trash \
                          upload withheld zarr";

@@ -58,13 +58,16 @@ impl ManifestLimits {
 
     /// Whether a job with these limits could have written `manifest`.
     pub(crate) fn allow(&self, manifest: &Manifest) -> bool {
-        let Manifest { sub_shuffle, label, valid_by_period, files, .. } = manifest;
+        let Manifest { sub_shuffle, label, valid_by_period, files, references, .. } = manifest;
         *sub_shuffle < self.sub_shuffles
             && label.len() as u64 <= self.max_label_bytes
             && valid_by_period.len() as u64 <= self.max_periods
             && manifest.hashed_with.len() <= Manifest::MAX_HASHED_WITH
-            && files.len() as u64 <= self.max_files
-            && files.iter().all(|file| file.key.len() as u64 <= self.max_key_bytes)
+            && (files.len() + references.len()) as u64 <= self.max_files
+            && files
+                .iter()
+                .chain(references)
+                .all(|file| file.key.len() as u64 <= self.max_key_bytes)
     }
 }
 

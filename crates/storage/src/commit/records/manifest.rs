@@ -34,8 +34,12 @@ pub struct Manifest {
     /// Whether absent input chunks, if there were any, were read as the fill value.
     #[serde(default)]
     pub may_have_filled: bool,
-    /// Every result file that the sub-shuffle wrote.
+    /// Every result file that the sub-shuffle wrote, but for its `references`.
     pub files: Vec<Staged>,
+    /// The chunks of an Icechunk repository, which stay where they were written. The commit takes them
+    /// out of `files`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub references: Vec<Staged>,
 }
 
 impl Manifest {

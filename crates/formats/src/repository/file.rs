@@ -1,0 +1,103 @@
+//! Icechunk's metadata files: a header, and a compressed flatbuffer.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use flatbuffers::{VerifierOptions, root_with_opts};
+use gridshift_storage::{Result, panics};
+use icechunk_format::{
+    IcechunkResult,
+    flatbuffers::generated,
+    format_constants::{
+        CompressionAlgorithmBin, FileTypeBin, ICECHUNK_FILE_HEADER_LEN,
+        ICECHUNK_FORMAT_MAGIC_BYTES, ICECHUNK_IMPL_NAME_LEN, SpecVersionBin, parse_file_header,
+    },
+};
+
+use super::Repository;
+
+pub(super) const VERSION: SpecVersionBin = SpecVersionBin::V2;
+
+/// The most that a metadata file in a user's repository may take in memory, since a coordinator reads it.
+const MAX_USER_FILE_BYTES: u64 = 16 << 20;
+/// The size limit of a flatbuffer.
+const MAX_FILE_BYTES: u64 = 2 << 30;
+
+/// The file of this `kind` that holds `flatbuffer`.
+pub(super) fn encode(kind: FileTypeBin, flatbuffer: &[u8]) -> Bytes {
+    let writer = concat!("gridshift-", env!("CARGO_PKG_VERSION"));
+    let mut file = ICECHUNK_FORMAT_MAGIC_BYTES.to_vec();
+    file.extend(format!("{writer:ICECHUNK_IMPL_NAME_LEN$.ICECHUNK_IMPL_NAME_LEN$}").bytes());
+    file.extend([VERSION as u8, kind as u8, CompressionAlgorithmBin::Zstd as u8]);
+    file.extend(zstd::bulk::compress(flatbuffer, 1).expect("any bytes can be compressed"));
+    file.into()
+}
+
+/// The flatbuffer in `file`, unless it takes more than `max_bytes` with each shared part repeated.
+fn flatbuffer_of(file: &[u8], kind: FileTypeBin, max_bytes: u64) -> Result<Parsed, String> {
+    let header = parse_file_header(file).map_err(|error| error.kind.to_string())?;
+    let (body, mut buffer) = (&file[ICECHUNK_FILE_HEADER_LEN..], Vec::new());
+    if header.compression == CompressionAlgorithmBin::None {
+        buffer.extend(body);
+    } else {
+        let decoder = zstd::Decoder::new(body);
+        let read = decoder.and_then(|decoder| decoder.take(max_bytes).read_to_end(&mut buffer));
+        if read.map_err(|error| error.to_string())? as u64 == max_bytes {
+            return Err("it is too large".into());
+        }
+    }
+    let limits = &VerifierOptions {
+        max_tables: max_bytes as usize / 16,
+        max_apparent_size: 2 * max_bytes as usize,
+        ignore_missing_null_terminator: true,
+        ..VerifierOptions::default()
+    };
+    let verified = match kind {
+        FileTypeBin::RepoInfo => root_with_opts::<generated::Repo>(limits, &buffer).map(drop),
+        FileTypeBin::Snapshot => root_with_opts::<generated::Snapshot>(limits, &buffer).map(drop),
+        // Only clients read the other kinds.
+        _ => Ok(()),
+    };
+    verified.map(|()| (header.spec_version, buffer)).map_err(|error| error.to_string())
+}
+
+/// A file's format, and its flatbuffer.
+type Parsed = (SpecVersionBin, Vec<u8>);
+
+impl Repository<'_> {
+    pub(super) fn max_file_bytes(self) -> u64 {
+        if self.dest.location().is_confined() { MAX_USER_FILE_BYTES } else { MAX_FILE_BYTES }
+    }
+
+    /// Does `work` on what was read from the file `key`, which is to blame for any error or panic.
+    pub(super) fn interpret<T>(
+        self,
+        key: &str,
+        work: impl FnOnce() -> IcechunkResult<T>,
+    ) -> Result<T> {
+        let outcome = panics::catch(work).map_err(|panic| self.damaged(key, panic))?;
+        outcome.map_err(|error| self.damaged(key, error.kind))
+    }
+
+    /// What `parse` makes of the `file` that was read from `key`.
+    pub(super) fn decode<T>(
+        self,
+        (key, kind): (&str, FileTypeBin),
+        file: &[u8],
+        parse: impl FnOnce(SpecVersionBin, Vec<u8>) -> IcechunkResult<T>,
+    ) -> Result<T> {
+        let parsed = flatbuffer_of(file, kind, self.max_file_bytes());
+        let (version, buffer) = parsed.map_err(|problem| self.damaged(key, problem))?;
+        self.interpret(key, || parse(version, buffer))
+    }
+
+    /// What `parse` makes of the file `key`, which must exist.
+    pub(super) async fn read<T>(
+        self,
+        (key, kind): (&str, FileTypeBin),
+        parse: impl FnOnce(SpecVersionBin, Vec<u8>) -> IcechunkResult<T>,
+    ) -> Result<T> {
+        let file = self.files.read(key, self.max_file_bytes()).await?;
+        self.decode((key, kind), &file.ok_or_else(|| self.damaged(key, "it is missing"))?, parse)
+    }
+}

@@ -1,0 +1,188 @@
+//! Icechunk's manifests, which say where each chunk of an array lies.
+//!
+//! A manifest is named by the hash of what it holds. So a snapshot shares with its parent those that have
+//! not changed, and nothing is read to find that out. Icechunk has no place for a chunk's checksum, so
+//! those lie beside the manifest, in `__gridshift/checksums/`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::try_join;
+use gridshift_storage::{BOOKKEEPING, ChunkFile, Result};
+use icechunk_format::{
+    ChunkId, ChunkIndices, ManifestId, NodeId,
+    format_constants::FileTypeBin,
+    manifest::{ChunkInfo, ChunkPayload, ChunkRef, Manifest, ManifestExtents, ManifestRef},
+    serializers::deserialize_manifest,
+    snapshot::ManifestFileInfo,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Repository, file::encode, tip::ManifestFiles};
+
+/// The chunks of one array, by their indices.
+pub(super) type Chunks = BTreeMap<ChunkIndices, Chunk>;
+
+/// Where a chunk lies.
+#[derive(Clone, serde::Serialize)]
+pub(super) struct Chunk {
+    pub payload: ChunkPayload,
+    /// The XXH3 of the chunk's file, if Gridshift wrote that.
+    pub checksum: Option<u64>,
+}
+
+impl Chunk {
+    pub fn inline(bytes: Bytes) -> Self {
+        Self { payload: ChunkPayload::Inline(bytes), checksum: None }
+    }
+
+    pub fn in_file(id: ChunkId, length: u64, checksum: u64) -> Self {
+        let payload = ChunkPayload::Ref(ChunkRef { id, offset: 0, length });
+        Self { payload, checksum: Some(checksum) }
+    }
+
+    /// The chunk's file in the repository, with its checksum if the check is to be `deep`.
+    pub fn file(&self, deep: bool) -> Option<ChunkFile> {
+        let ChunkPayload::Ref(ChunkRef { id, offset, length }) = &self.payload else { return None };
+        let checksum = self.checksum.filter(|_| deep);
+        Some(ChunkFile { id: id.0, len: offset.saturating_add(*length), checksum })
+    }
+}
+
+/// Every index within `extents`, in C order.
+pub(super) fn indices_in(extents: &ManifestExtents) -> impl Iterator<Item = ChunkIndices> {
+    let count = volume(extents);
+    (0..count).map(move |number| {
+        let mut stride = count;
+        let index = extents.iter().map(|range| {
+            stride /= range.len();
+            range.start + (number / stride % range.len()) as u32
+        });
+        ChunkIndices(index.collect())
+    })
+}
+
+fn volume(extents: &ManifestExtents) -> usize {
+    extents.iter().map(ExactSizeIterator::len).fold(1, usize::saturating_mul)
+}
+
+/// Cuts `chunks` into boxes without a gap. The extents of an array's manifests must not overlap, and those
+/// of such boxes cannot.
+pub(super) fn full_boxes(mut chunks: Chunks) -> Vec<(ManifestExtents, Chunks)> {
+    let Some(ChunkIndices(first)) = chunks.keys().next().cloned() else { return Vec::new() };
+    let (mut start, mut end) = (first.clone(), first);
+    for (axis, &at) in chunks.keys().flat_map(|index| index.0.iter().enumerate()) {
+        (start[axis], end[axis]) = (start[axis].min(at), end[axis].max(at.saturating_add(1)));
+    }
+    let extents = ManifestExtents::new(&start, &end);
+    let long_axis = extents.iter().position(|range| range.len() > 1);
+    let Some(axis) = long_axis.filter(|_| volume(&extents) != chunks.len()) else {
+        return vec![(extents, chunks)];
+    };
+    start[axis] = start[axis].midpoint(end[axis]);
+    let second_half = chunks.split_off(&ChunkIndices(start));
+    [chunks, second_half].into_iter().flat_map(full_boxes).collect()
+}
+
+/// The name of the manifest that holds these `chunks` of the array `node`.
+pub(super) fn manifest_id(node: &NodeId, chunks: &Chunks) -> ManifestId {
+    let hash = xxh3_128(&postcard::to_stdvec(&(node, chunks)).expect("they are plain data"));
+    ManifestId::new(std::array::from_fn(|at| hash.to_le_bytes()[at]))
+}
+
+/// The key of the checksums of the manifest `id`: 8 bytes for each of its chunks in order, and 0 for none.
+fn checksums_key(id: &ManifestId) -> String {
+    let [first, second] = [&id.0[..6], &id.0[6..]]
+        .map(|half| half.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
+    format!("{BOOKKEEPING}/checksums/{first:012x}.{second:012x}")
+}
+
+impl Repository<'_> {
+    /// Writes the manifest of some `chunks` of the array `node`, once their files have been seen. Does
+    /// neither if that manifest is `known`.
+    pub(super) async fn write_manifest(
+        self,
+        node: &NodeId,
+        (extents, chunks): (ManifestExtents, Chunks),
+        known: &ManifestFiles,
+    ) -> Result<(ManifestRef, ManifestFileInfo)> {
+        let id = manifest_id(node, &chunks);
+        let reference = ManifestRef { object_id: id.clone(), extents };
+        if let Some(info) = known.get(&id) {
+            return Ok((reference, info.clone()));
+        }
+        // Icechunk's garbage collection removes old chunks that no snapshot names yet.
+        let files: Vec<_> = chunks.values().filter_map(|chunk| chunk.file(false)).collect();
+        if let Some(problem) = self.files.check_chunks(&files).await?.first() {
+            return Err(self.damaged(&problem.key, "it was written, and has been lost since"));
+        }
+        let checksums = chunks.values().flat_map(|own| own.checksum.unwrap_or(0).to_le_bytes());
+        let checksums: Bytes = checksums.collect();
+        let chunks = chunks.into_iter().map(|(coord, Chunk { payload, .. })| ChunkInfo {
+            node: node.clone(),
+            coord,
+            payload,
+        });
+        let key = format!("manifests/{id}");
+        let manifest =
+            self.interpret(&key, || Manifest::from_sorted_vec(&id, chunks.collect(), None))?;
+        let manifest = manifest.expect("no manifest is written for no chunks");
+        let bytes = encode(FileTypeBin::Manifest, manifest.bytes());
+        let info = ManifestFileInfo::new(&manifest, bytes.len() as u64);
+        drop(manifest);
+        let write_checksums = async {
+            if files.is_empty() {
+                return Ok(());
+            }
+            self.files.write(&checksums_key(&id), checksums).await
+        };
+        try_join!(self.files.write(&key, bytes), write_checksums)?;
+        Ok((reference, info))
+    }
+
+    /// The chunks of the array `node` that `manifest` holds.
+    pub(super) async fn read_manifest(
+        self,
+        node: &NodeId,
+        manifest: &ManifestRef,
+    ) -> Result<Chunks> {
+        let parse = |version, buffer| {
+            let all = Arc::new(deserialize_manifest(version, buffer)?).iter(node.clone())?;
+            all.map(|own| own.map(|(index, payload)| (index, Chunk { payload, checksum: None })))
+                .collect()
+        };
+        let key = format!("manifests/{}", manifest.object_id);
+        let mut chunks: Chunks = self.read((&key, FileTypeBin::Manifest), parse).await?;
+        let max_bytes = 8 * chunks.len() as u64;
+        let checksums = self.files.read(&checksums_key(&manifest.object_id), max_bytes).await?;
+        for (chunk, bytes) in chunks.values_mut().zip(checksums.unwrap_or_default().as_chunks().0) {
+            chunk.checksum = Some(u64::from_le_bytes(*bytes)).filter(|&checksum| checksum != 0);
+        }
+        chunks.retain(|index, _| manifest.extents.contains(&index.0));
+        Ok(chunks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::btree_set, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn boxes_hold_each_chunk_once_and_have_no_gap(
+            indices in btree_set([0..4_u32, 0..3_u32, 0..3_u32], 0..36),
+        ) {
+            let indices: Vec<_> = indices.into_iter().map(|at| ChunkIndices(at.into())).collect();
+            let chunks = indices.iter().map(|index| (index.clone(), Chunk::inline(Bytes::new())));
+            let mut covered = Vec::new();
+            for (extents, chunks) in full_boxes(chunks.collect()) {
+                prop_assert!(indices_in(&extents).eq(chunks.into_keys()));
+                covered.extend(indices_in(&extents));
+            }
+            covered.sort();
+            prop_assert_eq!(covered, indices);
+        }
+    }
+}

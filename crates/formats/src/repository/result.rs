@@ -1,0 +1,227 @@
+//! The snapshot of a job's result.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_storage::{Claim, Error, Result, ResultMetadata, Staged};
+use icechunk_format::{
+    ChunkId, ChunkIndices, SnapshotId, manifest::ManifestRef, snapshot::ManifestFileInfo,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    Repository,
+    commit::MAX_ATTEMPTS,
+    merge::merge,
+    node::{Nodes, ZarrKey, add_manifests, new_node},
+    references::{Chunk, Chunks, full_boxes, manifest_id},
+    tip::{Kept, Origin, Run, Tip, Tree},
+};
+use crate::{metadata_format, zarr::write::document::DOCUMENT_NAME};
+
+/// The head holds the message of every snapshot, so each is cut to this length.
+const MAX_MESSAGE_CHARS: usize = 400;
+
+/// A job all of whose sub-shuffles have committed.
+#[derive(Clone, Copy)]
+pub struct RunSnapshot<'a> {
+    /// The job's id.
+    pub job: u64,
+    /// The job's claim on DEST.
+    pub claim: Claim,
+    /// The message of the commit.
+    pub message: &'a str,
+    /// Whether the snapshot holds the result alone, whatever others have committed.
+    pub overwrites: bool,
+}
+
+/// The chunks of several arrays, by the arrays' paths.
+pub(super) type ChunksByArray = BTreeMap<String, Chunks>;
+
+/// A manifest that has been written, with the path of its array.
+pub(super) type WrittenManifest = (String, ManifestRef, ManifestFileInfo);
+
+/// A digest of the names of `files`. Those of several lists add up to that of all their files.
+pub(super) fn chunks_digest<'a>(files: impl IntoIterator<Item = &'a Staged>) -> u64 {
+    files.into_iter().map(|file| xxh3_64(&file.chunk_id())).fold(0, u64::wrapping_add)
+}
+
+impl Tree {
+    pub fn add(&mut self, written: impl IntoIterator<Item = WrittenManifest>) {
+        for (path, reference, info) in written {
+            add_manifests(self.nodes.get_mut(&path).expect("it was written for it"), [reference]);
+            self.manifests.insert(info.id.clone(), info);
+        }
+    }
+}
+
+impl Repository<'_> {
+    /// Refuses a job with this `metadata` if its snapshot could not be committed. Writes nothing.
+    pub async fn check_takes(self, metadata: &ResultMetadata, overwrites: bool) -> Result<()> {
+        if !metadata.objects.iter().any(|(key, _)| key == DOCUMENT_NAME) {
+            let problem = "an Icechunk repository holds only Zarr format 3".into();
+            return Err(Error::BadLocation { location: self.dest.location().to_string(), problem });
+        }
+        // The claim says better why a repository that is being deleted is refused.
+        if self.dest.is_claimed().await? && !self.dest.holds_result().await? {
+            return Ok(());
+        }
+        let Some(tip) = self.tip().await? else {
+            return self.files.check_holds_nothing_else().await;
+        };
+        self.check_is_writable(&tip)?;
+        if overwrites {
+            return Ok(());
+        }
+        if !tip.tree.nodes.is_empty() && !self.dest.is_claimed().await? {
+            return Err(self.conflict(&tip, "there is other data"));
+        }
+        let (mut nodes, coordinates) = self.outline(&metadata.objects, &tip, 0)?;
+        for (path, chunks) in coordinates {
+            let Some(node) = nodes.get_mut(&path) else { continue };
+            for (extents, chunks) in full_boxes(chunks) {
+                let object_id = manifest_id(&node.id, &chunks);
+                add_manifests(node, [ManifestRef { object_id, extents }]);
+            }
+        }
+        self.keep_work_of_others(&mut nodes, &tip).await.map(drop)
+    }
+
+    /// Commits the result of `run`, unless the main branch holds it already, and returns the id of its
+    /// snapshot. Any number of callers may do so, at once or one after another.
+    pub async fn commit_run(self, run: RunSnapshot<'_>) -> Result<String> {
+        for _ in 0..MAX_ATTEMPTS {
+            match Box::pin(self.try_commit_run(run)).await {
+                Ok(Some(id)) => return Ok(id.to_string()),
+                Ok(None) => {}
+                // What seems damaged may have been replaced by a later job.
+                Err(error) => {
+                    return self.files.check_is_latest(Some(run.claim)).await.and(Err(error));
+                }
+            }
+        }
+        Err(self.refusal("keeps getting the commits of others"))
+    }
+
+    async fn try_commit_run(self, run: RunSnapshot<'_>) -> Result<Option<SnapshotId>> {
+        let (tip, job) =
+            (self.tip_to_commit_on(Some(run.claim)).await?, format!("{:016x}", run.job));
+        if let Some(id) = tip.snapshot_of(&job) {
+            return self.files.sync_head().await.map(|()| Some(id.clone()));
+        }
+        let (mut tree, digest) = self.write_result(run.claim, &tip).await?;
+        let mut kept = Kept::default();
+        if !run.overwrites {
+            kept = self.keep_work_of_others(&mut tree.nodes, &tip).await?;
+        }
+        if tree.nodes == tip.tree.nodes {
+            return self.files.sync_head().await.map(|()| Some(tip.id().clone()));
+        }
+        let origin = Origin::Run(Run { job, chunks: format!("{digest:016x}"), kept });
+        let message = format!("{:.MAX_MESSAGE_CHARS$}", run.message);
+        self.commit_on(&tip, &tree, (&origin, &message), Some(run.claim)).await
+    }
+
+    /// Writes those manifests of the result of `claim` that `tip` lacks. Returns the result, and its
+    /// [`chunks_digest`]. Only a few sub-shuffles' chunks are in memory at once.
+    async fn write_result(self, claim: Claim, tip: &Tip) -> Result<(Tree, u64)> {
+        let objects = self.files.outline(claim, metadata_format()).await?;
+        let (nodes, coordinates) = self.outline(&objects, tip, claim.id)?;
+        let of_sub_shuffle = |index| {
+            let nodes = &nodes;
+            async move {
+                let files = self.dest.manifest(claim, index).await?.references;
+                let (digest, mut arrays) = (chunks_digest(&files), ChunksByArray::new());
+                for file in files {
+                    let id = ChunkId::new(file.chunk_id());
+                    let chunk = Chunk::in_file(id, file.len, file.checksum);
+                    self.add_chunk(&mut arrays, &file.key, chunk)?;
+                }
+                Ok::<_, Error>((self.write_manifests(arrays, nodes, tip).await?, digest))
+            }
+        };
+        let sub_shuffles = stream::iter(0..claim.limits.sub_shuffles).map(of_sub_shuffle);
+        let (of_coordinates, of_sub_shuffles) = futures::try_join!(
+            self.write_manifests(coordinates, &nodes, tip),
+            sub_shuffles.buffered(self.concurrency()).try_collect::<Vec<_>>(),
+        )?;
+        let (mut tree, mut digest) = (Tree { nodes, ..Tree::default() }, 0_u64);
+        tree.add(of_coordinates);
+        for (written, own_digest) in of_sub_shuffles {
+            tree.add(written);
+            digest = digest.wrapping_add(own_digest);
+        }
+        Ok((tree, digest))
+    }
+
+    /// The nodes that the documents among `objects` describe, and the chunks of their coordinates.
+    fn outline(
+        self,
+        objects: &[(String, Bytes)],
+        tip: &Tip,
+        seed: u64,
+    ) -> Result<(Nodes, ChunksByArray)> {
+        let (mut nodes, mut coordinates) = (Nodes::new(), ChunksByArray::new());
+        for (key, bytes) in objects {
+            if let Some(ZarrKey::Document { node: path }) = ZarrKey::parse(key) {
+                let node = new_node(path, bytes, &tip.tree.nodes, seed);
+                nodes.insert(path.into(), node.ok_or_else(|| self.not_zarr(key))?);
+            } else {
+                self.add_chunk(&mut coordinates, key, Chunk::inline(bytes.clone()))?;
+            }
+        }
+        Ok((nodes, coordinates))
+    }
+
+    pub(super) fn add_chunk(self, to: &mut ChunksByArray, key: &str, chunk: Chunk) -> Result<()> {
+        let Some(ZarrKey::Chunk { array, index }) = ZarrKey::parse(key) else {
+            return Err(self.not_zarr(key));
+        };
+        to.entry(array.into()).or_default().insert(ChunkIndices(index), chunk);
+        Ok(())
+    }
+
+    pub(super) fn not_zarr(self, key: &str) -> Error {
+        self.damaged(key, "it is no part of a Zarr v3 group")
+    }
+
+    /// Writes the manifests for the chunks of some `arrays` among `nodes`, but for those that `tip` has.
+    pub(super) async fn write_manifests(
+        self,
+        arrays: ChunksByArray,
+        nodes: &Nodes,
+        tip: &Tip,
+    ) -> Result<Vec<WrittenManifest>> {
+        let mut writes = Vec::new();
+        for (path, chunks) in arrays {
+            let (path, node) = nodes.get_key_value(&path).ok_or_else(|| self.not_zarr(&path))?;
+            for part in full_boxes(chunks) {
+                writes.push(async move {
+                    let written = self.write_manifest(&node.id, part, &tip.tree.manifests).await;
+                    written.map(|(reference, info)| (path.clone(), reference, info))
+                });
+            }
+        }
+        stream::iter(writes).buffered(self.concurrency()).try_collect().await
+    }
+
+    /// Adds to `nodes` what others have committed since the last run.
+    async fn keep_work_of_others(self, nodes: &mut Nodes, tip: &Tip) -> Result<Kept> {
+        let (earlier, Run { kept, .. }) = match tip.last_run() {
+            Some((id, run)) if id == tip.id() => (None, run),
+            Some((id, run)) => (Some(self.tree(id).await?), run),
+            None => (Some(Tree::default()), Run::default()),
+        };
+        let base = &earlier.as_ref().unwrap_or(&tip.tree).nodes;
+        merge(nodes, (base, &kept), &tip.tree.nodes).map_err(|why| self.conflict(tip, &why))
+    }
+
+    fn conflict(self, tip: &Tip, why: &str) -> Error {
+        self.refusal(format!(
+            "has the snapshot {}, in which {why:.1200}\n  --overwrite replaces that, and keeps it in \
+             the repository's history.",
+            tip.id()
+        ))
+    }
+}

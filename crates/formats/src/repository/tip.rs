@@ -1,0 +1,158 @@
+//! The newest snapshot of the main branch, and what its history says about who wrote it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_storage::{Head, Result};
+use icechunk_format::{
+    IcechunkResult, ManifestId, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
+    format_constants::FileTypeBin,
+    repo_info::{RepoAvailability, RepoInfo},
+    serializers::{deserialize_repo_info, deserialize_snapshot},
+    snapshot::{ManifestFileInfo, SnapshotInfo},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{BRANCH, Repository, node::Nodes};
+
+/// The key of a snapshot's metadata that holds its [`Origin`].
+pub(super) const ORIGIN_KEY: &str = "gridshift";
+
+/// The manifests that a snapshot may name, because they are durable.
+pub(super) type ManifestFiles = BTreeMap<ManifestId, ManifestFileInfo>;
+
+/// How Gridshift came to write a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+pub(super) enum Origin {
+    /// A job has computed all of the result.
+    Run(Run),
+    /// A part was appended or replaced.
+    Edit,
+}
+
+/// What a snapshot records of the job whose result it holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub job: String,
+    /// A digest of the names of the result's chunks.
+    pub chunks: String,
+    #[serde(flatten)]
+    pub kept: Kept,
+}
+
+/// What a run has taken over from the commits of others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Kept {
+    /// The paths of their groups and arrays.
+    #[serde(rename = "kept_nodes", default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub nodes: BTreeSet<String>,
+    /// The attributes that they have set or removed in each of the result's nodes.
+    #[serde(rename = "kept_attributes", default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub attributes: BTreeMap<String, BTreeSet<String>>,
+}
+
+impl Origin {
+    /// `None` if another program has written `snapshot`.
+    pub fn of(snapshot: &SnapshotInfo) -> Option<Self> {
+        Self::deserialize(snapshot.metadata.get(ORIGIN_KEY)?).ok()
+    }
+}
+
+/// What a snapshot holds.
+#[derive(Default)]
+pub(super) struct Tree {
+    pub nodes: Nodes,
+    pub manifests: ManifestFiles,
+}
+
+/// One version of the head, with its snapshot of the main branch.
+pub(super) struct Tip {
+    pub head: Head,
+    pub info: RepoInfo,
+    /// The snapshot, and then its ancestors.
+    pub history: Vec<SnapshotInfo>,
+    pub tree: Tree,
+}
+
+impl Tip {
+    pub fn id(&self) -> &SnapshotId {
+        &self.history[0].id
+    }
+
+    /// The newest snapshot that a job has made.
+    pub fn last_run(&self) -> Option<(&SnapshotId, Run)> {
+        self.history.iter().find_map(|snapshot| match Origin::of(snapshot)? {
+            Origin::Run(run) => Some((&snapshot.id, run)),
+            Origin::Edit => None,
+        })
+    }
+
+    /// The snapshot that the job with this id has made.
+    pub fn snapshot_of(&self, job: &str) -> Option<&SnapshotId> {
+        let is_its = |snapshot: &&SnapshotInfo| matches!(Origin::of(snapshot), Some(Origin::Run(run)) if run.job == job);
+        self.history.iter().find(is_its).map(|snapshot| &snapshot.id)
+    }
+}
+
+impl Repository<'_> {
+    /// `None` if the repository has yet to be created.
+    async fn head(self) -> Result<Option<(Head, RepoInfo)>> {
+        let Some(head) = self.files.head(self.max_file_bytes()).await? else { return Ok(None) };
+        let info =
+            self.decode((HEAD, FileTypeBin::RepoInfo), &head.bytes, deserialize_repo_info)?;
+        Ok(Some((head, info)))
+    }
+
+    /// `None` if the repository has yet to be created.
+    pub(super) async fn tip(self) -> Result<Option<Tip>> {
+        let Some((head, info)) = self.head().await? else { return Ok(None) };
+        let history: Vec<_> = self.interpret(HEAD, || {
+            // The parents in a damaged head may form a cycle.
+            let snapshots = info.all_snapshots()?.count();
+            info.ancestry(&info.resolve_branch(BRANCH)?)?.take(snapshots).collect()
+        })?;
+        let tree = self.tree(&history[0].id).await?;
+        Ok(Some(Tip { head, info, history, tree }))
+    }
+
+    pub(super) async fn tree(self, id: &SnapshotId) -> Result<Tree> {
+        if id.is_initial() {
+            return Ok(Tree::default());
+        }
+        let parse = |version, buffer| {
+            let snapshot = deserialize_snapshot(version, buffer)?;
+            let nodes = snapshot.iter().map(|node| {
+                node.map(|node| (node.path.as_str().trim_start_matches('/').to_owned(), node))
+            });
+            let files = snapshot.manifest_files().map(|file| file.map(|own| (own.id.clone(), own)));
+            let nodes = nodes.collect::<IcechunkResult<_>>()?;
+            Ok(Tree { nodes, manifests: files.collect::<IcechunkResult<_>>()? })
+        };
+        self.read((&format!("snapshots/{id}"), FileTypeBin::Snapshot), parse).await
+    }
+
+    /// Refuses a repository that its owner has made read-only.
+    pub(super) fn check_is_writable(self, tip: &Tip) -> Result<()> {
+        match self.interpret(HEAD, || tip.info.status())?.availability {
+            RepoAvailability::Online => Ok(()),
+            RepoAvailability::ReadOnly => Err(self.refusal("has been made read-only")),
+        }
+    }
+
+    /// Refuses to delete a repository that holds the work of another program, on any branch.
+    pub async fn check_may_be_deleted(self) -> Result<()> {
+        // A deletion that has begun may have left any file in the head's place.
+        if !self.dest.holds_result().await? {
+            return Ok(());
+        }
+        let Some((_, info)) = self.head().await? else { return Ok(()) };
+        let all: Vec<_> = self.interpret(HEAD, || info.all_snapshots()?.collect())?;
+        let is_foreign = |own: &&SnapshotInfo| !own.is_initial() && Origin::of(own).is_none();
+        all.iter().find(is_foreign).map_or(Ok(()), |SnapshotInfo { id, .. }| {
+            Err(self.refusal(format!(
+                "is not deleted: another program has committed the snapshot {id}, which \
+                 `gridshift delete --force` would delete too"
+            )))
+        })
+    }
+}

@@ -1,0 +1,303 @@
+//! A DEST that is an Icechunk repository: the names of its files, and the swap of its head (journal 1580).
+//!
+//! ```text
+//! repo                    the head, which names the snapshot of each branch. Only it ever changes
+//! chunks/ID               written by an owner, and never moved
+//! manifests/ snapshots/ transactions/ overwritten/
+//! __gridshift/outline/    the metadata and coordinates that the next snapshot is to have
+//! __gridshift/staged/ID   on a file system, a head that is about to be renamed to `repo`
+//! ```
+//!
+//! Claims, generations and slots are those of any DEST. The contents of Icechunk's files are the
+//! business of `gridshift-formats`.
+
+use bytes::Bytes;
+use object_store::{PutMode, UpdateVersion, path::Path};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    BOOKKEEPING, Claim, Destination, Manifest, MetadataFormat, ResultMetadata, Staged,
+    client::{
+        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each,
+        listing::ListedChild,
+        place::{Move, version_of},
+    },
+    records::layout::{self, SlotId},
+};
+use crate::{Fence, Location, Problem, ProblemKind, Result};
+
+const HEAD: &str = "repo";
+/// The names that every repository has: those of its head, and of its first, empty snapshot.
+pub(super) const REUSED_KEYS: [&str; 3] =
+    [HEAD, "snapshots/1CECHNKREP0F1RSTCMT0", "transactions/1CECHNKREP0F1RSTCMT0"];
+/// The folders of a repository. A file refers only to files in later folders.
+pub(super) const FOLDERS: [&str; 5] =
+    ["overwritten", "snapshots", "transactions", "manifests", "chunks"];
+/// Icechunk may put its settings beside the head.
+const SETTINGS: &str = "config.yaml";
+/// The prefix under which a job publishes its metadata and coordinates.
+const OUTLINE: &str = "__gridshift/outline/";
+/// The low bits of a chunk's writer are random. The others are the same for all of a slot, so that one
+/// listing of a bucket shows a thousand of its chunks.
+const RANDOM_WRITER_BITS: u32 = 44;
+
+/// The name of a file in a repository's `chunks/`.
+pub type ChunkId = [u8; 12];
+
+/// A file in `chunks/`, and what it must hold.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkFile {
+    /// The file's name.
+    pub id: ChunkId,
+    /// The least length that the file must have.
+    pub len: u64,
+    /// The XXH3 of the file, if that is to be compared.
+    pub checksum: Option<u64>,
+}
+
+/// One version of a repository's head. No two versions have the same bytes.
+#[derive(Clone, Debug)]
+pub struct Head {
+    /// The contents of the file `repo`.
+    pub bytes: Bytes,
+    version: UpdateVersion,
+}
+
+/// The files of a DEST that is an Icechunk repository.
+#[derive(Clone, Copy)]
+pub struct RepositoryFiles<'a>(&'a Destination);
+
+impl Location {
+    /// Whether a result at this location is written as an Icechunk repository.
+    pub fn is_repository(&self) -> bool {
+        self.split_name().is_some_and(|(_, name)| name.to_lowercase().ends_with(".icechunk"))
+    }
+}
+
+impl ResultMetadata {
+    /// The same for a repository, whose readers find none of it before a snapshot holds it.
+    #[must_use]
+    pub fn into_outline(mut self) -> Self {
+        self.objects.iter_mut().for_each(|(key, _)| key.insert_str(0, OUTLINE));
+        self.withheld.clear();
+        self
+    }
+}
+
+impl Staged {
+    /// The file's name in a repository.
+    pub fn chunk_id(&self) -> ChunkId {
+        chunk_id(self.writer, &self.key)
+    }
+}
+
+fn chunk_id(writer: u64, key: &str) -> ChunkId {
+    let (mut id, key) = ([0; 12], xxh3_64(key.as_bytes()) as u32);
+    id[..8].copy_from_slice(&writer.to_be_bytes());
+    id[8..].copy_from_slice(&key.to_be_bytes());
+    id
+}
+
+fn chunk_key(id: ChunkId) -> Path {
+    Path::from("chunks").join(base32::encode(base32::Alphabet::Crockford, &id))
+}
+
+pub(super) fn staged_heads() -> Path {
+    layout::bookkeeping().join("staged")
+}
+
+/// Whether `key`, which lies in one of the [`FOLDERS`], has a name that Icechunk gives only once.
+pub(super) fn has_unique_name(key: &Path) -> bool {
+    let id = key.filename().and_then(|name| name.rsplit('.').next()).unwrap_or_default();
+    key.parts().count() == 2
+        && !REUSED_KEYS.contains(&key.as_ref())
+        && base32::decode(base32::Alphabet::Crockford, id).is_some_and(|id| id.len() == 12)
+}
+
+impl Destination {
+    /// The repository's files, if DEST is one.
+    pub fn repository(&self) -> Option<RepositoryFiles<'_>> {
+        self.location().is_repository().then_some(RepositoryFiles(self))
+    }
+
+    /// Whether `child` of DEST is a part of the repository that DEST is.
+    pub(super) fn is_part_of_repository(&self, child: &ListedChild) -> bool {
+        self.repository().is_some()
+            && match child {
+                ListedChild::Object { key, .. } => [HEAD, SETTINGS].contains(&key.as_ref()),
+                ListedChild::Folder(folder) => FOLDERS.contains(&folder.as_ref()),
+            }
+    }
+
+    fn is_referenced(&self, key: &str) -> bool {
+        self.repository().is_some() && key.split('/').next() != Some(BOOKKEEPING)
+    }
+
+    /// If the file for `key` is a chunk of a repository: a writer's id for this one write, and the
+    /// name that follows from it.
+    pub(super) fn new_chunk(&self, slot: SlotId, key: &str) -> Option<(u64, Path)> {
+        self.is_referenced(key).then(|| {
+            let shared = xxh3_64(slot.record().as_ref().as_bytes());
+            let own = rand::random::<u64>() >> (u64::BITS - RANDOM_WRITER_BITS);
+            let writer = shared << RANDOM_WRITER_BITS | own;
+            (writer, chunk_key(chunk_id(writer, key)))
+        })
+    }
+
+    /// Makes the chunks of a repository the [references](Manifest::references) of `manifest`.
+    pub(super) fn set_references_apart(&self, manifest: &mut Manifest) {
+        if self.repository().is_some() {
+            let chunks = manifest.files.extract_if(.., |file| self.is_referenced(&file.key));
+            manifest.references.extend(chunks);
+        }
+    }
+
+    /// The name of a reference of `manifest` that is not in DEST with its length, if there is one.
+    pub(super) async fn first_lost_reference(&self, manifest: &Manifest) -> Result<Option<Path>> {
+        let Some(repository) = self.repository() else { return Ok(None) };
+        let file = |own: &Staged| ChunkFile { id: own.chunk_id(), len: own.len, checksum: None };
+        let files: Vec<_> = manifest.references.iter().map(file).collect();
+        Ok(repository.check_chunks(&files).await?.pop().map(|problem| problem.key.into()))
+    }
+}
+
+impl RepositoryFiles<'_> {
+    /// Refuses a DEST without a head that holds a plain Zarr store or an older kind of repository.
+    pub async fn check_holds_nothing_else(self) -> Result<()> {
+        for (key, problem) in [
+            ("zarr.json", "is a plain Zarr store, whose name must not end in .icechunk"),
+            (
+                "refs/branch.main/ref.json",
+                "is a repository of format 1, which Icechunk can upgrade",
+            ),
+        ] {
+            if self.0.client.len(&key.into()).await?.is_some() {
+                return Err(self.0.occupied(problem.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The head, unless the repository has yet to be created. It may have up to `max_bytes`.
+    pub async fn head(self, max_bytes: u64) -> Result<Option<Head>> {
+        let (client, key) = (&self.0.client, Path::from(HEAD));
+        // If the bytes are newer than the version, the swap fails.
+        let Some((seen, _)) = client.describe(&key).await? else { return Ok(None) };
+        let bytes = client.read(&key, max_bytes).await?;
+        Ok(bytes.map(|bytes| Head { bytes, version: version_of(&seen) }))
+    }
+
+    /// Writes the head of an empty repository, unless there is a head.
+    pub async fn create_head(self, bytes: &Bytes) -> Result<()> {
+        self.0.client.put_if_absent(&HEAD.into(), bytes).await.map(drop)
+    }
+
+    /// Makes sure that a head which another process has written survives a power loss.
+    pub async fn sync_head(self) -> Result<()> {
+        self.0.client.make_durable(&[HEAD.into()], 1).await
+    }
+
+    /// Compare-and-swap: replaces the head by `new` if it still is `old`. False unless this call is known
+    /// to have. With a `claim`, it fails if another job has begun in DEST since, or a deletion.
+    ///
+    /// A file system has no such request. There a writer stages its head, removes those of all others,
+    /// compares, and renames its own into place. Of two that both saw `old`, one has removed the other's.
+    pub async fn swap_head(self, old: &Head, new: Bytes, claim: Option<Claim>) -> Result<bool> {
+        let (client, head) = (&self.0.client, Path::from(HEAD));
+        if !client.is_file_system() {
+            self.check_is_latest(claim).await?;
+            return client.put_if(&head, &new, &PutMode::Update(old.version.clone())).await;
+        }
+        let folder = staged_heads();
+        let staged = folder.clone().join(format!("{:016x}", rand::random::<u64>()));
+        let (len, checksum) = (new.len() as u64, xxh3_64(&new));
+        client.write(&staged, new).await?;
+        loop {
+            let others = client.first_keys(&folder, DELETE_BATCH, |key| *key != staged).await?;
+            if others.is_empty() {
+                break;
+            }
+            // Naming `folder` here would also remove the temporary files of those who are staging.
+            client.remove(&others[0].clone(), others).await?;
+        }
+        let swap = async {
+            self.check_is_latest(claim).await?;
+            let standing = client.checksum(&head, old.bytes.len() as u64).await?;
+            let (from, to) = (staged.clone(), head.clone());
+            let rename = [Move { from, to, len, checksum, mode: PutMode::Overwrite }];
+            Ok(standing == Some(xxh3_64(&old.bytes))
+                && client.place(&rename, 1, || async { Ok(()) }).await? == [true])
+        };
+        let swapped = swap.await;
+        client.remove(&staged, Vec::new()).await.and(swapped)
+    }
+
+    /// Fails if another job has begun in DEST since that of `claim`, or a deletion.
+    pub async fn check_is_latest(self, claim: Option<Claim>) -> Result<()> {
+        let Some(claim) = claim else { return Ok(()) };
+        let next = layout::generation(claim.id, claim.generation.saturating_add(1));
+        // A deletion removes the next generation only after it has ended the claim.
+        let next = self.0.client.len(&next).await?;
+        self.0.check_claim(claim.id).await?;
+        next.map_or(Ok(()), |_| Err(self.0.fenced(Fence::Superseded)))
+    }
+
+    /// The contents of the file `key`, if it exists. It may have up to `max_bytes`.
+    pub async fn read(self, key: &str, max_bytes: u64) -> Result<Option<Bytes>> {
+        self.0.client.read(&self.0.final_key(key)?, max_bytes).await
+    }
+
+    /// Durably writes the file `key`, a name that never stands for other contents.
+    pub async fn write(self, key: &str, bytes: Bytes) -> Result<()> {
+        self.0.client.write(&self.0.final_key(key)?, bytes).await
+    }
+
+    /// The `chunks` that are lost or damaged.
+    pub async fn check_chunks(self, chunks: &[ChunkFile]) -> Result<Vec<Problem>> {
+        let client = &self.0.client;
+        let keys: Vec<_> = chunks.iter().map(|chunk| chunk_key(chunk.id)).collect();
+        let listed = client.bulk_stat(&keys, CONCURRENT_COMMIT_REQUESTS).await?;
+        let all: Vec<_> = chunks.iter().zip(keys).zip(listed).collect();
+        let problems = each(&all, CONCURRENT_COMMIT_REQUESTS, |((chunk, key), len)| async move {
+            let len = if len.is_some() { *len } else { client.len(key).await? };
+            let kind = match (len, chunk.checksum) {
+                (None, _) => ProblemKind::Lost,
+                (Some(len), _) if len < chunk.len => ProblemKind::Damaged,
+                (Some(len), Some(_)) if client.checksum(key, len).await? != chunk.checksum => {
+                    ProblemKind::Damaged
+                }
+                _ => return Ok(None),
+            };
+            Ok(Some(Problem { key: key.to_string(), kind }))
+        });
+        Ok(problems.await?.into_iter().flatten().collect())
+    }
+
+    /// The metadata and coordinates that the job of `claim` has published, by their keys in the result.
+    pub async fn outline(
+        self,
+        claim: Claim,
+        format: &dyn MetadataFormat,
+    ) -> Result<Vec<(String, Bytes)>> {
+        use super::records::contents::ExpectedObject::{Bytes, Document};
+        const CHANGED: &str = "it was changed or removed while a job ran";
+        let dest = self.0;
+        let Some(contents) = dest.recorded_contents(claim).await? else {
+            return Err(dest.client.damaged(&layout::contents(claim.id), CHANGED));
+        };
+        let objects = Vec::from_iter(contents.objects);
+        each(&objects, CONCURRENT_COMMIT_REQUESTS, |(key, expected)| async move {
+            let path = dest.final_key(key)?;
+            let damaged = || dest.client.damaged(&path, CHANGED);
+            let (Bytes { len, .. } | Document { len, .. }) = *expected else {
+                return Err(damaged());
+            };
+            let bytes = dest.client.read(&path, dest.max_document_bytes(len)).await?;
+            let bytes = bytes.filter(|bytes| {
+                format.digest(key, bytes).unwrap_or_else(|| xxh3_64(bytes)) == expected.hash()
+            });
+            key.strip_prefix(OUTLINE).map(String::from).zip(bytes).ok_or_else(damaged)
+        })
+        .await
+    }
+}

@@ -1,0 +1,162 @@
+"""An Icechunk repository as DEST, judged by Icechunk's own package."""
+
+import datetime
+import pickle
+
+import icechunk
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import gridshift as gs
+from support import files, gridshift, tree_hashes
+from support.data.archives import weather, write
+from support.data.formats import new_repository
+from support.data.repositories import commit, read, repository, snapshots
+
+MIN, MAX = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
+MONTHS = weather().t2m.resample(time="MS")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def dest(tmp_path):
+    return tmp_path / "out.icechunk"
+
+
+REQUESTS = {
+    "quantiles": lambda t2m: t2m.chunk(lat=4, lon=5).resample(time="YS").quantile([0.1, 0.9]),
+    "a rechunk in shards": lambda t2m: t2m.chunk(time=100, lat=2, lon=3),
+    "transposed": lambda t2m: t2m.chunk(time=100, lat=4).transpose("lon", "time", "lat"),
+    "one number": lambda t2m: t2m.mean(),
+    "booleans": lambda t2m: (t2m > 280).chunk(time=100),
+    "two stages": lambda t2m: (t2m > t2m.quantile(0.9, "time")).resample(time="YS").sum(),
+    "named like a key": lambda t2m: t2m.rename("c").rename(lat="c.0").max("time"),
+}
+
+
+@pytest.mark.parametrize("request_name", REQUESTS)
+def test_a_repository_holds_what_plain_zarr_does(cluster, source, dest, tmp_path, request_name):
+    lazy = REQUESTS[request_name](gs.source(source).t2m)
+    plain = lazy.to_zarr(tmp_path / "plain.zarr", cluster=cluster.location)
+    returned = lazy.to_zarr(dest, cluster=cluster.location)
+    for result in (returned, pickle.loads(pickle.dumps(gs.open(dest))), read(dest)):
+        xr.testing.assert_identical(result, plain)
+    assert list(gs.open(dest)) == list(gs.open(tmp_path / "plain.zarr"))
+    assert len(snapshots(dest)) == 1
+    verified = gridshift("verify", dest)
+    assert verified["files"] == len(files(dest / "chunks")) > 0
+    assert verified["files"] == gridshift("verify", tmp_path / "plain.zarr")["files"]
+
+
+@pytest.mark.parametrize("layout", ["groups", "rectilinear"])
+def test_periods_of_unequal_length(cluster, source, dest, layout):
+    cluster.run(source, dest, "--chunks=time=year,lat=5", f"--layout={layout}")
+    assert gs.open(dest).t2m.equals(weather().t2m)
+    with zarr.config.set({"array.rectilinear_chunks": True}):
+        stored = read(dest, group="2020" if layout == "groups" else None)
+    assert stored.t2m.sel(time="2020").equals(weather().t2m.sel(time="2020"))
+
+
+def test_a_result_is_a_source(cluster, source, dest):
+    result = gs.source(source).t2m.chunk(time=100).to_zarr(dest, cluster=cluster.location)
+    for again in (dest, result):
+        assert gs.source(again).t2m.max().compute(cluster=cluster.location) == weather().t2m.max()
+
+
+def test_the_same_request_again_commits_nothing(cluster, source, dest):
+    gridshift("run", source, dest, *MIN)
+    head = (dest / "repo").read_bytes()
+    assert cluster.run(source, dest, *MIN)["bytes_read"] == 0
+    assert "--overwrite" in cluster.run(source, dest, *MAX, status=2)["error"]
+    assert (dest / "repo").read_bytes() == head
+
+
+def test_an_empty_repository_keeps_its_settings(cluster, source, dest):
+    new_repository(dest, inline_chunk_threshold_bytes=7).save_config()
+    repository(dest).create_branch("other", repository(dest).lookup_branch("main"))
+    cluster.run(source, dest, *MIN)
+    assert read(dest).t2m.equals(MONTHS.min())
+    assert repository(dest).config.inline_chunk_threshold_bytes == 7
+    assert repository(dest).list_branches() == {"main", "other"}
+
+
+def test_other_data_is_refused_and_untouched(cluster, source, dest, tmp_path):
+    new_repository(dest)
+    with commit(dest) as store:
+        weather(3).to_zarr(store, consolidated=False)
+    new_repository(first_format := tmp_path / "first.icechunk", spec_version=1)
+    plain = write(weather(3), tmp_path / "plain.icechunk", {})
+    for other in (dest, first_format, plain):
+        before = tree_hashes(other)
+        cluster.run(source, other, *MIN, status=2)
+        gridshift("delete", other, status=None)
+        assert tree_hashes(other) == before
+
+
+def test_icechunk_commits_on_top_and_collects_garbage(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    with commit(dest) as store:
+        zarr.open_array(store, path="t2m")[0] = 1
+    now = datetime.datetime.now(datetime.UTC)
+    assert repository(dest).garbage_collect(now).bytes_deleted == 0
+    first, second = snapshots(dest)
+    assert read(dest, first).t2m.equals(MONTHS.min())
+    assert gs.open(dest).equals(read(dest))
+    assert (read(dest).t2m[0] == 1).all()
+    assert len(list(repository(dest).ops_log())) == 4
+    assert "Another program" in gridshift("verify", dest)["warnings"][0]
+    assert second in cluster.run(source, dest, *MIN, status=2)["error"]
+    for flags in ([], ["--cluster", cluster.location]):
+        assert second in gridshift("delete", dest, *flags, status=2)["error"]
+    gridshift("delete", dest, "--force")
+    assert not dest.exists()
+
+
+def test_a_read_only_repository_is_refused(cluster, source, dest):
+    new_repository(dest).set_status(icechunk.RepoStatus(icechunk.RepoAvailability.read_only))
+    assert "read-only" in cluster.run(source, dest, *MIN, status=2)["error"]
+
+
+@pytest.mark.parametrize("flaw", ["lost", "damaged"])
+def test_verify_finds_a_chunk_that_is(cluster, source, dest, flaw):
+    cluster.run(source, dest, *MIN)
+    chunk = min(files(dest / "chunks"))
+    if flaw == "lost":
+        chunk.unlink()
+        with pytest.raises(gs.ResultReplaced, match=chunk.name):
+            gs.open(dest).load()
+    else:
+        chunk.write_bytes(chunk.read_bytes()[::-1])
+    found = gridshift("verify", dest, status=1)["findings"]
+    assert found == [{"key": f"chunks/{chunk.name}", "flaw": flaw}]
+
+
+def test_delete_removes_the_repository_and_nothing_else(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    (notes := dest / "chunks/notes.txt").write_text("mine")
+    assert gridshift("delete", dest)["other_files_kept"]
+    assert list(files(dest)) == [notes]
+    notes.unlink()
+    cluster.run(source, dest, *MAX)
+    assert np.array_equal(read(dest).t2m, MONTHS.max())
+
+
+@pytest.mark.parametrize("kind", ["s3", "azure", "writable_gcs"])
+def test_in_a_bucket(request, source, tmp_path, monkeypatch, kind):
+    server = request.getfixturevalue(kind)
+    url = f"{server.bucket()}/out.icechunk"
+    gridshift("run", source, url, *MIN, env=server.env)
+    gridshift("verify", url, env=server.env)
+    assert read(server.download(url, tmp_path / "copy")).t2m.equals(MONTHS.min())
+    if kind == "s3":
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        assert gs.open(url).t2m.equals(MONTHS.min())
+    assert not gridshift("delete", url, env=server.env)["other_files_kept"]
+    assert not files(server.download(url, tmp_path / "deleted"))
