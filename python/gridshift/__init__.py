@@ -14,13 +14,16 @@ runs. No array data passes through Python until a result is read.
 """
 
 from gridshift import climate
+from gridshift.api.alignment import align
 from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.coarsen import Coarsen
 from gridshift.api.computation import Computation, Options
+from gridshift.api.concat import concat
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
-from gridshift.api.functions import DataTree, corr, cov, merge, polyval, where
+from gridshift.api.functions import DataTree, corr, cov, polyval, where
 from gridshift.api.grouping import GroupBy, Resample
+from gridshift.api.merge import merge, open_mfdataset
 from gridshift.api.rolling import Rolling
 from gridshift.api.source import source
 from gridshift.backend import open
@@ -82,14 +85,17 @@ __all__ = [
     "SourceChanged",
     "StoreFailed",
     "UnknownName",
+    "align",
     "apply_ufunc",
     "climate",
+    "concat",
     "corr",
     "cov",
     "delete",
     "function",
     "merge",
     "open",
+    "open_mfdataset",
     "polyval",
     "share",
     "source",

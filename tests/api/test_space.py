@@ -270,6 +270,11 @@ def test_longitudes_beyond_the_grid_that_lose_nothing_are_selected_as_in_xarray(
         "(ds.area * model.t).resample(time='MS').mean()",
         "lib.corr(ds.t.sel(time='2019-02'), other.t.sel(time='2019-02'), 'time')",
         "lib.merge([ds.t.mean('time'), other.p.max('time')])",
+        "ds.t * shifted.area",
+        "ds.t * held.area.isel(lon=slice(1, None))",
+        "ds.t * held.area.isel(lat=slice(None, None, -1))",
+        "ds.t.isel(time=slice(0, 500)) - other.t",
+        "ds.t.isel(lon=[1, 2, 4]) - ds.p.isel(lon=[1, 2, 5])",
     ],
 )
 def test_operands(compare, code):
@@ -279,14 +284,9 @@ def test_operands(compare, code):
 @pytest.mark.parametrize(
     "code",
     [
-        "ds.t * shifted.area",
-        "ds.t * held.area.isel(lon=slice(1, None))",
-        "ds.t * held.area.isel(lat=slice(None, None, -1))",
         "ds.t * held.area.assign_coords(lat=held.lat + 0.001)",
         "ds.t * xr.DataArray(np.arange(11), dims='lon')",
-        "ds.t.isel(time=slice(0, 500)) - other.t",
         "ds.t.isel(time=slice(0, 9)) - model.t.isel(time=slice(0, 9))",
-        "ds.t.isel(lon=[1, 2, 4]) - ds.p.isel(lon=[1, 2, 5])",
         "ds.t.isel(lon=xr.DataArray([1, 4])) - ds.p.isel(lon=xr.DataArray([1, 5]))",
     ],
 )
@@ -321,7 +321,7 @@ def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
         ("ds.t.sel(lon=[0, 31])", "not all values found"),
         ("ds.t.isel(lat=[0, 5])", "out of bounds"),
         ("ds.t.sel(time=ds.time.dt.year == 1)", "selects nothing"),
-        ("ds.t.isel(lat=xr.DataArray([[0, 1]], dims=['a', 'b']))", "Flatten"),
+        ("ds.t.isel(lat=xr.DataArray(np.zeros((1025, 1025), int)))", "Flatten"),
         ("cos * ds.t", "to the right"),
         ("ds.t * np.ones(12)", "xarray object"),
         ("ds.t * ds.time", "must hold numbers"),

@@ -25,14 +25,13 @@ pub fn stored_baselines(
 ) -> Result<BTreeMap<String, String>> {
     let (dataset, mut digests) = (catalog.dataset(), BTreeMap::new());
     for stage in plan.stages() {
-        for input in stage.pipeline.inputs() {
+        for (input, region) in stage.regions_read() {
             let Origin::Source { variable: name } = &input.origin else { continue };
             let variable = &dataset.variables[name];
             let mut axes = variable.dims.iter().zip(&input.axes);
             if axes.any(|(dim, axis)| axis.along.is_some() && dataset.times(dim).is_some()) {
                 continue;
             }
-            let region = stage.region_read(input);
             let chunks = chunks_in(variable, &region);
             let regions: Vec<_> = chunks.iter().map(|chunk| &chunk.region).collect();
             let mut array = catalog.array(name);

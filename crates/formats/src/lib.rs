@@ -20,6 +20,7 @@
 mod baselines;
 mod cf;
 mod codec;
+mod concat;
 mod error;
 mod files;
 #[cfg(test)]
@@ -33,6 +34,7 @@ mod literal;
 mod lru;
 mod mapped;
 mod netcdf;
+mod open_input;
 mod pieces;
 mod range_check;
 mod references;
@@ -52,8 +54,8 @@ pub use error::{ChildError, Error, Result, SourceError};
 pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
 pub use mapped::MappedSource;
+pub use open_input::open_input;
 pub use pieces::Pieces;
-pub use range_check::RangeCheck;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
@@ -63,6 +65,5 @@ pub use source::{
     read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
-pub use view::ViewSource;
 pub use zarr::write::read_back::ResultReader;
 pub use zarr::{IntermediateArray, ZarrSink};

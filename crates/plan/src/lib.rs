@@ -33,6 +33,7 @@
 //! result's bytes, so no constant in this crate is tunable.
 
 mod bound;
+mod concatenation;
 mod flags;
 mod fold;
 mod formula;
@@ -52,6 +53,7 @@ pub use bound::{
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,
 };
+pub use concatenation::{ChunkedRegion, ConcatenatedPart, Concatenation, Leaf};
 pub use flags::{RequestFlags, quoted};
 pub use fold::Fold;
 pub use formula::Formula;

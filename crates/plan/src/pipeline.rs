@@ -14,7 +14,7 @@ use gridshift_reduce::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Fold, View, options::AbsentChunks};
+use crate::{Concatenation, Fold, View, options::AbsentChunks};
 
 const CHECKED: &str = "the planner has checked the types";
 
@@ -73,7 +73,7 @@ pub struct PipelineInput {
 }
 
 /// Where an input of a stage is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
     /// The input is in the source.
     Source {
@@ -87,6 +87,8 @@ pub enum Origin {
         /// Its index among that stage's outputs.
         output: usize,
     },
+    /// The input is several arrays, one after another.
+    Concat(Concatenation),
 }
 
 /// One axis of an input, and those of its chunks that the stage may read.
@@ -180,7 +182,7 @@ impl Pipeline {
 
     /// Whether it reads an absent chunk of some input as the fill value.
     pub fn fills_absent_chunks(&self) -> bool {
-        self.inputs().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
+        self.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
     }
 
     /// All of its reader that decides which stored bytes lie behind an input chunk. That leaves out
@@ -202,13 +204,18 @@ impl Pipeline {
 
     /// Whether it reads the output of an earlier stage.
     pub fn is_dependent(&self) -> bool {
-        self.inputs().iter().any(|input| matches!(input.origin, Origin::Stage { .. }))
+        self.leaves().iter().any(|input| matches!(input.origin, Origin::Stage { .. }))
     }
 
     /// Its input, if the input chunks of its sub-shuffles are the stored chunks of that one array.
     pub fn stored_input(&self) -> Option<&PipelineInput> {
+        self.viewed_input().filter(|input| input.view.is_none())
+    }
+
+    /// Its input, if each input chunk of its sub-shuffles lies in one stored chunk of that one array.
+    pub fn viewed_input(&self) -> Option<&PipelineInput> {
         let Reader::Stored(input) = &self.reader else { return None };
-        input.view.is_none().then_some(input)
+        (!matches!(input.origin, Origin::Concat(_))).then_some(input)
     }
 
     /// Its input, its reductions and their minimum count, if it does no more than reduce one variable
@@ -230,9 +237,7 @@ impl Pipeline {
         {
             *reduction = reduction.within(selected);
         }
-        for axis in part.inputs_mut().iter_mut().flat_map(|input| &mut input.axes) {
-            axis.keep_only(axis.indices(read));
-        }
+        part.inputs_mut().iter_mut().for_each(|input| input.keep_only(read));
         part
     }
 }
@@ -301,9 +306,7 @@ impl InputAxis {
         chunks: &AxisChunks,
         indices: Range<u64>,
     ) -> Self {
-        let mut axis = Self { along, shift, first_chunk: 0, origin: 0, chunks: chunks.clone() };
-        axis.keep_only(indices);
-        axis
+        Self { along, shift, first_chunk: 0, origin: 0, chunks: chunks.clone() }.holding(indices)
     }
 
     /// The length of the longest chunk that the stage may read.
@@ -311,11 +314,20 @@ impl InputAxis {
         self.chunks.longest()
     }
 
-    fn keep_only(&mut self, indices: Range<u64>) {
+    /// The same axis, with only the chunks that hold `indices`.
+    pub(crate) fn holding(&self, indices: Range<u64>) -> Self {
         let kept = self.chunks.chunks_in(indices.start - self.origin..indices.end - self.origin);
-        self.first_chunk += kept.start;
-        self.origin += self.chunks.range(kept.start).start;
-        self.chunks = self.chunks.window(&kept);
+        Self {
+            first_chunk: self.first_chunk + kept.start,
+            origin: self.origin + self.chunks.range(kept.start).start,
+            chunks: self.chunks.window(&kept),
+            ..*self
+        }
+    }
+
+    /// The indices that the axis's chunks store, and those chunks, counted from the first index.
+    pub(crate) fn into_chunks(self) -> (Range<u64>, AxisChunks) {
+        (self.origin..self.origin + self.chunks.extent(), self.chunks)
     }
 
     /// The indices of this axis that the stage's `region` is made from.

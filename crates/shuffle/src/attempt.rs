@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{MappedSource, RangeCheck, ResultEncoder, Source, SourceArray, ViewSource};
+use gridshift_formats::{MappedSource, ResultEncoder, Source, SourceArray, open_input};
 use gridshift_grid::{Input, Tile};
 use gridshift_local_cache::{ArrayKey, CachePlacement, ChunkKey};
 use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle, View};
@@ -34,7 +34,7 @@ pub struct Task {
     pub sub_shuffle: SubShuffle,
     /// What is read, and what is made of each tile.
     pub pipeline: Pipeline,
-    /// Where each input of the pipeline is stored.
+    /// Where each [leaf](Pipeline::leaves) of the pipeline is stored.
     pub arrays: Vec<SourceArray>,
     /// How result chunks become files.
     pub encoder: ResultEncoder,
@@ -61,12 +61,10 @@ impl Task {
         &self,
         open: impl Fn(&SourceArray, AbsentChunks) -> gridshift_formats::Result<Arc<dyn Source>>,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        let inputs = self.arrays.iter().zip(self.pipeline.inputs());
-        let sources = inputs.map(|(array, input)| {
-            let source = ViewSource::wrap(open(array, input.absent_chunks)?, input);
-            let selected = || self.pipeline.source_region(&self.sub_shuffle.region());
-            Ok(RangeCheck::wrap(source, array, input, selected))
-        });
+        let selected = self.pipeline.source_region(&self.sub_shuffle.region());
+        let read = self.pipeline.source_region(&self.sub_shuffle.input_region());
+        let (inputs, mut arrays) = (self.pipeline.inputs().iter(), self.arrays.iter());
+        let sources = inputs.map(|input| open_input(input, (&selected, &read), &mut arrays, &open));
         let mut sources = sources.collect::<gridshift_formats::Result<Vec<_>>>()?;
         Ok(match self.pipeline.reader {
             Reader::Stored(_) => sources.remove(0),
@@ -84,7 +82,7 @@ impl Task {
     /// the inputs and on the boxes, but not on the expressions.
     pub(crate) fn array_key(&self) -> InputKeys {
         let Self { sub_shuffle, pipeline, arrays, .. } = self;
-        if let Reader::Stored(input) = &pipeline.reader {
+        if let Some(input) = pipeline.viewed_input() {
             let array = ArrayKey::new(arrays[0].fetched_identity(input.absent_chunks).as_bytes());
             return InputKeys { array, view: input.view.clone().filter(|_| !input.is_held) };
         }

@@ -3,14 +3,14 @@
 
 use bytes::Bytes;
 use gridshift_formats::{IntermediateArray, ResultEncoder, SourceArray};
-use gridshift_grid::Shared;
+use gridshift_grid::{Region, Shared};
 use gridshift_plan::{Origin, PhysicalPlan, PipelineInput, SubShuffle};
 use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::Task;
 
-/// The array of each input of a stage that lies in the source.
+/// The array of each leaf of a stage's pipeline that lies in the source.
 pub type StageArrays = Vec<Option<SourceArray>>;
 
 /// A plan, with the source's arrays for each of its stages.
@@ -48,25 +48,27 @@ impl TaskPlan {
         let pipeline = self.physical.pipeline_of(&sub_shuffle);
         let selected = pipeline.source_region(&sub_shuffle.region());
         let read = pipeline.source_region(&sub_shuffle.input_region());
-        let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
-        let arrays = inputs.map(|(input, array)| match array {
-            Some(array) => array.clone().for_task(input, &selected, &read),
-            None => self.intermediate(&sub_shuffle, input, claimed),
+        let leaves = self.physical.stage_of(&sub_shuffle).pipeline.leaves_in(&read);
+        let arrays = leaves.iter().map(|leaf| match &self.arrays[sub_shuffle.stage][leaf.number] {
+            Some(array) => {
+                array.clone().for_task(leaf.input, leaf.reading(&selected), leaf.reading(&read))
+            }
+            None => self.intermediate(leaf.input, leaf.reading(&read), claimed),
         });
         let (arrays, encoder) =
             (arrays.collect(), ResultEncoder::new(&self.physical, &sub_shuffle));
         Task { sub_shuffle, pipeline, arrays, encoder, upstream: None }
     }
 
-    /// What `sub_shuffle` reads of `input`, which is an earlier stage's output.
+    /// What the region `read` needs of `input`, which is an earlier stage's output.
     fn intermediate(
         &self,
-        sub_shuffle: &SubShuffle,
         input: &PipelineInput,
+        read: &Region,
         claimed: Option<(&Location, Claim)>,
     ) -> SourceArray {
         let (&Origin::Stage { stage, output }, Some(writers)) =
-            (&input.origin, self.physical.writers_of(sub_shuffle, input))
+            (&input.origin, self.physical.writers_of(input, read))
         else {
             unreachable!("every input in the source has an array")
         };
@@ -74,8 +76,7 @@ impl TaskPlan {
         let source = self.arrays[0][0].as_ref().expect("the first stage reads only the source");
         let (dest, claim) = claimed.unzip();
         let dest = dest.unwrap_or(source.location());
-        let pipeline = &self.physical.stage_of(sub_shuffle).pipeline;
-        let read = input.stored_region(&pipeline.source_region(&sub_shuffle.input_region()));
+        let read = input.stored_region(read);
         let array =
             IntermediateArray::new(&self.physical, (stage, output), (&read, writers), dest, claim);
         SourceArray::Intermediate(Box::new(array))

@@ -36,7 +36,9 @@ from gridshift.api import (
     statistics,
     user_functions,
 )
+from gridshift.api.alignment import for_arithmetic
 from gridshift.api.coarsen import Coarsenable
+from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
@@ -76,6 +78,7 @@ class Lazy(Shorthands, AlongSeries, Coarsenable):
             raise RequestRefused("the weights must be a DataArray that has a dimension")
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
+        self, weights = for_arithmetic([self, weights], join="inner")
         factors = as_lazy(weights, beside=[self])._operand("")
         if isinstance(weights, DataArray):
             factors = call("checked_weight", [factors])
@@ -140,6 +143,8 @@ class Lazy(Shorthands, AlongSeries, Coarsenable):
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        if function != "where":  # With three operands, xarray needs equal labels too.
+            operands = for_arithmetic(operands)
         given = operands = [as_lazy(operand, beside=operands) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
@@ -380,6 +385,24 @@ class Dataset(Lazy):
         changed = self._changed(lambda name, variable: filled._variables.get(name, variable))
         changed._shares_coordinates &= filled._shares_coordinates and len(filled) == len(self)
         return changed
+
+    def combine_first(self, other: Any) -> Self:
+        """The variables of both under the labels of both, with `other` where these are missing."""
+        combined, others = super().combine_first(other), as_lazy(other)
+        if isinstance(others, Dataset) and others.keys() - self.keys():
+            added = {name: it for name, it in others._written.items() if name not in self._written}
+            combined._put_together(combined._written | added)
+        return combined
+
+    def to_dataarray(self, dim: str = "variable", name: str | None = None) -> DataArray:
+        """The variables along a new first dimension, broadcast against each other."""
+        if dim in self.dims:
+            raise RequestRefused(f"there is a dimension {dim!r} already\n  Choose another name.")
+        self._check_is_readable()
+        joined = as_one_array({key: self._operand(key) for key in self}, dim, self.attrs)
+        return DataArray._of({next(iter(self)): joined}).rename(name)
+
+    to_array = to_dataarray
 
     def drop_vars(self, names: Any, *, errors: Literal["raise", "ignore"] = "raise") -> Dataset:
         """The Dataset without some of its variables and coordinates."""

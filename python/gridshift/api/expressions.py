@@ -164,6 +164,8 @@ def _origins_of_type(node: Node) -> set[Node]:
             pending.append(own.inputs[0])
         elif own.op == "map" and function in _KEEP_TYPES:
             pending += _value_inputs(own)
+        elif own.op == "concat":
+            pending += own.inputs
     return seen
 
 
@@ -217,7 +219,7 @@ def _quantile_of_rounded(node: Node) -> Node | None:
             inputs = (_rounded(inputs[0]), *inputs[1:])
         elif own.op in _MOVES:
             inputs = (rewritten(inputs[0]), *inputs[1:])
-        elif own.op == "map" and _function(own) in _PASS_VALUES_ON:
+        elif own.op == "concat" or (own.op == "map" and _function(own) in _PASS_VALUES_ON):
             inputs = tuple(map(rewritten, inputs))
         return own if inputs == own.inputs else replace(own, inputs=inputs)
 
@@ -246,7 +248,9 @@ def _value_origins(node: Node) -> Iterator[Node]:
             continue
         seen.add(current)
         function = _function(current)
-        if current.op not in _MOVES and function not in _PASS_VALUES_ON:
+        if current.op == "concat":
+            pending += current.inputs
+        elif current.op not in _MOVES and function not in _PASS_VALUES_ON:
             yield current
         else:
             pending += _value_inputs(current) if current.op == "map" else current.inputs[:1]

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import xarray as xr
 
+from gridshift.api.alignment import for_arithmetic
 from gridshift.api.computation import Computation, Merge
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.merge import as_dataset
 from gridshift.api.reductions import Dims
 from gridshift.api.statistics import reduce_pair
 from gridshift.api.variable import Aggregate
@@ -34,6 +36,7 @@ def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None) -> DataArray:
 
 
 def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
+    a, b = for_arithmetic([a, b], join="inner")
     a, b = (as_lazy(array, beside=[a, b]) for array in (a, b))
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
         raise RequestRefused(f"{function['name']} takes two DataArrays")
@@ -52,21 +55,6 @@ def polyval(coord: xr.DataArray, coeffs: DataArray) -> DataArray:
     return line
 
 
-def merge(objects: Iterable[DataArray | Dataset]) -> Dataset:
-    """One Dataset of named arrays and Datasets. What they share is read and computed once."""
-    objects = list(objects)
-    variables = [own for lazy in objects for own in _as_dataset(lazy)._written.items()]
-    if len(dict(variables)) < len(variables):
-        raise RequestRefused("two of the variables have the same name\n  Use rename.")
-    return Dataset._of_unjoined(dict(variables))._made_of(*objects)
-
-
-def _as_dataset(lazy: DataArray | Dataset) -> Dataset:
-    if not isinstance(lazy, Lazy):
-        raise RequestRefused(f"a {type(lazy).__name__} is no lazy Dataset or DataArray")
-    return lazy if isinstance(lazy, Dataset) else lazy.to_dataset()
-
-
 class DataTree(Computation):
     """Results in named groups, which may differ in their labels. It gives an `xarray.DataTree`."""
 
@@ -79,7 +67,7 @@ class DataTree(Computation):
             {
                 f"{group.strip('/')}/{name}": variable
                 for group, lazy in groups.items()
-                for name, variable in _as_dataset(lazy)._written.items()
+                for name, variable in as_dataset(lazy)._written.items()
             }
         )._made_of(*groups.values())
 

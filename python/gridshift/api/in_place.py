@@ -25,7 +25,7 @@ _Holders = WeakValueDictionary[tuple[int, str], "InPlace"]
 
 def _in_place(function: Callable[[Any, Any], Any]) -> Callable[..., Any]:
     def apply(self: Any, other: Any) -> Any:
-        result = function(self, other)
+        result = function(*self._with_equal_labels(other))
         if type(result) is not type(self) or len(result._variables) != len(self._variables):
             return NotImplemented  # xarray refuses this. Python then makes a new array.
         self._change({name: result._operand(name) for name in self._variables})
@@ -48,6 +48,10 @@ class InPlace(Computation):
     def __getstate__(self) -> dict[str, Any]:
         """A copy shares nothing."""
         return {key: value for key, value in vars(self).items() if key != "_holders"}
+
+    def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
+        """This object and `other`. They are refused if their labels differ."""
+        raise NotImplementedError
 
     def _holders_of(self, name: str) -> _Holders:
         shared: dict[str, _Holders] = vars(self).setdefault("_holders", {})

@@ -7,7 +7,7 @@ method then adds the `relabel` operators that give the planner's schema that loo
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Self
 
 import xarray as xr
@@ -93,9 +93,6 @@ class Relabelling(Selections):
     def _renamed(self, names: Mapping[str, str]) -> Self:
         """The same variables with other `names` of their dimensions and coordinates."""
         return self._each(lambda variable: variable.renamed(names)) if names else self
-
-    def _without_coordinates(self, names: Collection[Any]) -> Self:
-        return self._each(lambda variable: variable.without_coordinates(names))
 
     def _expected(self, action: str, call: Callable[[Any], Any]) -> Any:
         """What `call` makes of the xarray object that has this one's schema."""

@@ -53,7 +53,7 @@ class Selections(InPlace, Elementwise):
         """Selects by label: one label, a slice, a list, a boolean mask, or points.
 
         A slice includes both ends, and runs as the coordinate does: `lat=slice(70, 50)` if
-        latitudes descend. DataArrays of xarray along a common dimension select points.
+        latitudes descend. DataArrays of xarray along common dimensions select points.
         """
         chosen = {**(indexers or {}), **by_name}
         for dim, at in list(chosen.items()):
@@ -144,7 +144,13 @@ class Selections(InPlace, Elementwise):
             self = self._each(take.of, makes_coordinates_of=points)
             if points and not self._shares_coordinates:
                 self._joined = None  # A variable may have the points' dimension without its labels.
+        if arrays := selected.by_arrays:
+            self = self._without_coordinates(selected.coordinates)
+            self = self._each(arrays.of, makes_coordinates_of=arrays.positions)
         return self._with_coordinates(selected.coordinates)
+
+    def _without_coordinates(self, names: Collection[Any]) -> Self:
+        return self._each(lambda variable: variable.without_coordinates(names))
 
     def _with_coordinates(self, coordinates: Mapping[Hashable, xr.Variable]) -> Self:
         """The same variables, each with those of the `coordinates` that fit it by position."""

@@ -10,9 +10,10 @@ from typing import Any, Self, TypeVar, cast
 import numpy as np
 import xarray as xr
 
+from gridshift.api.combining import Combining
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims
-from gridshift.api.user_functions import plain_attributes
+from gridshift.api.reindex import with_attributes_of
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -20,11 +21,9 @@ T = TypeVar("T")
 
 _MAX_TESTED_NUMBERS = 128
 """No expression has room for more."""
-_OF_QUANTITY = ("units", "long_name", "standard_name")
-"""The attributes that the engine takes from the archive that it reads."""
 
 
-class Shorthands(Groupable):
+class Shorthands(Combining, Groupable):
     """Those that Datasets and DataArrays share."""
 
     def pipe(self, func: Callable[..., T], *args: Any, **kwargs: Any) -> T:
@@ -68,6 +67,18 @@ class Shorthands(Groupable):
             self = self.isel({dim: positions}) if roll_coords else self._moved(dim, positions)
         return self
 
+    def shift(
+        self, shifts: Mapping[str, int] | None = None, fill_value: Any = None, **by_name: int
+    ) -> Self:
+        """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
+        shifted, attributes = self, self._attributes_by_name()
+        for dim, shift in {**(shifts or {}), **by_name}.items():
+            wanted = self._positions(dim) - shift
+            nearest = wanted.clip(0, wanted.size - 1)
+            exists = xr.DataArray(wanted == nearest, dims=dim)
+            shifted = shifted._moved(dim, nearest)._filled(exists, fill_value, attributes)
+        return shifted
+
     def _positions(self, dim: str) -> np.ndarray:
         if dim not in self.sizes:
             raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
@@ -108,18 +119,6 @@ class ArrayShorthands(Shorthands):
         result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
         return result
 
-    def shift(
-        self, shifts: Mapping[str, int] | None = None, fill_value: Any = None, **by_name: int
-    ) -> Self:
-        """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
-        shifted = self
-        for dim, shift in {**(shifts or {}), **by_name}.items():
-            wanted = self._positions(dim) - shift
-            nearest = wanted.clip(0, wanted.size - 1)
-            exists = xr.DataArray(wanted == nearest, dims=dim)
-            shifted = shifted._moved(dim, nearest).where(exists, fill_value)
-        return self._like(shifted)
-
     def differentiate(self, coord: str) -> Self:
         """The derivative along a dimension of numbers, by `numpy.gradient`'s differences."""
         here, labels = self._positions(coord), self._coordinate(coord).values
@@ -156,6 +155,5 @@ class ArrayShorthands(Shorthands):
 
     def _like(self, changed: Self) -> Self:
         """`changed`, with the units and the other attributes of this array."""
-        others = {key: value for key, value in self.attrs.items() if key not in _OF_QUANTITY}
         (like,) = self._variables.values()
-        return changed._each(lambda it: it.with_quantity(like, plain_attributes(others)))
+        return changed._each(lambda variable: with_attributes_of(variable, like, self.attrs))

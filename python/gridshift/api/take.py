@@ -13,8 +13,11 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.logical_plan import Node
-from gridshift.api.variable import Variable
+from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
+
+_MAX_ROWS = 1024
+"""The most lists of points in a selection by arrays. Each list is read by itself."""
 
 
 @dataclass(frozen=True)
@@ -39,51 +42,105 @@ class Take:
 
 
 @dataclass(frozen=True)
+class TakeArrays:
+    """Points that lie along several dimensions afterwards, as in `sel(time=init + lead)`.
+
+    It takes the points along the longest of those, and concatenates them along the others.
+    """
+
+    positions: Mapping[str, xr.Variable]
+    """For each dimension that the points are taken from, their positions."""
+
+    def of(self, variable: Variable) -> Variable:
+        """The taken elements of `variable`, without any coordinate along the new dimensions."""
+        positions = {dim: at for dim, at in self.positions.items() if dim in variable.dims}
+        each = (positions[dim].dims if dim in positions else [dim] for dim in variable.dims)
+        dims = dict.fromkeys(str(new) for dims in each for new in dims)
+        return _in_rows(variable, positions).transposed([*dims])
+
+
+def _in_rows(variable: Variable, positions: Mapping[str, xr.Variable]) -> Variable:
+    sizes = {str(dim): size for at in positions.values() for dim, size in at.sizes.items()}
+    if len(sizes) > 1:
+        if (rows := np.prod([*sizes.values()]) // max(sizes.values())) > _MAX_ROWS:
+            raise RequestRefused(
+                f"cannot select by arrays of {rows} rows, and at most by {_MAX_ROWS}\n"
+                "  Flatten the arrays, and reshape the result in xarray."
+            )
+        across = min(sizes, key=sizes.__getitem__)
+        each = (
+            {dim: at.isel({across: row}, missing_dims="ignore") for dim, at in positions.items()}
+            for row in range(sizes[across])
+        )
+        return concatenated([_in_rows(variable, row) for row in each], across)
+    for dim, at in positions.items():
+        if not at.ndim:
+            variable = variable.select(dim, {"indices": [int(at), int(at) + 1]}, squeeze=True)
+    lists = {dim: at.values for dim, at in positions.items() if at.ndim}
+    return Take(next(iter(sizes)), lists).of(variable) if lists else variable
+
+
+@dataclass(frozen=True)
 class Selected:
     """What xarray's selection does."""
 
     single: Mapping[str, int]
     """The position along each dimension of which one element is selected, and that goes."""
     takes: list[Take]
+    by_arrays: TakeArrays | None
     coordinates: Mapping[Hashable, xr.Variable]
     """The coordinates that the indexers bring along, such as the names of stations."""
 
 
+def position_name(dim: Hashable) -> str:
+    return f"position along {dim}"
+
+
+def numbered(template: Any) -> xr.Dataset:
+    """The coordinates of `template`, with a variable of the positions along each dimension."""
+    sizes = template.sizes.items()
+    return xr.Dataset(
+        {position_name(dim): (dim, np.arange(n)) for dim, n in sizes}, template.coords
+    )
+
+
 def selected_by(select: Callable[[xr.Dataset], xr.Dataset], template: Any) -> Selected:
     """What `select` keeps of an array like `template`."""
-    names = {str(dim): f"position along {dim}" for dim in template.sizes}
-    numbered = {name: (dim, np.arange(template.sizes[dim])) for dim, name in names.items()}
     try:
-        selected = select(xr.Dataset(numbered, template.coords))
+        selected = select(numbered(template))
     except (KeyError, IndexError, ValueError, TypeError, NotImplementedError) as error:
         reason = error.args[0] if error.args else error
         raise RequestRefused(f"cannot make this selection: {reason}") from error
     along: dict[str, dict[str, np.ndarray]] = {}
-    single = {}
-    for dim, positions in ((dim, selected[name]) for dim, name in names.items()):
-        if positions.ndim > 1:
-            raise RequestRefused(
-                f"cannot select {dim} by an array of {positions.ndim} dimensions\n"
-                "  Flatten the array, and reshape the result in xarray."
-            )
+    single, arrays = {}, {}
+    every = {str(dim): selected.variables[position_name(dim)] for dim in template.sizes}
+    of_arrays = {
+        new for positions in every.values() if positions.ndim > 1 for new in positions.dims
+    }
+    for dim, positions in every.items():
         if not positions.size:
             raise RequestRefused(f"this selects nothing of {dim}")
-        if positions.ndim:
+        if of_arrays.intersection(positions.dims) or (dim in of_arrays and positions.ndim):
+            arrays[dim] = positions
+        elif positions.ndim:
             along.setdefault(str(positions.dims[0]), {})[dim] = positions.values
         else:
             single[dim] = int(positions)
     takes = [
         Take(dim, lists)
         for dim, lists in along.items()
-        if list(lists) != [dim] or not np.array_equal(lists[dim], numbered[names[dim]][1])
+        if list(lists) != [dim] or not np.array_equal(lists[dim], np.arange(template.sizes[dim]))
     ]
+    of_arrays = {new for positions in arrays.values() for new in positions.dims}
     coordinates = {
         name: labels
         for name, labels in selected.coords.variables.items()
         # An index that is made of another coordinate has no labels in the planner.
-        if name not in template.coords or (name in along and name not in along[name])
+        if name not in template.coords
+        or (name in along and name not in along[name])
+        or of_arrays.intersection(labels.dims)
     }
-    return Selected(single, takes, coordinates)
+    return Selected(single, takes, TakeArrays(arrays) if arrays else None, coordinates)
 
 
 def _runs(positions: np.ndarray) -> list[list[int]]:

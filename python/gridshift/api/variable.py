@@ -179,6 +179,18 @@ class Variable:
         return replace(self, node=node, is_boolean=False)
 
 
+def concatenated(parts: Sequence[Variable], dim: str) -> Variable:
+    """`parts`, one after another along `dim`. One that lacks it is one element.
+
+    The result has no coordinate along `dim`, which comes first if it is new.
+    """
+    parts = in_one_source(parts)
+    dims = tuple(dict.fromkeys(name for part in parts for name in part.dims))
+    node = Node("concat", {"dim": dim}, tuple(part.node for part in parts))
+    dims, is_boolean = dims if dim in dims else (dim, *dims), all(part.is_boolean for part in parts)
+    return Variable(parts[0].source, node, parts[0].name, dims, is_boolean)
+
+
 def in_one_source(variables: Sequence[Variable]) -> list[Variable]:
     """The same variables, for a job whose own source is the first that any of them has."""
     source = next((variable.source for variable in variables if variable.source), "")

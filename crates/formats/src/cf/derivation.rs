@@ -50,6 +50,16 @@ impl<'a> DerivedAttributes<'a> {
                         operands.iter().any(|&at| all.derived[at].1),
                     )
                 }
+                Derivation::Concat(parts) => {
+                    let mut each = parts.iter().map(|&at| &all.derived[at]);
+                    if each.clone().any(|(source, _)| attributes::holds_times(source)) {
+                        let problem = "a part of a concatenation holds dates or durations; \
+                                       write it, and concatenate it in xarray";
+                        return Err(InvalidRequest::Plan(problem.into()));
+                    }
+                    let has_empty_cells = each.any(|(_, has_empty_cells)| *has_empty_cells);
+                    (attributes::derived(&all.derived[parts[0]].0), has_empty_cells)
+                }
                 Derivation::Function { operands, attributes } => {
                     let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
                     (attributes::of_function(&sources, attributes.as_deref())?, false)
@@ -72,7 +82,7 @@ impl<'a> DerivedAttributes<'a> {
                 }
             };
             all.may_lack_booleans.push(match derivation {
-                Derivation::Map { operands, .. } => {
+                Derivation::Map { operands, .. } | Derivation::Concat(operands) => {
                     operands.iter().any(|&at| all.may_lack_booleans[at])
                 }
                 Derivation::Reduce { reduction, reduces_booleans, .. } => {
@@ -107,9 +117,10 @@ impl<'a> DerivedAttributes<'a> {
                     added.as_deref(),
                 );
             }
-            Derivation::Map { .. } | Derivation::Series(_) | Derivation::Function { .. } => {
-                (derived.clone(), output.numpy_type.is_some())
-            }
+            Derivation::Map { .. }
+            | Derivation::Concat(_)
+            | Derivation::Series(_)
+            | Derivation::Function { .. } => (derived.clone(), output.numpy_type.is_some()),
             Derivation::Reduce { input, reduction, .. } => (
                 self.of_reduction(index, Some((result, output))),
                 match reduction.spec().result {

@@ -18,11 +18,11 @@ use std::{slice, sync::Arc};
 
 use async_trait::async_trait;
 use gridshift_grid::{
-    Input, Region,
+    Encoding, Input, Region,
     index::{length, product},
 };
-use gridshift_plan::{Boxes, Fold, Pipeline, SubShuffle};
-use gridshift_reduce::{Evaluator, Registers, Store};
+use gridshift_plan::{Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle};
+use gridshift_reduce::{Evaluator, Expr, Registers, Store};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 use self::{
@@ -39,7 +39,8 @@ const SLICE_ELEMENTS: u64 = 1 << 14;
 pub struct MappedSource {
     operands: Vec<Operand>,
     evaluator: Evaluator,
-    /// The number of expressions. A box holds the elements of each, one after the other.
+    /// The number of expressions. A box holds the elements of each, one after the other. Without any,
+    /// it holds the stored bits of the one operand.
     results: usize,
     /// With a fold, the expression of the extremes that it has taken.
     then: Option<Evaluator>,
@@ -74,6 +75,28 @@ impl MappedSource {
         Ok(Self { operands, evaluator, results, then, boxes })
     }
 
+    /// A source of these `chunks` of one `part` of a concatenation that has this `encoding`.
+    pub(crate) fn of_part(
+        part: &ConcatenatedPart,
+        chunks: &ChunkedRegion,
+        encoding: &Encoding,
+        sources: Vec<Arc<dyn Source>>,
+    ) -> Result<Self> {
+        let (boxes, expr) = (Boxes::of_part(chunks), part.map.clone().unwrap_or(Expr::input(0)));
+        let encodings: Vec<_> = part.inputs.iter().map(|input| input.encoding.clone()).collect();
+        let evaluator = Evaluator::new(&[expr], &encodings)?.promoted_to(encoding);
+        let inputs = part.inputs.iter().zip(sources).enumerate();
+        let operands =
+            inputs.map(|(number, (input, source))| Operand::new(number, input, source, &boxes));
+        let (operands, results) = (operands.collect(), part.map.iter().len());
+        Ok(Self { operands, evaluator, results, then: None, boxes })
+    }
+
+    /// The part of a read's heap that stays allocated between reads.
+    pub(crate) fn kept_bytes(&self) -> u64 {
+        self.operands.iter().map(Operand::kept_bytes).sum()
+    }
+
     fn extremes_bytes(&self) -> u64 {
         self.then.as_ref().map_or(0, |_| 8 * self.boxes.max_elements)
     }
@@ -89,13 +112,12 @@ impl MappedSource {
         let Work { operands: workspaces, registers, extremes } = work;
         let mut reads: Vec<_> = packed.into_iter().map(|stored| (stored, Vec::new())).collect();
         let (len, operands) = (input.region.elements() as usize, &self.operands);
-        if self.boxes.is_joined {
+        if self.boxes.is_joined || self.results == 0 {
             for ((operand, workspace), (stored, versions)) in
                 operands.iter().zip(workspaces.iter_mut()).zip(&mut reads)
             {
                 for step in self.boxes.steps(input, operand.number) {
-                    let elements = operand.read(&step, stored.as_mut(), workspace, versions)?;
-                    into[..len * operand.width].copy_from_slice(&elements[..len * operand.width]);
+                    operand.copy(&step, stored.as_mut(), workspace, versions, into)?;
                 }
             }
         } else {

@@ -17,6 +17,8 @@ use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source, view::gather};
 const MAX_HELD_BYTES: u64 = 32 << 20;
 /// An upper bound on the coordinates, key and version of one chunk.
 const CHUNK_ENTRY_BYTES: u64 = 512;
+/// The most that a source keeps of its index of chunks, such as the nodes of an HDF5 B-tree.
+const MAX_CACHED_INDEX_BYTES: u64 = 256 << 10;
 /// The most chunks whose versions are looked up at once, unless the caller asks for more boxes.
 const MIN_LOOKUPS: usize = 1024;
 
@@ -146,14 +148,22 @@ impl Operand {
     }
 
     pub fn heap_bytes(&self) -> u64 {
-        let held_bytes = self.held.as_ref().map_or(0, |held| {
+        self.memory.heap_bytes + self.max_chunks as u64 * CHUNK_ENTRY_BYTES + self.held_bytes()
+    }
+
+    /// The part of [`heap_bytes`](Self::heap_bytes) that stays allocated between reads.
+    pub fn kept_bytes(&self) -> u64 {
+        self.memory.heap_bytes.min(MAX_CACHED_INDEX_BYTES) + self.held_bytes()
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.held.as_ref().map_or(0, |held| {
             let fetch = self.fetch_memory(self.max_chunks).filter(|_| self.is_remote());
             held.region.elements() * self.width as u64
                 + fetch.map_or(0, |(stride, fetch)| {
                     (self.max_chunks * stride) as u64 + fetch.heap_bytes
                 })
-        });
-        self.memory.heap_bytes + self.max_chunks as u64 * CHUNK_ENTRY_BYTES + held_bytes
+        })
     }
 
     /// Takes [`scratch_bytes`](Self::scratch_bytes) from the start of `all`.
@@ -271,6 +281,33 @@ impl Operand {
             align(workspace.chunk, &chunk.region, workspace.step);
         }
         Ok(workspace.step)
+    }
+
+    /// Puts what [`read`](Self::read) gives at the start of `into`. If `step` is one whole chunk, that
+    /// is decoded there.
+    pub fn copy(
+        &self,
+        step: &Region,
+        stored: Option<&mut StoredChunks>,
+        workspace: &mut Workspace,
+        versions: &mut Vec<Version>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let (len, wanted) = (step.elements() as usize * self.width, self.input.region(step));
+        if self.held.is_none()
+            && len as u64 == self.chunk_bytes
+            && wanted.elements() == step.elements()
+            && self.input.stage_axes().iter().flatten().is_sorted()
+            && let [chunk] = &self.input.chunks(step)[..]
+            && chunk.region == wanted
+        {
+            let Workspace { step, stored: buffer, scratch, .. } = workspace;
+            let mut in_place = Workspace { step, chunk: &mut into[..len], stored: buffer, scratch };
+            versions.push(self.decode(chunk, &wanted, stored, &mut in_place)?);
+        } else {
+            into[..len].copy_from_slice(&self.read(step, stored, workspace, versions)?[..len]);
+        }
+        Ok(())
     }
 
     /// Decodes at least the `wanted` part of one `chunk` into the workspace.

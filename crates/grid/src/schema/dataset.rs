@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, ops::Range};
 
-use crate::{AxisChunks, Encoding, Integers, Times, index::length};
+use crate::{AxisChunks, Encoding, IndexMap, Integers, Times, index::length};
 
 /// The metadata of a source.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,6 +17,19 @@ pub struct Dataset {
     pub duration_units: BTreeMap<String, String>,
     /// The `units` attribute of each coordinate that has one.
     pub units: BTreeMap<String, String>,
+    /// The variables that are joined from others. Only their dimensions and their shapes count.
+    pub concatenations: BTreeMap<String, Concatenated>,
+}
+
+/// A variable whose elements are those of other variables, one after another.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Concatenated {
+    /// The dimension along which the parts lie. A part that lacks it is one element.
+    pub dim: String,
+    /// The names of the parts among the dataset's variables. There is at least one.
+    pub parts: Vec<String>,
+    /// If the parts interleave, the index among all their elements of each element of the variable.
+    pub order: Option<IndexMap>,
 }
 
 impl Dataset {

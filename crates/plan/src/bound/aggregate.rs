@@ -291,7 +291,7 @@ pub(super) fn count_of(
     // Plain integers have no value for an empty cell, so their extremes are then `float64`. Masked
     // 64-bit integers are times, which use `NaT` (journal 042).
     let may_be_empty = graph.has_empty_group(&roles) || matches!(min_count, MinCount::AtLeast(2..));
-    let is_scan = matches!(graph.nodes[array.node].kind, NodeKind::Scan { .. });
+    let is_scan = graph.has_stored_bits(array.node);
     let needs_nan = may_be_empty && is_scan && encoding.missing.is_empty();
     let is_narrow = graph.has_narrow_extremes && is_scan && encoding.date_range.is_none();
     let extreme_type = match encoding.decoded {

@@ -1,6 +1,6 @@
 //! Lines up the operands of a map by the names of their dimensions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{InvalidRequest, Labels};
 
@@ -26,10 +26,33 @@ impl Broadcast {
     /// equally long, and the first that has one gives all coordinates along it.
     pub fn new(
         graph: &mut Graph,
-        mut arrays: Vec<Array>,
+        arrays: Vec<Array>,
         by_position: &[String],
     ) -> Result<Self, InvalidRequest> {
-        let labelled_by = labelling_operands(graph, &arrays, by_position)?;
+        Self::line_up(graph, arrays, by_position, None)
+    }
+
+    /// Like [`Self::new`], for `arrays` that may differ in any way along `dim`. Along a dimension that
+    /// has no coordinate in any of them, they need only be equally long.
+    pub fn apart_from(
+        graph: &mut Graph,
+        arrays: Vec<Array>,
+        dim: &str,
+    ) -> Result<Self, InvalidRequest> {
+        let is_bare =
+            |name: &&String| arrays.iter().all(|array| array.schema.coordinate(name).is_none());
+        let bare: BTreeSet<_> = arrays.iter().flat_map(|array| array.schema.dim_names()).collect();
+        let bare: Vec<_> = bare.into_iter().filter(is_bare).cloned().collect();
+        Self::line_up(graph, arrays, &bare, Some(dim))
+    }
+
+    fn line_up(
+        graph: &mut Graph,
+        mut arrays: Vec<Array>,
+        by_position: &[String],
+        unchecked: Option<&str>,
+    ) -> Result<Self, InvalidRequest> {
+        let labelled_by = labelling_operands(graph, &arrays, by_position, unchecked)?;
         let node_dims = node_dims(&arrays);
         for (number, array) in arrays.iter_mut().enumerate() {
             for (dim, node_dim) in &node_dims {
@@ -78,6 +101,7 @@ fn labelling_operands(
     graph: &Graph,
     arrays: &[Array],
     by_position: &[String],
+    unchecked: Option<&str>,
 ) -> Result<BTreeMap<String, usize>, InvalidRequest> {
     let mut chosen = BTreeMap::new();
     for (number, array) in arrays.iter().enumerate() {
@@ -85,7 +109,7 @@ fn labelling_operands(
             let first = chosen.entry(dim.clone()).or_insert(number);
             let axis_of = |at: usize| arrays[at].axis(graph, dim).expect("it has the dimension");
             let (known, axis) = (axis_of(*first), axis_of(number));
-            if by_position.contains(dim) && known.len() == axis.len() {
+            if unchecked == Some(dim) || by_position.contains(dim) && known.len() == axis.len() {
                 continue;
             }
             if !have_same_labels(graph, known, axis) {

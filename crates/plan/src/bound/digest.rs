@@ -18,6 +18,9 @@ use super::{
 };
 use crate::LogicalPlan;
 
+/// In place of a dimension: all those of which one element was selected, and which are now scalars.
+const SELECTED: &str = "...";
+
 /// For each output of `plan`, the digest of the labels of each of its dimensions.
 pub fn label_digests(
     dataset: &Dataset,
@@ -29,7 +32,9 @@ pub fn label_digests(
             arrays.iter().flat_map(|array| array.schema.dim_names().map(move |dim| (dim, array)));
         let axes = dims.collect::<BTreeMap<_, _>>().into_iter();
         let axes = axes.filter_map(|(dim, array)| Some((dim.clone(), array.axis(&graph, dim)?)));
-        axes.map(|(dim, axis)| (dim, digest(&graph, axis))).collect()
+        let of_selected = arrays.first().and_then(|array| digest_of_selected(&graph, array));
+        let digests = axes.map(|(dim, axis)| (dim, digest(&graph, axis)));
+        digests.chain(of_selected.map(|digest| (SELECTED.into(), digest))).collect()
     };
     Ok(plan.write().outputs.iter().map(|output| of_output(&yielded[output.input])).collect())
 }
@@ -46,10 +51,21 @@ pub(super) fn check(
     if let Some(months) = expected.strip_prefix("days") {
         return axes.iter().try_for_each(|axis| check_days(graph, axis, months));
     }
+    let mut of_selected = arrays.iter().filter_map(|array| digest_of_selected(graph, array));
+    if dim == SELECTED && of_selected.any(|digest| digest != expected) {
+        return Err(InvalidRequest::ChangedLabels("a selected element".into()));
+    }
     if axes.iter().all(|axis| digest(graph, axis) == expected) {
         return Ok(());
     }
     Err(InvalidRequest::ChangedLabels(dim.into()))
+}
+
+/// The digests of the hidden axes of `array`, if it has any.
+fn digest_of_selected(graph: &Graph, array: &Array) -> Option<String> {
+    let axes = graph.nodes[array.node].axes.iter();
+    let hidden = axes.filter(|axis| array.shown_dim(&axis.dim).is_none());
+    hidden.map(|axis| digest(graph, axis)).reduce(|all, next| all + &next)
 }
 
 /// Refuses the plan unless `axis` has each day once, in whole periods that begin with `months`.

@@ -149,6 +149,22 @@ fn stored_chunks(graph: &Graph, node: NodeId, dim: &str) -> Option<Vec<(AxisChun
             let each = operands.iter().map(|operand| stored_chunks(graph, operand.node, dim));
             Some(each.collect::<Option<Vec<_>>>()?.concat())
         }
+        NodeKind::Concat(concat) if concat.dim != dim => {
+            let first = concat.parts[0].operands.iter();
+            let each = first.map(|operand| stored_chunks(graph, operand.node, dim));
+            Some(each.collect::<Option<Vec<_>>>()?.concat())
+        }
+        NodeKind::Concat(concat) => {
+            let mut lengths = Vec::new();
+            for part in &concat.parts {
+                let operand = part.operands.first().filter(|first| !first.dropped.contains(dim))?;
+                let (chunks, start) = stored_chunks(graph, operand.node, dim)?.pop()?;
+                let end = start + part.len;
+                let each = chunks.chunks_in(start..end).map(|chunk| chunks.range(chunk));
+                lengths.extend(each.map(|held| held.end.min(end) - held.start.max(start)));
+            }
+            Some(vec![(AxisChunks::from_lengths(lengths), 0)])
+        }
         // A climatology that is looked up is small.
         _ if stored.iter().all(|(axis, _)| axis.dim != dim) => Some(Vec::new()),
         NodeKind::Scan { variable, .. } => {

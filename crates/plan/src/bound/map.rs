@@ -107,7 +107,7 @@ pub(super) fn combine(
 
 /// The expression that stands for `operand`, in terms of `operands`, to which its own are added. A
 /// map stands for its expression, so that it is never stored.
-fn inline(
+pub(super) fn inline(
     graph: &Graph,
     operand: Operand,
     operands: &mut Vec<Operand>,

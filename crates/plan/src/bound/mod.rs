@@ -10,6 +10,7 @@ pub(crate) mod aggregate;
 mod array;
 mod blocks;
 mod broadcast;
+pub(crate) mod concat;
 pub(crate) mod digest;
 pub(crate) mod function;
 pub(crate) mod graph;
@@ -78,6 +79,7 @@ fn bind_operators<'a>(
             Operator::Labels(labels) => scan::bind(&mut graph, id, &of_values(labels.source()))?,
             Operator::Lookup(lookup) => lookup::bind(&mut graph, id, lookup, &inputs)?,
             Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
+            Operator::Concat(concat) => vec![concat::bind(&mut graph, id, concat, &inputs)?],
             Operator::Relabel(relabel) => relabel::bind(&mut graph, id, &relabel.change, &inputs)?,
             Operator::Rechunk(rechunk) => bind_rechunk(&mut graph, rechunk, inputs[0])?,
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],

@@ -178,6 +178,10 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
     let mut node = graph.nodes[id].clone();
     let place = node.axes.iter().position(|own| own.dim == axis.dim)?;
     node.axes[place] = match &mut node.kind {
+        NodeKind::Concat(_) => {
+            let mut part = id;
+            return cut_input(graph, &mut part, &axis.dim, kept).map(|_| part);
+        }
         NodeKind::Series { input, axis: along, function }
             if *along != place || function.reach().is_some() =>
         {

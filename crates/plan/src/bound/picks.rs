@@ -97,6 +97,10 @@ impl Picks {
                     };
                 }
             }
+            NodeKind::Concat(concat) => {
+                let from_whole = NodeKind::Slice { whole: id, pushed_down: None };
+                kind = concat.picked(graph, self)?.map_or(from_whole, NodeKind::Concat);
+            }
             NodeKind::Series { input, axis, .. } if !is_picked(&before.axes[*axis].dim) => {
                 *axis = place(&axes, &before.axes[*axis].dim).expect("the axis is not picked");
                 *input = self.push_down(graph, *input, done)?;
@@ -135,7 +139,7 @@ impl Picks {
     ///
     /// If the picked elements lie along such a dimension, its one element is picked for each of them,
     /// and it is no longer dropped. Otherwise the operand would have two axes of one name.
-    fn of_operand(&self, graph: &Graph, operand: &mut Operand) -> Self {
+    pub fn of_operand(&self, graph: &Graph, operand: &mut Operand) -> Self {
         let (node, mut positions) = (&graph.nodes[operand.node], self.positions.clone());
         positions.retain(|dim, _| node.axis(dim).is_some() && !operand.dropped.contains(dim));
         if let Some(len) = positions.values().next().map(IndexMap::len)

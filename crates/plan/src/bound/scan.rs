@@ -1,11 +1,13 @@
 //! Binding a `Scan`: finds its variables in the source's metadata, and checks them.
 
 use gridshift_failure::{Flag, message};
-use gridshift_grid::{Dataset, InvalidRequest, Variable};
+use gridshift_grid::{Concatenated, Dataset, InvalidRequest, Variable};
 
 use super::{
     array::Array,
-    graph::{Axis, AxisLabels, Graph, NodeKind, repeated},
+    concat::concatenate,
+    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, repeated},
+    picks::Picks,
 };
 use crate::{
     logical::{
@@ -55,20 +57,8 @@ pub(super) fn bind(
         names => names.iter().map(find).collect::<Result<_, _>>()?,
     };
     let bind_variable = |(name, variable): (&String, &Variable)| {
-        check_variable(dataset, source, name, variable)?;
-        let axes = variable.dims.iter().zip(&variable.shape);
-        let axes = axes.map(|(dim, &len)| Axis {
-            dim: dim.clone(),
-            range: 0..len,
-            labels: AxisLabels::Source(scan.source.clone()),
-        });
-        // A scalar is often 0, which zarr does not store, or is declared only for its attributes.
-        let absent_chunks =
-            if is_scalar(variable) { AbsentChunks::Fill } else { scan.absent_chunks };
-        let kind = NodeKind::Scan { variable: name.clone(), absent_chunks };
-        let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
+        let (node, derivation) = add_variable(graph, name, scan.absent_chunks)?;
         let (_, own_name) = split_qualified_name(name);
-        let derivation = graph.derive(Derivation::Variable(name.clone()));
         let mut array = Array::new(own_name, node, schema_of(dataset, source, name)?, derivation);
         if is_scalar(variable) {
             array.squeeze(SCALAR_AXIS, false);
@@ -76,6 +66,65 @@ pub(super) fn bind(
         Ok(array)
     };
     chosen.into_iter().map(bind_variable).collect()
+}
+
+/// Adds the node and the derivation of the variable that has this qualified `name`.
+fn add_variable(
+    graph: &mut Graph,
+    name: &str,
+    absent_chunks: AbsentChunks,
+) -> Result<(NodeId, usize), InvalidRequest> {
+    let (dataset, (source, _)) = (graph.dataset, split_qualified_name(name));
+    let variable = &dataset.variables[name];
+    check_variable(dataset, source, name, variable)?;
+    let axes = variable.dims.iter().zip(&variable.shape).map(|(dim, &len)| Axis {
+        dim: dim.clone(),
+        range: 0..len,
+        labels: AxisLabels::Source(source.map(String::from)),
+    });
+    if let Some(concatenated) = dataset.concatenations.get(name) {
+        return add_parts(graph, name, concatenated, axes.collect(), absent_chunks);
+    }
+    // A scalar is often 0, which zarr does not store, or is declared only for its attributes.
+    let absent_chunks = if is_scalar(variable) { AbsentChunks::Fill } else { absent_chunks };
+    let kind = NodeKind::Scan { variable: name.into(), absent_chunks };
+    let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
+    Ok((node, graph.derive(Derivation::Variable(name.into()))))
+}
+
+/// Like [`add_variable`], for a variable with these `axes` that its catalog has joined from others. It
+/// has the attributes of the first.
+fn add_parts(
+    graph: &mut Graph,
+    name: &str,
+    Concatenated { dim, parts, order }: &Concatenated,
+    mut axes: Vec<Axis>,
+    absent_chunks: AbsentChunks,
+) -> Result<(NodeId, usize), InvalidRequest> {
+    let misfit =
+        || InvalidRequest::variable(name, "has parts of other shapes", "open them one by one");
+    let at = axes.iter().position(|axis| axis.dim == *dim).ok_or_else(misfit)?;
+    let (mut operands, mut derivations, mut len) = (Vec::new(), Vec::new(), 0);
+    for part in parts {
+        let (node, derivation) = add_variable(graph, part, absent_chunks)?;
+        let fits = |of_part: &Axis| {
+            [dim, SCALAR_AXIS].contains(&of_part.dim.as_str())
+                || axes.iter().any(|axis| (&axis.dim, axis.len()) == (&of_part.dim, of_part.len()))
+        };
+        graph.nodes[node].axes.iter().all(fits).then_some(()).ok_or_else(misfit)?;
+        len += graph.nodes[node].axis(dim).map_or(1, Axis::len);
+        let dropped = graph.nodes[node].axis(SCALAR_AXIS).map(|axis| axis.dim.clone());
+        operands.push(Operand { node, dropped: dropped.into_iter().collect() });
+        derivations.push(derivation);
+    }
+    let Some(order) = order else {
+        (len == axes[at].len()).then_some(()).ok_or_else(misfit)?;
+        return concatenate(graph, (operands, derivations), axes, dim);
+    };
+    (order.len() == axes[at].len()).then_some(()).ok_or_else(misfit)?;
+    let named_by = Some(std::mem::replace(&mut axes[at], graph.given_axis(dim, len, None)));
+    let (unordered, derivation) = concatenate(graph, (operands, derivations), axes, dim)?;
+    Ok((Picks { named_by, ..Picks::along(dim, order.clone()) }.of(graph, unordered)?, derivation))
 }
 
 /// The variables of the job's own source that have elements. Warns of the others.

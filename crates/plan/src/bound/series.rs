@@ -22,12 +22,12 @@ pub(super) fn bind(
     function.check()?;
     check_dim(input, dim)?;
     let bind_array = |array: &Array| {
-        let Node { kind, axes, encoding, .. } = graph.nodes[array.node].clone();
+        let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
         let Some(axis) = axes.iter().position(|axis| Some(&axis.dim) == array.node_dim(dim)) else {
             return Ok(array.clone());
         };
         // Computed integers, such as counts, are usually small. The tile operation checks those.
-        if matches!(kind, NodeKind::Scan { .. }) && encoding.decoded.is_wide_integer() {
+        if graph.has_stored_bits(array.node) && encoding.decoded.is_wide_integer() {
             let problem = format!("holds 64-bit integers, which `{function}` could round");
             return Err(InvalidRequest::variable(
                 &array.name(),

@@ -48,7 +48,7 @@ impl LogicalPlan {
         }
         let PlanDocument::<Vec<&RawValue>> { operators, .. } =
             serde_json::from_str(text).map_err(|error| InvalidRequest::Plan(error.to_string()))?;
-        check_operator_count(operators.len(), 0)?;
+        check_operator_count(operators.len())?;
         // `serde_json` refuses nesting deeper than 128 levels, so the stack is bounded too.
         let parse = |(id, raw): (_, &RawValue)| {
             let operator = serde_json::from_str(raw.get()).map_err(|error| error.to_string());

@@ -51,20 +51,22 @@ impl LogicalPlan {
     /// The longest JSON text that is parsed. It has room for a literal of a global field at a quarter
     /// of a degree.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
-    /// The most operators in a plan. Planning recurses once for each. Those that only check a digest
-    /// or relabel make no step, so there may be as many again.
-    pub const MAX_OPERATORS: usize = 256;
+    /// The most operators in a plan. It has room for many steps of each of a hundred members.
+    pub const MAX_OPERATORS: usize = 8192;
+    /// The most operators in a row, since planning recurses once for each. Those that only check a
+    /// digest or relabel make no step, and do not count.
+    pub const MAX_DEPTH: usize = 256;
 
     /// Makes a plan of `operators`, or says why they are not a well-formed graph.
     pub fn new(operators: Vec<Operator>) -> Result<Self, InvalidRequest> {
-        let is_step = |operator: &&Operator| {
+        let is_step = |operator: &Operator| {
             !matches!(
                 operator,
                 Operator::Select(Select { by: Selector::Digest(_), .. }) | Operator::Relabel(_)
             )
         };
-        check_operator_count(operators.len(), operators.iter().filter(is_step).count())?;
-        let mut is_read = vec![false; operators.len()];
+        check_operator_count(operators.len())?;
+        let (mut is_read, mut depths) = (vec![false; operators.len()], vec![0; operators.len()]);
         for (id, operator) in operators.iter().enumerate() {
             if matches!(operator, Operator::Write(_)) != (id + 1 == operators.len()) {
                 return Err(invalid_operator(id, "a plan must have one write, and end with it"));
@@ -75,6 +77,13 @@ impl LogicalPlan {
                     return Err(invalid_operator(id, problem));
                 }
                 is_read[input] = true;
+                depths[id] = depths[id].max(depths[input]);
+            }
+            depths[id] += usize::from(is_step(operator));
+            if depths[id] > Self::MAX_DEPTH {
+                let (depth, max) = (depths[id], Self::MAX_DEPTH);
+                let problem = format!("it has {depth} operators in a row, and may have {max}");
+                return Err(InvalidRequest::Plan(problem));
             }
         }
         match is_read.iter().position(|is_read| !is_read) {
@@ -220,6 +229,7 @@ impl LogicalPlan {
                 | Operator::Literal(_)
                 | Operator::Labels(_)
                 | Operator::Take(_)
+                | Operator::Concat(_)
                 | Operator::Map(_)
                 | Operator::Series(_)
                 | Operator::Function(Function { grouping: None, .. })
@@ -243,10 +253,10 @@ impl LogicalPlan {
     }
 }
 
-/// Refuses a plan of `count` operators, of which so many are `steps` and not checks, if it is too long.
-fn check_operator_count(count: usize, steps: usize) -> Result<(), InvalidRequest> {
+/// Refuses a plan of `count` operators if it is too long.
+fn check_operator_count(count: usize) -> Result<(), InvalidRequest> {
     let max = LogicalPlan::MAX_OPERATORS;
-    if (1..=2 * max).contains(&count) && steps <= max {
+    if (1..=max).contains(&count) {
         return Ok(());
     }
     Err(InvalidRequest::Plan(format!("it has {count} operators, and may have 1 to {max}")))

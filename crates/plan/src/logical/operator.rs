@@ -34,6 +34,8 @@ pub enum Operator {
     Select(Select),
     /// Keeps the elements at some positions.
     Take(Take),
+    /// Puts arrays one after another along a dimension.
+    Concat(Concat),
     /// Repeats each element of a climatology for all the times in its group.
     Lookup(Lookup),
     /// Changes dimensions, coordinates or attributes, and no value.
@@ -66,6 +68,7 @@ impl Operator {
                 vec![*input]
             }
             Self::Take(Take { inputs, .. })
+            | Self::Concat(Concat { inputs, .. })
             | Self::Lookup(Lookup { inputs, .. })
             | Self::Relabel(Relabel { inputs, .. })
             | Self::Map(Map { inputs, .. })
@@ -160,6 +163,18 @@ pub struct Take {
     pub dim: String,
     /// For each dimension, its positions as runs. A run is a start, a step and a count.
     pub positions: BTreeMap<String, Vec<[i64; 3]>>,
+}
+
+/// Puts arrays one after another along a dimension. Along the others they are broadcast as a [`Map`]'s
+/// operands are. The result has no coordinate along the dimension until a [`Relabel`] assigns one. Any
+/// other coordinate comes from the first array that has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Concat {
+    /// The parts. Each must yield one array.
+    pub inputs: Vec<OperatorId>,
+    /// The dimension. A part that lacks it is one element. If all lack it, it comes first.
+    pub dim: String,
 }
 
 /// Takes the element of an array that has the label of each element's group, as xarray does for

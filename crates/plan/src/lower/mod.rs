@@ -60,9 +60,11 @@ pub(crate) struct LoweredStage {
 pub(crate) struct LoweredInput {
     /// The elements that are read.
     pub operand: Operand,
-    /// The node whose chunks hold them: a scan, or an output of an earlier stage.
+    /// The node whose chunks hold them: a scan, a concatenation, or an output of an earlier stage.
     pub stored: NodeId,
     pub encoding: Encoding,
+    /// If `stored` is a concatenation, the inputs of each of its parts.
+    pub parts: Vec<Vec<LoweredInput>>,
 }
 
 /// The stages that compute `written`, each after those whose outputs it reads.
@@ -105,6 +107,7 @@ impl LoweredStage {
                 operand,
                 stored: target.node,
                 encoding: node.encoding.clone(),
+                parts: Vec::new(),
             }],
             map: None,
             program: program::gather(),
@@ -154,22 +157,37 @@ impl Lowering<'_> {
         }
         let inputs = inputs_of(graph, self.placements, &shuffle);
         self.drafts.push(Draft { shuffle, chunks: Rc::clone(chunks), targets: vec![target] });
-        for LoweredInput { stored, .. } in inputs {
-            let node = &graph.nodes[stored];
-            if !matches!(node.kind, NodeKind::Scan { .. }) && self.intermediates.insert(stored) {
-                self.add(Target { node: stored, written: None }, &node.chunks);
-            }
+        for input in &inputs {
+            self.add_writers(input);
         }
+    }
+
+    /// Adds the intermediate outputs that `input` reads to the stages that compute them.
+    fn add_writers(&mut self, LoweredInput { stored, parts, .. }: &LoweredInput) {
+        let node = &self.graph.nodes[*stored];
+        let is_computed = !matches!(node.kind, NodeKind::Scan { .. } | NodeKind::Concat(_));
+        if is_computed && self.intermediates.insert(*stored) {
+            self.add(Target { node: *stored, written: None }, &node.chunks);
+        }
+        parts.iter().flatten().for_each(|input| self.add_writers(input));
+    }
+}
+
+impl LoweredInput {
+    fn new(graph: &Graph, placements: &Placements, Operand { node, dropped }: &Operand) -> Self {
+        let node = placements.resolve(*node);
+        let (stored, mut parts) = (placements.stored(node), Vec::new());
+        if let NodeKind::Concat(concat) = &graph.nodes[stored].kind {
+            let input = |operand| Self::new(graph, placements, operand);
+            parts.extend(concat.parts.iter().map(|part| part.operands.iter().map(input).collect()));
+        }
+        let encoding = graph.nodes[node].encoding.clone();
+        Self { operand: Operand { node, dropped: dropped.clone() }, stored, encoding, parts }
     }
 }
 
 fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<LoweredInput> {
-    let input = |Operand { node, dropped }: &Operand| {
-        let node = placements.resolve(*node);
-        let stored = placements.stored(node);
-        let encoding = graph.nodes[node].encoding.clone();
-        LoweredInput { operand: Operand { node, dropped: dropped.clone() }, stored, encoding }
-    };
+    let input = |operand: &Operand| LoweredInput::new(graph, placements, operand);
     if let NodeKind::Map { operands, .. } = &graph.nodes[shuffle.reader].kind {
         return operands.iter().map(input).collect();
     }

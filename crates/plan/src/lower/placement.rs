@@ -87,7 +87,7 @@ pub(super) struct Placements<'a> {
     stored: Vec<NodeId>,
     /// For each node, the most aggregates and series on a path from a scan to it.
     depths: Vec<u32>,
-    /// `None` for the nodes that only a reader can give: scans, slices, and maps of those.
+    /// `None` for the nodes that only a reader can give: scans, concatenations, slices, and maps of those.
     on_tile: Vec<Option<OnTile>>,
 }
 
@@ -105,6 +105,11 @@ impl<'a> Placements<'a> {
             let (mut resolved, mut stored, mut on_tile) = (id, id, None);
             let depth = match &node.kind {
                 NodeKind::Scan { .. } => 0,
+                NodeKind::Concat(concat) => concat
+                    .operands()
+                    .map(|operand| placements.depth(operand.node))
+                    .max()
+                    .unwrap_or(0),
                 NodeKind::Map { operands, exprs } => {
                     // A tile has no axis along which a map could repeat its operands.
                     let adds_axis = node.axes.len() > graph.nodes[operands[0].node].axes.len();

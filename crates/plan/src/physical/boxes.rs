@@ -43,15 +43,28 @@ const MAX_HELD_CHUNKS: u64 = 1 << 13;
 const MIN_REPEATS_TO_HOLD: u64 = 64;
 
 /// The start of each box on one axis, and then the end of the last.
-type Edges = Vec<u64>;
+pub(super) type Edges = Vec<u64>;
+
+/// The boxes along each axis of `stage`, counted from index 0: what lies before the selection is one
+/// box. Also whether they are so large that the inputs must be joined at the owners instead.
+pub(super) fn of_stage(
+    stage: &LoweredStage,
+    inputs: &mut [PipelineInput],
+) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
+    let reduced = stage.axes.iter().zip(&stage.roles).filter(|(_, role)| !role.is_kept());
+    let may_join = product(reduced.map(|(axis, _)| axis.len())) <= MAX_JOINED_ROWS;
+    let (boxes, joins) = choose_holding(&stage.axes, may_join, inputs)?;
+    Ok((boxes.iter().map(from_zero).collect(), joins))
+}
 
 /// Like [`choose`], but first marks the `inputs` that readers should hold: small arrays whose elements
 /// are repeated, such as the monthly means behind hourly anomalies (journal 131).
 pub(super) fn choose_holding(
-    stage: &LoweredStage,
+    axes: &[Axis],
+    may_join: bool,
     inputs: &mut [PipelineInput],
-) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
-    let selection = Region(stage.axes.iter().map(|axis| axis.range.clone()).collect());
+) -> Result<(Vec<Edges>, bool), InvalidRequest> {
+    let selection = Region(axes.iter().map(|axis| axis.range.clone()).collect());
     let repeats = |input: &PipelineInput| {
         let stored = input.stored_region(&selection);
         let (chunks, elements) = input.view.as_ref()?.stored_size(&stored);
@@ -61,7 +74,7 @@ pub(super) fn choose_holding(
             .filter(|&times| fits && times > 1)
     };
     let (repeats, unheld): (Vec<_>, _) =
-        (inputs.iter().map(repeats).collect(), choose(stage, inputs));
+        (inputs.iter().map(repeats).collect(), choose(axes, may_join, inputs));
     let is_poor = repeats.iter().flatten().any(|&times| times >= MIN_REPEATS_TO_HOLD)
         || !matches!(unheld, Ok((_, false)));
     if is_poor && repeats.contains(&None) {
@@ -71,7 +84,7 @@ pub(super) fn choose_holding(
         };
         let holding: Vec<_> = inputs.iter().zip(&repeats).map(hold).collect();
         // A join holds nothing.
-        if let held @ Ok((_, false)) = choose(stage, &holding) {
+        if let held @ Ok((_, false)) = choose(axes, may_join, &holding) {
             inputs.clone_from_slice(&holding);
             return held;
         }
@@ -79,19 +92,27 @@ pub(super) fn choose_holding(
     unheld
 }
 
-/// The boxes along each axis of `stage`, counted from index 0: what lies before the selection is one
-/// box. Also whether they are so large that the inputs must be joined at the owners instead.
-fn choose(
-    stage: &LoweredStage,
-    inputs: &[PipelineInput],
-) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
-    let axes = &stage.axes;
-    // A broadcast input is small beside the others, and readers keep it, so its chunks do not count.
+/// The `inputs` whose chunks count. A broadcast input is small beside the others, and readers keep it.
+pub(super) fn large(inputs: &[PipelineInput]) -> Vec<&PipelineInput> {
     let rank =
         |input: &PipelineInput| input.axes.iter().filter(|axis| axis.along.is_some()).count();
     let unheld = || inputs.iter().filter(|input| !input.is_held);
     let max_rank = unheld().map(rank).max().unwrap_or(0);
-    let large: Vec<_> = unheld().filter(|input| rank(input) == max_rank).collect();
+    unheld().filter(|input| rank(input) == max_rank).collect()
+}
+
+/// The most elements in a box of inputs whose largest chunk has so many.
+pub(super) fn max_elements(largest_chunk: u64) -> u64 {
+    MAX_BOX_ELEMENTS.max(largest_chunk.saturating_mul(MAX_BOX_CHUNKS))
+}
+
+/// The boxes along each of `axes`, and whether the inputs are joined, as they `may`.
+fn choose(
+    axes: &[Axis],
+    may_join: bool,
+    inputs: &[PipelineInput],
+) -> Result<(Vec<Edges>, bool), InvalidRequest> {
+    let large = large(inputs);
     let grids: Vec<_> = axes
         .iter()
         .enumerate()
@@ -102,12 +123,10 @@ fn choose(
 
     let largest_chunk = large.iter().map(|input| input.largest_chunk_elements()).max().unwrap_or(0);
     let once = elements_read(&large, &boxes);
-    let max_elements = MAX_BOX_ELEMENTS.max(largest_chunk.saturating_mul(MAX_BOX_CHUNKS));
+    let max_elements = max_elements(largest_chunk);
     let are_too_large =
         |boxes: &[Edges]| product(boxes.iter().map(|edges| longest(edges))) > max_elements;
-    let reduced = axes.iter().zip(&stage.roles).filter(|(_, role)| !role.is_kept());
-    let joins =
-        are_too_large(&boxes) && product(reduced.map(|(axis, _)| axis.len())) <= MAX_JOINED_ROWS;
+    let joins = may_join && are_too_large(&boxes);
     while !joins && are_too_large(&boxes) {
         let halved = (0..axes.len()).filter_map(|at| {
             let mut smaller = boxes.clone();
@@ -117,20 +136,30 @@ fn choose(
         let Some((_, cheapest)) = halved.min_by_key(|(elements, _)| *elements) else { break };
         boxes = cheapest;
     }
-    let amplification = elements_read(&large, &boxes) as f64 / once as f64;
+    check_amplification("operands of a map", elements_read(&large, &boxes), once)?;
+    Ok((boxes, joins))
+}
+
+/// Refuses to read so many `elements` of `arrays` that store only so many `once`.
+pub(super) fn check_amplification(
+    arrays: &str,
+    elements: u64,
+    once: u64,
+) -> Result<(), InvalidRequest> {
+    let amplification = elements as f64 / once as f64;
     if amplification > MAX_READ_AMPLIFICATION {
         return Err(InvalidRequest::Plan(format!(
-            "the operands of a map are chunked so differently that they would be read \
+            "the {arrays} are chunked so differently that they would be read \
              {amplification:.0} times; rechunk one of them first"
         )));
     }
-    let from_zero = |edges: &Edges| {
-        let before = Some(edges[0]).filter(|start| *start > 0);
-        AxisChunks::from_lengths(
-            before.into_iter().chain(ranges(edges).map(|range| length(&range))),
-        )
-    };
-    Ok((boxes.iter().map(from_zero).collect(), joins))
+    Ok(())
+}
+
+/// The boxes with these `edges`, after one that stands for all that lies before them.
+pub(super) fn from_zero(edges: &Edges) -> AxisChunks {
+    let before = Some(edges[0]).filter(|start| *start > 0);
+    AxisChunks::from_lengths(before.into_iter().chain(ranges(edges).map(|range| length(&range))))
 }
 
 /// The chunks of each of `inputs` that runs along `axis`, which is the stage's axis `at`.
@@ -155,7 +184,7 @@ fn chunk_edges(
 }
 
 /// The edges that all `grids` have.
-fn common(grids: &[Edges], selection: &Range<u64>) -> Edges {
+pub(super) fn common(grids: &[Edges], selection: &Range<u64>) -> Edges {
     let Some((first, others)) = grids.split_first() else {
         return vec![selection.start, selection.end];
     };
@@ -179,7 +208,7 @@ fn shorter(grids: &[Edges], max_length: u64) -> Option<Edges> {
 }
 
 /// The stored elements that reading every one of `boxes` takes.
-fn elements_read(inputs: &[&PipelineInput], boxes: &[Edges]) -> u64 {
+pub(super) fn elements_read(inputs: &[&PipelineInput], boxes: &[Edges]) -> u64 {
     let along = |own: &InputAxis| match own.along {
         Some(at) => total(
             ranges(&boxes[at])
@@ -190,10 +219,10 @@ fn elements_read(inputs: &[&PipelineInput], boxes: &[Edges]) -> u64 {
     total(inputs.iter().map(|input| product(input.axes.iter().map(along))))
 }
 
-fn ranges(edges: &[u64]) -> impl Iterator<Item = Range<u64>> {
+pub(super) fn ranges(edges: &[u64]) -> impl Iterator<Item = Range<u64>> {
     edges.windows(2).map(|pair| pair[0]..pair[1])
 }
 
-fn longest(edges: &[u64]) -> u64 {
+pub(super) fn longest(edges: &[u64]) -> u64 {
     ranges(edges).map(|range| length(&range)).max().unwrap_or(0)
 }

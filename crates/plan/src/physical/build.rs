@@ -12,6 +12,7 @@ use super::{
     axis::AxisPlan,
     boxes,
     commits::{self, StageBytes},
+    concat,
     groupings::Groupings,
     output::Output,
     push_down, sharding,
@@ -21,9 +22,11 @@ use super::{
 };
 use crate::{
     bound::{
+        concat::ConcatNode,
         graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind, Role},
         write::{BoundResult, Written},
     },
+    concatenation::{ConcatenatedPart, Concatenation},
     logical::operator::Write,
     lower::{LoweredInput, LoweredStage, Target, mean_seconds},
     options::{AbsentChunks, BloscCompressor, ChunkSize, Codec, Layout},
@@ -99,7 +102,10 @@ impl<'a> StageBuilder<'a> {
     pub fn add(&mut self, lowered: &LoweredStage) -> Result<Vec<LoweredStage>, InvalidRequest> {
         let (lowered, grid, reader) = self.reader(lowered)?;
         let lowered = &lowered;
-        let pipeline = Pipeline { reader, program: lowered.program.clone() };
+        let mut pipeline = Pipeline { reader, program: lowered.program.clone() };
+        let selection = Region(lowered.axes.iter().map(|axis| axis.range.clone()).collect());
+        let selected = pipeline.source_region(&selection);
+        pipeline.inputs_mut().iter_mut().for_each(|input| input.keep_only(&selected));
         let groupings = Groupings::new(self.graph, lowered);
         let mut order: Vec<_> = (0..lowered.axes.len()).collect();
         order.sort_by_key(|axis| lowered.outer != Some(*axis));
@@ -113,7 +119,7 @@ impl<'a> StageBuilder<'a> {
             name: variable.cloned().unwrap_or_else(|| format!("stage {}", self.stages.len())),
             dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
             output_dims: groupings.output_dims(),
-            selection: Region(lowered.axes.iter().map(|axis| axis.range.clone()).collect()),
+            selection,
             pipeline,
             roles: requests
                 .iter()
@@ -151,15 +157,18 @@ impl<'a> StageBuilder<'a> {
         &self,
         stage: &LoweredStage,
     ) -> Result<(LoweredStage, Vec<AxisChunks>, Reader), InvalidRequest> {
-        let (mut inputs, mut grids): (Vec<_>, Vec<_>) =
-            stage.inputs.iter().map(|input| self.input(&stage.axes, input)).unzip();
+        let (mut inputs, mut grids): (Vec<_>, Vec<_>) = stage
+            .inputs
+            .iter()
+            .map(|input| self.input(&stage.axes, input))
+            .collect::<Result<_, _>>()?;
         let map = stage.map.clone().unwrap_or_else(|| vec![Expr::input(0)]);
         let encodings: Vec<_> = inputs.iter().map(|input| input.encoding.clone()).collect();
         // A fold keeps its extremes as `float64`.
         let mapped = Expr::common_result(&map, &encodings)?;
         let may_fold = push_down::may_fold(stage) && !mapped.decoded.is_wide_integer();
         if stage.map.is_some() || may_fold {
-            let (mut grid, joins) = boxes::choose_holding(stage, &mut inputs)?;
+            let (mut grid, joins) = boxes::of_stage(stage, &mut inputs)?;
             if joins {
                 return Ok((stage.clone(), grid, Reader::Joined { inputs, map }));
             }
@@ -178,20 +187,30 @@ impl<'a> StageBuilder<'a> {
     }
 
     /// `input` as a stage with these `axes` reads it, and all its chunks along each of its own axes.
-    fn input(&self, axes: &[Axis], input: &LoweredInput) -> (PipelineInput, Vec<AxisChunks>) {
-        let LoweredInput { operand, stored, encoding } = input;
-        let (origin, absent_chunks, grid) =
-            if let NodeKind::Scan { variable, absent_chunks } = &self.graph.nodes[*stored].kind {
+    fn input(
+        &self,
+        axes: &[Axis],
+        input: &LoweredInput,
+    ) -> Result<(PipelineInput, Vec<AxisChunks>), InvalidRequest> {
+        let LoweredInput { operand, stored, encoding, .. } = input;
+        let (origin, absent_chunks, grid) = match &self.graph.nodes[*stored].kind {
+            NodeKind::Scan { variable, absent_chunks } => {
                 let grid = self.graph.dataset.variables[variable].chunks.clone();
                 (Origin::Source { variable: variable.clone() }, *absent_chunks, grid)
-            } else {
+            }
+            NodeKind::Concat(node) => {
+                let (concatenation, grid) = self.concatenation(node, input)?;
+                (Origin::Concat(concatenation), AbsentChunks::Error, grid)
+            }
+            _ => {
                 let (stage, output) = self.intermediates[stored];
                 (
                     Origin::Stage { stage, output },
                     AbsentChunks::Error,
                     self.stages[stage].files_of(output),
                 )
-            };
+            }
+        };
         let view = self.graph.view(operand.node, *stored, &grid);
         let rank = self.graph.nodes[operand.node].axes.len();
         let grid = view.as_ref().map_or(grid, |view| (0..rank).map(|at| view.chunks(at)).collect());
@@ -208,7 +227,7 @@ impl<'a> StageBuilder<'a> {
         if own.is_empty() {
             own.push(InputAxis::new(None, 0, &AxisChunks::regular(1, 1), 0..1));
         }
-        (
+        Ok((
             PipelineInput {
                 origin,
                 encoding: encoding.clone(),
@@ -218,7 +237,29 @@ impl<'a> StageBuilder<'a> {
                 is_held: false,
             },
             grid,
-        )
+        ))
+    }
+
+    /// The concatenation `node`, which `input` is read from, and its chunks along each axis.
+    fn concatenation(
+        &self,
+        node: &ConcatNode,
+        input: &LoweredInput,
+    ) -> Result<(Concatenation, Vec<AxisChunks>), InvalidRequest> {
+        let whole = &self.graph.nodes[input.stored].axes;
+        let along =
+            whole.iter().position(|axis| axis.dim == node.dim).expect("the node has its axis");
+        let (mut axes, mut parts) = (whole.clone(), Vec::new());
+        for ((part, indices), inputs) in
+            node.placed_parts(whole[along].range.start).zip(&input.parts)
+        {
+            axes[along].range = indices.clone();
+            let inputs = inputs.iter().map(|input| Ok(self.input(&axes, input)?.0));
+            let inputs = inputs.collect::<Result<_, InvalidRequest>>()?;
+            parts.push(ConcatenatedPart { indices, inputs, map: part.expr.clone() });
+        }
+        let mut concatenation = Concatenation { axis: along, parts };
+        concat::choose_chunks(whole, &mut concatenation).map(|grid| (concatenation, grid))
     }
 
     /// What is asked of each axis of `lowered`.
@@ -318,7 +359,10 @@ impl<'a> StageBuilder<'a> {
         let exact = function.filter(|function| function.needs_exact_blocks);
         let loads_tiles = holds_copies || has_window || function.is_some();
         let computes = reduces || has_tile_ops || function.is_some() || pipeline.fold().is_some();
-        let has_gaps = pipeline.inputs().iter().any(|input| input.view.is_some());
+        let is_gathered = |input: &PipelineInput| {
+            input.view.is_some() || matches!(input.origin, Origin::Concat(_))
+        };
+        let has_gaps = pipeline.inputs().iter().any(is_gathered);
         let read_lengths = grid.iter().zip(&lowered.axes).map(|(chunks, axis)| {
             length(&chunks.stored_range(&chunks.chunks_in(axis.range.clone())))
         });

@@ -67,7 +67,7 @@ fn may_be_the_same(one: &str, other: &str) -> bool {
 fn with_ancestors(stages: &[Stage], index: usize) -> BTreeSet<usize> {
     let (mut found, mut open) = (BTreeSet::from([index]), vec![index]);
     while let Some(later) = open.pop() {
-        for input in stages[later].pipeline.inputs() {
+        for input in stages[later].pipeline.leaves() {
             if let Origin::Stage { stage, .. } = input.origin
                 && found.insert(stage)
             {

@@ -134,11 +134,25 @@ fn summary(index: usize, stage: &Stage) -> StageSummary {
     }
 }
 
+/// The name of the array at `origin`. A concatenation names its first two parts and its last.
+fn name_of(origin: &Origin) -> String {
+    match origin {
+        Origin::Source { variable } => variable.clone(),
+        Origin::Stage { stage, output } => format!("{stage}.{output}"),
+        Origin::Concat(concatenation) => {
+            let parts = concatenation.parts.iter();
+            let mut names: Vec<_> = parts.map(|part| name_of(&part.inputs[0].origin)).collect();
+            if let count @ 5.. = names.len() {
+                names.splice(2..count - 1, [format!("{} more", count - 3)]);
+            }
+            format!("concat({})", names.join(", "))
+        }
+    }
+}
+
 fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
-    let (array, earlier) = match &input.origin {
-        Origin::Source { variable } => (variable.clone(), None),
-        Origin::Stage { stage, output } => (format!("{stage}.{output}"), Some(*stage)),
-    };
+    let array = name_of(&input.origin);
+    let earlier = if let Origin::Stage { stage, .. } = input.origin { Some(stage) } else { None };
     let region = stage.pipeline.source_region(&stage.selection);
     let chunks = |axis: &InputAxis| {
         let start = axis.indices(&region).start;

@@ -22,9 +22,7 @@ pub(super) fn of_stages(stages: &[Stage], derivations: &[Derivation]) -> impl Se
     let of_stage = |stage: &Stage| {
         // A job that failed on a missing chunk can resume with `fill`.
         let mut pipeline = stage.pipeline.within(&stage.selection, &stage.selection);
-        for input in pipeline.inputs_mut() {
-            input.absent_chunks = AbsentChunks::Error;
-        }
+        pipeline.change_leaves(|input| input.absent_chunks = AbsentChunks::Error);
         if let Some(function) = &mut pipeline.program.function {
             function.code = function.code.identity();
         }
@@ -51,6 +49,7 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
             Derivation::Edited { input, added } => {
                 (std::slice::from_ref(input), added.as_deref().unwrap_or("none"))
             }
+            Derivation::Concat(parts) => (&parts[..], "concat"),
             Derivation::Series(input) => (std::slice::from_ref(input), ""),
             Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name.as_str()),
         };

@@ -10,6 +10,7 @@ mod axis;
 mod boxes;
 mod build;
 mod commits;
+mod concat;
 mod dependencies;
 mod explain;
 mod groupings;
@@ -30,7 +31,7 @@ use std::{
 
 use gridshift_failure::Flag;
 use gridshift_grid::{
-    Dataset, Input, InvalidRequest,
+    Dataset, Input, InvalidRequest, Region,
     index::{length, total},
 };
 use serde::{Deserialize, Serialize};
@@ -206,11 +207,11 @@ impl PhysicalPlan {
     pub fn pipeline_of(&self, sub_shuffle: &SubShuffle) -> Pipeline {
         let whole = &self.stage_of(sub_shuffle).pipeline;
         let mut pipeline = whole.within(&sub_shuffle.region(), &sub_shuffle.input_region());
-        for input in pipeline.inputs_mut() {
+        pipeline.change_leaves(|input| {
             if let Origin::Source { variable } = &mut input.origin {
                 *variable = split_qualified_name(variable).1.into();
             }
-        }
+        });
         pipeline
     }
 
@@ -220,8 +221,9 @@ impl PhysicalPlan {
         if !pipeline.is_dependent() {
             return Vec::new();
         }
-        let sub_shuffle = self.sub_shuffle(index);
-        pipeline.inputs().iter().filter_map(|input| self.writers_of(&sub_shuffle, input)).collect()
+        let read = pipeline.source_region(&self.sub_shuffle(index).input_region());
+        let leaves = pipeline.leaves_in(&read);
+        leaves.iter().filter_map(|leaf| self.writers_of(leaf.input, leaf.reading(&read))).collect()
     }
 
     /// The earlier sub-shuffles whose inputs must be unchanged when `sub_shuffle` commits. Without
@@ -238,15 +240,10 @@ impl PhysicalPlan {
         upstream
     }
 
-    /// The sub-shuffles that write what `sub_shuffle` reads of `input`, unless that is in the source.
-    pub fn writers_of(
-        &self,
-        sub_shuffle: &SubShuffle,
-        input: &PipelineInput,
-    ) -> Option<Range<u64>> {
+    /// The sub-shuffles that write what the region `read` needs of `input`, unless that is in the source.
+    pub fn writers_of(&self, input: &PipelineInput, read: &Region) -> Option<Range<u64>> {
         let Origin::Stage { stage, output } = input.origin else { return None };
-        let read = self.stage_of(sub_shuffle).pipeline.source_region(&sub_shuffle.input_region());
-        let numbers = self.stages[stage].writers_of(output, &input.stored_region(&read));
+        let numbers = self.stages[stage].writers_of(output, &input.stored_region(read));
         Some(self.firsts[stage] + numbers.start..self.firsts[stage] + numbers.end)
     }
 

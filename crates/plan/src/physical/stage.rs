@@ -53,16 +53,18 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// The stored elements of `input` that the stage reads.
-    pub fn region_read(&self, input: &PipelineInput) -> Region {
-        input.stored_region(&self.pipeline.source_region(&self.selection))
+    /// Each [leaf](Pipeline::leaves) of the stage's pipeline, with its stored elements that the stage reads.
+    pub fn regions_read(&self) -> Vec<(&PipelineInput, Region)> {
+        let selected = self.pipeline.source_region(&self.selection);
+        let leaves = self.pipeline.leaves_in(&selected).into_iter();
+        leaves.map(|leaf| (leaf.input, leaf.input.stored_region(leaf.reading(&selected)))).collect()
     }
 
     /// The variables of the source that it reads.
     pub(super) fn variables(&self) -> impl Iterator<Item = &String> {
-        self.pipeline.inputs().iter().filter_map(|input| match &input.origin {
+        self.pipeline.leaves().into_iter().filter_map(|input| match &input.origin {
             Origin::Source { variable } => Some(variable),
-            Origin::Stage { .. } => None,
+            Origin::Stage { .. } | Origin::Concat(_) => None,
         })
     }
 
@@ -159,8 +161,13 @@ impl Stage {
         self.volume(AxisPlan::slices)
     }
 
-    /// How many chunks of `input` are read, and how many elements they store.
+    /// How many stored chunks are read for `input`, and their decoded size.
     pub(super) fn read_of(&self, input: &PipelineInput) -> (u64, u64) {
+        input.stored_read(&self.pipeline.source_region(&self.selection), self.chunks_read(input))
+    }
+
+    /// How many chunks of `input` are read, and how many elements they store.
+    fn chunks_read(&self, input: &PipelineInput) -> (u64, u64) {
         if self.pipeline.stored_input().is_some() {
             return (self.volume(AxisPlan::inputs_read), self.volume(AxisPlan::length_read));
         }
@@ -202,10 +209,7 @@ impl Stage {
     }
 
     pub(super) fn bytes_read(&self) -> u64 {
-        let bytes = |input: &PipelineInput| {
-            self.read_of(input).1.saturating_mul(input.encoding.dtype.bytes() as u64)
-        };
-        total(self.pipeline.inputs().iter().map(bytes))
+        total(self.pipeline.inputs().iter().map(|input| self.read_of(input).1))
     }
 
     pub(super) fn result_bytes(&self) -> u64 {

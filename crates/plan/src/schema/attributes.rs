@@ -21,6 +21,8 @@ pub enum Derivation {
     /// The array is a function of each series of another. It keeps that one's attributes, units
     /// included, as in xarray.
     Series(usize),
+    /// The array has the decoded values of others, one after another. It has the attributes of the first.
+    Concat(Vec<usize>),
     /// The array is what a user's function returns.
     Function {
         /// The derivations of the arguments.

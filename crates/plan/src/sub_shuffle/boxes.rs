@@ -8,7 +8,7 @@ use gridshift_grid::{
 };
 
 use super::{AxisSlice, SubShuffle};
-use crate::{Fold, InputAxis, Pipeline, PipelineInput};
+use crate::{ChunkedRegion, Fold, InputAxis, Pipeline, PipelineInput};
 
 /// In a join, small chunks are put together into boxes of at least this many elements.
 const MIN_JOINED_BOX_ELEMENTS: u64 = 1 << 20;
@@ -26,17 +26,25 @@ pub struct Boxes {
     /// The most elements in a step.
     pub max_step_elements: u64,
     first: Region,
-    /// The slices of each grid of boxes. In a join each input has its own.
-    grids: Vec<Vec<AxisSlice>>,
+    /// Each grid of boxes. In a join each input has its own.
+    grids: Vec<ChunkedRegion>,
 }
 
 impl Boxes {
     /// The boxes of `sub_shuffle`, which runs `pipeline`.
     pub fn new(sub_shuffle: &SubShuffle, pipeline: &Pipeline) -> Self {
         let (fold, is_joined) = (pipeline.fold(), !sub_shuffle.joined.is_empty());
-        let grids: Vec<_> = sub_shuffle.grids().map(|(_, slices)| slices.to_vec()).collect();
-        let longest = grids[0].iter().enumerate().map(|(axis, slice)| {
-            let steps = boxes_along(slice, fold.filter(|_| axis == 0)).flatten();
+        let grid = |(_, slices): (_, &[AxisSlice])| {
+            let along = |slice: &AxisSlice| {
+                let end = slice.input(slice.inputs.count() - 1).end;
+                (slice.input_origin..end, slice.inputs.clone())
+            };
+            let (ranges, chunks) = slices.iter().map(along).unzip();
+            ChunkedRegion { region: Region(ranges), chunks }
+        };
+        let grids: Vec<_> = sub_shuffle.grids().map(grid).collect();
+        let longest = (0..grids[0].chunks.len()).map(|axis| {
+            let steps = boxes_along(&grids[0], axis, fold).flatten();
             steps.map(|step| length(&step)).max().unwrap_or(0)
         });
         let max_elements = sub_shuffle.largest_input_elements();
@@ -48,6 +56,21 @@ impl Boxes {
             max_step_elements: if is_joined { max_elements } else { product(longest) },
             first: sub_shuffle.input(0).region,
             grids,
+        }
+    }
+
+    /// The boxes that are the `chunks` of one part of a concatenation.
+    pub fn of_part(chunks: &ChunkedRegion) -> Self {
+        let max_elements = product(chunks.chunks.iter().map(AxisChunks::longest));
+        let first = |axis| boxes_along(chunks, axis, None).flatten().next();
+        Self {
+            fold: None,
+            is_joined: false,
+            source_region: chunks.region.clone(),
+            max_elements,
+            max_step_elements: max_elements,
+            first: Region((0..chunks.chunks.len()).filter_map(first).collect()),
+            grids: vec![chunks.clone()],
         }
     }
 
@@ -89,25 +112,29 @@ impl Boxes {
     /// For each axis of `grid`, how many chunks of `input` each box along it reads.
     fn chunks_of(
         &self,
-        grid: &[AxisSlice],
+        grid: &ChunkedRegion,
         input: &PipelineInput,
     ) -> impl Iterator<Item = impl Iterator<Item = u64>> {
-        grid.iter().enumerate().map(|(axis, slice)| {
+        (0..grid.chunks.len()).map(|axis| {
             let own = input.axes.iter().find(|own| own.along == Some(axis));
             let count = move |step| own.map_or(1, |own| length(&own.chunks_in(own.shifted(&step))));
-            let boxes = boxes_along(slice, self.fold.as_ref().filter(|_| axis == 0));
+            let boxes = boxes_along(grid, axis, self.fold.as_ref());
             boxes.map(move |steps| total(steps.map(count)))
         })
     }
 }
 
-/// The steps of each box along `slice`. They are never listed, since 45 years have 394,488 hours.
+/// The steps of each box along an `axis` of `grid`. They are never listed: 45 years have 394,488 hours.
 fn boxes_along(
-    slice: &AxisSlice,
+    grid: &ChunkedRegion,
+    axis: usize,
     fold: Option<&Fold>,
 ) -> impl Iterator<Item = impl Iterator<Item = Range<u64>>> {
-    (0..slice.inputs.count()).map(move |input| {
-        let indices = slice.input(input);
+    let (origin, boxes) = (grid.region.0[axis].start, &grid.chunks[axis]);
+    let fold = fold.filter(|_| axis == 0);
+    (0..boxes.count()).map(move |number| {
+        let Range { start, end } = boxes.range(number);
+        let indices = origin + start..origin + end;
         let folded = fold.map(|fold| fold.steps_of(&indices));
         folded.into_iter().flatten().chain(fold.is_none().then_some(indices))
     })

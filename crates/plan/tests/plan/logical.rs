@@ -183,8 +183,9 @@ fn a_huge_plan_is_refused_at_its_limits() {
         let selects = (0..len - 2).map(|input| select(input, json!({"indices": [0, null]})));
         document([scan()].into_iter().chain(selects).chain([write(&[len - 2])]).collect::<Vec<_>>())
     };
-    physical(&chain(LogicalPlan::MAX_OPERATORS)).unwrap();
-    assert_refused(&chain(LogicalPlan::MAX_OPERATORS + 1), "257 operators");
+    physical(&chain(LogicalPlan::MAX_DEPTH)).unwrap();
+    assert_refused(&chain(LogicalPlan::MAX_DEPTH + 1), "257 operators in a row");
+    assert_refused(&chain(LogicalPlan::MAX_OPERATORS + 1), "8193 operators");
 
     let sums = (1..=40).map(|min_count| {
         json!({"op": "aggregate", "inputs": [0], "functions": [{"name": "sum"}], "min_count": min_count})

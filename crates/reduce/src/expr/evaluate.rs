@@ -64,6 +64,13 @@ impl Evaluator {
         })
     }
 
+    /// The same evaluator, which holds its results in an `encoding` that [`Expr::promoted`] has made of
+    /// theirs and others.
+    #[must_use]
+    pub fn promoted_to(self, encoding: &Encoding) -> Self {
+        Self { result: encoding.clone(), ..self }
+    }
+
     /// How the elements of every result are held.
     pub fn result(&self) -> &Encoding {
         &self.result

@@ -127,6 +127,15 @@ impl Expr {
         Ok(Evaluator::new(exprs, inputs)?.result().clone())
     }
 
+    /// How the values of arrays with these `encodings` are held in one, whose type is that of NumPy's
+    /// `concatenate`.
+    pub fn promoted(encodings: &[Encoding]) -> Encoding {
+        let is_rounded = |encoding: &Encoding| {
+            !encoding.dtype.is_float() || encoding.dtype.bytes() <= encoding.decoded.bytes().max(4)
+        };
+        Type::common(encodings.iter().map(Type::of)).encoding(encodings.iter().all(is_rounded))
+    }
+
     /// Writes the node `index`. A call that was `shown` before is only named, or shared
     /// subexpressions could make the text exponentially long.
     fn show(&self, index: usize, shown: &mut [bool], f: &mut fmt::Formatter) -> fmt::Result {

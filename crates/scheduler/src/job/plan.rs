@@ -66,13 +66,11 @@ impl JobPlan {
         stores: &dyn StoreProvider,
     ) -> Result<Self> {
         let arrays_of = |stage: &Stage| {
-            let array = |input: &PipelineInput| match &input.origin {
-                Origin::Source { variable } => {
-                    Some(catalog.array(variable).within(&stage.region_read(input)))
-                }
-                Origin::Stage { .. } => None,
+            let array = |(input, region): (&PipelineInput, Region)| match &input.origin {
+                Origin::Source { variable } => Some(catalog.array(variable).within(&region)),
+                Origin::Stage { .. } | Origin::Concat(_) => None,
             };
-            stage.pipeline.inputs().iter().map(array).collect()
+            stage.regions_read().into_iter().map(array).collect()
         };
         let arrays = plan.stages().iter().map(arrays_of).collect();
         Self::open(plan, arrays, stores)
@@ -143,8 +141,8 @@ impl JobPlan {
     pub fn arrays_read(&self) -> Vec<(&SourceArray, Region)> {
         let mut arrays = Vec::new();
         for (stage, own) in self.physical.stages().iter().zip(&self.arrays) {
-            for (input, array) in stage.pipeline.inputs().iter().zip(own) {
-                arrays.extend(array.as_ref().map(|array| (array, stage.region_read(input))));
+            for ((_, region), array) in stage.regions_read().into_iter().zip(own) {
+                arrays.extend(array.as_ref().map(|array| (array, region)));
             }
         }
         arrays
@@ -161,7 +159,7 @@ impl JobPlan {
     /// Whether this plan fills absent chunks for which `other`, of the same request, would fail.
     pub fn fills_more_than(&self, other: &Self) -> bool {
         let fills = |plan: &Self| {
-            let inputs = plan.physical.stages().iter().flat_map(|stage| stage.pipeline.inputs());
+            let inputs = plan.physical.stages().iter().flat_map(|stage| stage.pipeline.leaves());
             inputs.map(|input| input.absent_chunks == AbsentChunks::Fill).collect::<Vec<_>>()
         };
         fills(self).into_iter().zip(fills(other)).any(|(ours, theirs)| ours && !theirs)
@@ -296,8 +294,11 @@ impl JobPlan {
     pub fn largest(&self) -> impl Iterator<Item = Task> {
         self.physical.largest().into_iter().map(|sub_shuffle| {
             let mut task = self.tasks.task(sub_shuffle, None);
-            for (own, whole) in task.arrays.iter_mut().zip(&self.arrays[task.sub_shuffle.stage]) {
-                if let Some(whole) = whole {
+            let pipeline = &self.physical.stage_of(&task.sub_shuffle).pipeline;
+            let leaves =
+                pipeline.leaves_in(&pipeline.source_region(&task.sub_shuffle.input_region()));
+            for (own, leaf) in task.arrays.iter_mut().zip(leaves) {
+                if let Some(whole) = &self.arrays[task.sub_shuffle.stage][leaf.number] {
                     own.clone_from(whole);
                 }
             }

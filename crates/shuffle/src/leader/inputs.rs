@@ -176,7 +176,7 @@ impl<'a> Inputs<'a> {
     pub(super) async fn check_committed(&self, manifest: &ManifestSummary) -> Result<(), Outcome> {
         let (versions, label) = (manifest.versions, &self.task.sub_shuffle.label);
         let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
-        let inputs = self.task.pipeline.inputs().iter().zip(&self.task.arrays);
+        let inputs = self.task.pipeline.leaves().into_iter().zip(&self.task.arrays);
         let mut stored = inputs.filter(|(input, array)| {
             matches!(input.origin, Origin::Source { .. }) && !array.is_constant()
         });

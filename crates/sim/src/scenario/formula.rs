@@ -11,6 +11,7 @@ use rand::{Rng, RngExt};
 use serde_json::{Value, json};
 
 use crate::scenario::{
+    concatenations::Concatenation,
     precision::{self, NumpyType, reduce},
     random::pick,
     windows::{Coarsening, Rolling},
@@ -30,6 +31,8 @@ pub enum Formula {
     OverSpace(&'static str, Box<Self>),
     /// The time steps of the operand at these positions, in any order and with repeats.
     Taken(Vec<usize>, Box<Self>),
+    /// Parts of the operand, one after another.
+    Concatenated(Concatenation, Box<Self>),
     /// `ffill` along time.
     Filled(Box<Self>),
     /// A reduction of the window around each time step of the operand.
@@ -102,6 +105,7 @@ impl Formula {
     pub(crate) fn operands(&self) -> usize {
         match self {
             Self::Input => 1,
+            Self::Concatenated(how, operand) => how.parts() * operand.operands(),
             Self::Binary(_, left, right) => left.operands() + right.operands(),
             Self::Steps(_, operand)
             | Self::OverTime(_, _, operand)
@@ -300,6 +304,10 @@ impl Formula {
             Self::Filled(operand) => {
                 json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
             }
+            Self::Concatenated(how, operand) => {
+                let input = add(operand);
+                how.operator(operators, input)
+            }
             Self::Coarsened(blocks, operand) => blocks.operator(add(operand), &call(blocks.name)),
             Self::Rolled(rolling, operand) => {
                 let input = add(operand);
@@ -326,6 +334,7 @@ impl Formula {
                 operand.numpy_type().reduced(name)
             }
             Self::Filled(operand) => operand.numpy_type().reduced("ffill"),
+            Self::Concatenated(how, operand) => how.equivalent(operand).numpy_type(),
             Self::Binary("greater", ..) => NumpyType::Bool,
             Self::Binary(_, first, second) => first.numpy_type().max(second.numpy_type()),
             Self::Anomaly(climatology, operand) => {
@@ -371,6 +380,7 @@ impl Formula {
                     rows: rows.into_iter().map(|row| vec![reduce(name, row.into_iter())]).collect(),
                 }
             }
+            Self::Concatenated(how, operand) => how.equivalent(operand).evaluate(input),
             Self::Grouped(climatology, operand) => {
                 let groups = climatology.evaluate(&operand.evaluate(input));
                 Values { hours: None, rows: groups.into_values().collect() }

@@ -1,5 +1,6 @@
 //! A scenario: everything about a run that is decided before it begins.
 
+mod concatenations;
 pub(crate) mod faults;
 pub(crate) mod formula;
 mod lasting;

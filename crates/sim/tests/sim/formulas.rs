@@ -56,6 +56,17 @@ fn random_selections_with_gaps_keep_every_promise() {
 }
 
 #[test]
+fn random_concatenations_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
+        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
+    ];
+    let sweep = sweep(0..80, Scenario::draw_with_concatenations, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+#[test]
 fn random_windows_and_blocks_keep_every_promise() {
     let patterns = [
         pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
@@ -157,7 +168,7 @@ fn plans_with_different_answers_never_share_a_hash() {
             let sub_shuffle = plan.sub_shuffle(index);
             let (pipeline, encoder) =
                 (plan.pipeline_of(&sub_shuffle), ResultEncoder::new(&plan, &sub_shuffle));
-            let arrays = vec![catalog.array("t2m"); pipeline.inputs().len()];
+            let arrays = vec![catalog.array("t2m"); pipeline.leaves().len()];
             Task { sub_shuffle, pipeline, arrays, encoder, upstream: None }.recipe()
         };
         let resume_hash = request_hash(&*catalog, &plan, &source).to_le_bytes().to_vec();

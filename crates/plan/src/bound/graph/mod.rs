@@ -21,6 +21,7 @@ pub(crate) use self::{
     axis::{Axis, AxisLabels},
     groups::{BlockedAxis, KeyedGroups, Periods, Role, Section},
 };
+use super::concat::ConcatNode;
 use crate::{
     logical::literal::qualified_name,
     options::{AbsentChunks, ChunkSize, KeyLabels},
@@ -66,6 +67,8 @@ pub(crate) enum NodeKind {
     /// Expressions of `operands`, none of which is a map. There are several only if they are the
     /// arguments of one reduction.
     Map { operands: Vec<Operand>, exprs: Vec<Expr> },
+    /// Arrays that lie one after another along an axis. Like a scan, it is read where it is stored.
+    Concat(ConcatNode),
     /// One reduction.
     Aggregate(Box<AggregateNode>),
     /// A function of each series along `axis` of `input`, which is a map.
@@ -227,6 +230,7 @@ impl<'a> Graph<'a> {
         match &self.nodes[id].kind {
             NodeKind::Scan { .. } => Vec::new(),
             NodeKind::Map { operands, .. } => operands.iter().map(|operand| operand.node).collect(),
+            NodeKind::Concat(concat) => concat.operands().map(|operand| operand.node).collect(),
             NodeKind::Series { input, .. } => vec![*input],
             NodeKind::Function { call, .. } => vec![call.input],
             NodeKind::Aggregate(aggregate) => vec![aggregate.input],

@@ -1,0 +1,202 @@
+//! Reading a concatenation in place: each of its chunks is a box of one part (journal 1600).
+
+use std::{ops::Range, slice};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_grid::Input;
+use gridshift_storage::{FetchLimits, Location, Version};
+
+use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source};
+
+/// How many parts are asked at once for the versions of their chunks.
+const CONCURRENT_LOOKUPS: usize = 4;
+
+/// The chunks of a [`Concatenation`](gridshift_plan::Concatenation).
+pub(crate) struct ConcatSource {
+    axis: usize,
+    parts: Vec<Part>,
+    /// Whether the chunks of some part must be fetched before they are read.
+    needs_fetch: bool,
+}
+
+struct Part {
+    indices: Range<u64>,
+    source: MappedSource,
+    /// Whether a fetch takes the part's chunks. Files are not fetched beside an object store's chunks,
+    /// since that would block.
+    is_fetched: bool,
+}
+
+impl ConcatSource {
+    /// The `parts` each have their indices along `axis`, and are in order.
+    pub fn new(axis: usize, parts: Vec<(Range<u64>, MappedSource)>) -> Self {
+        let is_remote = |source: &MappedSource| source.read_memory(1, 0).fetch.is_some();
+        let needs_fetch = parts.iter().any(|(_, source)| is_remote(source));
+        let parts = parts.into_iter().map(|(indices, source)| Part {
+            is_fetched: is_remote(&source) == needs_fetch && source.fetch_memory(1, 0).is_some(),
+            indices,
+            source,
+        });
+        Self { axis, parts: parts.collect(), needs_fetch }
+    }
+
+    fn number_of(&self, input: &Input) -> usize {
+        self.parts.partition_point(|part| part.indices.end <= input.region.0[self.axis].start)
+    }
+
+    fn source_of(&self, input: &Input) -> &MappedSource {
+        &self.parts[self.number_of(input)].source
+    }
+
+    /// The source of each part, with those of `inputs` that lie in it.
+    fn by_part(&self, inputs: &[Input]) -> Vec<(&MappedSource, Vec<Input>)> {
+        let mut groups: Vec<_> = self.parts.iter().map(|part| (&part.source, Vec::new())).collect();
+        for input in inputs {
+            groups[self.number_of(input)].1.push(input.clone());
+        }
+        groups
+    }
+
+    /// The memory for fetching so many `inputs`, and how many of them are fetched at once: as many as
+    /// make the requests that any one part would have in flight for them all.
+    fn fetch_layout(&self, inputs: usize) -> Option<(FetchMemory, usize)> {
+        let (mut stride, mut heap_bytes, mut requests, mut at_once) = (None, 0, 1, inputs.max(1));
+        for Part { source, .. } in self.parts.iter().filter(|part| part.is_fetched) {
+            let (one, all) = (source.fetch_memory(1, 0)?, source.fetch_memory(inputs, 0)?);
+            stride = stride.max(one.stored_stride_bytes);
+            (heap_bytes, requests) = (heap_bytes.max(one.heap_bytes), requests.max(one.requests));
+            at_once = at_once.min((all.requests / one.requests.max(1)) as usize).max(1);
+        }
+        let (heap_bytes, requests) = (heap_bytes * at_once as u64, requests * at_once as u32);
+        Some((FetchMemory { stored_stride_bytes: Some(stride?), heap_bytes, requests }, at_once))
+    }
+
+    async fn fetch_one(
+        &self,
+        input: &Input,
+        into: &mut [u8],
+        limits: &FetchLimits,
+    ) -> Result<FetchedChunk> {
+        let (Part { source, is_fetched, .. }, inputs) =
+            (&self.parts[self.number_of(input)], slice::from_ref(input));
+        if *is_fetched {
+            return Ok(source.fetch(inputs, into, into.len(), limits.clone()).await?[0]);
+        }
+        Ok(FetchedChunk::stored(source.versions(inputs).await?[0], Some(0)))
+    }
+}
+
+#[async_trait]
+impl Source for ConcatSource {
+    fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory {
+        let (mut scratch_bytes, mut heap_bytes, mut kept_bytes) = (0, 0, 0);
+        for Part { source, .. } in &self.parts {
+            let memory = source.read_memory(1, chunk_bytes);
+            scratch_bytes = scratch_bytes.max(memory.scratch_bytes);
+            heap_bytes = heap_bytes.max(memory.heap_bytes - source.kept_bytes());
+            kept_bytes += source.kept_bytes();
+        }
+        ReadMemory {
+            fetch: self.needs_fetch.then(|| self.fetch_memory(inputs, chunk_bytes)).flatten(),
+            scratch_bytes,
+            heap_bytes: heap_bytes + kept_bytes + (inputs * size_of::<Version>()) as u64,
+        }
+    }
+
+    fn fetch_memory(&self, inputs: usize, _: u64) -> Option<FetchMemory> {
+        self.fetch_layout(inputs).map(|(memory, _)| memory)
+    }
+
+    async fn fetch(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+        limits: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        let at_once = self.fetch_layout(inputs.len()).map_or(1, |(_, at_once)| at_once);
+        let each = inputs.iter().zip(into.chunks_mut(stride));
+        let fetches: Vec<_> =
+            each.map(|(input, into)| self.fetch_one(input, into, &limits)).collect();
+        stream::iter(fetches).buffered(at_once).try_collect().await
+    }
+
+    fn request_window(&self) -> u32 {
+        self.parts.iter().map(|part| part.source.request_window()).max().unwrap_or(0)
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let ReadBuffers { into, stride, fetched, stored, stored_stride, scratch, .. } = buffers;
+        let mut versions = Vec::with_capacity(inputs.len());
+        for (at, (input, into)) in inputs.iter().zip(into.chunks_mut(stride)).enumerate() {
+            let Part { source, is_fetched, .. } = &self.parts[self.number_of(input)];
+            let fetched = fetched.get(at..=at).filter(|_| *is_fetched).unwrap_or_default();
+            let stored =
+                if fetched.is_empty() { &mut [] } else { &mut stored[at * stored_stride..] };
+            let (wanted, scratch) = (None, &mut *scratch);
+            let buffers =
+                ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch };
+            versions.extend(source.read(slice::from_ref(input), buffers)?);
+        }
+        Ok(versions)
+    }
+
+    fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
+        self.source_of(input).stored_size(input)
+    }
+
+    async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+        let look_up = async |(source, inputs): (&MappedSource, Vec<Input>)| {
+            let listed =
+                if inputs.is_empty() { Vec::new() } else { source.versions(&inputs).await? };
+            Result::<_>::Ok(listed.into_iter())
+        };
+        let lookups: Vec<_> = self.by_part(inputs).into_iter().map(look_up).collect();
+        let mut listed: Vec<_> =
+            stream::iter(lookups).buffered(CONCURRENT_LOOKUPS).try_collect().await?;
+        Ok(inputs.iter().filter_map(|input| listed[self.number_of(input)].next()).collect())
+    }
+
+    fn content_version(&self, input: &Input) -> Result<Version> {
+        self.source_of(input).content_version(input)
+    }
+
+    fn is_partly_filled(&self, input: &Input) -> bool {
+        self.source_of(input).is_partly_filled(input)
+    }
+
+    fn check_present(&self, input: &Input) -> Result<()> {
+        self.source_of(input).check_present(input)
+    }
+
+    async fn check_listed(&self, inputs: &[Input]) -> Result<()> {
+        for (source, inputs) in self.by_part(inputs) {
+            if !inputs.is_empty() {
+                source.check_listed(&inputs).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_readable(&self, inputs: &[Input]) -> Result<()> {
+        for (source, inputs) in self.by_part(inputs) {
+            if !inputs.is_empty() {
+                source.check_readable(&inputs).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn lists_versions(&self) -> bool {
+        self.parts.iter().any(|part| part.source.lists_versions())
+    }
+
+    async fn object_of(&self, input: &Input) -> Option<Location> {
+        self.source_of(input).object_of(input).await
+    }
+
+    fn name(&self, input: &Input) -> String {
+        self.source_of(input).name(input)
+    }
+}

@@ -1,0 +1,132 @@
+"""xarray's alignment: arrays get the same labels along the dimensions that they share."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.indexers import as_names
+from gridshift.api.lineage import have_a_common_lineage
+from gridshift.api.reindex import Reindexing
+from gridshift.errors import RequestRefused
+
+_CONCURRENT_DESCRIPTIONS = 8
+"""How many arrays the engine is asked about at once."""
+
+
+def align(
+    *objects: Any, join: Any = "inner", copy: bool = True, exclude: Any = (), fill_value: Any = None
+) -> tuple[Any, ...]:
+    """The lazy and xarray `objects`, with the same labels along each dimension.
+
+    Parameters
+    ----------
+    join
+        Which labels: those that all have ("inner"), that any has ("outer"), or those of the first
+        ("left") or the last ("right"). "exact" refuses a difference, and "override" gives all the
+        labels of the first, by position.
+    exclude
+        Dimensions that stay as they are.
+    fill_value
+        What an object gets for the labels that it lacks, in place of NaN.
+    """
+    places = [at for at, operand in enumerate(objects) if _is_array(operand)]
+    arrays = [objects[at] for at in places]
+    if not (dims := _doubtful_dims(arrays, as_names(exclude))):
+        return objects
+    frames = [_labels_of(template, dims) for template in templates_of(arrays)]
+    try:
+        labels = xr.align(*frames, join=join)
+    except (ValueError, TypeError) as error:
+        raise RequestRefused(f"cannot align: {error}") from error
+    changed = {
+        at: with_labels(objects[at], frame, wanted, join, fill_value)
+        for at, frame, wanted in zip(places, frames, labels, strict=True)
+    }
+    if join != "override":
+        check_differ_by_more_than_rounding(frames)
+    return tuple(changed.get(at, operand) for at, operand in enumerate(objects))
+
+
+def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence[Any]:
+    """`operands`, aligned as xarray's operators do. If that fails, the engine will say why."""
+    join = join or xr.get_options()["arithmetic_join"]  # type: ignore[no-untyped-call]
+    with contextlib.suppress(ValueError):  # Also for dates that xarray cannot decode.
+        return align(*operands, join=join)
+    return operands
+
+
+def templates_of(arrays: Sequence[Any]) -> list[Any]:
+    """What each of the lazy and xarray `arrays` looks like."""
+
+    def template(array: Any) -> Any:
+        return array._template() if isinstance(array, Reindexing) else array
+
+    if len(arrays) <= 2:
+        return [*map(template, arrays)]
+    with ThreadPoolExecutor(_CONCURRENT_DESCRIPTIONS) as threads:
+        return [*threads.map(template, arrays)]
+
+
+def with_labels(
+    array: Any, present: xr.Dataset, wanted: xr.Dataset, join: Any, fill_value: Any
+) -> Any:
+    """`array`, which has the indexes of `present`, under those of `wanted`."""
+    labels: Mapping[Any, Any] = {
+        dim: wanted.variables[dim]
+        for dim, index in present.indexes.items()
+        if dim in wanted.indexes and not index.equals(wanted.indexes[dim])
+    }
+    if empty := [dim for dim in labels if not labels[dim].size]:
+        raise RequestRefused(f"the arrays have no label of {empty[0]} in common")
+    if not labels:
+        return array
+    if join == "override":
+        return array.assign_coords(labels)
+    return array.reindex(labels, **({} if fill_value is None else {"fill_value": fill_value}))
+
+
+def check_differ_by_more_than_rounding(frames: Sequence[xr.Dataset]) -> None:
+    """Refuses one grid in two precisions. xarray would keep the few labels that are equal in both,
+    or interleave the two, and say nothing."""
+    first: dict[Any, np.ndarray] = {}
+    for dim, index in (pair for frame in frames for pair in frame.indexes.items()):
+        if index.dtype.kind != "f" or index.size < 2:
+            continue
+        ours, theirs = first.setdefault((dim, index.size), index.values), index.values
+        if 0 < abs(ours - theirs).max() <= 1e-3 * abs(np.diff(ours)).min():
+            raise RequestRefused(
+                f"the labels of {dim} differ only by rounding\n"
+                '  Give all the labels of the first, with join="override" or assign_coords.'
+            )
+
+
+def _is_array(operand: Any) -> bool:
+    """Whether `operand` has labels that can be asked for. A literal by itself cannot be."""
+    is_lazy = isinstance(operand, Reindexing) and bool(operand._source)
+    return is_lazy or isinstance(operand, xr.DataArray | xr.Dataset)
+
+
+def _doubtful_dims(arrays: Sequence[Any], excluded: Collection[str]) -> list[str]:
+    """The dimensions along which `arrays` may have different labels."""
+
+    def is_doubtful(dim: str) -> bool:
+        lazy = [array for array in arrays if isinstance(array, Reindexing) and dim in array.dims]
+        eager = [it for it in arrays if not isinstance(it, Reindexing) and dim in it.indexes]
+        if len(lazy) + len(eager) < 2 or eager:
+            return len(lazy) + len(eager) >= 2
+        variables = (variable for array in lazy for variable in array._written.values())
+        return not have_a_common_lineage([it.node for it in variables if dim in it.dims], dim)
+
+    dims = dict.fromkeys(dim for array in arrays for dim in array.dims if dim not in excluded)
+    return [*filter(is_doubtful, dims)]
+
+
+def _labels_of(template: Any, dims: Collection[str]) -> xr.Dataset:
+    indexed = [dim for dim in dims if dim in template.indexes]
+    return xr.Dataset(coords={dim: template.coords.variables[dim] for dim in indexed})

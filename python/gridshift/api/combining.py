@@ -1,0 +1,55 @@
+"""xarray's methods that align two objects first."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any, Self
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.alignment import align, for_arithmetic
+from gridshift.api.operands import holding
+from gridshift.api.reindex import Reindexing, with_attributes_of
+from gridshift.api.stack import Stacking
+from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Variable, concatenated
+
+
+class Combining(Reindexing, Stacking):
+    """The methods that Datasets and DataArrays share."""
+
+    def fillna(self, value: Any) -> Self:
+        """The elements, with `value` in place of NaN. Labels that only `value` has are ignored."""
+        _, value = for_arithmetic([self, value], join="left")
+        return self.where(self.notnull(), value)
+
+    def combine_first(self, other: Any) -> Self:
+        """The elements under the labels of both, with those of `other` where these are missing."""
+        ours, theirs = align(self, other, join="outer")
+        attributes = self._attributes_by_name()
+        combined: Self = ours.fillna(theirs)._changed(
+            lambda name, filled: with_attributes_of(filled, ours._variables[name], attributes[name])
+        )
+        return combined
+
+    def broadcast_like(self, other: Any) -> Self:
+        """The elements under the labels of both, repeated along the dimensions of `other`."""
+        ours, theirs = align(self, other, join="outer")
+        new = {dim: size for dim, size in theirs.sizes.items() if dim not in self.dims}
+        labels = {dim: theirs[dim].variable for dim in new if dim in theirs.indexes}
+        repeated: Self = ours.expand_dims(new)._with_coordinates(labels) if new else ours
+        return repeated.transpose(*theirs.dims, ...)
+
+    def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
+        return align(self, other, join="exact")
+
+
+def as_one_array(
+    variables: Mapping[str, Variable], dim: str, attributes: Mapping[str, Any]
+) -> Variable:
+    """The `variables` of a Dataset along a new first dimension, which their names label."""
+    each = [variable.without_coordinates([dim]) for variable in variables.values()]
+    names = holding(dim, xr.Variable(dim, np.array([*variables], object)))
+    joined = concatenated(each, dim).with_coordinates([dim], of=names).without_attributes()
+    return joined.relabel({"attributes": plain_attributes(attributes)})

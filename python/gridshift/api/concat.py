@@ -1,0 +1,197 @@
+"""`gridshift.concat` (journal 1600).
+
+xarray itself checks the arguments and says what the result must look like. It concatenates the
+parts' coordinates, and one element of each of their variables.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api import alignment, logical_plan
+from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
+from gridshift.api.operands import LITERAL_NAME, literal
+from gridshift.api.reindex import are_same
+from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Variable, concatenated, in_one_source
+from gridshift.errors import RequestRefused
+
+_LENGTH = "length of the part"
+_SELECTED = "..."
+"""To the engine, all dimensions of which one element has been selected."""
+
+
+def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: Any) -> Any:
+    """Puts DataArrays, or Datasets, one after another. They are read where they are.
+
+    Parameters
+    ----------
+    objs
+        Lazy objects, and beside them small ones of xarray.
+    dim
+        An existing dimension, or a new one, which comes first. A named pandas index or a DataArray
+        also gives its labels.
+    fill_value
+        What a part gets for the labels and the variables that only others have, in place of NaN.
+    options
+        xarray's `data_vars`, `coords`, `compat`, `join` and `combine_attrs`.
+    """
+    parts = list(objs)
+    if unknown := options.keys() - {"data_vars", "coords", "compat", "join", "combine_attrs"}:
+        raise RequestRefused(f"concat has no option {min(unknown)!r}")
+    if not all(isinstance(part, Lazy | xr.DataArray | xr.Dataset) for part in parts):
+        raise RequestRefused("concat takes a list of DataArrays or of Datasets")
+    if not any(isinstance(part, Lazy) for part in parts):
+        raise RequestRefused("none of the parts is lazy\n  Use xarray.concat.")
+    if options.get("data_vars") == "different":
+        raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
+    templates = alignment.templates_of(parts)
+    name, labels, corner = _as_in_xarray(templates, dim, fill_value, options)
+    frames = [
+        template.coords.to_dataset().drop_dims(name, errors="ignore") for template in templates
+    ]
+    if options.get("join") != "override":
+        alignment.check_differ_by_more_than_rounding(frames)
+    lazy = [
+        _lazy(
+            alignment.with_labels(
+                _pinned(part, labels), frame, labels, options.get("join"), fill_value
+            )
+        )
+        for part, frame in zip(parts, frames, strict=True)
+    ]
+    joiner = _Joiner(name, lazy, templates, fill_value, options.get("compat") == "override")
+    result: Lazy
+    if isinstance(corner, xr.DataArray):
+        key = corner.name or next(iter(next(it for it in parts if isinstance(it, Lazy))._written))
+        result = DataArray._of({str(key): joiner.variable("", corner)})
+        result._is_named = corner.name is not None
+    else:
+        result = Dataset._of({key: joiner.variable(key, it) for key, it in corner.items()})
+        result._attributes, result._shares_coordinates = plain_attributes(corner.attrs), False
+    known = {key: it for frame in frames[::-1] for key, it in frame.coords.variables.items()}
+    sent = {
+        key: coordinate
+        for key, coordinate in labels.coords.variables.items()
+        if key not in known or not are_same(coordinate, known[key])
+    }
+    result = result._made_of(*parts)._without_coordinates(known.keys() - labels.coords.keys())
+    return result._with_coordinates(sent)
+
+
+def are_one_variable(variables: Sequence[Variable]) -> bool:
+    """Whether all `variables` are made in the same way from the same sources."""
+    _, indices = logical_plan.operators([variable.node for variable in in_one_source(variables)])
+    return len(set(indices)) == 1
+
+
+def _as_in_xarray(
+    templates: Sequence[Any], dim: Any, fill_value: Any, options: Mapping[str, Any]
+) -> tuple[str, xr.Dataset, Any]:
+    """The name of `dim`, the coordinates of the result, and the result of a corner of each part."""
+    name = dim if isinstance(dim, str) else (getattr(dim, "dims", None) or [None])[0]
+    name = str(name or getattr(dim, "name", None) or "concat_dim")
+
+    def frame(template: Any) -> xr.Dataset:
+        along = {name: template.sizes[name]} if name in template.dims else {}
+        return xr.Dataset({_LENGTH: ([*along], np.zeros([*along.values()]))}, template.coords)
+
+    def corner(template: Any) -> Any:
+        first = template.isel({other: slice(1) for other in template.dims if other != name})
+        return first.drop_vars([other for other in first.coords if other != name])
+
+    of_labels = {**options, "data_vars": "all"}
+    of_labels |= {} if fill_value is None else {"fill_value": fill_value}
+    try:
+        corners = xr.concat([*map(corner, templates)], dim, **{**options, "coords": "minimal"})
+        return name, xr.concat([*map(frame, templates)], dim, **of_labels), corners
+    except (KeyError, TypeError, ValueError) as error:
+        raise RequestRefused(f"cannot concatenate: {error}") from error
+
+
+def _pinned(part: Any, labels: xr.Dataset) -> Any:
+    """`part`, which the engine refuses to read unless it still has the `labels` that it gave."""
+    if not isinstance(part, Lazy):
+        return part
+    pinned = part._pinned(labels.dims)
+    described = pinned._describe()
+
+    def with_selected(name: str, variable: Variable) -> Variable:
+        digest = described.label_digests[name].get(_SELECTED)
+        return variable.select(_SELECTED, {"digest": digest}) if digest else variable
+
+    pinned = pinned._changed(with_selected)
+    pinned._described = described._replace(variables=pinned._written)
+    return pinned
+
+
+def _lazy(part: Any) -> Any:
+    if isinstance(part, xr.DataArray):
+        return DataArray._of({LITERAL_NAME: literal(part)})
+    return as_lazy(part)
+
+
+class _Joiner:
+    """Makes each variable of a concatenation along `dim`."""
+
+    def __init__(
+        self,
+        dim: str,
+        parts: Sequence[Lazy],
+        templates: Sequence[Any],
+        fill_value: Any,
+        trusts_first: bool,
+    ) -> None:
+        """If it `trusts_first`, a variable that is not concatenated comes from its first part."""
+        self._dim, self._parts, self._templates = dim, parts, templates
+        self._fill_value, self._trusts_first = fill_value, trusts_first
+
+    def variable(self, name: str, expected: xr.DataArray) -> Variable:
+        """The variable `name`, which is empty for DataArrays. A corner of it is as `expected`."""
+        having = [at for at, part in enumerate(self._parts) if not name or name in part._written]
+        variables = {at: self._parts[at]._operand(name) for at in having}
+        if self._dim not in expected.dims:
+            if not (self._trusts_first or are_one_variable([*variables.values()])):
+                raise RequestRefused(
+                    f"{name} lacks {self._dim}, and may differ between the parts\n"
+                    '  Take the first with compat="override", or all with data_vars="all".'
+                )
+            return variables[having[0]]
+        each = [self._stretch(at, name, variables.get(at)) for at in range(len(self._parts))]
+        joined = concatenated(each, self._dim).transposed([*map(str, expected.dims)])
+        arrays = [self._templates[at][name] if name else self._templates[at] for at in having]
+        attributes = self._with_true_units(expected.attrs, arrays)
+        if each[0].source and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
+            return joined
+        return joined.without_attributes().relabel({"attributes": plain_attributes(attributes)})
+
+    def _with_true_units(
+        self, attributes: Mapping[str, Any], arrays: Sequence[xr.DataArray]
+    ) -> Mapping[str, Any]:
+        """xarray gives all parts the units of the first, whatever theirs are."""
+        units = {str(array.attrs["units"]) for array in arrays if "units" in array.attrs}
+        if len(units) < 2 or "units" not in attributes:
+            return attributes
+        if all(self._dim in array.dims for array in arrays):
+            raise RequestRefused(
+                f"the parts have different units: {' and '.join(map(repr, sorted(units)))}\n"
+                "  Convert them, and give them the same with assign_attrs."
+            )
+        return {key: value for key, value in attributes.items() if key != "units"}
+
+    def _stretch(self, place: int, name: str, variable: Variable | None) -> Variable:
+        """The `variable` of the part at this `place`, or else a gap, as long as that part."""
+        length = self._templates[place].sizes.get(self._dim, 1)
+        if variable:
+            is_short = length > 1 and self._dim not in variable.dims
+            return variable.expanded(self._dim, length) if is_short else variable
+        given = self._fill_value
+        value = given.get(name) if isinstance(given, Mapping) else given
+        # The smallest type leaves the result that of the other parts.
+        small = np.float32(np.nan) if value is None else np.min_scalar_type(value).type(value)
+        fill = small if value is None or small.item() == value else value
+        return literal(xr.DataArray(np.full(length, fill), dims=self._dim))

@@ -1,0 +1,102 @@
+"""Alignment, `reindex` and its like, and selections by arrays of several dimensions."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+from gridshift import RequestRefused
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture
+def both(new_both):
+    """`model` has a part of the times and the latitudes of `era`, in another order."""
+    time, g = xr.date_range("2019-12-01", "2020-03-31", freq="12h"), np.random.default_rng(0)
+    labels = {"time": time, "lat": [30.1, 20.1, 10.1], "lon": [0, 90, 180, 270]}
+    t = xr.DataArray(g.random((time.size, 3, 4)), labels, list(labels), attrs={"units": "K"})
+    era = xr.Dataset(
+        {"t": t.where(t < 0.9), "n": (t * 9).astype("i2"), "land": t[0].drop_vars("time")}
+    )
+    era = era.assign_coords(area=(("lat", "lon"), np.arange(12.0).reshape(3, 4)))
+    model = (2 * t).sel(time="2020").isel(lat=[2, 0]).to_dataset(name="t")
+    starts = {"init": time[:60:2], "lead": pd.to_timedelta(np.arange(40) * 12, "h")}
+    forecast = xr.DataArray(g.random((30, 40, 3)), {**starts, "lat": t.lat}, [*starts, "lat"])
+    return new_both(era=era.chunk(time=50), model=model, forecast=forecast.to_dataset(name="t"))
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "model.t - era.t",
+        "era[['t', 'n']] * model.t",
+        "era.t.where(model.t > 1)",
+        "era.t.fillna(model.t)",
+        "era.t + computed(model.t.max('time'))",
+        "era.t.weighted(computed(model.t.max('time'))).mean(['lat', 'lon'])",
+        "lib.corr(era.t, model.t**2, 'time')",
+        "model.t.combine_first(era.t)",
+        "model.combine_first(era)",
+        "lib.align(model.t, era.t, join='outer', fill_value=-1)[0]",
+        "model.reindex_like(era)",
+        "model.t.max('lon').broadcast_like(era.t)",
+        "era.reindex(lat=[10.1, 15, 30.1], lon=[270, 1])",
+        "era.n.reindex(lat=[10, 14, 31], method='nearest', tolerance=2, fill_value=-1)",
+        "era.t.reindex(time=xr.date_range('2019-11-30', '2019-12-09', freq='h'))",
+        "era.land.reindex(lat=[1.0, 2.0])",
+        "era.pad(lon=2, mode='wrap')",
+        "era.n.pad(lat=(1, 2), constant_values=7)",
+        "era.shift(time=3, lon=-1)",
+        "era.convert_calendar('noleap')",
+        "era.t.convert_calendar('360_day', align_on='date', missing=np.nan)",
+        "era.t.resample(time='D').max().convert_calendar('noleap').groupby('time.month').max()",
+        "era.sel(time=forecast.init + forecast.lead)",
+        "((forecast.t - era.t.sel(time=forecast.init + forecast.lead)) ** 2).mean(['init', 'lat'])",
+        "era.t.isel(time=computed(era.n.max('time')).astype(int))",
+    ],
+)
+def test_the_result_is_xarrays(both, code):
+    ours, theirs = both.ours(code), eval(code, both.eager)
+    xr.testing.assert_allclose(ours, theirs, rtol=1e-9)
+
+
+def test_gaps_keep_the_attributes_and_give_numpys_types(both):
+    result = both.ours("era.reindex(lat=[10.1, 15])")
+    assert (result.t.attrs, result.n.dtype) == ({"units": "K"}, "f4")
+
+
+def test_only_the_common_labels_are_read(both):
+    era, model = both.lazy["era"], both.lazy["model"]
+    assert (era.t - model.t.sel(time="2020-03-31")).plan().input_chunks == 2
+
+
+def test_arrays_of_one_lineage_are_aligned_without_the_engine(both, monkeypatch):
+    t, n = both.lazy["era"].t, both.lazy["era"].n
+    monthly = [x.isel(time=slice(9)).resample(time="MS").max() for x in (t, n)]
+    mean = t.mean("time")
+    monkeypatch.setattr(gridshift.engine, "call", None)
+    assert ((t - mean) * n).dims == (monthly[0] - monthly[1]).dims == t.dims
+
+
+@pytest.mark.parametrize(
+    ("code", "reason"),
+    [
+        ("era.t - era.t.assign_coords(lat=[30.1, 20.1, np.float32(10.1)])", "does not match"),
+        ("lib.align(era, era.assign_coords(lat=era.lat.astype('f4')), join='outer')", "rounding"),
+        ("lib.align(era, model, join='exact')", "cannot align"),
+        ("lib.where(era.t > 0, model.t, 0)", "does not match"),
+        ("era.t.isel(lat=[0, 0]).reindex(lat=[30.1])", "cannot reindex"),
+        ("era.t.pad(lat=1, mode='mean')", "pad takes the modes"),
+    ],
+)
+def test_doubtful_labels_are_refused(both, code, reason):
+    with pytest.raises(RequestRefused, match=reason):
+        both.ours(code)
+
+
+def test_an_augmented_assignment_loses_no_label(both):
+    t = both.lazy["era"].t
+    with pytest.raises(RequestRefused, match="cannot align"):
+        t -= both.lazy["model"].t
