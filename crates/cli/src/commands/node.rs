@@ -12,7 +12,7 @@ use crate::{
     launch::{Allocation, Launch, logs},
     options::NodeArgs,
     output::ExitState,
-    signals::{drain_requested, stop_requested},
+    signals::{drain_requested, stop_requested, was_terminated},
 };
 
 /// How long a stopping node tries to deregister. It must exit even if the network or the store is
@@ -63,16 +63,18 @@ impl NodeCommand {
         } else if let Some(launch) = &self.launch {
             tokio::spawn(logs::leave_launcher_log_when_large(self.cluster.clone(), launch.clone()));
         }
-        let overdue = async {
+        let notice = || async {
             leave.cancelled().await;
-            tokio::time::sleep(Node::HAND_OVER_TIMEOUT + DEREGISTER_TIMEOUT).await;
+            // Once a `run` has ended or been killed, its nodes must not go on writing in DEST.
+            if self.private && !was_terminated() { Duration::ZERO } else { Node::HAND_OVER_TIMEOUT }
         };
+        let overdue = async { tokio::time::sleep(notice().await + DEREGISTER_TIMEOUT).await };
         let serve = async {
             if let Some(launch) = &self.launch {
                 launch.require(&self.cluster).await?;
             }
             let options = NodeOptions { is_private: self.private, ..self.resolve() };
-            run_node(self.cluster.clone(), options, leave.clone(), drain).await?;
+            run_node(self.cluster.clone(), options, notice(), drain).await?;
             Ok(ExitState::Done)
         };
         tokio::select! {

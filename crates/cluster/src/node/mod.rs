@@ -57,12 +57,12 @@ use crate::{
 /// How long a node may take to save its work for `gridshift drain`.
 const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
 
-/// Runs a node on this machine until `leave` is cancelled or the cluster is shut down. Once `drain`
-/// is ready, the node takes no new work, and leaves when it has none.
+/// Runs a node on this machine, as [`Node::run`] says. Once `drain` is ready, the node takes no new
+/// work, and leaves when it has none.
 pub async fn run_node(
     cluster: Location,
     options: NodeOptions,
-    leave: CancellationToken,
+    leave: impl Future<Output = Duration>,
     drain: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     NodeOptions::check_memory(options.memory_bytes)?;
@@ -99,7 +99,7 @@ pub async fn run_node(
         never = drain => match never {},
         never = dashboard.sample_periodically() => match never {},
         never = gridshift_runtime::monitor_rss(options.memory_bytes, record_rss) => match never {},
-        outcome = node.run(&leave) => outcome,
+        outcome = node.run(leave) => outcome,
     };
     serving.shutdown().await;
     host.remove_scratch();
@@ -184,13 +184,14 @@ impl Node {
         }))
     }
 
-    /// Takes part in the cluster until `leave` is cancelled or the cluster is shut down. Then it saves
-    /// its work, and says that it is leaving. Fails if the cluster runs another version of the protocol.
-    pub async fn run(&self, leave: &CancellationToken) -> Result<(), Error> {
+    /// Takes part in the cluster until that is shut down, or `leave` gives the time that is left for saving
+    /// work. Then it saves its work, and says that it is leaving. Fails if the cluster runs another version
+    /// of the protocol.
+    pub async fn run(&self, leave: impl Future<Output = Duration>) -> Result<(), Error> {
         let mut following = Box::pin(Follower::new(self).run().fuse());
         let (outcome, notice) = tokio::select! {
             biased;
-            () = leave.cancelled() => (None, Self::HAND_OVER_TIMEOUT),
+            notice = leave => (None, notice),
             () = self.hand_over.cancelled() => (None, DRAIN_TIMEOUT),
             outcome = &mut following => (Some(outcome), Self::HAND_OVER_TIMEOUT),
         };
@@ -199,6 +200,7 @@ impl Node {
         // Heartbeats go on, so that the node keeps its shards until their checkpoint is complete.
         tokio::select! {
             biased;
+            () = std::future::ready(()), if notice.is_zero() => {}
             () = self.worker.hand_over(notice) => {}
             never = following.then(|_| std::future::pending::<Infallible>()) => match never {},
         }

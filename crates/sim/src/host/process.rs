@@ -131,7 +131,11 @@ impl SimProcess {
         let node = node.expect("the simulated store always opens");
         sim.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
-            node.run(&process.leave).await.expect("all simulated nodes have one version");
+            let leave = async {
+                process.leave.cancelled().await;
+                Node::HAND_OVER_TIMEOUT
+            };
+            node.run(leave).await.expect("all simulated nodes have one version");
             process.kill();
         });
     }
