@@ -13,8 +13,9 @@ use crate::{Caller, JobId, attempts::RunningAttempt, state::ClusterState};
 
 /// In a user's recent share, use counts half after this many seconds.
 const HALF_LIFE_S: f64 = 3600.0;
-/// The most users who are remembered. Those with the least recent use are forgotten first.
-const MAX_USERS: usize = 1000;
+/// The most users who are remembered, and so have metrics. Those with the least recent use are
+/// forgotten first.
+const MAX_USERS: usize = 250;
 
 /// What one user has had of the cluster, under the present coordinator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
