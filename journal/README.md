@@ -355,7 +355,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [117](117-bytes-under-load.md) Late quantile bounds made a busy machine send more bytes
 - [151](151-threads-that-take-turns.md) The thread pool left cores idle
 - [155](155-missed-bounds.md) How often quantile bounds miss, and noticing it early
-- [156](156-smaller-feedback.md) Sending quantile bounds back to readers in fewer bytes
+- [156](156-smaller-feedback.md) Sending quantile bounds back to readers in fewer bytes (**partly superseded by [1401](1401-quantile-bytes-in-a-wide-gang.md)**)
 - [160](160-idle-cores-in-climatologies.md) Idle cores in climatologies and in jobs of several stages
 - [162](162-maps-in-slices.md) Evaluating expressions in slices, and fewer copies for anomalies
 - [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
@@ -460,7 +460,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [013](013-reuse.md) The result cache
 - [067](067-contained-requests.md) Serving a request from a cached result that contains it
 - [068](068-shared-scans.md) Shared scans: several jobs on one read of the input (**superseded by [088](088-shared-scans-go.md)**)
-- [069](069-the-local-cache.md) The local cache of input chunks
+- [069](069-the-local-cache.md) The local cache of input chunks (**partly superseded by [1462](1462-regions-from-pieces-in-the-local-cache.md)**)
 - [088](088-shared-scans-go.md) Why shared scans were deleted
 - [089](089-precomputed-statistics.md) Precomputed statistics of declared archives
 - [090](090-reuse-apart.md) Moving cache hits out of the shuffle crate
@@ -650,10 +650,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [017](017-recovery.md) Four designs for recovering a lost node's data (**partly superseded by [102](102-replaying-sent-blocks.md)**)
 - [026](026-takeovers.md) What a change of coordinator costs, and how jobs end
 - [033](033-slow-owners.md) Healthy owners were taken for stragglers (**superseded by [080](080-one-straggler-rule.md)**)
-- [034](034-deadly-inputs.md) Finding an input chunk that crashes its readers (**partly superseded by [075](075-blame-and-patience.md)**)
+- [034](034-deadly-inputs.md) Finding an input chunk that crashes its readers (**partly superseded by [075](075-blame-and-patience.md) and [1361](1361-decoding-in-a-child-process.md)**)
 - [045](045-retry-budget.md) One retry budget, clean exits, and nodes of unequal size (**partly superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [047](047-damaged-and-full.md) A CLUSTER folder that is damaged, full, or without nodes (**partly superseded by [077](077-one-account-for-each-volume.md), [1191](1191-what-an-upgrade-keeps.md)**)
-- [075](075-blame-and-patience.md) Trial reads before a chunk is blamed for crashes, and waiting for a slow cache
+- [075](075-blame-and-patience.md) Trial reads before a chunk is blamed for crashes, and waiting for a slow cache (**superseded by [1361](1361-decoding-in-a-child-process.md)**)
 - [080](080-one-straggler-rule.md) One rule for stragglers, in place of six (**partly superseded by [185](185-whose-link-is-slow.md)**)
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner (**superseded by [1301](1301-the-readers-log.md)**)
 - [103](103-inherited-bounds.md) Proving a quantile from blocks that a lost owner's bounds had filtered
@@ -673,13 +673,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [623](623-a-submission-that-may-run.md) A failed submission did not say that its job may still run
 - [662](662-a-late-taking-back.md) Undoing a failed submission removed the record of its repeat
 - [695](695-a-file-as-dest-beside-an-unread-job.md) A DEST that is a file fails, and is not refused, beside an unloaded job
-- [727](727-a-poison-chunk-named-late.md) A job fails minutes after the last crash on a poison chunk
+- [727](727-a-poison-chunk-named-late.md) A job fails minutes after the last crash on a poison chunk (**superseded by [1361](1361-decoding-in-a-child-process.md)**)
 - [740](740-killed-coordinators.md) Killed coordinators failed a healthy job (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [746](746-relays.md) Other nodes relay the calls of a client that cannot reach the coordinator
 - [747](747-corrupt-chunks.md) Why a corrupt chunk is found only when it is read
 - [749](749-a-gang-that-leaves-between-coordinators.md) A rolling restart was charged to a job's retries (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [752](752-a-poison-chunk-late-in-a-slow-read.md) The simulation's time limit was too short for a poison chunk in a slow read
-- [753](753-crashes-that-are-not-counted.md) A poison chunk can crash eight nodes, not six
+- [753](753-crashes-that-are-not-counted.md) A poison chunk can crash eight nodes, not six (**superseded by [1361](1361-decoding-in-a-child-process.md)**)
 - [756](756-a-retry-among-many-coordinators.md) Coordinators that stop in quick succession cost a job a retry (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [757](757-no-node-fits-after-many-restarts.md) "No node has the memory" after many restarts of the only node
 - [802](802-an-outage-spent-the-crashes.md) An outage of DEST used up a job's allowance of crashes (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
@@ -786,7 +786,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 
 - [059](059-the-runtime-apart.md) Separating the runtime crate from the shuffle (**partly superseded by [763](763-a-planner-on-a-small-node.md)**)
 - [060](060-typed-events-and-standard-names.md) Typed events in place of log text, and the table of renamed terms
-- [065](065-the-coordinator-in-parts.md) Splitting the coordinator into parts, and a simpler queue
+- [065](065-the-coordinator-in-parts.md) Splitting the coordinator into parts, and a simpler queue (**partly superseded by [1440](1440-one-job-ages-at-a-time.md)**)
 - [078](078-readers-and-owners-apart.md) Separate contexts for readers and owners, to end import cycles
 - [144](144-wheels.md) Wheels for old glibc and for ARM
 - [148](148-documentation-site.md) The documentation site, and examples that are tests

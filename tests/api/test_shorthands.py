@@ -94,7 +94,7 @@ def test_computed_extremes_have_their_inputs_type(libraries, cluster):
 
 def test_long_series_have_few_tiles():
     t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
-    assert t2m.isel(lat=5, lon=5).plan().result_files < 10
+    assert t2m.isel(lat=5, lon=5).plan().result_files <= 46  # One commit for each year.
     five_days = t2m.resample(time="D").sum().rolling(time=5).sum()
     periods, days = five_days.resample(time="YS").max().plan(), five_days.plan()
     assert len(periods.stages) == len(days.stages)

@@ -161,6 +161,7 @@ def test_coordinator_killed_while_reading(new_cluster, new_trial):
     trial.finishes()
 
 
+@pytest.mark.long
 def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, archive, tmp_path):
     options = ("--threads=1", "--first-come-first-served")
     cluster, endless = new_cluster(1, *options), "synth://?years=1980..2024&grid=3000x3000"
@@ -168,15 +169,26 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
     queued = cluster.submit(archive, tmp_path / "queued", *JOBS["mean"])
     planned_bytes = cluster.status(running)["bytes_planned"]
 
-    for _ in range(13):
-        wait_until(lambda: cluster.status(running)["bytes_read"], "the first job to be read")
-        assert cluster.status(queued)["state"] == "queued"
+    def reads_on(more_bytes: float) -> bool:
+        wanted = cluster.status(running)["bytes_read"] + more_bytes
+
+        def state_once_read() -> str | None:
+            status = cluster.status(running)
+            is_due = status["bytes_read"] >= wanted or status["state"] == "failed"
+            return status["state"] if is_due else None
+
+        return wait_until(state_once_read, "the first job to be read") != "failed"
+
+    assert reads_on(4e9)  # Further than any later node comes, so that none makes net progress.
+    first_kill = time.monotonic()
+    while reads_on(1):
+        assert time.monotonic() - first_kill < 400, "the job never fails"
         cluster.nodes[-1].kill()
         cluster.nodes[-1].wait()
         cluster.add(1, *options)
 
     failed = cluster.wait(running, status=1)
-    assert "one coordinator after another" in failed["error"]
+    assert "makes no net progress" in failed["error"]
     assert failed["bytes_planned"] == planned_bytes
     assert cluster.wait(queued)["state"] == "committed"
 

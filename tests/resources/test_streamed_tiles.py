@@ -11,6 +11,7 @@ import xarray as xr
 from support import chunk_hashes, gridshift, wait_until
 from support.budgeted import MIB
 from support.data.archives import synthetic
+from support.events import log_filter
 from support.watch import files
 
 SOURCE = synthetic("2019..2019", "50x100")  # 175 MB
@@ -81,7 +82,9 @@ def test_a_tile_larger_than_memory_is_written(place, s3, budgeted, assert_as_in_
 
 def test_an_owner_killed_while_it_streams(place, s3, budgeted, assert_as_in_memory):
     (url, folder), request = place, (*ONE_TILE, "--codec=gzip")  # Slow, so it can be caught.
-    nodes = small_nodes(budgeted, 3, s3)
+    nodes = small_nodes(
+        budgeted, 3, s3, env={"GRIDSHIFT_LOG": f"info,{log_filter('owner_assigned')}"}
+    )
 
     def has_uploaded_a_part() -> bool:
         return any(size >= 5 * MIB for path, size in files(folder).items() if is_upload(path))
@@ -94,7 +97,9 @@ def test_an_owner_killed_while_it_streams(place, s3, budgeted, assert_as_in_memo
 
     job = nodes.cluster.submit(SOURCE, f"{url}/out", *request)
     wait_until(has_uploaded_a_part, "the first part")
-    (owner,) = itertools.compress(nodes.cluster.nodes, nodes.scratch_in_use())
+    address = nodes.cluster.events("owner_assigned")[-1]["owner"]
+    pids = {node["address"]: node["pid"] for node in nodes.cluster.status()["nodes"]}
+    (owner,) = (node for node in nodes.cluster.nodes if node.pid == pids[address])
     owner.kill()
     owner.wait()
     whole = [path for path in files(folder / "out") if "c" in path.parts or is_staged(path)]

@@ -10,8 +10,7 @@
 //! buffer's pages back to the kernel while the other side has its contents.
 
 use std::{
-    fs::File,
-    io::{self, Read, Write},
+    io::{self, PipeWriter, Read, Write},
     os::{
         fd::AsFd,
         unix::process::{CommandExt, ExitStatusExt},
@@ -163,7 +162,8 @@ pub(super) fn serve() -> io::Result<()> {
     let _inside = runtime.enter();
     let from_node = &mut io::stdin().lock();
     // `Stdout` would search all elements for the ends of lines.
-    let to_node = Arc::new(Mutex::new(File::from(io::stdout().as_fd().try_clone_to_owned()?)));
+    let to_node =
+        Arc::new(Mutex::new(PipeWriter::from(io::stdout().as_fd().try_clone_to_owned()?)));
     let watch = StoreWatch::default();
     runtime.spawn(report_silence(watch.clone(), to_node.clone()));
 
@@ -202,7 +202,7 @@ pub(super) fn serve() -> io::Result<()> {
     }
 }
 
-async fn report_silence(watch: StoreWatch, to_node: Arc<Mutex<File>>) -> io::Result<()> {
+async fn report_silence(watch: StoreWatch, to_node: Arc<Mutex<PipeWriter>>) -> io::Result<()> {
     loop {
         tokio::time::sleep(SILENCE_REPORT_INTERVAL).await;
         let silence = watch.silence();
