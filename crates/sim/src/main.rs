@@ -33,6 +33,8 @@ enum Draw {
     Climatologies,
     /// Requests that select with gaps.
     Gaps,
+    /// Requests that relabel and concatenate
+    Concatenations,
     /// Requests with rolling windows, whose tiles overlap.
     Windows,
     /// Requests that reduce blocks along several axes.
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Some(Draw::LastingFault) => Scenario::draw_with_lasting_fault,
         Some(Draw::ManyFaults) => Scenario::draw_with_many_faults,
         Some(Draw::Gaps) => Scenario::draw_with_gaps,
+        Some(Draw::Concatenations) => Scenario::draw_with_concatenations,
         Some(Draw::Windows) => Scenario::draw_with_windows,
         Some(Draw::Blocks) => Scenario::draw_with_blocks,
         Some(Draw::Churn) => Scenario::draw_with_churn,
