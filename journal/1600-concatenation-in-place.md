@@ -31,6 +31,9 @@ The engine does not concatenate coordinates. Python lets xarray do that on the t
 The price is a call of the engine for each part, and a digest that pins each part's labels. A first draft pinned only dimensions. Then `concat([x.isel(time=-1), y], "time")` would have put
 a newly appended step under the old date, so the digest of `...` now covers selected elements too.
 
+The simulation found the other price. Assigned labels stay in the schema, so the node had no dates, and a plain copy got a tile for each hour: three of 80 seeds did not end in time.
+A concatenation now adopts the dates that it is assigned.
+
 The limit of 256 operators protected the planner's stack, so it now bounds the depth. A plan may have 8,192.
 
 `xr.concat` itself cannot take lazy objects: it tests for its own two classes, and has no hook.

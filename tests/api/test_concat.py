@@ -85,6 +85,19 @@ def test_sources_are_read_in_place_and_only_where_they_are_selected(both):
         both.ours("whole.max()")
 
 
+def test_a_copy_of_many_small_steps_has_few_chunks():
+    years = [gridshift.source(f"synth://?years={year}&grid=4x8").t2m for year in (2014, 2015)]
+    (stage,) = gridshift.concat(years, "time").plan().stages
+    assert stage["shuffle"]["tile"][0] > 1000
+
+
+def test_a_late_part_needs_no_more_memory_than_an_early_one():
+    halves = [f"synth://?years={years}&grid=400x800" for years in ("1980..2014", "2015..2024")]
+    whole = gridshift.concat([gridshift.source(half).t2m for half in halves], "time")
+    back_and_forth = whole.sel(time=slice("2014-12-31", "2015-01-01")).isel(time=[0, 30, 1, 31] * 2)
+    assert back_and_forth.max("time").plan().least_memory_bytes < 200e6
+
+
 def test_parts_that_are_packed_alike_stay_packed(both, tmp_path):
     code = "lib.concat([future.tas, later.tas], 'time')"
     stored = eval(code, both.lazy).to_zarr(tmp_path / "out", cluster=both.options["cluster"]).tas

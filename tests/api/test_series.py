@@ -58,9 +58,10 @@ def test_gaps_are_filled_as_pandas_fills_them(build, archive, cluster, tmp_path)
     xr.testing.assert_equal(result, build(xr.open_zarr(archive, chunks=None).x, filled))
 
 
-def test_integers_that_could_be_rounded_are_refused(archive):
-    with pytest.raises(gridshift.RequestRefused, match="64-bit integers"):
-        gridshift.source(archive).huge.ffill("time").plan()
+def test_integers_that_could_be_rounded_fail_the_job(archive, cluster, tmp_path):
+    filled = gridshift.source(archive).huge.ffill("time")
+    with pytest.raises(gridshift.JobFailed, match="integer"):
+        filled.to_zarr(tmp_path / "out", cluster=cluster.location)
 
 
 def both(build, source, cluster, dest):

@@ -27,9 +27,9 @@ class Combining(Reindexing, Stacking):
     def combine_first(self, other: Any) -> Self:
         """The elements under the labels of both, with those of `other` where these are missing."""
         ours, theirs = align(self, other, join="outer")
-        attributes = self._attributes_by_name()
+        like = self._templates_by_name()
         combined: Self = ours.fillna(theirs)._changed(
-            lambda name, filled: with_attributes_of(filled, ours._variables[name], attributes[name])
+            lambda name, filled: with_attributes_of(filled, ours._variables[name], like[name].attrs)
         )
         return combined
 

@@ -34,10 +34,14 @@ def joined(dataset: Computation, array_type: type[ArrayShorthands]) -> dict[str,
     template, digests = described.template, described.label_digests
     for name, variable in written.items():
         array = array_type._of({name: variable})
-        for dim, index in described.parts[name].indexes.items():
-            if not index.equals(template.indexes[dim]):
-                array = array._reindexed(template[dim])
-        if array._written[name].node is not variable.node:
+        part = described.parts[name]
+        dims = [
+            dim for dim, index in part.indexes.items() if not index.equals(template.indexes[dim])
+        ]
+        if dims:
+            auxiliary = part.coords.keys() - part.drop_dims(dims).coords.keys() - {*dims}
+            labels = {str(dim): template.variables[dim] for dim in dims}
+            array = array._without_coordinates(auxiliary).reindex(labels)
             array = _with_joined_coordinates(array, template)
         (variables[name],) = array._variables.values()
     # A variable without labels along a dimension gets those of the others.

@@ -103,7 +103,7 @@ class Reindexing(Relabelling):
         if unknown := [dim for dim in dims if dim not in self.dims]:
             raise RequestRefused(f"there is no dimension {unknown[0]!r}; choose from {self.dims}")
         moved, taken = self._expected(action, lambda x: move(numbered(x))), self._pinned(dims)
-        before, attributes = numbered(self._template()), self._attributes_by_name()
+        before, templates = numbered(self._template()), self._templates_by_name()
         for dim in dims:
             positions = moved[position_name(dim)].values
             if not positions.size:
@@ -112,7 +112,7 @@ class Reindexing(Relabelling):
             positions = _with_neighbours_in_gaps(positions, exists)
             taken, before = taken._each(Take(dim, {dim: positions}).of), before[{dim: positions}]
             if not exists.all():
-                taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, attributes)
+                taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, templates)
         changed = {
             name: labels
             for name, labels in moved.coords.variables.items()
@@ -120,15 +120,15 @@ class Reindexing(Relabelling):
         }
         return taken._with_coordinates(changed)
 
-    def _attributes_by_name(self) -> dict[str, Mapping[str, Any]]:
+    def _templates_by_name(self) -> dict[str, xr.DataArray]:
         template = self._template()
         is_dataset = isinstance(template, xr.Dataset)
-        return {name: (template[name] if is_dataset else template).attrs for name in self._written}
+        return {name: template[name] if is_dataset else template for name in self._written}
 
     def _filled(
-        self, exists: xr.DataArray, fill_value: Any, attributes: Mapping[str, Mapping[str, Any]]
+        self, exists: xr.DataArray, fill_value: Any, templates: Mapping[str, xr.DataArray]
     ) -> Self:
-        """Each variable with its `attributes`, and with `fill_value` where no element `exists`."""
+        """Each variable with its template's attributes, and `fill_value` where nothing `exists`."""
         mask, fills = literal(exists), _fills(self._written, fill_value)
 
         def filled(name: str, variable: Variable) -> Variable:
@@ -138,7 +138,7 @@ class Reindexing(Relabelling):
                 changed = call("where", [mask, variable, fills[name]], order=[1, 0, 2])
             else:
                 changed = call("mask", [variable, mask])
-            return with_attributes_of(changed, variable, attributes[name])
+            return with_attributes_of(changed, variable, templates[name].attrs)
 
         return self._changed(filled)
 

@@ -5,12 +5,13 @@ from __future__ import annotations
 import functools
 import operator
 from collections.abc import Callable, Mapping
-from typing import Any, Self, TypeVar, cast
+from typing import Any, Self, TypeVar
 
 import numpy as np
 import xarray as xr
 
 from gridshift.api.combining import Combining
+from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims
 from gridshift.api.reindex import with_attributes_of
@@ -71,57 +72,41 @@ class Shorthands(Combining, Groupable):
         self, shifts: Mapping[str, int] | None = None, fill_value: Any = None, **by_name: int
     ) -> Self:
         """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
-        shifted, attributes = self, self._attributes_by_name()
+        shifted, templates = self, self._templates_by_name()
         for dim, shift in {**(shifts or {}), **by_name}.items():
             wanted = self._positions(dim) - shift
             nearest = wanted.clip(0, wanted.size - 1)
             exists = xr.DataArray(wanted == nearest, dims=dim)
-            shifted = shifted._moved(dim, nearest)._filled(exists, fill_value, attributes)
+            shifted = shifted._moved(dim, nearest)._filled(exists, fill_value, templates)
         return shifted
-
-    def _positions(self, dim: str) -> np.ndarray:
-        if dim not in self.sizes:
-            raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
-        return np.arange(self.sizes[dim])
-
-    def _moved(self, dim: str, positions: np.ndarray) -> Self:
-        """The elements at `positions`, under the coordinates that `dim` has now."""
-        along = [str(name) for name, labels in self.coords.items() if dim in labels.dims]
-
-        def relabelled(name: str, moved: Variable) -> Variable:
-            return moved.with_coordinates(along * (dim in moved.dims), of=self._variables[name])
-
-        return self.isel({dim: positions})._changed(relabelled)
-
-
-class ArrayShorthands(Shorthands):
-    """Those that only DataArrays have here."""
-
-    @property
-    def T(self) -> Self:
-        """The same elements with their dimensions in reverse order."""
-        return self.transpose()
 
     def round(self, decimals: int = 0) -> Self:
         """The elements, rounded to so many decimals. Halves go to the even neighbour."""
-        if self._template().dtype.kind != "f":
-            raise RequestRefused("only floats can be rounded\n  Use astype(float) first.")
-        scale, lazy = 10.0 ** abs(decimals), cast(Any, self)
-        rounded = np.rint(lazy * scale) / scale if decimals >= 0 else np.rint(lazy / scale) * scale
-        return self._like(rounded)
+        templates, scale = self._templates_by_name(), 10.0 ** abs(decimals)
+        there, back = ("multiply", "divide")[:: -1 if decimals < 0 else 1]
 
-    def dot(self, other: Any, dim: Dims = None) -> Self:
-        """The exact sum of the products along `dim`, by default the dimensions that both have."""
-        common = [own for own in self.dims if own in other.dims]
-        products, over = self * other, common if dim is None else dim
-        # NumPy's sum of booleans is here their logical or.
-        is_boolean = products.dtype == bool
-        result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
-        return result
+        def rounded(name: str, variable: Variable) -> Variable:
+            is_float = (dtype := templates[name].dtype).kind == "f"
+            if not is_float and decimals >= 0:
+                return variable
+            result = call(back, [call("rint", [call(there, [variable, scale])]), scale])
+            result = result if is_float else call(dtype.name.replace("uint64", "int64"), [result])
+            return with_attributes_of(result, variable, templates[name].attrs)
 
-    def differentiate(self, coord: str) -> Self:
-        """The derivative along a dimension of numbers, by `numpy.gradient`'s differences."""
+        return self._changed(rounded)
+
+    def differentiate(self, coord: str, *, datetime_unit: Any = None) -> Self:
+        """The derivative along a dimension, by `numpy.gradient`'s differences.
+
+        Along time it is per `datetime_unit`, such as "D". As in xarray, the default is the unit of
+        the labels' type, and for dates of cftime the second.
+        """
         here, labels = self._positions(coord), self._coordinate(coord).values
+        if labels.dtype.kind in "Mm" or hasattr(labels[0], "calendar"):
+            is_cftime = labels.dtype.kind == "O"
+            unit: Any = datetime_unit or ("s" if is_cftime else np.datetime_data(labels.dtype)[0])
+            elapsed = labels - labels.min()
+            labels = (elapsed.astype("m8[us]") if is_cftime else elapsed) / np.timedelta64(1, unit)
         if labels.dtype.kind not in "iuf" or here.size < 2:
             raise RequestRefused(f"differentiate needs two or more numbers as labels of {coord}")
         if not np.diff(labels).all():
@@ -140,20 +125,37 @@ class ArrayShorthands(Shorthands):
             is_end, span = (behind == 0) | (ahead == 0), behind + ahead
             inner = before * (-ahead / (behind * span)) + after * (behind / (ahead * span))
             slope = slope.where(is_end, inner + self * ((ahead - behind) / (behind * ahead)))
-        result: Self = slope
+        return self._changed(lambda name, it: slope._operand(name) if coord in it.dims else it)
+
+    def _positions(self, dim: str) -> np.ndarray:
+        if dim not in self.sizes:
+            raise RequestRefused(f"there is no dimension {dim!r}; choose from {self.dims}")
+        return np.arange(self.sizes[dim])
+
+    def _moved(self, dim: str, positions: np.ndarray) -> Self:
+        """The elements at `positions`, under the coordinates that `dim` has now."""
+        templates = self._templates_by_name()
+
+        def relabelled(name: str, moved: Variable) -> Variable:
+            along = [str(key) for key, it in templates[name].coords.items() if dim in it.dims]
+            return moved.with_coordinates(along, of=self._operand(name))
+
+        return self.isel({dim: positions})._changed(relabelled)
+
+
+class ArrayShorthands(Shorthands):
+    """Those that only DataArrays have here."""
+
+    @property
+    def T(self) -> Self:
+        """The same elements with their dimensions in reverse order."""
+        return self.transpose()
+
+    def dot(self, other: Any, dim: Dims = None) -> Self:
+        """The exact sum of the products along `dim`, by default the dimensions that both have."""
+        common = [own for own in self.dims if own in other.dims]
+        products, over = self * other, common if dim is None else dim
+        # NumPy's sum of booleans is here their logical or.
+        is_boolean = products.dtype == bool
+        result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
         return result
-
-    def _reindexed(self, labels: xr.DataArray) -> Self:
-        """The elements under `labels`, which are a coordinate, and NaN for those that are new."""
-        (dim,) = map(str, labels.dims)
-        positions = self.indexes[dim].get_indexer(labels.to_index())
-        moved = self.isel({dim: positions.clip(0)})._with_coordinates({dim: labels.variable})
-        if (exists := xr.DataArray(positions >= 0, dims=dim)).all():
-            return moved
-        others = [name for name, it in self.coords.items() if dim in it.dims and name != dim]
-        return self._like(moved._without_coordinates(others).where(exists))
-
-    def _like(self, changed: Self) -> Self:
-        """`changed`, with the units and the other attributes of this array."""
-        (like,) = self._variables.values()
-        return changed._each(lambda variable: with_attributes_of(variable, like, self.attrs))

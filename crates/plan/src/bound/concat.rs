@@ -19,7 +19,7 @@ use super::{
     array::{Array, AxisLink},
     broadcast::Broadcast,
     graph::{Axis, Graph, NodeId, NodeKind, Operand},
-    map,
+    links, map,
     picks::Picks,
     scan::MAX_TOTAL_BYTES,
     select,
@@ -29,7 +29,6 @@ use crate::{
         check_name, invalid_operator,
         operator::{Concat, OperatorId},
     },
-    options::ChunkSize,
     schema::attributes::Derivation,
     view::hull,
 };
@@ -101,13 +100,26 @@ pub(super) fn bind(
             let (size, counted) = array.chunks.get(&axis.dim)?;
             (graph.nodes[array.node].axis(&axis.dim)?.labels == *counted).then_some(size)
         })?;
-        let has_labels = axis.dim != node_dim || !matches!(size, ChunkSize::Period(_));
-        has_labels.then(|| (axis.dim.clone(), (*size, axis.labels.clone())))
+        Some((axis.dim.clone(), (*size, axis.labels.clone())))
     });
     let (chunks, links) = (Rc::new(chunks.collect()), Rc::new(links));
     let derivations: Vec<_> = arrays.iter().map(|array| array.derivation).collect();
     let (node, derivation) = concatenate(graph, (operands, derivations), axes, &node_dim)?;
     Ok(Array { links, chunks, ..Array::new(&arrays[0].name(), node, schema, derivation) })
+}
+
+/// If `array` is a concatenation, gives its node the dates that `dim` has been assigned. Tiles and
+/// sub-shuffles are sized along a node's axis of dates, and each time step would otherwise be a tile.
+pub(super) fn adopt_dates(
+    graph: &mut Graph,
+    array: &mut Array,
+    dim: &str,
+) -> Result<(), InvalidRequest> {
+    let has_dates = array.axis(graph, dim).is_some_and(|axis| graph.times(axis).is_some());
+    if has_dates && matches!(graph.nodes[array.node].kind, NodeKind::Concat(_)) {
+        links::apply_labels(graph, array, dim)?;
+    }
+    Ok(())
 }
 
 /// The node with these `axes` that has `operands` one after another along `dim`, and its derivation

@@ -6,6 +6,7 @@ use gridshift_grid::{InvalidRequest, Labels};
 
 use super::{
     array::{Array, AxisLink},
+    concat,
     graph::{Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, repeated},
     map,
     picks::Picks,
@@ -62,6 +63,7 @@ pub(super) fn bind(
                     let lacks =
                         || invalid_operator(id, format!("its second input has no `{name}`"));
                     assign(graph, array, donor, donor.schema.coordinate(name).ok_or_else(lacks)?)?;
+                    concat::adopt_dates(graph, array, name)?;
                 }
             }
             Change::Share => {

@@ -22,21 +22,12 @@ pub(super) fn bind(
     function.check()?;
     check_dim(input, dim)?;
     let bind_array = |array: &Array| {
-        let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
+        let Node { axes, .. } = graph.nodes[array.node].clone();
         let Some(axis) = axes.iter().position(|axis| Some(&axis.dim) == array.node_dim(dim)) else {
             return Ok(array.clone());
         };
-        // Computed integers, such as counts, are usually small. The tile operation checks those.
-        if graph.has_stored_bits(array.node) && encoding.decoded.is_wide_integer() {
-            let problem = format!("holds 64-bit integers, which `{function}` could round");
-            return Err(InvalidRequest::variable(
-                &array.name(),
-                problem,
-                "convert it to float64 first",
-            ));
-        }
         // A map that only decodes, since tile operations know no packing. Like any map, it is
-        // refused for dates and durations.
+        // refused for dates and durations, and fails on an integer that `float64` would round.
         let decoded = map::decode(graph, id, array)?;
         let node = graph.add_node(Node {
             kind: NodeKind::Series { input: decoded.node, axis, function: *function },

@@ -52,7 +52,14 @@ pub(super) fn choose_chunks(
         cuts.min_by_key(|(elements, _)| *elements).expect("a part's own fits");
     let once = total(parts.iter().map(|(part, boxes)| elements_read(part, boxes)));
     boxes::check_amplification("parts of a concatenation", elements, once)?;
-    Ok(cheapest.iter().map(boxes::from_zero).collect())
+    Ok(cheapest.iter().map(from_zero).collect())
+}
+
+/// The chunks with these `edges`, after others that are never read. Those are no longer than these,
+/// since a view has room for the longest.
+pub(super) fn from_zero(edges: &Edges) -> AxisChunks {
+    let earlier = (0..edges[0]).step_by(boxes::longest(edges) as usize);
+    boxes::from_zero(&earlier.chain(edges.iter().copied()).collect())
 }
 
 /// Fills in the edges of `grid` on the axis `along` which the `parts` lie, each of which comes with the

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_grid::InvalidRequest;
-use gridshift_plan::{Derivation, Origin, PhysicalPlan, PipelineInput, Reader, ResultArray};
+use gridshift_plan::{Derivation, Origin, PhysicalPlan, Reader, ResultArray};
 
 use super::{
     SPLIT_ATTRIBUTE,
@@ -105,8 +105,8 @@ fn group_attributes(
 /// Refuses the reductions of dates that could not show an empty cell.
 fn check_dates(catalog: &dyn Catalog, plan: &PhysicalPlan) -> Result<()> {
     for stage in plan.stages() {
-        if let Reader::Stored(PipelineInput { origin: Origin::Source { variable }, .. }) =
-            &stage.pipeline.reader
+        if matches!(stage.pipeline.reader, Reader::Stored(_))
+            && let Origin::Source { variable } = &stage.pipeline.leaves()[0].origin
         {
             for reduction in
                 stage.pipeline.program.branches.iter().flat_map(|branch| &branch.reductions)
