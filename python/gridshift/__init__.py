@@ -24,6 +24,7 @@ from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, polyval, where
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.api.merge import merge, open_mfdataset
+from gridshift.api.regridding import Regions
 from gridshift.api.rolling import Rolling
 from gridshift.api.source import source
 from gridshift.backend import open
@@ -78,6 +79,7 @@ __all__ = [
     "NodesLost",
     "Options",
     "Plan",
+    "Regions",
     "RequestRefused",
     "Resample",
     "ResultReplaced",

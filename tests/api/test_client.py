@@ -109,7 +109,7 @@ MISTAKES = {
     "Choose another store": lambda a: a.to_zarr(__file__),
     "Use to_netcdf": lambda a: a.to_zarr("x.nc"),
     "there is no mode 'a'": lambda a: a.to_zarr("x", mode="a"),
-    "Call compute() or to_zarr()": lambda a: a.interp(lat=3),
+    "Call compute() or to_zarr()": lambda a: a.curvefit("lat", abs),
     "Call compute() first": lambda a: float(a.mean()),
     "neither true nor false": lambda a: bool(a == 0),
 }

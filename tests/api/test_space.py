@@ -325,7 +325,7 @@ def test_equal_numbers_of_hours_and_of_days_are_other_labels(tmp_path):
         ("cos * ds.t", "to the right"),
         ("ds.t * np.ones(12)", "xarray object"),
         ("ds.t * ds.time", "must hold numbers"),
-        ("ds.t * xr.DataArray(np.zeros(3 << 20), dims='n')", "gridshift.source"),
+        ("ds.t * xr.DataArray(np.zeros(3 << 20), {'n': np.arange(3 << 20)})", "gridshift.source"),
         ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
         ("ds.t.weighted(cos).quantile(0.5)", "not supported"),
         ("ds.t.groupby(regions[1:])", "does not have the array's labels"),

@@ -35,6 +35,10 @@ pub fn stored_baselines(
             let chunks = chunks_in(variable, &region);
             let regions: Vec<_> = chunks.iter().map(|chunk| &chunk.region).collect();
             let mut array = catalog.array(name);
+            if array.is_attached() {
+                digests.insert(hash(&(name, regions)), hash(&array.identity()));
+                continue;
+            }
             let _table_folder = write_table(stores, &mut array, &region)?;
             // The job itself reports an absent chunk.
             let source = array.open(stores, AbsentChunks::Fill)?;

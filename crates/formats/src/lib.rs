@@ -53,6 +53,7 @@ pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{ChildError, Error, Result, SourceError};
 pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
+pub use literal::{attachment_name, attachments_of, pack_literal};
 pub use mapped::MappedSource;
 pub use open_input::open_input;
 pub use pieces::Pieces;

@@ -18,7 +18,7 @@ use crate::{
     grib, icechunk,
     inputs::InputNames,
     kerchunk,
-    literal::{self, LiteralArray, LiteralCatalog},
+    literal::{self, AttachedArray, LiteralArray, LiteralCatalog},
     netcdf::{NetCdfArray, NetCdfCatalog},
     sink::cache_encoder::CacheEncoder,
     source::JoinedCatalog,
@@ -162,6 +162,8 @@ pub enum SourceArray {
     Literal(Box<LiteralArray>),
     /// An array in an Icechunk repository, in Kerchunk's references or in GRIB files.
     Virtual(Box<VirtualArray>),
+    /// A literal whose chunks are stored with the job.
+    Attached(Box<AttachedArray>),
 }
 
 impl SourceArray {
@@ -173,7 +175,7 @@ impl SourceArray {
             Self::Synthetic(array) => array.restrict(region),
             Self::Intermediate(array) => array.restrict(region),
             Self::NetCdf(array) => array.restrict(region),
-            Self::Literal(_) => {}
+            Self::Literal(_) | Self::Attached(_) => {}
             Self::Virtual(array) => array.restrict(region),
         }
         self
@@ -220,7 +222,19 @@ impl SourceArray {
 
     /// Whether the array's values follow from its description alone, and so can never change.
     pub fn is_constant(&self) -> bool {
-        matches!(self, Self::Synthetic(_) | Self::Literal(_))
+        matches!(self, Self::Synthetic(_) | Self::Literal(_) | Self::Attached(_))
+    }
+
+    /// Whether the array is a literal whose chunks are stored with the job.
+    pub fn is_attached(&self) -> bool {
+        matches!(self, Self::Attached(_))
+    }
+
+    /// Tells an [attached](Self::is_attached) array the `folder` that holds its chunks.
+    pub fn find_attachments_in(&mut self, folder: &Location) {
+        if let Self::Attached(array) = self {
+            array.folder = Some(folder.clone());
+        }
     }
 
     /// Writes the references of the array's chunks into `folder`, if it [needs that](Self::needs_table).
@@ -248,7 +262,7 @@ impl SourceArray {
             Self::Zarr(array) => array.input_names(region),
             Self::NetCdf(array) => array.input_names(stores),
             Self::Virtual(array) => array.input_names(stores),
-            Self::Synthetic(_) | Self::Intermediate(_) | Self::Literal(_) => {
+            Self::Synthetic(_) | Self::Intermediate(_) | Self::Literal(_) | Self::Attached(_) => {
                 Ok(Box::pin(futures::stream::empty()))
             }
         }
@@ -262,6 +276,7 @@ impl SourceArray {
             Self::Synthetic(array) => &mut array.0,
             Self::NetCdf(array) => &mut array.source.location,
             Self::Literal(array) => &mut array.location,
+            Self::Attached(array) => &mut array.location,
             Self::Virtual(array) => &mut array.zarr.location,
             Self::Intermediate(_) => return self,
         };
@@ -281,6 +296,7 @@ impl Deref for SourceArray {
             Self::NetCdf(array) => &**array,
             Self::Literal(array) => &**array,
             Self::Virtual(array) => &**array,
+            Self::Attached(array) => &**array,
         }
     }
 }

@@ -45,6 +45,7 @@ mod pipeline;
 mod schema;
 mod sub_shuffle;
 mod view;
+mod weighting;
 
 pub use bound::{
     digest::label_digests,
@@ -59,7 +60,7 @@ pub use fold::Fold;
 pub use formula::Formula;
 pub use logical::{
     LogicalPlan,
-    literal::{Literal, LiteralValues, qualified_name, split_qualified_name},
+    literal::{Attached, Literal, LiteralValues, qualified_name, split_qualified_name},
     operator,
 };
 pub use options::{
@@ -78,3 +79,4 @@ pub use schema::{
 };
 pub use sub_shuffle::{Boxes, CommonCells, ShardShape, SubShuffle};
 pub use view::{View, ViewedAxis};
+pub use weighting::{MatrixAxes, Weighting};

@@ -14,7 +14,11 @@ use gridshift_reduce::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Concatenation, Fold, View, options::AbsentChunks};
+use crate::{
+    Concatenation, Fold, View,
+    options::AbsentChunks,
+    weighting::{SourceAxis, Weighting},
+};
 
 const CHECKED: &str = "the planner has checked the types";
 
@@ -52,6 +56,15 @@ pub enum Reader {
         inputs: Vec<PipelineInput>,
         /// An expression for each argument of the program.
         map: Vec<Expr>,
+    },
+    /// Like `Mapped`, with sparse weights that are applied to the one expression.
+    Weighted {
+        /// The inputs of the expression, and then the arrays of the matrices.
+        inputs: Vec<PipelineInput>,
+        /// One expression, which gives floats.
+        map: Vec<Expr>,
+        /// What follows the expression.
+        weighting: Weighting,
     },
 }
 
@@ -110,14 +123,18 @@ impl Pipeline {
     pub fn inputs(&self) -> &[PipelineInput] {
         match &self.reader {
             Reader::Stored(input) => slice::from_ref(input),
-            Reader::Mapped { inputs, .. } | Reader::Joined { inputs, .. } => inputs,
+            Reader::Mapped { inputs, .. }
+            | Reader::Joined { inputs, .. }
+            | Reader::Weighted { inputs, .. } => inputs,
         }
     }
 
     pub(crate) fn inputs_mut(&mut self) -> &mut [PipelineInput] {
         match &mut self.reader {
             Reader::Stored(input) => slice::from_mut(input),
-            Reader::Mapped { inputs, .. } | Reader::Joined { inputs, .. } => inputs,
+            Reader::Mapped { inputs, .. }
+            | Reader::Joined { inputs, .. }
+            | Reader::Weighted { inputs, .. } => inputs,
         }
     }
 
@@ -125,7 +142,9 @@ impl Pipeline {
     pub fn map(&self) -> &[Expr] {
         match &self.reader {
             Reader::Stored(_) => &[],
-            Reader::Mapped { map, .. } | Reader::Joined { map, .. } => map,
+            Reader::Mapped { map, .. }
+            | Reader::Joined { map, .. }
+            | Reader::Weighted { map, .. } => map,
         }
     }
 
@@ -134,8 +153,26 @@ impl Pipeline {
         if let Reader::Mapped { fold, .. } = &self.reader { fold.as_ref() } else { None }
     }
 
-    /// The elements of the map that the stage's `region` is made from. They differ only with a fold.
+    /// The sparse weights that its reader applies, if any.
+    pub fn weighting(&self) -> Option<&Weighting> {
+        if let Reader::Weighted { weighting, .. } = &self.reader { Some(weighting) } else { None }
+    }
+
+    /// What an input's axis runs along, if that is the axis `along` of a [source region](Self::source_region).
+    pub(crate) fn source_axis(&self, along: usize) -> SourceAxis {
+        self.weighting().map_or(SourceAxis::Stage(along), |own| own.source_axes[along].clone())
+    }
+
+    /// The stage's `region`, or with sparse weights the elements of the map that it is made from.
+    pub(crate) fn map_region(&self, region: &Region) -> Region {
+        self.weighting().map_or_else(|| region.clone(), |weighting| weighting.map_region(region))
+    }
+
+    /// The elements that the stage's `region` is made from. They differ only with a fold or with weights.
     pub fn source_region(&self, region: &Region) -> Region {
+        if let Some(weighting) = self.weighting() {
+            return weighting.source_region(region);
+        }
         let mut region = region.clone();
         if let Some(fold) = self.fold() {
             region.0[0] = fold.elements_of(&region.0[0]);
@@ -152,6 +189,9 @@ impl Pipeline {
     pub fn encoding(&self) -> Encoding {
         if let Reader::Stored(input) = &self.reader {
             return input.encoding.clone();
+        }
+        if let Some(weighting) = self.weighting() {
+            return Expr::common_result(&weighting.then, &Weighting::results()).expect(CHECKED);
         }
         let mapped = Expr::common_result(self.map(), &self.input_encodings()).expect(CHECKED);
         let folded = self.fold().map(|fold| fold.then.result(&[Fold::extremes(&mapped)]));
@@ -189,8 +229,9 @@ impl Pipeline {
     /// only the expressions, and which extreme a fold takes.
     pub fn stored_bytes_identity(&self) -> impl Serialize {
         // No `..` here: whoever adds a field must decide whether it changes what is fetched.
-        match &self.reader {
+        let chunks = match &self.reader {
             Reader::Stored(input) => ("stored", slice::from_ref(input), None),
+            Reader::Weighted { inputs, map: _, weighting: _ } => ("weighted", &inputs[..], None),
             Reader::Joined { inputs, map: _ } => ("joined", &inputs[..], None),
             Reader::Mapped { inputs, map: _, fold } => {
                 let periods = fold.as_ref().map(|fold| {
@@ -199,7 +240,8 @@ impl Pipeline {
                 });
                 ("mapped", &inputs[..], periods)
             }
-        }
+        };
+        (chunks, self.weighting().map(|weighting| &weighting.source_axes))
     }
 
     /// Whether it reads the output of an earlier stage.

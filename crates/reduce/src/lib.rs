@@ -15,6 +15,7 @@
 //! |---|---|
 //! | `exchange` | The traits, the choice among their implementations, and the composite of several. |
 //! | `expr` | Elementwise expressions, and their evaluation. |
+//! | `sparse` | Sparse matrices of weights, which a reader applies after an expression. |
 //! | `program` | What a task computes: its branches, and the operations on the finished tile. |
 //! | `gather`, `aggregate`, `quantile` | Rechunking, partial aggregation and order statistics. |
 //! | `block` | Their block format, its bit-packing, and the exactly-once check. |
@@ -41,6 +42,7 @@ mod program;
 mod quantile;
 mod registry;
 mod simd;
+mod sparse;
 mod values;
 
 pub use block::{
@@ -69,4 +71,5 @@ pub use registry::{
     REDUCTIONS, Reduction, ReductionSpec, ResultType, StatisticKey,
 };
 pub use simd::InstructionSet;
+pub use sparse::{MatrixPass, RowReduction, SparseKernel, SparseMatrix, WeightedStatistic};
 pub use values::decode::unpack;

@@ -39,6 +39,8 @@ enum Draw {
     Windows,
     /// Requests that reduce blocks along several axes.
     Blocks,
+    /// Requests that apply sparse weights, some of which are stored with the job.
+    Weights,
     /// Losses of owners whose blocks the readers have kept.
     LostOwners,
     /// Nodes that join, and nodes that are replaced in a group or one after the other.
@@ -69,6 +71,7 @@ fn main() -> ExitCode {
         Some(Draw::ManyFaults) => Scenario::draw_with_many_faults,
         Some(Draw::Gaps) => Scenario::draw_with_gaps,
         Some(Draw::Concatenations) => Scenario::draw_with_concatenations,
+        Some(Draw::Weights) => Scenario::draw_with_weights,
         Some(Draw::Windows) => Scenario::draw_with_windows,
         Some(Draw::Blocks) => Scenario::draw_with_blocks,
         Some(Draw::Churn) => Scenario::draw_with_churn,

@@ -69,6 +69,9 @@ def _chunks_along(
         earlier_name = next((old for old, new in names.items() if new == dim), dim)
         if change.get("expand", {}).get("dim") != dim:
             yield from _chunks_along(earlier_name, node.inputs[0], seen, is_changed)
+    elif node.op == "sparse_weights":
+        if all(dim not in dict(matrix["to"]) for matrix in fields["matrices"]):
+            yield from _chunks_along(dim, node.inputs[0], seen, is_changed)
     elif dim not in fields.get("over", ()) or fields.get("grouping"):
         if node.op == "take" or (node.op == "select" and "digest" not in fields["by"]):
             is_changed |= fields["dim"] == dim

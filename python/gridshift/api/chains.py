@@ -10,7 +10,7 @@ from collections.abc import Hashable, Sequence
 
 from gridshift.api.logical_plan import NOTE, Node
 
-_OF_EACH_ARRAY = ("select", "take", "rechunk", "relabel", "series", "aggregate")
+_OF_EACH_ARRAY = ("select", "take", "rechunk", "relabel", "series", "aggregate", "sparse_weights")
 """The operators that apply to each array of their first input."""
 
 

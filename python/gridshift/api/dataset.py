@@ -43,11 +43,13 @@ from gridshift.api.computation import Computation, template_of
 from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import as_names
+from gridshift.api.interpolation import Interpolating
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.operands import LITERAL_NAME, literal, without_coordinates_of
 from gridshift.api.reductions import Dims, is_false
 from gridshift.api.registry import reductions
+from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.schema import ArraySchema
 from gridshift.api.shorthands import ArrayShorthands, Shorthands
@@ -56,7 +58,7 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
 
-class Lazy(Shorthands, AlongSeries, Coarsenable):
+class Lazy(Shorthands, AlongSeries, Coarsenable, Interpolating, Regridding):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     def __getattr__(self, name: str) -> Any:

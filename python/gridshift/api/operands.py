@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import hashlib
+import itertools
 import zlib
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
@@ -22,6 +24,9 @@ LITERAL_NAME = "values"
 """What the engine calls the array of a literal."""
 _MAX_ELEMENTS = 1 << 21
 _MAX_TEXT_BYTES = 5 << 20
+_MAX_SENT_BYTES = 128 << 10
+"""Larger values are attached: they are stored with the job, and not sent in its request."""
+_ATTACHED_CHUNK_BYTES = 512 << 10
 _TYPES = frozenset(
     [*(f"{kind}int{bits}" for kind in ("", "u") for bits in (8, 16, 32, 64)), "bool"]
 ) | {"float16", "float32", "float64"}
@@ -34,7 +39,7 @@ def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
     described = f"the xarray operand {array.name!r}" if array.name else "an xarray operand"
     if array.dtype.name not in _TYPES or not array.size:
         raise RequestRefused(f"{described} must hold numbers, not {array.size} of {array.dtype}")
-    advice = "Store it with to_zarr, and read that with gridshift.source."
+    advice = "Drop its large coordinates, or store it and read that with gridshift.source."
     # Reading the values hides their files. Beside another array, an operand's chunks do not count.
     origin = replace(Origin.of(array), chunks={})
     variable = _literal(array.variable, array.coords.variables, described, advice)
@@ -48,6 +53,11 @@ def scalar(array: xr.DataArray) -> Variable:
     attributes = {key: it for key, it in array.attrs.items() if isinstance(it, str)}
     variable = literal(array.reset_coords(drop=True), may_be_old_result=True)  # `source` checks.
     return variable.with_quantity(None, attributes)
+
+
+def list_of(numbers: np.ndarray) -> Variable:
+    """A literal of one dimension, without labels."""
+    return _literal(xr.Variable("entry", numbers), {}, "", "")
 
 
 def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
@@ -78,11 +88,11 @@ def _literal(
 ) -> Variable:
     """The literal of `values`. If they have no dimension, it has `DUMMY_DIM`."""
     too_large = RequestRefused(f"{described} is too large to be sent with the request\n  {advice}")
-    if values.size > _MAX_ELEMENTS:
+    if any(coordinate.size > _MAX_ELEMENTS for coordinate in coordinates.values()):
         raise too_large
     for name, coordinate in coordinates.items():
         check_are_plain(name, coordinate)
-    numbers = _numbers(values.values, {})
+    numbers = _numbers(values.values, {}, is_attached=values.nbytes > _MAX_SENT_BYTES)
     labels = {str(name): _labels(name, coordinate) for name, coordinate in coordinates.items()}
     arrays = (array["numbers"] for array in (numbers, *labels.values()) if "numbers" in array)
     if any(len(array["data"]) > _MAX_TEXT_BYTES for array in arrays):
@@ -139,10 +149,29 @@ def _labels(name: Hashable, coordinate: xr.Variable) -> dict[str, Any]:
     return _numbers(encoded.values, attributes | encoded.attrs)
 
 
-def _numbers(values: np.ndarray, attributes: dict[str, Any]) -> dict[str, Any]:
+def _numbers(
+    values: np.ndarray, attributes: dict[str, Any], is_attached: bool = False
+) -> dict[str, Any]:
     if values.dtype == bool:
         values, attributes = values.astype("int8"), attributes | {"dtype": "bool"}
+    if not is_attached:
+        data = base64.b64encode(_compressed(values)).decode()
+        return {"numbers": {"dtype": values.dtype.name, "data": data, "attributes": attributes}}
+    shape, room = list[int](), _ATTACHED_CHUNK_BYTES // values.itemsize
+    for length in reversed(values.shape):
+        shape.insert(0, min(length, room))
+        room //= shape[0]
+    cuts = (
+        [slice(start, start + step) for start in range(0, length, step)]
+        for length, step in zip(values.shape, shape, strict=True)
+    )
+    chunks = [_compressed(values[box], level=1) for box in itertools.product(*cuts)]
+    described = {"dtype": values.dtype.name, "chunks": shape, "attributes": attributes}
+    hashes = [hashlib.sha256(chunk).hexdigest()[:32] for chunk in chunks]
+    texts = [base64.b64encode(chunk).decode() for chunk in chunks]
+    return {"attached": described | {"hashes": hashes, "data": texts}}
+
+
+def _compressed(values: np.ndarray, level: int = zlib.Z_DEFAULT_COMPRESSION) -> bytes:
     little_endian = np.ascontiguousarray(values, values.dtype.newbyteorder("<"))
-    shuffled = little_endian.reshape(-1, 1).view("uint8").T.tobytes()
-    data = base64.b64encode(zlib.compress(shuffled)).decode()
-    return {"numbers": {"dtype": values.dtype.name, "data": data, "attributes": attributes}}
+    return zlib.compress(little_endian.reshape(-1, 1).view("uint8").T.tobytes(), level)

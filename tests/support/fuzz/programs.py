@@ -7,7 +7,13 @@ from numbers import Real
 import numpy as np
 import xarray as xr
 
-from support.fuzz import arithmetic, combining, reductions, relabelling  # noqa: F401  (Steps.)
+from support.fuzz import (  # noqa: F401  (They add steps.)
+    arithmetic,
+    combining,
+    reductions,
+    relabelling,
+    weighting,
+)
 from support.fuzz.grammar import (
     ADDS,
     BLURS,

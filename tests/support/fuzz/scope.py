@@ -106,6 +106,27 @@ def filled(groups, table):
     return result.assign_coords({key: result[key].variable.set_dims({dim: result.sizes[dim]})})
 
 
+def labels_at(x, dim, places):
+    """Labels at fractional `places` among the sorted ones of `dim`."""
+    labels = np.sort(x[dim].values)
+    labels = labels.astype("f8") if labels.dtype.kind in "fiu" else labels
+    lower = np.clip(np.array(places, int), 0, len(labels) - 2)
+    return labels[lower] + (labels[lower + 1] - labels[lower]) * (places - lower)
+
+
+def regional(x, masks, weights, name, skipna):
+    """Gridshift's `regions`, in xarray's words."""
+    if not isinstance(x, xr.DataArray):
+        return getattr(x.regions(masks, weights), name)(skipna=skipna)
+    (region,), over = set(masks.dims) - set(x.dims), [dim for dim in x.dims if dim in masks.dims]
+    weights = masks if weights is None else masks * weights
+    inside = x.astype(float).where(weights > 0)
+    result = getattr(inside if name in ("min", "max") else inside.weighted(weights), name)(over)
+    if not skipna:
+        result = result.where(inside.count(over) == (weights > 0).sum(over).clip(1))
+    return result.transpose(*dict.fromkeys(region if dim in over else dim for dim in x.dims))
+
+
 def named(lazy):
     return lazy.rename("x") if isinstance(lazy, gridshift.DataArray) else lazy
 
@@ -130,5 +151,6 @@ def namespace(module, sources, options=None):
         return gridshift.source(result.x, temp_store=sources["home"])
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
+    functions += [labels_at, regional]
     names = {own.__name__: own for own in [*functions, filled, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}

@@ -34,7 +34,7 @@ impl RequestArgs {
     /// The logical plan that the flags build, or that the file holds.
     pub fn into_plan(self) -> Result<LogicalPlan> {
         if let Some(path) = self.plan_file {
-            let mut plan = LogicalPlan::from_json(&read_plan(&path)?)?;
+            let mut plan = LogicalPlan::from_file_json(&read_plan(&path)?)?;
             // Nodes take no relative path.
             for source in plan.other_sources_mut().filter(|text| text.parse::<Location>().is_err())
             {
@@ -49,11 +49,17 @@ impl RequestArgs {
 
 /// Reads one byte more than a plan may have, so that an endless file is refused as too long.
 fn read_plan(path: &Path) -> Result<String, UsageError> {
-    let (mut text, max_bytes) = (String::new(), LogicalPlan::MAX_JSON_BYTES as u64 + 1);
+    let read = |file: File| {
+        let mut bytes = Vec::new();
+        (&file).take(LogicalPlan::MAX_JSON_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        if LogicalPlan::may_have_attachments(&bytes) {
+            file.take(LogicalPlan::MAX_FILE_BYTES as u64).read_to_end(&mut bytes)?;
+        }
+        String::from_utf8(bytes).map_err(std::io::Error::other)
+    };
     File::open(path)
-        .and_then(|file| file.take(max_bytes).read_to_string(&mut text))
-        .map_err(|error| UsageError(format!("cannot read {}: {error}", path.display())))?;
-    Ok(text)
+        .and_then(read)
+        .map_err(|error| UsageError(format!("cannot read {}: {error}", path.display())))
 }
 
 #[derive(Args)]

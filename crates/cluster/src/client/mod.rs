@@ -1,5 +1,6 @@
 //! The client: finds the coordinator through the lease, and retries calls across failovers.
 
+mod attachments;
 mod forecast;
 mod offline_cancel;
 mod precompute;
@@ -98,12 +99,22 @@ impl Client {
     ) -> Result<Submitted, Error> {
         let id = JobId(self.host.random());
         let uid = self.has_token.then(|| rustix::process::geteuid().as_raw());
+        let plan = submission.request.clone();
         let request = ClientRequest::Submit(id, submission.into(), uid, replaced);
         let bytes = request.encode().map_or(0, |message| message.len());
         if self.has_token && bytes > MAX_USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
         }
-        match self.call(request).await? {
+        let has_attachments = Box::pin(self.attach(id, &plan)).await?;
+        let response = self.call(request).await;
+        let is_no_job = match &response {
+            Ok(ClientResponse::Accepted(job)) => *job != id,
+            other => matches!(other, Err(Error::Refused(_))),
+        };
+        if has_attachments && is_no_job {
+            timeout(CLIENT_RPC_TIMEOUT, self.call(ClientRequest::Detach(id))).await.ok();
+        }
+        match response? {
             ClientResponse::Accepted(job) => Ok(Submitted { job, submission: id }),
             _ => Err(Error::UnexpectedResponse),
         }

@@ -134,6 +134,11 @@ impl MetaStore {
         self.put(key, envelope::encode(record).into(), PutMode::Overwrite).await.map(drop)
     }
 
+    /// Writes a file that is no record.
+    pub async fn write_bytes(&self, key: &str, bytes: bytes::Bytes) -> Result<(), Error> {
+        self.put(key, bytes.into(), PutMode::Overwrite).await.map(drop)
+    }
+
     /// Writes an empty file, whose name is the whole message.
     pub async fn touch(&self, key: &str) -> Result<(), Error> {
         self.put(key, PutPayload::new(), PutMode::Overwrite).await.map(drop)

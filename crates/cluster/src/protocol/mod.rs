@@ -8,6 +8,7 @@ mod fuzz;
 mod schemas;
 pub(crate) mod versions;
 
+use bytes::Bytes;
 use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Rpc};
@@ -88,6 +89,10 @@ pub(crate) enum ClientRequest {
     Drain(NodeId),
     /// Returns how long a request would take.
     Forecast(ForecastRequest),
+    /// Stores one chunk of a large operand, for the submission that will have this id.
+    Attach(JobId, Bytes),
+    /// Removes the attachments of a submission that has been refused, or has joined another job.
+    Detach(JobId),
 }
 
 /// What a user can do to a result of theirs.

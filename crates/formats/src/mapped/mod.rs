@@ -13,6 +13,7 @@
 mod fetch;
 mod operand;
 mod stored;
+mod weighted;
 
 use std::{slice, sync::Arc};
 
@@ -21,13 +22,16 @@ use gridshift_grid::{
     Encoding, Input, Region,
     index::{length, product},
 };
-use gridshift_plan::{Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle};
+use gridshift_plan::{
+    Boxes, ChunkedRegion, ConcatenatedPart, Fold, Pipeline, SubShuffle, Weighting,
+};
 use gridshift_reduce::{Evaluator, Expr, Registers, Store};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 use self::{
     operand::{Operand, Workspace},
     stored::{PackedChunks, combined},
+    weighted::WeightedMap,
 };
 use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
 
@@ -44,6 +48,7 @@ pub struct MappedSource {
     results: usize,
     /// With a fold, the expression of the extremes that it has taken.
     then: Option<Evaluator>,
+    weighted: Option<WeightedMap>,
     boxes: Boxes,
 }
 
@@ -51,7 +56,7 @@ pub struct MappedSource {
 struct Work<'a> {
     operands: Vec<Workspace<'a>>,
     registers: Registers,
-    /// The `float64` extremes of a fold.
+    /// The `float64` extremes of a fold, or the room in which weights are applied.
     extremes: &'a mut [u8],
 }
 
@@ -68,11 +73,18 @@ impl MappedSource {
             Evaluator::new(slice::from_ref(&fold.then), &[Fold::extremes(evaluator.result())])
         });
         let inputs = pipeline.inputs().iter().zip(sources).enumerate();
-        let operands =
-            inputs.map(|(number, (input, source))| Operand::new(number, input, source, &boxes));
+        let of_map = pipeline.inputs().len() - pipeline.weighting().map_or(0, Weighting::arrays);
+        let operands = inputs.map(|(number, (input, source))| {
+            Operand::new(number, input, source, &boxes, number >= of_map)
+        });
+        let largest = sub_shuffle.largest_input_shape();
+        let weighted = pipeline.weighting();
+        let weighted = weighted
+            .map(|own| WeightedMap::new(pipeline, &evaluator, own, &largest))
+            .transpose()?;
         let (operands, results, then) =
             (operands.collect(), pipeline.map().len(), then.transpose()?);
-        Ok(Self { operands, evaluator, results, then, boxes })
+        Ok(Self { operands, evaluator, results, then, weighted, boxes })
     }
 
     /// A source of these `chunks` of one `part` of a concatenation that has this `encoding`.
@@ -86,10 +98,10 @@ impl MappedSource {
         let encodings: Vec<_> = part.inputs.iter().map(|input| input.encoding.clone()).collect();
         let evaluator = Evaluator::new(&[expr], &encodings)?.promoted_to(encoding);
         let inputs = part.inputs.iter().zip(sources).enumerate();
-        let operands =
-            inputs.map(|(number, (input, source))| Operand::new(number, input, source, &boxes));
+        let operands = inputs
+            .map(|(number, (input, source))| Operand::new(number, input, source, &boxes, false));
         let (operands, results) = (operands.collect(), part.map.iter().len());
-        Ok(Self { operands, evaluator, results, then: None, boxes })
+        Ok(Self { operands, evaluator, results, then: None, weighted: None, boxes })
     }
 
     /// The part of a read's heap that stays allocated between reads.
@@ -99,6 +111,7 @@ impl MappedSource {
 
     fn extremes_bytes(&self) -> u64 {
         self.then.as_ref().map_or(0, |_| 8 * self.boxes.max_elements)
+            + self.weighted.as_ref().map_or(0, WeightedMap::scratch_bytes)
     }
 
     /// Computes the elements of the box `input`, and returns its version.
@@ -120,6 +133,20 @@ impl MappedSource {
                     operand.copy(&step, stored.as_mut(), workspace, versions, into)?;
                 }
             }
+        } else if let Some(weighted) = &self.weighted {
+            let step = weighted.weighting.map_region(&input.region);
+            let (mut opened, mut arrays) = (Vec::new(), Vec::new());
+            for ((operand, workspace), (stored, versions)) in
+                operands.iter().zip(workspaces.iter_mut()).zip(&mut reads)
+            {
+                if operand.number < operands.len() - weighted.weighting.arrays() {
+                    opened.push(operand.open(&step, stored.as_mut(), workspace, versions)?);
+                } else {
+                    arrays.push(operand.whole(workspace)?);
+                }
+            }
+            let map = (&self.evaluator, &mut *registers);
+            weighted.read(&input.region, map, (&mut opened, &arrays), extremes, into)?;
         } else {
             extremes.as_chunks_mut().0.fill(f64::NAN.to_ne_bytes());
             for step in self.boxes.steps(input, 0) {
@@ -205,6 +232,7 @@ impl Source for MappedSource {
                     .chain([&self.evaluator])
                     .map(Evaluator::register_bytes)
                     .sum::<u64>()
+                + self.weighted.as_ref().map_or(0, WeightedMap::heap_bytes)
                 + (inputs * size_of::<Version>()) as u64,
         }
     }

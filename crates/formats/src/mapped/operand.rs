@@ -86,6 +86,7 @@ impl Operand {
         input: &PipelineInput,
         source: Arc<dyn Source>,
         boxes: &Boxes,
+        is_of_matrix: bool,
     ) -> Self {
         let (width, whole) = (input.encoding.dtype.bytes(), &boxes.source_region);
         let view = input.view.as_ref().filter(|_| input.is_held);
@@ -94,6 +95,7 @@ impl Operand {
         let chunk_bytes = largest * width as u64;
         let all_bytes = |chunks: u64| chunks.saturating_mul(chunk_bytes + CHUNK_ENTRY_BYTES);
         let is_held = input.is_held
+            || is_of_matrix
             || boxes
                 .shared_chunks_of(input)
                 .is_some_and(|chunks| all_bytes(chunks) <= MAX_HELD_BYTES);
@@ -114,7 +116,7 @@ impl Operand {
                 || boxes.max_chunks_of(input, number) as usize,
                 |held| held.chunks.len(),
             ),
-            step_bytes: boxes.max_step_elements * width as u64,
+            step_bytes: if is_of_matrix { 0 } else { boxes.max_step_elements * width as u64 },
             memory: source.read_memory(1, chunk_bytes),
             held,
             source,
@@ -334,6 +336,11 @@ impl Operand {
             scratch: workspace.scratch,
         };
         Ok(self.source.read(std::slice::from_ref(chunk), buffers)?[0])
+    }
+
+    /// All stored elements of an array of a matrix.
+    pub fn whole(&self, workspace: &mut Workspace) -> Result<&[u8]> {
+        self.decode_held(self.held.as_ref().expect("matrices are held"), workspace)
     }
 
     fn decode_held<'a>(&self, held: &'a Held, workspace: &mut Workspace) -> Result<&'a [u8]> {

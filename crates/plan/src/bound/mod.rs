@@ -28,6 +28,7 @@ pub(crate) mod scan;
 mod select;
 mod series;
 mod take;
+mod weights;
 pub(crate) mod write;
 
 use std::rc::Rc;
@@ -85,6 +86,7 @@ fn bind_operators<'a>(
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
             Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
+            Operator::SparseWeights(weights) => weights::bind(&mut graph, id, weights, &inputs)?,
             Operator::Function(function) => function::bind(&mut graph, id, function, &inputs)?,
             Operator::Pick(pick) => {
                 let lacks = || invalid_operator(id, "its input has no array with that `index`");

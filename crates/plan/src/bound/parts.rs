@@ -187,6 +187,9 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
         {
             cut_input(graph, input, &axis.dim, kept)?
         }
+        NodeKind::Weighted(weighted) if weighted.keeps(&axis.dim) => {
+            cut_input(graph, &mut weighted.input, &axis.dim, kept)?
+        }
         NodeKind::Aggregate(aggregate) if !(aggregate.has_layers && place == 0) => {
             let (before, own) = (aggregate.input, &mut **aggregate);
             let (cut, _) = cut_reduction(graph, &mut own.input, &mut own.roles, axis, kept)?;

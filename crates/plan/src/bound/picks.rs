@@ -105,7 +105,12 @@ impl Picks {
                 *axis = place(&axes, &before.axes[*axis].dim).expect("the axis is not picked");
                 *input = self.push_down(graph, *input, done)?;
             }
-            NodeKind::Series { .. } | NodeKind::Function { .. } => {
+            NodeKind::Weighted(weighted)
+                if self.positions.keys().chain([&self.dim]).all(|dim| weighted.keeps(dim)) =>
+            {
+                weighted.input = self.push_down(graph, weighted.input, done)?;
+            }
+            NodeKind::Series { .. } | NodeKind::Function { .. } | NodeKind::Weighted(_) => {
                 kind = NodeKind::Slice { whole: id, pushed_down: None }
             }
             NodeKind::Aggregate(aggregate) => {

@@ -191,7 +191,10 @@ impl Pushdown<'_, '_> {
                 let input = self.narrow(call.input, positions)?;
                 Rc::make_mut(call).input = input;
             }
-            NodeKind::Function { .. } => {
+            NodeKind::Weighted(weighted) if weighted.keeps(self.dim) => {
+                weighted.input = self.narrow(weighted.input, positions)?;
+            }
+            NodeKind::Function { .. } | NodeKind::Weighted(_) => {
                 node.kind = NodeKind::Slice { whole: id, pushed_down: None }
             }
             NodeKind::Aggregate(aggregate) => {

@@ -9,7 +9,11 @@ use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use serde_json::{Value, value::RawValue};
 
-use super::{LogicalPlan, check_operator_count, invalid_operator, operator::Operator};
+use super::{
+    LogicalPlan, check_operator_count, invalid_operator,
+    literal::{Literal, LiteralValues},
+    operator::Operator,
+};
 
 /// The version that Gridshift 0.6.0 and older saved.
 const OLD_VERSION: u64 = 2;
@@ -28,13 +32,58 @@ struct PlanDocument<Operators> {
     operators: Operators,
 }
 
-impl LogicalPlan {
-    /// Parses and checks a plan, which may come from anybody.
-    pub fn from_json(text: &str) -> Result<Self, InvalidRequest> {
-        if text.len() > Self::MAX_JSON_BYTES {
-            let problem = format!("it is longer than {} bytes", Self::MAX_JSON_BYTES);
-            return Err(InvalidRequest::Plan(problem));
+/// An operator as a file has it: an attached literal has its data, which no message or hash does.
+struct WithData<'a>(&'a Operator);
+
+impl Serialize for WithData<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if let Operator::Literal(literal) = self.0
+            && let Some(attached) = literal.attached()
+        {
+            let mut fields = serde_json::json!(self.0);
+            fields["values"]["attached"]["data"] = attached.data[..].into();
+            return fields.serialize(serializer);
         }
+        self.0.serialize(serializer)
+    }
+}
+
+impl LogicalPlan {
+    /// The longest file that holds a plan, with the data of its attached literals.
+    pub const MAX_FILE_BYTES: usize = 4 << 30;
+
+    /// Parses and checks a plan, which may come from anybody. It keeps no attached data.
+    pub fn from_json(text: &str) -> Result<Self, InvalidRequest> {
+        check_length(text.len(), Self::MAX_JSON_BYTES)?;
+        let mut plan = Self::parse(text)?;
+        for operator in &mut plan.operators {
+            if let Operator::Literal(Literal {
+                values: LiteralValues::Attached(attached), ..
+            }) = operator
+            {
+                attached.data = [].into();
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Parses and checks a plan in the user's own file, and keeps the data of its attached literals.
+    pub fn from_file_json(text: &str) -> Result<Self, InvalidRequest> {
+        if !Self::may_have_attachments(text.as_bytes()) {
+            return Self::from_json(text);
+        }
+        check_length(text.len(), Self::MAX_FILE_BYTES)?;
+        let plan = Self::parse(text)?;
+        check_length(plan.to_string().len(), Self::MAX_JSON_BYTES).map(|()| plan)
+    }
+
+    /// Whether a file with this `start` may be longer than [`Self::MAX_JSON_BYTES`].
+    pub fn may_have_attachments(start: &[u8]) -> bool {
+        const KEY: &[u8] = b"\"attached\"";
+        start.windows(KEY.len()).any(|window| window == KEY)
+    }
+
+    fn parse(text: &str) -> Result<Self, InvalidRequest> {
         // The version comes first, because another version may have any shape.
         let PlanHeader { version } = serde_json::from_str(text)
             .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))?;
@@ -62,7 +111,9 @@ impl LogicalPlan {
 
     /// The plan as JSON with one operator to a line, for a file that people read and edit.
     pub fn to_json_lines(&self) -> String {
-        let line = |operator| serde_json::to_string(operator).expect("operators are plain data");
+        let line = |operator| {
+            serde_json::to_string(&WithData(operator)).expect("operators are plain data")
+        };
         let lines: Vec<_> = self.operators.iter().map(line).collect();
         let (version, operators) = (Self::VERSION, lines.join(",\n  "));
         format!("{{\"version\":{version},\"operators\":[\n  {operators}\n]}}\n")
@@ -87,6 +138,13 @@ impl LogicalPlan {
     fn document(&self) -> PlanDocument<&[Operator]> {
         PlanDocument { version: Self::VERSION, operators: &self.operators }
     }
+}
+
+fn check_length(bytes: usize, max_bytes: usize) -> Result<(), InvalidRequest> {
+    if bytes <= max_bytes {
+        return Ok(());
+    }
+    Err(InvalidRequest::Plan(format!("it is longer than {max_bytes} bytes")))
 }
 
 /// Whether `operator` only repeats what a user wrote. Old releases composed the others from formulas,
@@ -116,7 +174,8 @@ impl fmt::Display for LogicalPlan {
 impl Serialize for LogicalPlan {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            self.document().serialize(serializer)
+            let operators: Vec<_> = self.operators.iter().map(WithData).collect();
+            PlanDocument { version: Self::VERSION, operators }.serialize(serializer)
         } else {
             serializer.serialize_str(&self.to_string())
         }
@@ -125,11 +184,11 @@ impl Serialize for LogicalPlan {
 
 impl<'de> Deserialize<'de> for LogicalPlan {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = if deserializer.is_human_readable() {
-            Value::deserialize(deserializer)?.to_string()
+        let plan = if deserializer.is_human_readable() {
+            Self::from_file_json(&Value::deserialize(deserializer)?.to_string())
         } else {
-            String::deserialize(deserializer)?
+            Self::from_json(&String::deserialize(deserializer)?)
         };
-        Self::from_json(&text).map_err(D::Error::custom)
+        plan.map_err(D::Error::custom)
     }
 }

@@ -1,6 +1,6 @@
 //! An array that is written out in a plan, such as the weights of a mean (journal 136).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -39,6 +39,33 @@ pub enum LiteralValues {
     },
     /// Strings.
     Text(Vec<String>),
+    /// Numbers that are too many for a request. A coordinate cannot have these.
+    Attached(Attached),
+}
+
+/// Numbers in chunks, which are stored with the job and named in its request (journal 1621).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attached {
+    /// The type, as NumPy names it.
+    pub dtype: String,
+    /// The shape of a chunk. Those at the array's edges are cut short.
+    pub chunks: Vec<u64>,
+    /// For each chunk in C order, the first 32 hexadecimal digits of the SHA-256 of its compressed bytes.
+    pub hashes: Vec<String>,
+    /// CF attributes.
+    #[serde(default)]
+    pub attributes: serde_json::Map<String, serde_json::Value>,
+    /// Each chunk, written as the `data` of [`LiteralValues::Numbers`] is. Only a file holds these.
+    #[serde(default, skip_serializing)]
+    pub data: Arc<[String]>,
+}
+
+impl Attached {
+    /// The most decoded bytes in a chunk.
+    pub const MAX_CHUNK_BYTES: u64 = 512 << 10;
+    /// The most compressed bytes in a chunk. It fits a message of a token's holder.
+    pub const MAX_STORED_BYTES: u64 = Self::MAX_CHUNK_BYTES / 8 * 9;
 }
 
 impl Literal {
@@ -50,6 +77,11 @@ impl Literal {
     pub fn source(&self) -> String {
         let json = serde_json::to_vec(self).expect("a literal is plain data");
         format!("literal-{:032x}", xxh3_128(&json))
+    }
+
+    /// The literal's values, if they are attached.
+    pub fn attached(&self) -> Option<&Attached> {
+        if let LiteralValues::Attached(attached) = &self.values { Some(attached) } else { None }
     }
 
     /// Whether `name` is that of a literal's [source](Self::source).

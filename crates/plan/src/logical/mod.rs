@@ -8,6 +8,7 @@ pub(crate) mod literal;
 mod memory;
 pub mod operator;
 mod relabel;
+mod weights;
 
 use std::collections::BTreeSet;
 
@@ -48,8 +49,7 @@ impl LogicalPlan {
     /// The version of the JSON format. Raise it only when saved plans would change their meaning, or
     /// may hold a wrong answer. New operators and optional fields do not need that.
     pub const VERSION: u32 = 3;
-    /// The longest JSON text that is parsed. It has room for a literal of a global field at a quarter
-    /// of a degree.
+    /// The longest JSON text that is parsed, apart from the data of attached literals.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
     /// The most operators in a plan. It has room for many steps of each of a hundred members.
     pub const MAX_OPERATORS: usize = 8192;
@@ -234,6 +234,7 @@ impl LogicalPlan {
                 | Operator::Series(_)
                 | Operator::Function(Function { grouping: None, .. })
                 | Operator::Pick(_)
+                | Operator::SparseWeights(_)
                 | Operator::Relabel(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),

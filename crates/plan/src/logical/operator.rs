@@ -8,6 +8,7 @@ use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, 
 use serde::{Deserialize, Serialize};
 
 pub use super::relabel::{Change, Relabel};
+pub use super::weights::{MatrixDims, SparseWeights};
 use super::{
     json_scalar::{scalar, scalar_map},
     literal::Literal,
@@ -48,6 +49,8 @@ pub enum Operator {
     Aggregate(Aggregate),
     /// Applies a function to each series along one dimension.
     Series(Series),
+    /// Replaces some dimensions with others, by sparse matrices.
+    SparseWeights(SparseWeights),
     /// Calls a user's Python function on each tile.
     Function(Function),
     /// Keeps one of an operator's arrays.
@@ -72,6 +75,7 @@ impl Operator {
             | Self::Lookup(Lookup { inputs, .. })
             | Self::Relabel(Relabel { inputs, .. })
             | Self::Map(Map { inputs, .. })
+            | Self::SparseWeights(SparseWeights { inputs, .. })
             | Self::Function(Function { inputs, .. })
             | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
             Self::Write(write) => write.outputs.iter().map(|output| output.input).collect(),

@@ -28,7 +28,9 @@ pub(crate) use self::{
     program::{Grouping, Target},
 };
 use crate::bound::{
-    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, key},
+    graph::{
+        Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, Role, TileLengths, WeightedNode, key,
+    },
     write::Written,
 };
 
@@ -47,6 +49,8 @@ pub(crate) struct LoweredStage {
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
+    /// Weights that come before `map`. The inputs are then the operands of their map, and their arrays.
+    pub weighted: Option<WeightedNode>,
     pub program: Program,
     /// The program's groupings, by their numbers.
     pub groupings: Vec<Grouping>,
@@ -84,7 +88,9 @@ pub(crate) fn lower(
         lowering.add(Target { node: placements.resolve(*node), written: Some(index) }, chunks);
     }
     let mut drafts = lowering.drafts;
-    drafts.sort_by_key(|draft| placements.depth(draft.shuffle.reader));
+    drafts.sort_by_key(|Draft { shuffle: Shuffle { reader, .. }, .. }| {
+        placements.depth(placements.weights_of(*reader).map_or(*reader, |weighted| weighted.input))
+    });
     drafts.into_iter().map(|draft| draft.finish(graph, &placements)).collect()
 }
 
@@ -110,6 +116,7 @@ impl LoweredStage {
                 parts: Vec::new(),
             }],
             map: None,
+            weighted: None,
             program: program::gather(),
             groupings: Vec::new(),
             targets: vec![target],
@@ -188,8 +195,13 @@ impl LoweredInput {
 
 fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<LoweredInput> {
     let input = |operand: &Operand| LoweredInput::new(graph, placements, operand);
-    if let NodeKind::Map { operands, .. } = &graph.nodes[shuffle.reader].kind {
-        return operands.iter().map(input).collect();
+    let weighted = placements.weights_of(shuffle.reader);
+    let read = weighted.map_or(shuffle.reader, |weighted| weighted.input);
+    if let NodeKind::Map { operands, .. } = &graph.nodes[read].kind {
+        let matrices = weighted.iter().flat_map(|weighted| &weighted.matrices);
+        let arrays = matrices.flat_map(|matrix| matrix.arrays);
+        let arrays = arrays.map(|node| input(&Operand { node, dropped: BTreeSet::new() }));
+        return operands.iter().map(input).chain(arrays).collect();
     }
     let mut only = input(&Operand { node: shuffle.reader, dropped: BTreeSet::new() });
     only.encoding.extreme_type = shuffle.extreme_type;
@@ -232,6 +244,7 @@ impl Draft {
             } else {
                 None
             },
+            weighted: placements.weights_of(shuffle.reader).cloned(),
             program,
             groupings,
             targets,

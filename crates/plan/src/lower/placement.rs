@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::bound::graph::{
     AggregateNode, Axis, FunctionNode, Graph, Node, NodeId, NodeKind, Operand, Role, TileLengths,
-    key,
+    WeightedNode, key,
 };
 
 /// The elements that a stage shuffles, and the axes along which its tiles must be whole. Aggregates
@@ -129,6 +129,7 @@ impl<'a> Placements<'a> {
                     on_tile = Some(OnTile { shuffle, groupings: Vec::new() });
                     placements.depth(*input) + 1
                 }
+                NodeKind::Weighted(weighted) => placements.depth(weighted.input) + 1,
                 NodeKind::Function { call, .. } => {
                     let input = placements.resolve(call.input);
                     let (shuffle, periods) =
@@ -168,6 +169,21 @@ impl<'a> Placements<'a> {
 
     pub fn depth(&self, node: NodeId) -> u32 {
         self.depths[node]
+    }
+
+    /// The weights that the readers of the resolved `node` apply: those of the node itself, or of the one
+    /// operand of a map.
+    pub fn weights_of(&self, node: NodeId) -> Option<&'a WeightedNode> {
+        let Node { kind, axes, .. } = &self.graph.nodes[node];
+        let kind = match kind {
+            NodeKind::Map { operands, .. } => {
+                let [Operand { node, dropped }] = &operands[..] else { return None };
+                let operand = &self.graph.nodes[*node];
+                (dropped.is_empty() && operand.axes == *axes).then_some(&operand.kind)?
+            }
+            _ => kind,
+        };
+        if let NodeKind::Weighted(weighted) = kind { Some(weighted) } else { None }
     }
 
     /// The shuffle on whose tiles the resolved `node` is computed, if there is one.

@@ -55,7 +55,7 @@ const SERIES_ELEMENT_BYTES: u64 = 64;
 
 /// Builds the stages of one plan, in order.
 pub(super) struct StageBuilder<'a> {
-    graph: &'a Graph<'a>,
+    pub graph: &'a Graph<'a>,
     write: &'a Write,
     written: &'a [Written],
     /// Whether the result may have a Zarr group for each period: it is made only of rechunks that
@@ -154,9 +154,13 @@ impl<'a> StageBuilder<'a> {
 
     /// The reader of `stage`, with the stage that is left to shuffle, and the grid of its input chunks.
     fn reader(
-        &self,
+        &mut self,
         stage: &LoweredStage,
     ) -> Result<(LoweredStage, Vec<AxisChunks>, Reader), InvalidRequest> {
+        if let Some(weighted) = &stage.weighted {
+            let (grid, reader) = self.weighted_reader(stage, weighted)?;
+            return Ok((stage.clone(), grid, reader));
+        }
         let (mut inputs, mut grids): (Vec<_>, Vec<_>) = stage
             .inputs
             .iter()
@@ -187,7 +191,7 @@ impl<'a> StageBuilder<'a> {
     }
 
     /// `input` as a stage with these `axes` reads it, and all its chunks along each of its own axes.
-    fn input(
+    pub fn input(
         &self,
         axes: &[Axis],
         input: &LoweredInput,
@@ -362,10 +366,13 @@ impl<'a> StageBuilder<'a> {
         let is_gathered = |input: &PipelineInput| {
             input.view.is_some() || matches!(input.origin, Origin::Concat(_))
         };
-        let has_gaps = pipeline.inputs().iter().any(is_gathered);
-        let read_lengths = grid.iter().zip(&lowered.axes).map(|(chunks, axis)| {
-            length(&chunks.stored_range(&chunks.chunks_in(axis.range.clone())))
-        });
+        // Like a selection with gaps, sparse weights give input chunks that the source does not have.
+        let has_gaps = pipeline.inputs().iter().any(is_gathered) || pipeline.weighting().is_some();
+        let read = grid.iter().zip(&lowered.axes);
+        let read =
+            read.map(|(chunks, axis)| chunks.stored_range(&chunks.chunks_in(axis.range.clone())));
+        let read = pipeline.map_region(&Region(read.collect()));
+        let read_lengths = read.0.iter().map(length);
         TileRules {
             computes,
             read_bytes: product(read_lengths.chain([pipeline.element_bytes()])),

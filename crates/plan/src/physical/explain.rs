@@ -11,6 +11,7 @@ use crate::{
     Fold,
     bound::graph::AxisRole,
     pipeline::{InputAxis, Origin, PipelineInput},
+    weighting::SourceAxis,
 };
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
@@ -123,6 +124,7 @@ fn summary(index: usize, stage: &Stage) -> StageSummary {
                 }
                 None => expr.to_string(),
             })
+            .chain(pipeline.weighting().map(ToString::to_string))
             .collect(),
         shuffle: ShuffleSummary {
             exchange: pipeline.exchange(options).name(),
@@ -158,12 +160,16 @@ fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
         let start = axis.indices(&region).start;
         [axis.stored(&axis.chunks_in(start..start + 1)).end - start, axis.longest_chunk()]
     };
+    let dim = |along| match stage.pipeline.source_axis(along) {
+        SourceAxis::Stage(at) => stage.dims[at].clone(),
+        SourceAxis::Whole(dim, _) => dim,
+    };
     ScanSummary {
         chunks: input.axes.iter().map(chunks).collect(),
         array,
         stage: earlier,
         dtype: input.encoding.dtype.name(),
-        dims: input.axes.iter().map(|axis| Some(stage.dims[axis.along?].clone())).collect(),
+        dims: input.axes.iter().map(|axis| axis.along.map(dim)).collect(),
         indices: input.region(&region).0.iter().map(|range| [range.start, range.end]).collect(),
         input_chunks: stage.read_of(input).0,
     }

@@ -22,6 +22,7 @@ mod sharding;
 mod stage;
 mod tile_size;
 mod tiling;
+mod weighted;
 
 use std::{
     cmp::Reverse,
@@ -86,9 +87,10 @@ fn stages_of(
     let (mut waiting, mut firsts) = (VecDeque::from(lowered), vec![0]);
     while let Some(stage) = waiting.pop_front() {
         waiting.extend(builder.add(&stage)?);
-        let last = firsts.len() - 1;
-        firsts.push(total([firsts[last], builder.stages[last].sub_shuffles()]));
-        if firsts[last + 1] > MAX_SUB_SHUFFLES {
+        for added in firsts.len() - 1..builder.stages.len() {
+            firsts.push(total([firsts[added], builder.stages[added].sub_shuffles()]));
+        }
+        if firsts[builder.stages.len()] > MAX_SUB_SHUFFLES {
             let problem = format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
             return Err(InvalidRequest::option(
                 Flag::Chunks,

@@ -18,6 +18,7 @@ use crate::{
     options::Codec,
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::AxisSlice,
+    weighting::SourceAxis,
 };
 
 /// One shuffle of a plan, cut into sub-shuffles: what it reads, what it makes of each tile, and what
@@ -180,6 +181,13 @@ impl Stage {
         }
         let along = |(number, own): (usize, &InputAxis)| {
             let Some(at) = own.along else { return (1, own.longest_chunk()) };
+            let at = match self.pipeline.source_axis(at) {
+                SourceAxis::Stage(at) => at,
+                SourceAxis::Whole(_, indices) => {
+                    let chunks = own.chunks_in(own.shifted(&indices));
+                    return (length(&chunks), input.stored_length(number, &chunks));
+                }
+            };
             let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));
             let read: Vec<_> = match (&self.pipeline.reader, fold) {
                 (Reader::Joined { .. }, _) => {
@@ -196,7 +204,10 @@ impl Stage {
             })
         };
         // Each sub-shuffle reads a broadcast input anew.
-        let is_broadcast = |at: &usize| !input.stage_axes().contains(&Some(*at));
+        let is_broadcast = |at: &usize| {
+            let mut along = input.axes.iter().filter_map(|own| own.along);
+            along.all(|along| self.pipeline.source_axis(along) != SourceAxis::Stage(*at))
+        };
         let repeats =
             product((0..self.axes.len()).filter(is_broadcast).map(|at| self.axes[at].slices()));
         let (counts, lengths): (Vec<_>, Vec<_>) =

@@ -8,7 +8,10 @@ use gridshift_grid::{
 };
 
 use super::{AxisSlice, SubShuffle};
-use crate::{ChunkedRegion, Fold, InputAxis, Pipeline, PipelineInput};
+use crate::{
+    ChunkedRegion, Fold, InputAxis, Pipeline, PipelineInput,
+    weighting::{SourceAxis, Weighting},
+};
 
 /// In a join, small chunks are put together into boxes of at least this many elements.
 const MIN_JOINED_BOX_ELEMENTS: u64 = 1 << 20;
@@ -17,6 +20,8 @@ const MIN_JOINED_BOX_ELEMENTS: u64 = 1 << 20;
 pub struct Boxes {
     /// The stage's fold, if it has one.
     pub fold: Option<Fold>,
+    /// The sparse weights that the stage applies, if any.
+    pub weighting: Option<Weighting>,
     /// Whether each box holds only one input. [`SubShuffle::input`] says of which.
     pub is_joined: bool,
     /// The elements of the map that all boxes together are made from.
@@ -40,7 +45,8 @@ impl Boxes {
                 (slice.input_origin..end, slice.inputs.clone())
             };
             let (ranges, chunks) = slices.iter().map(along).unzip();
-            ChunkedRegion { region: Region(ranges), chunks }
+            let boxes = ChunkedRegion { region: Region(ranges), chunks };
+            pipeline.weighting().map(|weighting| of_map(&boxes, weighting)).unwrap_or(boxes)
         };
         let grids: Vec<_> = sub_shuffle.grids().map(grid).collect();
         let longest = (0..grids[0].chunks.len()).map(|axis| {
@@ -50,6 +56,7 @@ impl Boxes {
         let max_elements = sub_shuffle.largest_input_elements();
         Self {
             fold: fold.cloned(),
+            weighting: pipeline.weighting().cloned(),
             is_joined,
             source_region: pipeline.source_region(&sub_shuffle.input_region()),
             max_elements,
@@ -65,6 +72,7 @@ impl Boxes {
         let first = |axis| boxes_along(chunks, axis, None).flatten().next();
         Self {
             fold: None,
+            weighting: None,
             is_joined: false,
             source_region: chunks.region.clone(),
             max_elements,
@@ -81,6 +89,9 @@ impl Boxes {
 
     /// The steps of the box `input` in which the pipeline's input number `operand` is read.
     pub fn steps(&self, input: &Input, operand: usize) -> Vec<Region> {
+        if let Some(weighting) = &self.weighting {
+            return vec![weighting.map_region(&input.region)];
+        }
         let axes = &input.region.0;
         match (&self.fold, axes.split_last()) {
             (Some(fold), _) => {
@@ -122,6 +133,16 @@ impl Boxes {
             boxes.map(move |steps| total(steps.map(count)))
         })
     }
+}
+
+/// The boxes of the map from which `weighting` makes a stage's `boxes`.
+fn of_map(boxes: &ChunkedRegion, weighting: &Weighting) -> ChunkedRegion {
+    let along = |axis: &SourceAxis| match axis {
+        SourceAxis::Stage(at) => boxes.chunks[*at].clone(),
+        SourceAxis::Whole(_, indices) => AxisChunks::from_lengths([length(indices)]),
+    };
+    let chunks = weighting.map_axes().iter().map(along).collect();
+    ChunkedRegion { region: weighting.map_region(&boxes.region), chunks }
 }
 
 /// The steps of each box along an `axis` of `grid`. They are never listed: 45 years have 394,488 hours.

@@ -269,6 +269,11 @@ impl SubShuffle {
         self.largest_volume(|slice| slice.inputs.longest())
     }
 
+    /// The length of the longest input chunk along each axis.
+    pub fn largest_input_shape(&self) -> Vec<u64> {
+        self.slices.iter().map(|slice| slice.inputs.longest()).collect()
+    }
+
     /// The number of elements in the largest overlap of an input chunk with a tile.
     pub fn largest_piece_elements(&self) -> u64 {
         self.largest_volume(AxisSlice::longest_piece)

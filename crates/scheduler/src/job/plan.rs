@@ -117,14 +117,26 @@ impl JobPlan {
         Self::open(self.tasks.physical, self.tasks.arrays, stores)
     }
 
+    /// The same plan, for a job whose attachments are in `folder`.
+    #[must_use]
+    pub fn with_attachments(mut self, folder: &Location) -> Self {
+        let arrays = self.tasks.arrays.iter_mut().flatten().flatten();
+        arrays.for_each(|array| array.find_attachments_in(folder));
+        self
+    }
+
     /// The stages, without their arrays.
     pub fn into_physical(self) -> PhysicalPlan {
         self.tasks.physical
     }
 
-    /// Whether [`Self::with_tables`] writes anything.
+    /// Whether [`Self::with_tables`] writes anything, or the job has attachments.
     pub fn has_tables(&self) -> bool {
-        self.arrays.iter().flatten().flatten().any(SourceArray::needs_table)
+        self.arrays
+            .iter()
+            .flatten()
+            .flatten()
+            .any(|array| array.needs_table() || array.is_attached())
     }
 
     /// One of `places` in which the job reads something, by any link or reference. Their own links

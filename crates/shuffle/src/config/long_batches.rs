@@ -175,7 +175,7 @@ impl Sizer<'_> {
         let mut inputs = self.inputs.div_ceil(self.batch_count(partial)).max(short_inputs);
         // Each round is a pass over the partial results, which may be larger than an input.
         let affordable =
-            memory_bytes / (BATCH_MEMORY_DIVISOR * u64::from(permits)) / self.chunk_bytes;
+            memory_bytes / (BATCH_MEMORY_DIVISOR * u64::from(permits)) / self.input_bytes();
         let packed_round =
             options.partial_memory_ppm.filter(|_| costs.values.is_none()).map_or(0, |_| {
                 let share = PACKED_ROUND_MEMORY_SHARE / f64::from(self.gang.node.threads);

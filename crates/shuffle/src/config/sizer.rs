@@ -252,6 +252,14 @@ impl<'a> Sizer<'a> {
         }
     }
 
+    /// The size of an input chunk as work. Sparse weights make a few bytes of very many.
+    pub fn input_bytes(&self) -> u64 {
+        let middle = self.task.pipeline.weighting().map(|_| self.inputs as u32 / 2);
+        let read =
+            middle.and_then(|input| self.source.stored_size(&self.task.sub_shuffle.input(input)));
+        read.map_or(0, |(_, bytes)| bytes).max(self.chunk_bytes)
+    }
+
     /// Batches that are read in one round. Each should fill a frame for every owner, fit in memory,
     /// and leave enough batches for every reader.
     pub fn short_batches(&self, costs: &TileCosts, memory_bytes: u64) -> Batching {
@@ -259,7 +267,8 @@ impl<'a> Sizer<'a> {
             (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
         let filling_frames = (width * self.input_per_owner_bytes(costs))
             .clamp(self.gang.tuning.narrow_batch_bytes, WIDEST_BATCH_BYTES);
-        let balanced = (self.inputs * self.chunk_bytes / (width * permits * BATCHES_PER_PERMIT))
+        let input_bytes = self.input_bytes();
+        let balanced = (self.inputs * input_bytes / (width * permits * BATCHES_PER_PERMIT))
             .max(RAMP_BATCH_BYTES);
         let sharing = permits.min(MAX_BATCHES_SHARING_MEMORY);
         let mut affordable = (memory_bytes / (BATCH_MEMORY_DIVISOR * sharing)).max(MIN_BATCH_BYTES);
@@ -271,10 +280,10 @@ impl<'a> Sizer<'a> {
             affordable = affordable.max(shared_bytes / permits).max(needed_bytes.min(shared_bytes));
         }
         let batch_bytes = filling_frames.min(balanced).min(affordable);
-        let inputs = (batch_bytes / self.chunk_bytes)
+        let inputs = (batch_bytes / input_bytes)
             .clamp(1, self.inputs.min(self.gang.tuning.max_batch_inputs));
         Batching {
-            min_inputs: (RAMP_BATCH_BYTES / self.chunk_bytes).clamp(1, inputs) as u32,
+            min_inputs: (RAMP_BATCH_BYTES / input_bytes).clamp(1, inputs) as u32,
             max_inputs: inputs as u32,
             batches_in_flight: self.gang.width * self.gang.node.batches_in_flight(),
             ramps_up: costs.feedback.is_some(),

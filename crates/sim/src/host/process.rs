@@ -293,7 +293,9 @@ impl SourceOpener for SimProcess {
         absent: AbsentChunks,
         _: RecentSince,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        let Some(Synthetic { seed: workload, .. }) = Synthetic::at(array.location())? else {
+        let (Some(Synthetic { seed: workload, .. }), SourceArray::Synthetic(_)) =
+            (Synthetic::at(array.location())?, array)
+        else {
             return array.open(self, absent);
         };
         let data = self.sim.data[workload as usize].clone();

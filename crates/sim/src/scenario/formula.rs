@@ -14,6 +14,7 @@ use crate::scenario::{
     concatenations::Concatenation,
     precision::{self, NumpyType, reduce},
     random::pick,
+    weights::Regions,
     windows::{Coarsening, Rolling},
 };
 
@@ -39,6 +40,8 @@ pub enum Formula {
     Rolled(Rolling, Box<Self>),
     /// A reduction of blocks of the operand, along all its axes.
     Coarsened(Coarsening, Box<Self>),
+    /// A weighted statistic of some regions.
+    Weighted(Regions, Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
     /// A climatology of the operand. It has a row for each group.
@@ -114,6 +117,7 @@ impl Formula {
             | Self::Filled(operand)
             | Self::Rolled(_, operand)
             | Self::Coarsened(_, operand)
+            | Self::Weighted(_, operand)
             | Self::Grouped(_, operand)
             | Self::Anomaly(_, operand) => operand.operands(),
         }
@@ -162,6 +166,23 @@ impl Formula {
                 Self::Anomaly(climatology, operand).into(),
             ),
             _ => Self::Grouped(climatology, operand),
+        }
+    }
+
+    /// Regions of hours or of days on this `grid`: as they are, reduced, or less their median.
+    pub fn draw_with_weights(rng: &mut impl Rng, hours: u64, grid: (u64, u64)) -> Self {
+        let steps = pick(rng, [Steps::Hourly, Steps::Hourly, Steps::By(Period::Day)]);
+        let depth = pick(rng, [1, 1, 2]);
+        let operand = Self::with_steps(rng, hours, steps, depth);
+        let weighted = Box::new(Self::Weighted(Regions::draw(rng, grid), operand.into()));
+        match rng.random_range(0..4) {
+            0 => *weighted,
+            1 => Self::Binary(
+                "subtract",
+                weighted.clone(),
+                Self::OverTime("median", None, weighted).into(),
+            ),
+            _ => Self::OverTime(pick(rng, ["sum", "quantile"]), Some(Period::Month), weighted),
         }
     }
 
@@ -308,6 +329,10 @@ impl Formula {
                 let input = add(operand);
                 how.operator(operators, input)
             }
+            Self::Weighted(regions, operand) => {
+                let input = add(operand);
+                regions.operator(operators, input)
+            }
             Self::Coarsened(blocks, operand) => blocks.operator(add(operand), &call(blocks.name)),
             Self::Rolled(rolling, operand) => {
                 let input = add(operand);
@@ -335,6 +360,7 @@ impl Formula {
             }
             Self::Filled(operand) => operand.numpy_type().reduced("ffill"),
             Self::Concatenated(how, operand) => how.equivalent(operand).numpy_type(),
+            Self::Weighted(..) => NumpyType::Wide,
             Self::Binary("greater", ..) => NumpyType::Bool,
             Self::Binary(_, first, second) => first.numpy_type().max(second.numpy_type()),
             Self::Anomaly(climatology, operand) => {
@@ -414,6 +440,10 @@ impl Formula {
                     }
                 }
                 Values { hours, rows }
+            }
+            Self::Weighted(regions, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values { hours, rows: rows.iter().map(|cells| regions.evaluate(cells)).collect() }
             }
             Self::Coarsened(blocks, operand) => {
                 let Values { hours, rows } = operand.evaluate(input);

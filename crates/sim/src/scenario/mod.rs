@@ -9,6 +9,7 @@ mod precision;
 pub(crate) mod random;
 mod shared_archive;
 mod tuning;
+mod weights;
 mod windows;
 pub(crate) mod workload;
 
@@ -263,6 +264,15 @@ impl Scenario {
         Self::draw_with_requests(seed, |workload, rng| {
             workload.draw_formulas(rng);
             workload.formulas = vec![formula::Formula::draw_grouped(rng, workload.hours)];
+        })
+    }
+
+    /// Like [`Self::draw_with_formulas`], but each request applies sparse weights.
+    pub fn draw_with_weights(seed: u64) -> Self {
+        Self::draw_with_requests(seed, |workload, rng| {
+            workload.draw_formulas(rng);
+            let (hours, grid) = (workload.hours, workload.grid);
+            workload.formulas = vec![formula::Formula::draw_with_weights(rng, hours, grid)];
         })
     }
 

@@ -45,6 +45,19 @@ fn random_climatologies_keep_every_promise() {
 }
 
 #[test]
+fn random_sparse_weights_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
+        pattern!(Engine(gridshift_events::Event::CoordinatorElected { term: 2 })),
+        pattern!(ReplyLost { key } if key.contains("attachments")),
+        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
+    ];
+    let sweep = sweep(0..120, Scenario::draw_with_weights, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+#[test]
 fn random_selections_with_gaps_keep_every_promise() {
     let patterns = [
         pattern!(Engine(LeaderStarted { epoch: 1.., .. })),

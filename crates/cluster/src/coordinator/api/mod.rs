@@ -3,6 +3,7 @@
 //! A submission passes through [`dedup`], the policy, the planner, [`open_job_limits`] and
 //! [`capacity_check`], and [`submit`] then claims its DEST and records it.
 
+mod attachments;
 mod capacity_check;
 mod dedup;
 mod inputs;
@@ -22,7 +23,7 @@ use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
-use self::submit::SubmissionPipeline;
+use self::{attachments::Attachments, submit::SubmissionPipeline};
 use super::{
     context::CoordinatorContext,
     jobs::{JobDirectory, Planner},
@@ -66,6 +67,7 @@ pub(super) struct ClientApi {
     context: Arc<CoordinatorContext>,
     directory: Arc<JobDirectory>,
     submissions: Arc<SubmissionPipeline>,
+    attachments: Arc<Attachments>,
 }
 
 impl ClientApi {
@@ -75,7 +77,8 @@ impl ClientApi {
         planner: Arc<Planner>,
     ) -> Self {
         let submissions = SubmissionPipeline::new(context.clone(), directory.clone(), planner);
-        Self { context, directory, submissions: Arc::new(submissions) }
+        let attachments = Attachments::new(context.clone());
+        Self { context, directory, submissions: Arc::new(submissions), attachments }
     }
 
     pub fn directory(&self) -> Arc<JobDirectory> {
@@ -120,6 +123,12 @@ impl ClientApi {
                     precompute::permit_source(&self.context, &caller, &request.source).await?;
                     let forecast = scheduler.read(|scheduler| scheduler.forecast(&request).into());
                     Ok(forecast.map_or(ClientResponse::Pending, ClientResponse::Forecast))
+                }
+                ClientRequest::Attach(id, bytes) => {
+                    self.attachments.attach(caller, id, bytes).await
+                }
+                ClientRequest::Detach(id) => {
+                    self.attachments.detach(&self.directory, caller, id).await
                 }
                 ClientRequest::Drain(node) => self.drain(&caller, node).await,
                 ClientRequest::ShutDown => self.shut_down(&caller),

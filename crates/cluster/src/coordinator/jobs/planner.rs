@@ -49,6 +49,8 @@ pub(crate) struct PlanRequest {
     pub access: ReadAccess,
     /// The folder for the job's tables of references. A call that is run again writes them again.
     pub tables: Location,
+    /// The folder of the job's attachments.
+    pub attachments: Location,
     /// What the client will remove or replace, with its links resolved.
     pub replaced: Vec<Location>,
     /// How many inputs earlier calls have compared with those places.
@@ -161,6 +163,7 @@ impl Planner {
             quota,
             access,
             tables,
+            attachments: context.store.location.join(&reference_tables::attachments_key(job)),
             replaced,
             compared: 0,
             settle_time: self.settle_time,
@@ -265,7 +268,7 @@ impl PlanRequest {
         if request.unversioned_function().is_some() {
             request_hash = xxh3_128_with_seed(&request_hash.to_le_bytes(), job.0);
         }
-        let plan = plan.with_tables(stores, tables).await?;
+        let plan = plan.with_attachments(&self.attachments).with_tables(stores, tables).await?;
         let others = request.other_sources().into_iter().flat_map(str::parse::<Location>);
         let others = others.map(|it| if source.is_confined() { it.confined() } else { it });
         let sources: Vec<_> = others.chain([source.clone()]).collect();

@@ -2,9 +2,13 @@
 //!
 //! The planner's subprocess writes a table, and readers read it, so the coordinator only names and
 //! removes them. A folder is `references/JOB/TERM`: a coordinator that has been replaced, and still
-//! plans the same job, cannot touch its successor's table.
+//! plans the same job, cannot touch its successor's table. The job's attachments lie beside those
+//! folders, and are removed with them.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use futures::StreamExt;
 use gridshift_storage::Location;
@@ -22,6 +26,11 @@ pub(crate) fn folder(context: &CoordinatorContext, job: JobId) -> Location {
     context.store.location.join(&planned_key(context, job))
 }
 
+/// The key of the folder for the attachments of `job`.
+pub(crate) fn attachments_key(job: JobId) -> String {
+    format!("{FOLDER}/{job}/attachments")
+}
+
 fn planned_key(context: &CoordinatorContext, job: JobId) -> String {
     format!("{FOLDER}/{job}/{}", context.lease.term())
 }
@@ -34,6 +43,12 @@ pub(crate) async fn discard(context: &CoordinatorContext, job: JobId) {
 /// Removes the tables of a `job` that has ended, and any orphans.
 pub(crate) async fn remove_ended(store: &MetaStore, job: JobId) {
     remove(store, &format!("{FOLDER}/{job}")).await;
+    remove_orphans(store).await;
+}
+
+/// Removes old files whose job has no record, and returns the jobs whose files are left.
+pub(crate) async fn remove_orphans(store: &MetaStore) -> BTreeSet<JobId> {
+    let mut owners = BTreeSet::new();
     let listed: Vec<_> = store.objects.list(Some(&FOLDER.into())).collect().await;
     for table in listed.into_iter().flatten() {
         let is_old =
@@ -44,8 +59,11 @@ pub(crate) async fn remove_ended(store: &MetaStore, job: JobId) {
                 store.objects.head(&job_key(owner).into()).await
         {
             remove_part(store, &table.location).await;
+        } else {
+            owners.extend(owner);
         }
     }
+    owners
 }
 
 /// Removes all that is under `key`. What is left after a failure becomes an orphan.

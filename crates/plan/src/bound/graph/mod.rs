@@ -2,6 +2,7 @@
 
 mod axis;
 mod groups;
+mod weighted;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +21,7 @@ pub use self::groups::AxisRole;
 pub(crate) use self::{
     axis::{Axis, AxisLabels},
     groups::{BlockedAxis, KeyedGroups, Periods, Role, Section},
+    weighted::{MatrixNode, WeightedNode},
 };
 use super::concat::ConcatNode;
 use crate::{
@@ -73,6 +75,8 @@ pub(crate) enum NodeKind {
     Aggregate(Box<AggregateNode>),
     /// A function of each series along `axis` of `input`, which is a map.
     Series { input: NodeId, axis: usize, function: SeriesFunction },
+    /// Sparse matrices that are applied to a map.
+    Weighted(Box<WeightedNode>),
     /// One of the arrays that a user's function returns.
     Function { call: Rc<FunctionNode>, output: usize },
     /// A selection from the result `whole`. `pushed_down` computes the same from less input, if
@@ -234,6 +238,7 @@ impl<'a> Graph<'a> {
             NodeKind::Series { input, .. } => vec![*input],
             NodeKind::Function { call, .. } => vec![call.input],
             NodeKind::Aggregate(aggregate) => vec![aggregate.input],
+            NodeKind::Weighted(weighted) => vec![weighted.input],
             NodeKind::Slice { whole, pushed_down } => {
                 vec![pushed_down.or(self.parts.get(&id).map(|part| part.node)).unwrap_or(*whole)]
             }

@@ -1,6 +1,9 @@
-//! An array that is written out in a plan, as a source with one variable in one chunk (journal 136).
+//! An array that is written out in a plan, as a source with one variable (journal 136).
 
-use std::{collections::BTreeMap, io::Read, sync::Arc};
+mod attached;
+mod codec;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use aws_lc_rs::digest::{SHA256, digest};
@@ -10,27 +13,30 @@ use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, Input, InvalidRequest, Labels, Region, Shared, Variable,
     index::product,
 };
-use gridshift_plan::{AbsentChunks, Literal, LiteralValues};
-use gridshift_storage::{Location, StoreProvider, Version};
+use gridshift_plan::{
+    AbsentChunks, Attached, Literal, LiteralValues, LogicalPlan, operator::Operator,
+};
+use gridshift_storage::{Location, Sha256, StoreProvider, Version};
 use serde::{Deserialize, Serialize};
 use zarrs::array::{ArraySubset, Element, data_type};
 
+pub(crate) use self::attached::AttachedArray;
+use self::codec::{INFLATER_BYTES, unpack};
+pub use self::{attached::attachment_name, codec::pack_literal};
 use crate::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, ReadBuffers,
     ReadMemory, Result, Source, SourceArray, SourceError, SourceSchema,
     cf::{attributes::add_coordinates, decode, labels},
 };
 
-/// The most elements in a literal: those of a box, so that a map can read it whole.
+/// The most elements in a literal that is not attached: those of a box, so that a map can read it whole.
 const MAX_ELEMENTS: u64 = 1 << 21;
-/// An upper bound on the state of zlib's decompressor, with its buffer.
-const INFLATER_BYTES: u64 = 128 << 10;
 
 /// The [`Catalog`] of one [`Literal`].
 pub(crate) struct LiteralCatalog {
     schema: SourceSchema,
     coordinates: BTreeMap<String, CoordinateValues>,
-    array: LiteralArray,
+    array: SourceArray,
 }
 
 /// The [`ArrayDescriptor`] of a literal, which holds the values. They can never change.
@@ -58,37 +64,29 @@ fn invalid(problem: impl std::fmt::Display) -> InvalidRequest {
     InvalidRequest::Plan(format!("a literal {problem}"))
 }
 
+/// The encoding of numbers of this `dtype`, and those of their `attributes` that it leaves.
+fn encoding_of(
+    dtype: &str,
+    attributes: &Attributes,
+) -> Result<(Encoding, Attributes), InvalidRequest> {
+    let (dtype, mut attributes): (Dtype, _) = (dtype.parse()?, attributes.clone());
+    let encoding = decode::encoding(dtype, Encoding::plain(dtype).fill, false, &mut attributes)
+        .map_err(|problem| invalid(format!("cannot be decoded: {problem}")))?;
+    Ok((encoding, attributes))
+}
+
 impl Numbers {
     fn parse(values: &LiteralValues, count: u64) -> Result<Self, InvalidRequest> {
         let LiteralValues::Numbers { dtype, data, attributes } = values else {
             return Err(invalid("must hold numbers"));
         };
-        let (dtype, mut attributes): (Dtype, _) = (dtype.parse()?, attributes.clone());
+        let (encoding, attributes) = encoding_of(dtype, attributes)?;
+        let dtype = encoding.dtype;
         let compressed = BASE64_STANDARD.decode(data).map_err(|_| invalid("is not in base64"))?;
         let mut elements = vec![0; count as usize * dtype.bytes()];
         unpack(&compressed, dtype.bytes(), &mut elements, &mut vec![0; count as usize])
             .map_err(|error| invalid(format!("does not have {count} values: {error}")))?;
-        let encoding = decode::encoding(dtype, Encoding::plain(dtype).fill, false, &mut attributes)
-            .map_err(|problem| invalid(format!("cannot be decoded: {problem}")))?;
         Ok(Self { compressed, elements, encoding, attributes })
-    }
-}
-
-/// Fills `elements` of this `width` from `compressed`. `plane` has room for one byte of each.
-fn unpack(
-    compressed: &[u8],
-    width: usize,
-    elements: &mut [u8],
-    plane: &mut [u8],
-) -> std::io::Result<()> {
-    let mut stream = flate2::bufread::ZlibDecoder::new(compressed);
-    for byte in 0..width {
-        stream.read_exact(plane)?;
-        elements[byte..].iter_mut().step_by(width).zip(&*plane).for_each(|(to, from)| *to = *from);
-    }
-    match stream.read(&mut [0])? {
-        0 => Ok(()),
-        _ => Err(std::io::Error::other("there are more")),
     }
 }
 
@@ -101,10 +99,7 @@ pub(crate) fn of_labels(dim: &str, dataset: &Dataset) -> Result<Literal, Invalid
         }
         _ => return Err(InvalidRequest::Plan(format!("`{dim}` has no coordinate of numbers"))),
     };
-    let planes = (0..8).flat_map(|byte| numbers.iter().map(move |it| it.to_le_bytes()[byte]));
-    let (shuffled, mut compressed): (Vec<_>, _) = (planes.collect(), Vec::new());
-    let mut encoder = flate2::bufread::ZlibEncoder::new(&shuffled[..], flate2::Compression::fast());
-    encoder.read_to_end(&mut compressed).map_err(invalid)?;
+    let compressed = pack_literal(bytemuck::cast_slice(&numbers), 8);
     let (dtype, data) = (Dtype::F64.to_string(), BASE64_STANDARD.encode(compressed));
     Ok(Literal {
         dims: vec![dim.into()],
@@ -115,27 +110,82 @@ pub(crate) fn of_labels(dim: &str, dataset: &Dataset) -> Result<Literal, Invalid
     })
 }
 
+/// A literal's descriptor, its chunks along each axis, its encoding and its attributes.
+type Described = (SourceArray, Vec<AxisChunks>, Encoding, Attributes);
+
+fn in_one_chunk(values: &LiteralValues, shape: &[u64], location: &Location) -> Result<Described> {
+    let count = product(shape.iter().copied());
+    if count > MAX_ELEMENTS {
+        let advice = "attach a larger array, or read it as a source";
+        return Err(invalid(format!("must have 1 to {MAX_ELEMENTS} elements; {advice}")).into());
+    }
+    let Numbers { compressed, encoding, attributes, .. } = Numbers::parse(values, count)?;
+    let described = format!("{:?}", (encoding.dtype, shape));
+    let hash = digest(&SHA256, &[described.as_bytes(), &compressed].concat());
+    let array = LiteralArray {
+        location: location.clone(),
+        digest: hash.as_ref().try_into().expect("it has 256 bits"),
+        width: encoding.dtype.bytes(),
+        data: Bytes::from(compressed).into(),
+    };
+    let chunks = shape.iter().map(|&len| AxisChunks::regular(len, len)).collect();
+    Ok((SourceArray::Literal(array.into()), chunks, encoding, attributes))
+}
+
+fn in_attachments(attached: &Attached, shape: &[u64], location: &Location) -> Result<Described> {
+    let Attached { dtype, chunks, hashes, attributes, data: _ } = attached;
+    let (encoding, attributes) = encoding_of(dtype, attributes)?;
+    let width = encoding.dtype.bytes();
+    let (bytes, max) =
+        (product(chunks.iter().copied().chain([width as u64])), Attached::MAX_CHUNK_BYTES);
+    if chunks.len() != shape.len() || !(1..=max).contains(&bytes) {
+        return Err(invalid(format!("must have chunks of 1 to {max} bytes")).into());
+    }
+    let grid: Vec<_> = shape.iter().zip(chunks).map(|(len, step)| len.div_ceil(*step)).collect();
+    let parsed = hashes.iter().map(|hash| u128::from_str_radix(hash, 16).ok());
+    let hashes: Vec<_> = (parsed.collect::<Option<_>>())
+        .filter(|_| hashes.len() as u64 == product(grid.iter().copied()))
+        .ok_or_else(|| invalid("must have a hash for each chunk"))?;
+    let identity = Sha256::of(format!("{:?}", (encoding.dtype, shape, chunks, &hashes)).as_bytes());
+    let (location, hashes) = (location.clone(), hashes.into());
+    let array = AttachedArray { location, folder: None, identity, width, grid, hashes };
+    let cut = |(&len, &step): (&u64, &u64)| {
+        AxisChunks::from_lengths((0..len).step_by(step as usize).map(|start| step.min(len - start)))
+    };
+    let chunks = shape.iter().zip(chunks).map(cut).collect();
+    Ok((SourceArray::Attached(array.into()), chunks, encoding, attributes))
+}
+
+/// The compressed chunks of all attached literals in `plan`, each once. Refuses a plan that lacks any.
+pub fn attachments_of(plan: &LogicalPlan) -> Result<Vec<Bytes>> {
+    let mut by_hash = BTreeMap::new();
+    for operator in plan.operators() {
+        let Operator::Literal(literal) = operator else { continue };
+        let Some(Attached { hashes, data, .. }) = literal.attached() else { continue };
+        for (number, hash) in hashes.iter().enumerate() {
+            let bytes = data.get(number).and_then(|text| BASE64_STANDARD.decode(text).ok());
+            let bytes = bytes.filter(|bytes| attachment_name(bytes) == *hash);
+            let lacks = || invalid(format!("lacks the `data` of its chunk {number}"));
+            by_hash.insert(hash, Bytes::from(bytes.ok_or_else(lacks)?));
+        }
+    }
+    Ok(by_hash.into_values().collect())
+}
+
 impl LiteralCatalog {
     /// Checks `literal`, which is in the plan of a job that reads `location`.
     pub fn new(literal: &Literal, location: &Location) -> Result<Self> {
         let Literal { dims, shape, values, .. } = literal;
         let count = product(shape.iter().copied());
-        if dims.len() != shape.len() || !(1..=MAX_ELEMENTS).contains(&count) {
-            let advice = "store a larger array, and read it as a source";
-            return Err(invalid(format!("must have 1 to {MAX_ELEMENTS} elements; {advice}")).into());
+        if dims.len() != shape.len() || count == 0 {
+            return Err(invalid("must have a length above 0 for each dimension").into());
         }
-        let Numbers { compressed, encoding, attributes, .. } = Numbers::parse(values, count)?;
-        let described = format!("{:?}", (encoding.dtype, shape));
-        let hash = digest(&SHA256, &[described.as_bytes(), &compressed].concat());
-        let array = LiteralArray {
-            location: location.clone(),
-            digest: hash.as_ref().try_into().expect("it has 256 bits"),
-            width: encoding.dtype.bytes(),
-            data: Bytes::from(compressed).into(),
+        let (array, chunks, encoding, attributes) = match values {
+            LiteralValues::Attached(attached) => in_attachments(attached, shape, location)?,
+            _ => in_one_chunk(values, shape, location)?,
         };
         let mut catalog =
             Self { schema: SourceSchema::default(), coordinates: BTreeMap::new(), array };
-        let chunks = shape.iter().map(|&len| AxisChunks::regular(len, len)).collect();
         let variable = Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding };
         catalog.schema.add_variable(Literal::VARIABLE, variable, attributes);
         for (name, values) in &literal.coordinates {
@@ -143,7 +193,8 @@ impl LiteralCatalog {
                 literal.coordinate_dims.get(name).cloned().unwrap_or_else(|| vec![name.clone()]);
             let len_of = |dim| Some(shape[dims.iter().position(|known| known == dim)?]);
             let lengths: Option<Vec<_>> = along.iter().map(len_of).collect();
-            let lengths = lengths.filter(|all| product(all.iter().copied()) <= count);
+            let lengths =
+                lengths.filter(|all| product(all.iter().copied()) <= count.min(MAX_ELEMENTS));
             let Some(shape) = lengths.filter(|_| !name.contains('/')) else {
                 return Err(
                     invalid(format!("cannot have a coordinate `{name}` along {along:?}")).into()
@@ -184,7 +235,8 @@ impl LiteralCatalog {
         // Labels that cannot be decoded must not pass for none, which match any others.
         let query = CatalogQuery { needs_all_dates: true, ..CatalogQuery::default() };
         if coordinate.dims == [name] {
-            let labels = labels::decode(&coordinate, values.clone(), &self.array.location, &query)?;
+            let labels =
+                labels::decode(&coordinate, values.clone(), self.array.location(), &query)?;
             self.schema.dataset.labels.extend(labels.map(|labels| (name.into(), labels)));
         }
         self.coordinates.insert(name.into(), values);
@@ -207,11 +259,16 @@ impl Catalog for LiteralCatalog {
     }
 
     fn array(&self, _name: &str) -> SourceArray {
-        SourceArray::Literal(Box::new(self.array.clone()))
+        self.array.clone()
     }
 
     fn storage_hash(&self, _name: &str) -> u128 {
-        u128::from_le_bytes(*self.array.digest.first_chunk().expect("it has 256 bits"))
+        match &self.array {
+            SourceArray::Literal(array) => {
+                u128::from_le_bytes(*array.digest.first_chunk().expect("it has 256 bits"))
+            }
+            attached => Sha256::of(attached.identity().as_bytes()),
+        }
     }
 }
 

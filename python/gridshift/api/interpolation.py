@@ -1,0 +1,196 @@
+"""xarray's `interp`, `interp_like` and `integrate`, whose weights follow from the labels."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, Self
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api import sparse
+from gridshift.api.expressions import call
+from gridshift.api.indexers import as_names
+from gridshift.api.operands import literal
+from gridshift.api.relabel import Relabelling
+from gridshift.api.variable import Aggregate, Variable
+from gridshift.errors import RequestRefused
+from gridshift.weights.matrix import Matrix, Stencil, along, linear, nearest, placed
+
+Method = Literal["linear", "nearest"]
+
+
+class Interpolating(Relabelling):
+    """The methods that take the values between labels to lie on straight lines."""
+
+    def interp(
+        self,
+        coords: Mapping[str, Any] | None = None,
+        method: Method = "linear",
+        assume_sorted: bool = False,
+        kwargs: Mapping[str, Any] | None = None,
+        **by_name: Any,
+    ) -> Self:
+        """The values at other labels. DataArrays along a common dimension give points.
+
+        Beyond the labels the result is NaN, unless `kwargs` is `{"fill_value": "extrapolate"}`.
+        Longitudes do not wrap, as they do in `regrid`.
+        """
+        wanted, extrapolates = {**(coords or {}), **by_name}, _extrapolates(method, kwargs or {})
+        known = self._template().coords.to_dataset()
+        unlabelled = [dim for dim in wanted if dim in self.sizes and dim not in known.coords]
+        known = known.assign_coords({dim: np.arange(self.sizes[dim]) for dim in unlabelled})
+        try:
+            expected = self._expected(
+                "interpolate", lambda _: known.interp(wanted, method, kwargs=dict(kwargs or {}))
+            ).variables
+        except ImportError as error:
+            raise RequestRefused(
+                "xarray needs SciPy to interpolate the array's auxiliary coordinates\n"
+                "  Install that, or use reset_coords(drop=True) first."
+            ) from error
+        points = {dim: expected[dim].to_base_variable() for dim in wanted}
+        moved = {dim: at for dim, at in points.items() if not at.equals(known.variables[dim])}
+
+        @functools.cache
+        def matrix(group: tuple[str, ...]) -> Matrix:
+            return _matrix(group, known, moved, self.sizes, method, extrapolates)
+
+        def interpolated(variable: Variable) -> Variable:
+            if variable.is_boolean and points.keys() & variable.dims:
+                raise RequestRefused("booleans cannot be interpolated\n  Use astype(float) first.")
+            matrices = [matrix(group) for group in _coupled(moved, variable.dims)]
+            result = sparse.weighted(variable, matrices, "sum", keeps_float32=method == "nearest")
+            order = [str(new) for dim in variable.dims for new in _dims_at(dim, moved)]
+            scalars = [dim for dim in result.dims if dim not in order]
+            return result.squeezed(scalars).transposed(list(dict.fromkeys(order)))
+
+        new_dims = {dim for at in moved.values() for dim in at.dims}
+        coordinates = {
+            name: labels
+            for name, labels in expected.items()
+            if name not in known.coords
+            or name in unlabelled
+            or (new_dims | moved.keys()).intersection(known[name].dims)
+        }
+        pinned = self._pinned([*wanted, *new_dims])
+        return pinned._each(interpolated)._with_coordinates(coordinates)
+
+    def interp_like(
+        self,
+        other: Any,
+        method: Method = "linear",
+        assume_sorted: bool = False,
+        kwargs: Mapping[str, Any] | None = None,
+    ) -> Self:
+        """The values at the labels that `other` has along the dimensions of both."""
+        if not hasattr(other, "indexes"):
+            raise RequestRefused(f"interp_like takes an array or a Dataset, not {other!r}")
+        labels = {dim: other.coords[dim].variable for dim in self.dims if dim in other.indexes}
+        # As in xarray, text and the dates of cftime are only looked up.
+        exact = {dim: labels.pop(dim) for dim in list(labels) if labels[dim].dtype.kind in "OUSTb"}
+        differing = {
+            dim: at.values for dim, at in exact.items() if not at.equals(self.coords[dim].variable)
+        }
+        return self.sel(differing).interp(labels, method, assume_sorted, kwargs)
+
+    def integrate(self, coord: str | Sequence[str], datetime_unit: Any = None) -> Self:
+        """The integral along each coordinate, by the trapezoidal rule. A missing value gives NaN.
+
+        Dates count in `datetime_unit`, such as "D" or "s".
+        """
+        for name in as_names(coord):
+            if name not in {*self.coords, *self.dims} or self._coordinate(name).ndim != 1:
+                raise RequestRefused(f"integrate takes a coordinate of one dimension, not {name}")
+            labels = self._coordinate(name).variable
+            steps = np.diff(_as_numbers(labels, labels.values[0], datetime_unit))
+            widths = (np.append(steps, 0) + np.append(0, steps)) / 2
+            self = self._pinned(labels.dims)._each(
+                functools.partial(_integral, widths=xr.DataArray(widths, dims=labels.dims))
+            )
+        return self
+
+
+def _integral(variable: Variable, widths: xr.DataArray) -> Variable:
+    """An exact sum, which unlike sparse weights needs no reader to hold the whole dimension."""
+    if (dim := str(widths.dims[0])) not in variable.dims:
+        return variable
+    how = Aggregate([{"name": "sum"}], (dim,), min_count="all" if widths.size > 1 else None)
+    return call("multiply", [variable, literal(widths)]).aggregate(how).with_quantity(None)
+
+
+def _extrapolates(method: str, options: Mapping[str, Any]) -> bool:
+    fill = str(options.get("fill_value", "nan"))
+    others = options.keys() - {"fill_value", "bounds_error"} or options.get("bounds_error")
+    if method not in ("linear", "nearest") or others or fill not in ("nan", "extrapolate"):
+        raise RequestRefused(
+            'interp takes the methods "linear" and "nearest", and of kwargs only '
+            '{"fill_value": "extrapolate"}\n  For others, use gridshift.apply_ufunc.'
+        )
+    return fill == "extrapolate"
+
+
+def _dims_at(dim: str, points: Mapping[str, xr.Variable]) -> tuple[Any, ...]:
+    """The dimensions that take the place of `dim`."""
+    return points[dim].dims if dim in points else (dim,)
+
+
+def _coupled(points: Mapping[str, xr.Variable], dims: Sequence[str]) -> list[tuple[str, ...]]:
+    """The groups of `dims` that are interpolated together, since their `points` share one."""
+    groups: list[tuple[str, ...]] = []
+    for dim in dims:
+        new = set(_dims_at(dim, points))
+        met = [group for group in groups if any(new & {*_dims_at(old, points)} for old in group)]
+        joined = tuple(old for old in dims if old == dim or any(old in group for group in met))
+        groups = [*(group for group in groups if group not in met), joined]
+    return [group for group in groups if points.keys() & group]
+
+
+def _matrix(
+    group: Sequence[str],
+    known: xr.Dataset,
+    points: Mapping[str, xr.Variable],
+    sizes: Mapping[Any, int],
+    method: Method,
+    extrapolates: bool,
+) -> Matrix:
+    """The weights for a `group` of dimensions. Points lie along those that have none."""
+    moved = [dim for dim in group if dim in points]
+    new = {str(new): size for dim in moved for new, size in points[dim].sizes.items()}
+    new, stencils = new or {f"one {group[0]}": 1}, {}
+    if not all(new.values()):
+        raise RequestRefused(f"there are no labels to interpolate {moved[0]} to")
+    for dim in group:
+        if dim not in points:
+            if new[dim] != sizes[dim]:
+                raise RequestRefused(f"the points do not have the array's length along {dim}")
+            positions = along(xr.Variable(dim, np.arange(sizes[dim])), [*new, "entry "]).values
+            stencils[dim] = Stencil(positions, np.ones(positions.shape))
+            continue
+        origin = known[dim].values[0]
+        labels, order = np.unique(_as_numbers(known.variables[dim], origin), return_index=True)
+        if len(labels) < max(2, sizes[dim]) or not np.isfinite(labels).all():
+            raise RequestRefused(f"interp needs two or more labels along {dim}, each only once")
+        at = _as_numbers(along(points[dim], list(new)), origin)
+        is_inside = np.isfinite(at) if extrapolates else (labels[0] <= at) & (at <= labels[-1])
+        stencil = (linear if method == "linear" else nearest)(labels, at)
+        stencils[dim] = placed(stencil, order, is_inside)
+    return Matrix.of_stencils(stencils, sizes, new)
+
+
+def _as_numbers(labels: xr.Variable, origin: Any, unit: Any = "s") -> np.ndarray:
+    """`labels` as float64. Dates and durations count from `origin`, in `unit` or else their own."""
+    values = labels.values
+    if values.dtype.kind in "iuf":
+        return values.astype("float64")
+    try:
+        if values.dtype.kind in "Mm":
+            unit, elapsed = unit or np.datetime_data(values.dtype)[0], values - origin
+        else:
+            elapsed = np.asarray(values - origin).astype("timedelta64[us]")
+        return np.asarray(elapsed / np.timedelta64(1, unit or "s"))
+    except TypeError as error:
+        raise RequestRefused(
+            f"cannot compute with the labels along {labels.dims}: {error}"
+        ) from error

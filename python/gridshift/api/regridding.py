@@ -1,0 +1,185 @@
+"""`regrid` and `regions`, for which xarray has no words."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, field
+from numbers import Real
+from typing import Any, Generic, Literal, Self, TypeVar
+
+import xarray as xr
+
+from gridshift.api import sparse
+from gridshift.api.computation import Computation
+from gridshift.api.expressions import call
+from gridshift.api.selections import Selections
+from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
+from gridshift.weights.given import GivenWeights
+from gridshift.weights.grids import Grid
+from gridshift.weights.masks import of_regions
+from gridshift.weights.matrix import Matrix
+from gridshift.weights.rectilinear import METHODS
+
+LazyT = TypeVar("LazyT", bound=Selections)
+_SHARE_TOLERANCE = 1e-6
+"""As in xESMF, a share of a cell's weight that is this close to 0 or 1 counts as that."""
+_CELL_METHODS = {"var": "variance", "std": "standard_deviation", "min": "minimum", "max": "maximum"}
+
+
+class Regridding(Selections):
+    """The methods that replace the horizontal dimensions. Each reads its input once."""
+
+    def regrid(
+        self,
+        target: Any = None,
+        method: Literal["conservative", "bilinear", "nearest"] | None = None,
+        *,
+        weights: Any = None,
+        skipna: bool = True,
+        na_thres: float = 1.0,
+    ) -> Self:
+        """The values on another horizontal grid. float32 stays that, and all else is float64.
+
+        Parameters
+        ----------
+        target
+            An array or a Dataset on that grid, lazy or of xarray, or the step of a global grid
+            in degrees.
+        method
+            How weights are computed from a rectilinear grid. "conservative", the default, keeps
+            means over areas, and needs a rectilinear target.
+        weights
+            In place of a method, for any grids: a file of ESMF, xESMF or CDO, an xESMF regridder,
+            or a sparse matrix. No target is needed if the file describes it.
+        skipna
+            Whether missing values are skipped, and the other weights scaled to add up to 1.
+        na_thres
+            With `skipna`, a cell is NaN if more than this share of its weight is missing.
+        """
+        if not isinstance(na_thres, Real) or not 0 <= na_thres <= 1:
+            raise RequestRefused(f"na_thres must be from 0 to 1, not {na_thres!r}")
+        if weights is None and (target is None or (method or "conservative") not in METHODS):
+            raise RequestRefused(f"regrid takes a target and one of {list(METHODS)}, or weights")
+        if weights is None:
+            source, grid = Grid.of(grid_variables(self), "the array"), _target_grid(target)
+            matrices = METHODS[method or "conservative"](source, grid)
+        else:
+            grid, matrices = self._given_weights(GivenWeights.of(weights), target, method)
+        statistic = "mean" if skipna or weights is None else "sum"
+        share = min(max(1 - float(na_thres), _SHARE_TOLERANCE), 1 - _SHARE_TOLERANCE)
+
+        def regridded(variable: Variable) -> Variable:
+            return sparse.weighted(variable, matrices, statistic, share if skipna else None, True)
+
+        old = [dim for matrix in matrices for dim in matrix.old]
+        return self._pinned(old)._each(regridded)._with_coordinates(grid.coordinates())
+
+    def _given_weights(
+        self, given: GivenWeights, target: Any, method: str | None
+    ) -> tuple[Grid, list[Matrix]]:
+        grid = given.target if target is None else _target_grid(target)
+        if method is not None:
+            raise RequestRefused("the weights decide the method\n  Leave it out.")
+        if grid is None:
+            raise RequestRefused("these weights do not describe their target\n  Pass that too.")
+        source: Grid | dict[str, int] | None = Grid.find(grid_variables(self))
+        if source is None:  # An unstructured grid often lies in a file of its own.
+            columns = given.shape and given.shape[1]
+            source = {str(dim): size for dim, size in self.sizes.items() if size == columns}
+            if len(source) != 1:
+                source = Grid.of(grid_variables(self), "the array")
+        return grid, [given.between(source, grid)]
+
+    def regions(self, masks: Any, weights: Any = None) -> Regions[Self]:
+        """The cells of each region, which wait for a statistic such as `mean`.
+
+        Parameters
+        ----------
+        masks
+            Booleans or fractions along a dimension of regions, which may overlap, as regionmask's
+            `mask_3D` gives. Or the label of each cell, with NaN for none.
+        weights
+            The weight of each cell, such as its area or `np.cos(np.deg2rad(ds.lat))`.
+        """
+        given = (
+            operand.compute() if isinstance(operand, Computation) else operand
+            for operand in (masks, weights)
+        )
+        matrix, coordinates = of_regions(self._template(), *given)
+        return Regions(self._pinned(matrix.old), matrix, coordinates)
+
+
+def grid_variables(lazy: Computation) -> xr.Dataset:
+    """The coordinates of `lazy`, and their bounds."""
+    companions = lazy._describe().companions
+    variables = {name: array.variable for name, array in companions.items()}
+    return xr.Dataset(variables, lazy._template().coords)
+
+
+def _target_grid(target: Any) -> Grid:
+    if isinstance(target, Real):
+        return Grid.regular(float(target))
+    if isinstance(target, Computation):
+        target = grid_variables(target)
+    elif isinstance(target, xr.DataArray):
+        target = target.coords.to_dataset()
+    if not isinstance(target, xr.Dataset):
+        raise RequestRefused(
+            f"cannot regrid to a {type(target).__name__}\n"
+            "  Pass an array or a Dataset that has the grid, or a step in degrees."
+        )
+    return Grid.of(target, "the target")
+
+
+@dataclass(frozen=True, eq=False)
+class Regions(Generic[LazyT]):
+    """An array with weighted regions. Each statistic skips missing values, unless told not to."""
+
+    _array: LazyT = field(repr=False)
+    _matrix: Matrix = field(repr=False)
+    _coordinates: Mapping[Hashable, xr.Variable] = field(repr=False)
+
+    def mean(self, *, skipna: bool = True) -> LazyT:
+        """The weighted mean of each region. It is NaN where no cell has a value."""
+        return self._reduce("mean", skipna)
+
+    def sum(self, *, skipna: bool = True) -> LazyT:
+        """The sum of each value times its weight and its fraction."""
+        return self._reduce("sum", skipna)
+
+    def var(self, *, skipna: bool = True) -> LazyT:
+        """The weighted variance of each region."""
+        return self._reduce("var", skipna)
+
+    def std(self, *, skipna: bool = True) -> LazyT:
+        """The square root of the weighted variance."""
+        return self._reduce("std", skipna)
+
+    def min(self, *, skipna: bool = True) -> LazyT:
+        """The least value among the cells that have any weight in each region."""
+        return self._reduce("min", skipna)
+
+    def max(self, *, skipna: bool = True) -> LazyT:
+        """The greatest value among the cells that have any weight in each region."""
+        return self._reduce("max", skipna)
+
+    def _reduce(self, name: str, skipna: bool | None) -> LazyT:
+        share = 0.0 if skipna or skipna is None else None
+        method = " ".join([*(f"{dim}:" for dim in self._matrix.old), _CELL_METHODS.get(name, name)])
+        template = self._array._template()
+
+        def reduced(path: str, variable: Variable) -> Variable:
+            statistic, is_extreme = name.replace("std", "var"), name in ("min", "max")
+            result = sparse.weighted(variable, [self._matrix], statistic, share, is_extreme)
+            if result is variable:
+                return variable
+            attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
+            described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
+            if statistic != "var":
+                return result.relabel({"attributes": described})
+            if name == "var":
+                return result.with_quantity(None, described)
+            return call("sqrt", [result]).with_quantity(variable, described)
+
+        return self._array._changed(reduced)._with_coordinates(self._coordinates)

@@ -1,0 +1,138 @@
+"""Weights that ESMF, xESMF or CDO has computed, or any sparse matrix.
+
+ESMF's files have the variables `row`, `col` and `S`, and so do xESMF's, but without the grids.
+CDO's follow SCRIP. All number the cells from 1, with the longitude running fastest.
+"""
+
+from __future__ import annotations
+
+import math
+import os
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from gridshift.errors import RequestRefused
+from gridshift.weights.grids import Grid, degrees
+from gridshift.weights.matrix import Entries, Matrix
+
+_ESMF_NAMES = {
+    "dst_address": "row",
+    "src_address": "col",
+    "remap_matrix": "S",
+    "src_grid_center_lat": "yc_a",
+    "src_grid_center_lon": "xc_a",
+    "dst_grid_center_lat": "yc_b",
+    "dst_grid_center_lon": "xc_b",
+}
+_SAME_PLACE_DEGREES = 0.002
+
+
+@dataclass(frozen=True, eq=False)
+class GivenWeights:
+    """A matrix, and what its file says about the two grids."""
+
+    entries: Entries
+    shape: tuple[int, int] | None = None
+    source_centres: tuple[np.ndarray, np.ndarray] | None = None
+    target: Grid | None = None
+
+    @classmethod
+    def of(cls, weights: Any) -> GivenWeights:
+        """Reads a path, an opened file, an xESMF regridder, or a matrix of SciPy or `sparse`."""
+        if isinstance(weights, str | os.PathLike):
+            try:
+                weights = xr.load_dataset(os.path.expanduser(weights), decode_times=False)
+            except (OSError, ValueError) as error:
+                raise RequestRefused(f"cannot read the weights in {weights}: {error}") from error
+        if isinstance(weights, xr.Dataset):
+            return cls._of_file(weights)
+        if not isinstance(weights, xr.DataArray):
+            weights = getattr(weights, "weights", weights)
+        matrix = weights.data if isinstance(weights, xr.DataArray) else weights
+        matrix = matrix.tocoo() if hasattr(matrix, "tocoo") else matrix
+        if not hasattr(matrix, "nnz") or matrix.ndim != 2:
+            raise RequestRefused(
+                f"cannot take weights from a {type(matrix).__name__}\n"
+                "  Pass a file of ESMF, xESMF or CDO, or a sparse matrix."
+            )
+        rows, columns = (matrix.row, matrix.col) if hasattr(matrix, "row") else matrix.coords
+        return cls(Entries(rows.astype(int), columns.astype(int), matrix.data), matrix.shape)
+
+    @classmethod
+    def _of_file(cls, file: xr.Dataset) -> GivenWeights:
+        arrays = {_ESMF_NAMES.get(str(name), name): array for name, array in file.variables.items()}
+        if not {"row", "col", "S"} <= arrays.keys():
+            raise RequestRefused(
+                "the file has no weights: neither ESMF's S nor CDO's remap_matrix\n"
+                "  Make them with ESMF_RegridWeightGen, xESMF's to_netcdf, or cdo gencon."
+            )
+        rows, columns, weights = (arrays[name].values.ravel() for name in ("row", "col", "S"))
+        method = str(file.attrs.get("map_method", "this method"))
+        if not len(weights) == len(rows) == len(columns) or "largest" in method.lower():
+            raise RequestRefused(
+                f"the weights of {method!r} are no plain matrix\n"
+                "  Use CDO's gencon, genbil, gendis or gennn."
+            )
+        entries = Entries(rows.astype(int) - 1, columns.astype(int) - 1, weights)
+        if not {"yc_a", "xc_a", "yc_b", "xc_b", "dst_grid_dims"} <= arrays.keys():
+            return cls(entries)
+        y, x, lat, lon = (degrees(arrays[name]) for name in ("yc_a", "xc_a", "yc_b", "xc_b"))
+        shape = tuple(arrays["dst_grid_dims"].values.astype(int)[::-1])
+        shape = shape if math.prod(shape) == lat.size and len(shape) == 2 else (-1,)
+        # Radians do not convert back to round degrees.
+        target = _grid_of(lat.round(10).reshape(shape), lon.round(10).reshape(shape))
+        return cls(entries, (lat.size, y.size), (y, x), target)
+
+    def between(self, source: Grid | Mapping[str, int], target: Grid) -> Matrix:
+        """The matrix, once all that is known of the two grids is found to fit."""
+        old = source.sizes if isinstance(source, Grid) else source
+        shape = math.prod(target.sizes.values()), math.prod(old.values())
+        # xESMF marks a cell that gets no value with the weight NaN.
+        entries = Entries(*(array[~np.isnan(self.entries.weights)] for array in self.entries))
+        used = entries.rows.max(initial=0) + 1, entries.columns.max(initial=0) + 1
+        if self.shape not in (None, shape) or used[0] > shape[0] or used[1] > shape[1]:
+            rows, columns = self.shape or used
+            raise RequestRefused(
+                f"the weights lead from {columns:,} cells to {rows:,}, and not from {dict(old)} "
+                f"to {target.sizes}\n  Regrid before you select a region, or make them anew."
+            )
+        if min(entries.rows.min(initial=0), entries.columns.min(initial=0)) < 0:
+            raise RequestRefused("the weights do not number their cells from 1")
+        if np.isinf(entries.weights).any():
+            raise RequestRefused("some weights are infinite")
+        if self.source_centres and isinstance(source, Grid):
+            _check_centres(source, self.source_centres, entries.columns, "the array")
+        if self.target:
+            _check_centres(target, _flat_centres(self.target), entries.rows, "the target")
+        return Matrix(old, target.sizes, entries)
+
+
+def _grid_of(lat: np.ndarray, lon: np.ndarray) -> Grid:
+    if lat.ndim == 2 and (lat == lat[:, :1]).all() and (lon == lon[:1]).all():
+        return Grid.of_centres(xr.Variable("lat", lat[:, 0]), xr.Variable("lon", lon[0]))
+    dims = ["y", "x"] if lat.ndim == 2 else ["cell"]
+    return Grid.of_centres(xr.Variable(dims, lat), xr.Variable(dims, lon))
+
+
+def _flat_centres(grid: Grid) -> tuple[np.ndarray, np.ndarray]:
+    lat, lon = np.broadcast_arrays(*grid.centres())
+    return lat.ravel(), lon.ravel()
+
+
+def _check_centres(
+    grid: Grid, expected: tuple[np.ndarray, np.ndarray], used: np.ndarray, described: str
+) -> None:
+    """Refuses a `grid` whose `used` cells are elsewhere, as with flipped latitudes."""
+    lat, lon = _flat_centres(grid)
+    aside = ((lon - expected[1] + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
+    is_elsewhere = np.hypot(lat - expected[0], aside) > _SAME_PLACE_DEGREES
+    for cell in used[is_elsewhere[used]][:1]:
+        raise RequestRefused(
+            f"the weights are for another grid: cell {cell} of {described} is at "
+            f"{lat[cell]:g} N {lon[cell]:g} E, and theirs at {expected[0][cell]:g} N "
+            f"{expected[1][cell]:g} E\n  Put the coordinates in their order, or make them anew."
+        )

@@ -1,0 +1,78 @@
+"""The weights of regions, from masks or from labels."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Hashable
+
+import numpy as np
+import xarray as xr
+
+from gridshift.errors import RequestRefused
+from gridshift.weights.matrix import Entries, Matrix, along
+
+
+def of_regions(
+    template: xr.Dataset | xr.DataArray, masks: xr.DataArray, areas: xr.DataArray | None
+) -> tuple[Matrix, dict[Hashable, xr.Variable]]:
+    """A row for each region of an array like `template`, and the coordinates of the regions."""
+    masks = _aligned(masks, template, "masks")
+    areas = xr.DataArray(1.0) if areas is None else _aligned(areas, template, "weights")
+    old = {str(dim): size for dim, size in template.sizes.items() if dim in masks.dims + areas.dims}
+    new = {str(dim): size for dim, size in masks.sizes.items() if dim not in old}
+    if len(new) > 1 or len(new) == masks.ndim or not old.keys() >= set(areas.dims):
+        raise RequestRefused(
+            f"masks along {masks.dims} and weights along {areas.dims} do not fit an array along "
+            f"{tuple(template.dims)}\n  They may have its dimensions, and the masks one more."
+        )
+    values = along(masks.variable, new | old).values.reshape(-1, math.prod(old.values()))
+    if new:
+        if values.dtype.kind not in "biuf" or (values < 0).any() or (values > 1.001).any():
+            raise RequestRefused("masks must be booleans, or fractions from 0 to 1")
+        rows, columns = np.divmod(np.flatnonzero(values > 0), values.shape[1])
+        fractions = values[rows, columns].astype("float64")
+        named = masks.coords.variables.items()
+        coordinates = {name: labels for name, labels in named if labels.dims == tuple(new)}
+    else:
+        columns = np.flatnonzero(xr.Variable("cell", values[0]).notnull().values)
+        labels, rows = np.unique(values[0, columns], return_inverse=True)
+        if not labels.size or (labels.dtype.kind == "f" and (labels % 1 != 0).any()):
+            raise RequestRefused(
+                "masks without a dimension of regions must hold whole numbers or names\n"
+                '  For the fractions of one region, use expand_dims("region").'
+            )
+        dim, fractions = str(masks.name or "region"), np.ones(len(rows))
+        dim = "region" if dim in template.coords or dim in template.dims else dim
+        new, coordinates = {dim: len(labels)}, {dim: xr.Variable(dim, labels)}
+    weights = fractions * along(areas.variable, old).values.ravel()[columns]
+    if not np.isfinite(weights).all() or (weights < 0).any():
+        raise RequestRefused(
+            "some weights in the regions are missing, infinite or negative\n"
+            "  Use weights.fillna(0)."
+        )
+    return Matrix(old, new, Entries(rows, columns, weights)), coordinates
+
+
+def _aligned(
+    operand: xr.DataArray, template: xr.Dataset | xr.DataArray, described: str
+) -> xr.DataArray:
+    """`operand` at the labels of `template`, all of which it must have."""
+    if not isinstance(operand, xr.DataArray):
+        raise RequestRefused(f"the {described} must be a DataArray, not {type(operand).__name__}")
+    for dim in (dim for dim in operand.dims if dim in template.dims):
+        has, wanted = operand.indexes.get(dim), template.indexes.get(dim)
+        if has is None or wanted is None or has.equals(wanted):
+            fits = operand.sizes[dim] == template.sizes[dim]
+        elif fits := has.is_unique and (has.get_indexer(wanted) >= 0).all():
+            operand = operand.isel({dim: has.get_indexer(wanted)})
+        if not fits:
+            raise RequestRefused(
+                f"the {described} do not have the array's labels along {dim!r}\n"
+                "  Make them on its grid, or assign its coordinates if they differ by rounding."
+            )
+        if hasattr(wanted, "year"):
+            raise RequestRefused(
+                f"the {described} of regions cannot change along {dim!r}\n"
+                "  Select one step of them, or mask the array with where."
+            )
+    return operand

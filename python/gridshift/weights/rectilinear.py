@@ -1,0 +1,195 @@
+"""The weights that regrid from a rectilinear grid (journal 1622).
+
+Cells are bounded by meridians and parallels. So an overlap is one along each axis multiplied, and
+there is a small matrix for each.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+import xarray as xr
+
+from gridshift.errors import RequestRefused
+from gridshift.weights.grids import Grid
+from gridshift.weights.matrix import Entries, Matrix, Stencil, check_size, linear, nearest, placed
+
+_SLIVER_DEGREES = 1e-9
+"""A smaller overlap is a rounding error of two equal edges."""
+_SLACK_DEGREES = 2e-5
+"""A point is inside a grid if rounding to float32 explains why it is not."""
+
+
+class _Axis(NamedTuple):
+    """The distinct centres along one axis, ascending."""
+
+    centres: np.ndarray
+    positions: np.ndarray
+    """Where the array has each centre first."""
+    ranks: np.ndarray
+    """For each element of the array, the index of its centre."""
+    is_periodic: bool = False
+
+    def closed(self) -> _Axis:
+        """Longitudes with their first once more at the end, one turn further."""
+        return self._replace(
+            centres=np.append(self.centres, self.centres[0] + 360),
+            positions=np.append(self.positions, self.positions[0]),
+        )
+
+    def turned(self, longitudes: np.ndarray) -> np.ndarray:
+        """`longitudes` in the turn that begins at the first centre."""
+        turns = np.floor((longitudes - self.centres[0] + _SLACK_DEGREES) / 360)
+        return np.asarray(longitudes - 360 * turns)
+
+
+def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
+    """The latitudes and the longitudes of `grid`. Those begin after their widest gap."""
+    if not grid.is_rectilinear:
+        raise RequestRefused(
+            f"{described} is not rectilinear: {grid.lat.name} lies along {grid.lat.dims}, and "
+            f"{grid.lon.name} along {grid.lon.dims}\n"
+            "  Make weights with ESMF, xESMF or CDO, and pass those."
+        )
+    lat, lon = (centres.ravel() for centres in grid.centres())
+    if not (np.isfinite(lon).all() and np.isfinite(lat).all()) or len(set(lat)) < len(lat):
+        raise RequestRefused(f"{described} has coordinates that are missing, or a latitude twice")
+    centres, positions, ranks = np.unique(lon.round(9) % 360, True, True)
+    gaps = np.diff(centres, prepend=centres[-1] - 360)
+    first = int(gaps.argmax())
+    is_periodic = len(gaps) > 1 and bool(gaps[first] <= 1.5 * np.sort(gaps)[-2])
+    positions = np.roll(positions, -first)
+    around = _Axis(lon[positions], positions, (ranks - first) % len(gaps), is_periodic)
+    return _Axis(*np.unique(lat, True, True)), around._replace(
+        centres=around.turned(around.centres)
+    )
+
+
+def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
+    """Each axis of `grid`, with the lower and the upper edge of its distinct cells."""
+    lat, lon = _axes(grid, described)
+    if (south_north := grid.bounds(grid.lat)) is None:
+        south_north = _halfway(lat, described)
+        # A Gaussian grid's last row is three quarters of a step from the pole.
+        reaches_pole = 90 - abs(south_north) < 0.4 * np.diff(south_north)
+        reaches_pole.flat[1:-1] = False
+        south_north = np.where(reaches_pole, np.copysign(90, south_north), south_north)
+    else:
+        south_north = np.sort(south_north[lat.positions]).clip(-90, 90)
+    if (west_east := grid.bounds(grid.lon)) is None:
+        west_east = _halfway(lon, described)
+    else:
+        west_east = west_east[lon.positions]
+        west_east = np.sort(west_east - 360 * np.round((west_east - lon.centres[:, None]) / 360))
+    cells = [(lat, south_north), (lon, west_east)]
+    for (axis, edges), name in zip(cells, (grid.lat.name, grid.lon.name), strict=True):
+        if (abs(axis.centres.clip(edges[:, 0], edges[:, 1]) - axis.centres) > 0.001).any():
+            raise RequestRefused(f"the bounds of {name} in {described} do not enclose its labels")
+    return cells
+
+
+def _halfway(axis: _Axis, described: str) -> np.ndarray:
+    """The edges of cells that meet halfway between their centres."""
+    if len(centres := axis.centres) < 2:
+        raise RequestRefused(
+            f"{described} has a single row or column, so the size of its cells is unknown\n"
+            "  Give its coordinates CF bounds."
+        )
+    beyond = [2 * centres[0] - centres[1], 2 * centres[-1] - centres[-2]]
+    before, after = [centres[-1] - 360, centres[0] + 360] if axis.is_periodic else beyond
+    edges = (np.append(before, centres) + np.append(centres, after)) / 2
+    return np.stack([edges[:-1], edges[1:]], -1)
+
+
+def _overlaps(
+    old: np.ndarray, positions: np.ndarray, new: np.ndarray, size: Callable[..., np.ndarray]
+) -> Entries:
+    """The `size` of what each `new` cell shares with the ascending `old` ones at `positions`."""
+    first = np.searchsorted(np.maximum.accumulate(old[:, 1]), new[:, 0])
+    ends = np.searchsorted(np.minimum.accumulate(old[::-1, 0])[::-1], new[:, 1])
+    counts = (ends - first).clip(0)
+    check_size(counts.sum())
+    rows = np.repeat(np.arange(len(new)), counts)
+    cells = np.arange(len(rows)) + np.repeat(first - counts.cumsum() + counts, counts)
+    lower, upper = np.maximum(old[cells, 0], new[rows, 0]), np.minimum(old[cells, 1], new[rows, 1])
+    weights = np.where(upper - lower > _SLIVER_DEGREES, size(lower, upper), 0)
+    return Entries(rows, positions[cells], weights)
+
+
+def _band_area(south: np.ndarray, north: np.ndarray) -> np.ndarray:
+    """Half of sin(north) - sin(south), in a form that loses no digits near the poles."""
+    middle, half = np.deg2rad((north + south) / 2), np.deg2rad((north - south) / 2)
+    return np.asarray(np.cos(middle) * np.sin(half))
+
+
+def cell_areas(grid: Grid) -> xr.DataArray:
+    """Each cell's share of the sphere."""
+    (lat, south_north), (lon, west_east) = _cells(grid, "the array's grid")
+    widths = np.zeros(len(lon.ranks))
+    widths[lon.positions] = np.diff(west_east)[:, 0] / 360
+    return xr.DataArray(np.outer(_band_area(*south_north[lat.ranks].T), widths), dims=[*grid.sizes])
+
+
+def conservative(source: Grid, target: Grid) -> list[Matrix]:
+    """The area that each cell of `target` shares with each of `source`."""
+    (lat, south_north), (lon, west_east) = _cells(source, "the array's grid")
+    rows, columns = (edges[axis.ranks] for axis, edges in _cells(target, "the target"))
+    turns = np.round((columns[:, :1] - lon.centres.mean()) / 360)
+    three_turns = np.concatenate([west_east - 360, west_east, west_east + 360])
+    entries = [
+        _overlaps(south_north, lat.positions, rows, _band_area),
+        _overlaps(
+            three_turns,
+            np.tile(lon.positions, 3),
+            columns - 360 * turns,
+            lambda west, east: east - west,
+        ),
+    ]
+    along = zip(source.sizes.items(), target.sizes.items(), entries, strict=True)
+    return [Matrix(dict([old]), dict([new]), overlaps) for old, new, overlaps in along]
+
+
+def bilinear(source: Grid, target: Grid) -> list[Matrix]:
+    """Linear weights along each axis. A global grid's last row holds as far as its pole."""
+    (lat, lon), (y, x) = _axes(source, "the array's grid"), target.centres()
+    if min(len(lat.centres), len(lon.centres)) < 2:
+        raise RequestRefused("bilinear regridding needs two latitudes and two longitudes")
+    if lon.is_periodic:
+        lon, ends = lon.closed(), lat.centres[[0, -1]]
+        reaches_pole = abs(2 * ends - lat.centres[[1, -2]]) >= 90 - _SLACK_DEGREES
+        y = y.clip(*np.where(reaches_pole, ends, [-90, 90]))
+
+    def stencil(axis: _Axis, points: np.ndarray) -> Stencil:
+        inside = points.clip(axis.centres[0], axis.centres[-1])
+        is_inside = abs(inside - points) <= _SLACK_DEGREES
+        return placed(linear(axis.centres, inside), axis.positions, is_inside)
+
+    points = dict(zip(source.sizes, [(lat, y), (lon, lon.turned(x))], strict=True))
+    if not target.is_rectilinear:
+        stencils = {dim: stencil(*along) for dim, along in points.items()}
+        return [Matrix.of_stencils(stencils, source.sizes, target.sizes)]
+    return [
+        Matrix.of_stencils({dim: stencil(axis, at.ravel())}, source.sizes, dict([new]))
+        for (dim, (axis, at)), new in zip(points.items(), target.sizes.items(), strict=True)
+    ]
+
+
+def nearest_on_the_sphere(source: Grid, target: Grid) -> list[Matrix]:
+    """The centre of `source` at the least great-circle distance from each centre of `target`."""
+    (lat, lon), (y, x) = _axes(source, "the array's grid"), target.centres()
+    check_size(np.broadcast(y, x).size)
+    lon, x = lon.closed(), lon.turned(x)
+    column = nearest(lon.centres, x)
+    # The nearest point of that meridian lies closer to the pole than the target does.
+    aside, y = np.deg2rad(x - lon.centres[column.positions[..., 0]]), np.deg2rad(y)
+    foot = np.rad2deg(np.arctan2(np.sin(y), np.cos(y) * np.cos(aside)))
+    middle = (lat.centres[0] + lat.centres[-1]) / 2
+    row = nearest(lat.centres, (foot - 360 * np.round((foot - middle) / 360)).round(10))
+    stencils = [placed(row, lat.positions, np.isfinite(foot)), placed(column, lon.positions, True)]
+    by_dim = dict(zip(source.sizes, stencils, strict=True))
+    return [Matrix.of_stencils(by_dim, source.sizes, target.sizes)]
+
+
+METHODS = {"conservative": conservative, "bilinear": bilinear, "nearest": nearest_on_the_sphere}

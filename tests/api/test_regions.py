@@ -1,0 +1,66 @@
+"""`regions` gives the weighted statistics of xarray, for all regions in one read."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from support.fuzz.scope import regional
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+RANDOM = np.random.default_rng(2)
+GRID = {"lat": np.linspace(80, -80, 17), "lon": np.arange(0, 360, 12.0)}
+FRACTIONS = xr.DataArray(
+    RANDOM.random((3, 17, 30)).round(1) * [[[1]], [[0]], [[1]]], {"region": ["a", "b", "c"], **GRID}
+).assign_coords(number=("region", [7, 8, 9]))
+AREA = np.cos(np.deg2rad(FRACTIONS.lat))
+
+
+@pytest.fixture
+def both(new_both):
+    values = np.random.default_rng(3).normal(280, 5, (40, 17, 30)).astype("f4")
+    values[::2, 3:6] = np.nan
+    x = xr.DataArray(values, {"time": xr.date_range("2000", periods=40), **GRID})
+    return new_both(ds=x.assign_attrs(units="K").to_dataset(name="x").chunk(time=7, lat=5, lon=8))
+
+
+@pytest.mark.parametrize("name", ["mean", "sum", "std", "var", "min", "max"])
+def test_overlapping_and_empty_regions(name, both):
+    x = both.lazy["ds"].x.regions(FRACTIONS.sortby("lat").T, weights=AREA)
+    for skipna in (True, False):
+        expected = regional(both.eager["ds"].x.astype("f8"), FRACTIONS, AREA, name, skipna)
+        found = both.compute(getattr(x, name)(skipna=skipna))
+        xr.testing.assert_allclose(found, expected, rtol=1e-13)
+        assert found.attrs.get("units") == (None if name == "var" else "K")
+
+
+def test_labels_give_the_groups_of_xarray(both):
+    labels = (FRACTIONS[0] * 4).round().where(FRACTIONS[2] > 0.3).reset_coords(drop=True)
+    found = both.compute(both.lazy["ds"].regions(labels.rename("zone")).mean())
+    expected = both.eager["ds"].astype("f8").groupby(labels.rename("zone")).mean()
+    xr.testing.assert_allclose(found, expected.transpose("time", "zone"), rtol=1e-14)
+
+
+def test_46_regions_read_an_archive_once():
+    t2m = gridshift.source("synth://?years=1980..2024&grid=721x1440").t2m
+    labels = xr.DataArray(np.arange(721 * 1440).reshape(721, 1440) % 46, dims=["lat", "lon"])
+    plan = t2m.regions(labels, np.cos(np.deg2rad(t2m.lat)).clip(0)).mean().plan()
+    assert plan.bytes_read < 1.02 * t2m.nbytes
+    assert plan.bytes_sent < t2m.nbytes / 1000
+
+
+@pytest.mark.parametrize(
+    ("masks", "weights", "reason"),
+    [
+        (FRACTIONS[:, 1:], None, "labels along 'lat'"),
+        (FRACTIONS * 100, None, "fractions from 0 to 1"),
+        (FRACTIONS[0], None, "whole numbers or names"),
+        (FRACTIONS.rename(lat="latitude", lon="longitude"), None, "do not fit"),
+        (FRACTIONS, AREA.where(AREA > 0.5), "missing"),
+        (FRACTIONS.values, None, "must be a DataArray"),
+    ],
+)
+def test_masks_that_do_not_fit_are_refused(masks, weights, reason, both):
+    with pytest.raises(gridshift.RequestRefused, match=reason):
+        both.lazy["ds"].x.regions(masks, weights)
