@@ -17,6 +17,7 @@ OPTION_WORDS = {
     "min_count": "min_count",
     "codec": "codec",
     "layout": "layout",
+    "encoding": "encoding",
     "absent_chunks_fill": 'absent_chunks="fill" to gridshift.source',
     "valid_range_apply": 'valid_range="apply" to gridshift.source',
     "valid_range_ignore": 'valid_range="ignore"',

@@ -103,11 +103,13 @@ def test_absent_chunks_never_look_like_data(cluster, archive, tmp_path):
     assert (opened(tmp_path / "sum")["rain_count"] == -1).all()
 
 
-def test_no_byte_says_where_or_when_it_was_made(cluster, archive, tmp_path):
+def test_only_the_history_says_where_a_result_came_from(cluster, archive, tmp_path):
     moved = shutil.copytree(archive, tmp_path / "moved.zarr")
     results = []
     for source, dest in ((archive, tmp_path / "a"), (moved, tmp_path / "b")):
         cluster.run(source, dest, "--var=t2m", "--by=year", "--reduce=median")
+        root = (dest / "zarr.json").read_text()
+        (dest / "zarr.json").write_text(root.replace(f"gridshift run {source} ", "", 1))
         results.append(tree_hashes(dest, lambda key: key.parts[0] != "__gridshift"))
     assert results[0] == results[1]
 

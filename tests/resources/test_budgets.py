@@ -134,7 +134,7 @@ def test_chunks_of_one_cell(tmp_path, budgeted, assert_as_without_pressure):
 
 
 def test_a_blosc_tile_larger_than_memory_names_the_budget_that_holds_it(tmp_path, budgeted):
-    whole = ("--var=t2m", "--chunks=time=all,lat=all,lon=all", "--codec=blosc")
+    whole = ("--var=t2m", "--chunks=time=all,lat=all,lon=all", "--codec=blosc:4")
     run = (synthetic("2019..2019", "50x100"), tmp_path / "out", *whole)  # 175 MB
 
     error = budgeted(1, memory_mib=64, scratch_mib=256).cluster.run(*run, status=2)["error"]
@@ -242,7 +242,7 @@ def test_the_least_memory_is_that_of_the_file_which_takes_most_to_decode(tmp_pat
 
 @pytest.mark.parametrize("where", ["local", "cluster"])
 def test_the_advised_memory_is_enough_beside_a_local_cache(tmp_path, new_cluster, where):
-    request = ("--chunks=time=all,lat=60,lon=60", "--codec=blosc")
+    request = ("--chunks=time=all,lat=60,lon=60", "--codec=blosc:4")
 
     def run(memory, status):
         node = (f"--memory={memory}", "--threads=1", "--local-cache=100MiB")

@@ -2,7 +2,8 @@
 
 Other tests say whether an answer is right. These say that it has not changed by a bit, so that a
 refactoring can be trusted. `recorded_results.tsv` has a hash of every chunk and metadata file.
-Only `__gridshift/` is left out: its commit records name paths and file versions.
+Only `__gridshift/` is left out: its commit records name paths and file versions. So are the
+source's path and the version in `history`.
 
 When a result is meant to change, record those cases again (all, if none is named), and say why in
 the commit message:
@@ -10,6 +11,7 @@ the commit message:
     PYTHONPATH=tests .venv/bin/python tests/results/test_recorded_results.py CASE...
 """
 
+import hashlib
 import math
 import re
 import shlex
@@ -177,6 +179,9 @@ def run(case: str, sources: dict[str, str], cluster: Cluster, dest: Path) -> dic
         job = computation.submit(dest, cluster=cluster.location, **options)
         cluster.wait(job.id)
     hashes = tree_hashes(dest, lambda key: key.parts[0] != "__gridshift")
+    for key in (key for key in hashes if key.endswith("zarr.json")):
+        text = re.sub(r"# Gridshift [\w.-]+", "", (dest / key).read_text())
+        hashes[key] = hashlib.sha256(text.replace(sources[source], "").encode()).hexdigest()
     return {key: digest[:16] for key, digest in sorted(hashes.items())}
 
 

@@ -307,7 +307,8 @@ fn no_plan_fits(node: Capacity, min_memory_bytes: u64, shard_bytes: u64) -> Fail
     );
     let reason = format!(
         ". Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory. \
-         A rechunk to blosc or gzip:1 also needs twice the tile in memory; to zstd it does not.",
+         With another type, or another codec than zstd or the default, a rechunk may also need twice \
+         the tile in memory.",
         ByteSize(shard_bytes),
     );
     needs_memory(min_memory_bytes, message![problem, Flag::Chunks, reason])

@@ -26,6 +26,7 @@ pub enum Flag {
     ValidRangeIgnore,
     ExtraBytesPadding,
     OldResultChecked,
+    Encoding,
 }
 
 impl Flag {
@@ -45,6 +46,7 @@ impl Flag {
             Self::Reduce => "--reduce",
             Self::Ddof => "--ddof",
             Self::MinCount => "--min-count",
+            Self::Encoding => "--encoding",
             Self::Codec => "--codec",
             Self::Layout => "--layout",
             Self::AbsentChunksFill => "--absent-chunks fill",

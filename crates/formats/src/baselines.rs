@@ -80,7 +80,7 @@ pub fn computed_baselines(plan: &PhysicalPlan) -> BTreeMap<String, u64> {
             function.code = function.code.identity();
         }
         let place = (&sub_shuffle.label, sub_shuffle.region(), sub_shuffle.geometry_hash());
-        Some((hash(&(pipeline, place, &stage.outputs, stage.codec)), index))
+        Some((hash(&(pipeline, place, &stage.outputs)), index))
     };
     (0..plan.sub_shuffles()).filter_map(named).collect()
 }

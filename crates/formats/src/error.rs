@@ -32,6 +32,15 @@ pub enum Error {
     #[error(transparent)]
     Child(#[from] ChildError),
 
+    /// A value of the result does not fit the type and the packing that the request asks for.
+    #[error("{}", Failure::from(self))]
+    Unpackable {
+        /// The result array.
+        array: String,
+        /// What would become of the value.
+        problem: String,
+    },
+
     /// A compressor failed on a chunk of the result.
     #[error("{}", Failure::from(self))]
     Unencodable {
@@ -65,7 +74,10 @@ impl Error {
                 )
             }
             Self::Refused(_) => true,
-            Self::Expression(_) | Self::Child(_) | Self::Unencodable { .. } => false,
+            Self::Expression(_)
+            | Self::Child(_)
+            | Self::Unencodable { .. }
+            | Self::Unpackable { .. } => false,
         }
     }
 
@@ -333,6 +345,12 @@ impl From<&Error> for Failure {
             Error::Refused(error) => error.into(),
             Error::Expression(error) => error.into(),
             Error::Child(error) => (*error.failure).clone(),
+            Error::Unpackable { array, problem } => {
+                let text = format!("cannot store {array}: {problem}\n  Change its ");
+                let advice = ": dtype, scale_factor, add_offset or _FillValue.";
+                Self::new(FailureKind::Unrepresentable, message![text, Flag::Encoding, advice])
+                    .about(array)
+            }
             Error::Unencodable { array, cause } => {
                 let text = format!("cannot encode a chunk of {array}: {cause}\n  Choose smaller ");
                 let message = message![text, Flag::Chunks, ", or another ", Flag::Codec, "."];

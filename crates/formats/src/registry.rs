@@ -43,7 +43,7 @@ pub async fn open_catalog(
     location: &Location,
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
-    let mut joined = JoinedCatalog::default();
+    let mut joined = JoinedCatalog::new(location);
     joined.add(None, Box::pin(open_one(stores, location, query)).await?);
     for (source, variables) in &query.other_sources {
         let other: Location = source.parse()?;

@@ -15,7 +15,10 @@ use crate::{
             Scan, Select, Selection, Selector, Write, WriteOutput,
         },
     },
-    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout, ValidRange},
+    options::{
+        AbsentChunks, ArrayEncoding, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout,
+        ValidRange, ZarrFormat,
+    },
 };
 
 /// The request flags of `gridshift run`: a shorthand for a [`LogicalPlan`] that is one chain of
@@ -56,8 +59,16 @@ pub struct RequestFlags {
     pub old_result: OldResult,
     /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
-    /// How result chunks are compressed.
-    pub codec: Codec,
+    /// How result chunks are compressed. If `None`, the planner chooses for each array.
+    pub codec: Option<Codec>,
+    /// How some arrays are stored, by name: see [`Write::encoding`].
+    pub encoding: BTreeMap<String, ArrayEncoding>,
+    /// The Zarr format.
+    pub zarr_format: ZarrFormat,
+    /// Whether groups hold no copy of the metadata below them.
+    pub unconsolidated: bool,
+    /// Attributes that the result gets beside those of the source.
+    pub attributes: BTreeMap<String, String>,
     /// Whether the result has no counts, and the extremes of `float32` values in that type.
     pub compact: bool,
 }
@@ -106,6 +117,10 @@ impl RequestFlags {
             outputs: vec![WriteOutput { input: operators.len() - 1, ..WriteOutput::default() }],
             layout: self.layout,
             codec: self.codec,
+            encoding: self.encoding.clone(),
+            zarr_format: changed(self.zarr_format),
+            consolidated: self.unconsolidated.then_some(false),
+            added_attributes: self.attributes.clone(),
             compact: self.compact,
             attributes: None,
             history_note: is_method_unused.then(|| format!("--method {}", self.method)),
@@ -179,7 +194,16 @@ impl RequestFlags {
         flags.isel.sort_by(|a, b| a.dim.cmp(&b.dim));
         flags.method = flags.take_common("method").unwrap_or_default();
         flags.ddof = flags.take_common("ddof").unwrap_or_default();
-        Some(Self { layout: write.layout, codec: write.codec, compact: write.compact, ..flags })
+        Some(Self {
+            layout: write.layout,
+            codec: write.codec,
+            encoding: write.encoding.clone(),
+            zarr_format: write.zarr_format.unwrap_or_default(),
+            unconsolidated: write.consolidated == Some(false),
+            attributes: write.added_attributes.clone(),
+            compact: write.compact,
+            ..flags
+        })
     }
 
     /// The flags for the operators from a scan to `last`, if these are a chain that flags can write.
@@ -343,12 +367,14 @@ fn weighted(value: Expr, weight: &Expr) -> Result<Expr, InvalidRequest> {
     Expr::call("where", &[is_lost, weight.clone(), product])
 }
 
+/// `value`, unless it is the default.
+fn changed<T: Default + PartialEq>(value: T) -> Option<T> {
+    (value != T::default()).then_some(value)
+}
+
 /// A result's `history` attribute holds this text, so a change here changes result bytes.
 impl fmt::Display for RequestFlags {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fn changed<T: Default + PartialEq>(value: T) -> Option<T> {
-            (value != T::default()).then_some(value)
-        }
         fn each(flag: &str, values: impl IntoIterator<Item: fmt::Display>) -> Vec<String> {
             values
                 .into_iter()
@@ -374,7 +400,11 @@ impl fmt::Display for RequestFlags {
             each("extra-bytes", changed(self.extra_bytes)),
             each("old-result", changed(self.old_result)),
             each("layout", changed(self.layout)),
-            each("codec", changed(self.codec)),
+            each("codec", self.codec),
+            each("encoding", self.encoding.iter().map(|(name, asked)| format!("{name}:{asked}"))),
+            each("zarr-format", changed(self.zarr_format)),
+            Vec::from_iter(self.unconsolidated.then(|| "--no-consolidated".into())),
+            each("attr", self.attributes.iter().map(|(key, text)| format!("{key}={text}"))),
             Vec::from_iter(self.compact.then(|| "--compact".into())),
         ];
         f.write_str(&options.concat().join(" "))

@@ -64,11 +64,12 @@ pub use logical::{
     operator,
 };
 pub use options::{
-    AbsentChunks, BloscCompressor, Boundary, ChunkRule, ChunkSize, Coarsening, Codec, GroupKey,
-    Grouping, KeyLabels, Layout, ValidRange,
+    AbsentChunks, ArrayEncoding, BloscCompressor, Boundary, ChunkRule, ChunkSize, Coarsening,
+    Codec, GroupKey, Grouping, KeyLabels, Layout, Shuffling, ValidRange, ZarrFormat,
 };
 pub use physical::{
-    Explain, LARGE_CHUNK_BYTES, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage,
+    Explain, LARGE_CHUNK_BYTES, Output, OutputPart, PhysicalPlan, ResultPeriod, ResultStorage,
+    Stage,
 };
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use schema::{

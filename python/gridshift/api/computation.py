@@ -13,6 +13,7 @@ import xarray as xr
 
 from gridshift import engine, stores
 from gridshift.api import chains, logical_plan
+from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import check_have_their_units, required_units
@@ -44,6 +45,8 @@ from gridshift.stores import StorageOptions
 
 VALID_RANGE = ("valid_range", "valid_min", "valid_max")
 _ANY_NAME = "described values"
+_OF_WRITE = ("layout", "codec", "compact", "encoding", "zarr_format", "consolidated")
+"""The options that are fields of a plan's `write`."""
 
 Mode = Literal["w", "w-"]
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
@@ -54,7 +57,11 @@ class Options(TypedDict, total=False):
     """The command line's options of the same names. Sizes are bytes, or text such as "2GiB"."""
 
     codec: str
-    """"zstd:1" by default; also "none", "gzip" and "blosc"."""
+    """"none", "zstd", "gzip", "zlib" or "blosc", for all variables. By default it depends."""
+    encoding: Encoding | None
+    """As in xarray: for some variables the type, packing, chunks, compression or units of time."""
+    zarr_format: Literal[2, 3] | None
+    consolidated: bool | None
     layout: Literal["groups", "rectilinear"]
     """How a rechunk stores periods of unequal length. `gridshift.open` reads both."""
     storage_options: StorageOptions
@@ -240,7 +247,7 @@ class Computation(Schema):
             Without it, a request may if it computes the same from the same source.
         """
         overwrite = not is_pattern(absolute(path)) if mode is None else _overwrites(mode)
-        plan, _ = self._split(options)
+        plan, _ = self._split(options, is_netcdf=True)
         if len(self._written) > 1 and isinstance(joined := self._template(), xr.Dataset):
             for dim in joined.indexes:
                 check_labels_are_alike(joined.variables[dim])
@@ -254,7 +261,12 @@ class Computation(Schema):
             memory=options.get("memory"),
         ) as export:
             job = self._start(
-                export.staging, cluster, options, replaces=export.replaces, staging=True
+                export.staging,
+                cluster,
+                options,
+                replaces=export.replaces,
+                plan=export.staged_plan,
+                staging=True,
             )
             job.wait(progress)
             files = export.write()
@@ -322,6 +334,7 @@ class Computation(Schema):
         trace: str | os.PathLike[str] | None = None,
         detach: bool = False,
         replaces: Sequence[str] = (),
+        plan: str | None = None,
         **switches: bool,
     ) -> Job:
         self._check_is_readable()
@@ -332,7 +345,7 @@ class Computation(Schema):
         nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
         check_are_not_origins([dest] if switches.get("overwrite") else replaces, nodes)
         check_have_their_units(nodes)
-        plan, node_flags = self._split(options)
+        plan, node_flags = plan or self._split(options)[0], _node_flags(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         run += [f"--replaces={file}" for file in replaces]
         if (folder := cluster_folder(cluster, dest)) is not None:
@@ -457,19 +470,25 @@ class Computation(Schema):
         """What `compute` returns."""
         return combined
 
-    def _split(self, options: Options, requires_units: bool = False) -> tuple[str, list[str]]:
+    def _split(
+        self, options: Options, requires_units: bool = False, is_netcdf: bool = False
+    ) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags.
 
         A plan that may be saved `requires_units` of its sources, if its numbers rest on those.
         """
-        of_write = {name: options.get(name) for name in ("layout", "codec", "compact")}
-        for_nodes = {name: it for name, it in options.items() if name not in of_write}
+        of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
+        of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf)
         outputs = [(node, fields) for _, node, fields in self._outputs()]
         nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
         plan = logical_plan.to_json(
             outputs, required_units(nodes), attributes=self._attributes, **of_write
         )
-        return plan, engine.flags(for_nodes)
+        return plan, _node_flags(options)
+
+
+def _node_flags(options: Options) -> list[str]:
+    return engine.flags({name: value for name, value in options.items() if name not in _OF_WRITE})
 
 
 def template_of(variable: Variable) -> xr.DataArray:

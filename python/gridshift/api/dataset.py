@@ -381,6 +381,13 @@ class Dataset(Lazy):
             self._unreadable = _without(self._unreadable, [name])
         return self
 
+    def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
+        """The same variables with more global attributes, such as a `title`."""
+        assigned = copy.copy(self)
+        given = user_functions.plain_attributes({**dict(attrs or {}), **by_name}, keeps_time=True)
+        assigned._attributes, assigned._described = {**self.attrs, **given}, None
+        return assigned
+
     def fillna(self, value: Any) -> Self:
         """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
         filled = super().fillna(value)

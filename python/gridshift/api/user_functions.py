@@ -144,7 +144,7 @@ def new_dimension(dim: str, size: int, labels: xr.DataArray | None) -> dict[str,
     return {"dim": dim, "size": size, "labels": {kind or "text": values}, "attributes": attributes}
 
 
-def plain_attributes(attributes: Mapping[Any, Any]) -> dict[str, Any]:
+def plain_attributes(attributes: Mapping[Any, Any], keeps_time: bool = False) -> dict[str, Any]:
     """`attributes` as JSON has them. NaN, which it lacks, becomes text."""
 
     def plain(value: Any) -> Any:
@@ -152,6 +152,6 @@ def plain_attributes(attributes: Mapping[Any, Any]) -> dict[str, Any]:
 
     result: dict[str, Any] = json.loads(json.dumps(attributes, default=plain), parse_constant=str)
     # xclim writes the time of day into a template's history, and so no job could be resumed.
-    if isinstance(history := result.get("history"), str):
+    if isinstance(history := result.get("history"), str) and not keeps_time:
         result["history"] = re.sub(r"\[\d{4}-\d\d-\d\d[ T][\d:.]+\] ?", "", history)
     return result

@@ -1,9 +1,9 @@
 """The child process through which `gridshift run` writes NetCDF.
 
 It reads the request as one line of JSON, and answers `{"staging": {"folder": FOLDER, "replaces":
-[...]}}`. A second line says that the job has committed there, and the answer is `{"written":
-{"files": [...], "warnings": [...]}}`. Either may instead be `{"refused": TEXT}` or
-`{"failed": TEXT}`. The process ends when stdin closes.
+[...], "plan": PLAN}}`. A second line says that this plan has committed there, and the answer is
+`{"written": {"files": [...], "warnings": [...]}}`. Either may instead be `{"refused": TEXT}`
+or `{"failed": TEXT}`. The process ends when stdin closes.
 """
 
 import _thread
@@ -34,7 +34,8 @@ def main() -> None:
         series=request["series"],
     )
     with export:
-        _reply(staging={"folder": export.staging, "replaces": export.replaces})
+        plan = json.loads(export.staged_plan)
+        _reply(staging={"folder": export.staging, "replaces": export.replaces, "plan": plan})
         if not sys.stdin.readline():
             return
         threading.Thread(target=_interrupt_when_stdin_closes, daemon=True).start()

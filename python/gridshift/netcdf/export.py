@@ -10,6 +10,7 @@ import re
 import shutil
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
 
@@ -21,11 +22,13 @@ from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.escape import escape
 from gridshift.netcdf import contents, files, labels, numbers, trailer, writer
 from gridshift.netcdf.series import UNKNOWN, origin_of
-from gridshift.result.store import StoredResult, planned_objects
+from gridshift.netcdf.staging import FIRST_STEP, Staging
+from gridshift.result.store import STORED_ARRAYS, StoredResult, planned_objects
 
 _PERIOD_FIELD = re.compile(r"\{(year|month|day)\}")
 _COPIES_OF_A_BLOCK = 5
-"""A block is held compressed, decoded, joined, transposed, and in the NetCDF library."""
+"""A block is held compressed, decoded, joined, transposed, and compressed again."""
+_DEFAULT_MEMORY_BYTES = 4 << 30
 _OVERWRITE = 'replace it: --overwrite, or in Python mode="w"'
 
 
@@ -55,7 +58,7 @@ class NetCdfExport:
         """`shape` makes what is written from the groups that the job stores."""
         if "://" in path:
             raise RequestRefused(f"cannot write NetCDF to {path}\n  Give a path, or write Zarr.")
-        if not all(map(importlib.util.find_spec, ("netCDF4", "dask"))):
+        if not all(map(importlib.util.find_spec, ("netCDF4", "h5py", "dask"))):
             raise RequestRefused("NetCDF needs more packages\n  pip install 'gridshift[netcdf]'")
         from dask.utils import parse_bytes
 
@@ -65,6 +68,9 @@ class NetCdfExport:
         self._is_pattern, self._origin = is_pattern(self._path.name), UNKNOWN
         self._exits = contextlib.ExitStack()
         self.staging = str(self._hidden("new"))
+        self._staging, self._threads = Staging(plan), 1
+        self.staged_plan = plan
+        """The plan that the job is to run."""
         self.replaces: list[str] = []
         """The files whose contents `write` will destroy, and which the job must not read."""
         self.warnings: list[str] = []
@@ -74,6 +80,7 @@ class NetCdfExport:
         planned, _ = planned_objects(self._source, self._plan)
         parts = self._parts(dataset := self._open(planned))
         self._origin = origin_of(self._source, self._plan, dataset, self._series)
+        self.staged_plan = self._staging.choose_codecs(parts.values())
         self.replaces = [str(file) for file in parts if file.exists() and not file.is_symlink()]
         self._check_are_not_read({str(file) for file in parts if file.exists()})
         with contextlib.ExitStack() as exits:
@@ -98,8 +105,9 @@ class NetCdfExport:
         try:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(0o700)
-            for file, part in parts.items():
-                self._copy(part, folder / file.name, file)
+            with ThreadPoolExecutor(self._threads) as pool:
+                copied = (self._copy(part, folder / file.name) for file, part in parts.items())
+                list(pool.map(self._seal, copied, parts))
             versions = {file: files.version_of(file) for file in parts}
             self._check(parts)
             for file, version in versions.items():
@@ -121,8 +129,8 @@ class NetCdfExport:
             shutil.rmtree(folder, ignore_errors=True)
         return list(map(str, parts))
 
-    def _copy(self, part: xr.Dataset, new: Path, file: Path) -> None:
-        """Writes `part` to `new`, which is to become `file`."""
+    def _copy(self, part: xr.Dataset, new: Path) -> Path:
+        """Writes `part` to `new`, and returns that."""
         operators = json.loads(self._plan)["operators"]
         range_rules = {operator.get("valid_range") for operator in operators}
         if "apply" not in range_rules:
@@ -130,7 +138,11 @@ class NetCdfExport:
             if "ignore" not in range_rules:
                 self.warnings += [warning for warning in warnings if warning not in self.warnings]
         with writer.returning_freed_blocks() if self._memory_bytes else contextlib.nullcontext():
-            writer.write(part, new, is_compressed=operators[-1].get("codec") != "none")
+            writer.write(part, new, self._staging.storage(part), self.staging, self._threads)
+        return new
+
+    def _seal(self, new: Path, file: Path) -> None:
+        """Makes `new` ready to become `file`."""
         trailer.append(new, self._origin)
         files.copy_permissions(file, new)
         files.keep_private(new, self.staging, file.parent)
@@ -162,6 +174,14 @@ class NetCdfExport:
                 f"{size(_COPIES_OF_A_BLOCK * block_bytes)} of memory\n"
                 "  Allow that much, or ask for smaller chunks."
             )
+        room = (limit_bytes or _DEFAULT_MEMORY_BYTES // _COPIES_OF_A_BLOCK) // max(
+            block_bytes, 1 << 20
+        )
+        self._threads = max(min(room, len(os.sched_getaffinity(0))), 1)
+        for variable in dataset.variables.values():
+            if variable.chunks is not None:
+                arrays = variable.encoding.get(STORED_ARRAYS, {}).get(variable.data.name, [])
+                variable.encoding = {STORED_ARRAYS: arrays, numbers.THREADS: self._threads}
         return labels.as_stored(dataset, stored.values())
 
     def _parts(self, dataset: xr.Dataset) -> dict[Path, xr.Dataset]:
@@ -185,7 +205,8 @@ class NetCdfExport:
                 name = name.replace(f"{{{field}}}", f"{number:0{4 if field == 'year' else 2}d}")
             first, last = positions[0], positions[-1]
             indexer = slice(first, last + 1) if last - first + 1 == len(positions) else positions
-            parts[self._path.with_name(name)] = dataset.isel({time: indexer})
+            parts[self._path.with_name(name)] = part = dataset.isel({time: indexer})
+            part.encoding = {FIRST_STEP: {time: first if isinstance(indexer, slice) else None}}
         return parts
 
     def _check_are_not_read(self, replaced: set[str]) -> None:

@@ -18,6 +18,8 @@ from gridshift.result.dates import CFTIME_FILL
 
 STORED_TYPE = "gridshift_stored_type"
 """The attribute that keeps a variable's type through a join, which pads integers with NaN."""
+THREADS = "gridshift_threads"
+"""The key in a variable's encoding of how many of its blocks may be read at once."""
 
 _MASKS = ("_FillValue", "missing_value", CFTIME_FILL)
 _RANGES = ("valid_range", "valid_min", "valid_max")
@@ -42,6 +44,14 @@ def of_values(variable: xr.Variable) -> xr.Variable:
         # UDUNITS and cftime also take capitals (journal 669).
         attrs["units"] = attrs["units"].replace(" since ", " SINCE ")
     return xr.Variable(variable.dims, data, attrs)
+
+
+def keeps_bits(variable: xr.Variable, has_nan: bool) -> bool:
+    """Whether `of_values` changes no element of `variable`, unless it changes the type."""
+    numbers = _Numbers(variable)
+    # All missing elements get one number, and 64-bit integers that have any get another type.
+    may_have_mask = not has_nan if numbers.is_float else numbers.dtype.itemsize < 8
+    return len(numbers.masks) <= may_have_mask
 
 
 def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]]:
@@ -82,6 +92,7 @@ class _Numbers:
 
     def __init__(self, variable: xr.Variable) -> None:
         self._data, self._attrs = variable.data, dict(variable.attrs)
+        self._threads = variable.encoding.get(THREADS, 1)
         self._stored = self.dtype = np.dtype(self._attrs.pop(STORED_TYPE, variable.dtype.name))
         self.is_float, self._is_padded = self.dtype.kind == "f", variable.dtype != self._stored
         kind = {"true": "u", "false": "i"}.get(str(self._attrs.pop("_Unsigned", None)))
@@ -193,7 +204,7 @@ class _Numbers:
             return np.asarray(test(*self.read(block)))
 
         found = self._data.map_blocks(holds, meta=np.empty(0, bool)).any()
-        return bool(found.compute(scheduler="synchronous"))
+        return bool(found.compute(scheduler="threads", num_workers=self._threads))
 
     def attrs(self, dtype: np.dtype[Any], fill: Any) -> dict[str, Any]:
         """The attributes, with those that CF wants in the variable's type cast to `dtype`."""

@@ -11,6 +11,7 @@ import json
 import os
 import struct
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
 
@@ -18,10 +19,11 @@ from gridshift.netcdf.series import UNKNOWN, Origin
 
 _MAGIC = b"gridshift result"
 _TRAILER = struct.Struct("<16s24sQI")
-"""The magic, `_HAS_ORIGIN`, the length of the origin's JSON before it, and the CRC-32 up to it."""
+"""The magic, `_HAS_ORIGIN`, the length of the origin's JSON before it, and a checksum up to it."""
 _HAS_ORIGIN = b"gridshift origin as JSON"
-"""Gridshift 0.6.0 wrote a hash in the place of this and of the length."""
+"""Gridshift 0.6.0 wrote a hash in the place of this and of the length, and a plain CRC-32."""
 _READ_BYTES = 1 << 20
+_MAX_THREADS = 8
 
 
 def append(path: Path, origin: Origin) -> None:
@@ -29,6 +31,7 @@ def append(path: Path, origin: Origin) -> None:
     with path.open("r+b") as file:
         text = json.dumps(origin._asdict()).encode()
         length = file.seek(0, os.SEEK_END) + file.write(text)
+        file.flush()
         file.write(_TRAILER.pack(_MAGIC, _HAS_ORIGIN, len(text), _checksum(file, length)))
 
 
@@ -39,8 +42,9 @@ def is_unchanged(path: Path) -> bool:
         return False
     with path.open("rb") as file:
         file.seek(length)
-        magic, _, _, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
-        return bool(magic == _MAGIC and checksum == _checksum(file, length))
+        magic, has_origin, _, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
+        compute = _checksum if has_origin == _HAS_ORIGIN else _plain_crc
+        return bool(magic == _MAGIC and checksum == compute(file, length))
 
 
 def origin_of(path: Path) -> Origin:
@@ -69,7 +73,17 @@ def is_old(path: Path) -> bool:
 
 
 def _checksum(file: BinaryIO, length: int) -> int:
-    """The CRC-32 of the first `length` bytes, after which it leaves the file's position."""
+    """The CRC-32 of the CRC-32s of the blocks in the first `length` bytes, found by threads."""
+
+    def of_block(start: int) -> bytes:
+        block = os.pread(file.fileno(), min(_READ_BYTES, length - start), start)
+        return zlib.crc32(block).to_bytes(4)
+
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as pool:
+        return zlib.crc32(b"".join(pool.map(of_block, range(0, length, _READ_BYTES))))
+
+
+def _plain_crc(file: BinaryIO, length: int) -> int:
     checksum = file.seek(0)
     for start in range(0, length, _READ_BYTES):
         checksum = zlib.crc32(file.read(min(_READ_BYTES, length - start)), checksum)

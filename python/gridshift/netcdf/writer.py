@@ -1,4 +1,4 @@
-"""Writes one NetCDF4 file: xarray writes the coordinates, and the data is copied block by block.
+"""Writes one NetCDF4 file: netCDF4 defines the variables, and h5py puts their chunks in place.
 
 Nothing is decoded. The variables that a job computed are told from the others by being Dask arrays.
 """
@@ -9,18 +9,20 @@ import contextlib
 import ctypes
 import json
 import math
+import os
 import re
-from collections.abc import Hashable, Iterator, Mapping
+import unicodedata
+from collections import deque
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 
-from gridshift.netcdf import labels, numbers
+from gridshift.netcdf import chunks, labels, numbers
 
-_MAX_CHUNK_BYTES = 4 << 20
-"""The largest HDF5 chunk. Readers cache a few of this size by default."""
 _RESERVED = re.compile(
     r"CLASS|NAME|(DIMENSION|REFERENCE)_LIST|_ARRAY_DIMENSIONS|_Codecs|_Format|_IsNetcdf4|_NCProperties"
     r"|_Netcdf4(Coordinates|Dimid)|_SuperblockVersion|_nc3_strict|_(nczarr|NCZARR)_[a-zA-Z]+|"
@@ -45,12 +47,35 @@ def returning_freed_blocks() -> Iterator[None]:
         mallopt(_M_TRIM_THRESHOLD, 64 << 20)
 
 
-def write(dataset: xr.Dataset, path: Path, is_compressed: bool) -> None:
-    """Writes `dataset` with time as the first, unlimited dimension, as CDO and NCO expect."""
-    import dask.array
+class Storage(NamedTuple):
+    """How one variable is stored in a file."""
+
+    filters: chunks.Filters
+    chunk: Mapping[Hashable, int] | None
+    """The length of a chunk along each dimension, if the request gives it."""
+    declares_nan: bool
+    """Whether floats without another mask get NaN as their `_FillValue`."""
+    stored: chunks.StoredChunks | None
+    """The job's chunks, if the file can take them as they are."""
+
+
+def in_file_order(dataset: xr.Dataset) -> dict[Hashable, xr.Variable]:
+    """The variables that a job has computed, with time first, as CDO and NCO expect."""
+    time, variables = _record_dim(dataset), dataset.variables
+    return {
+        name: variables[name].transpose(time, ..., missing_dims="ignore")
+        for name in _computed(dataset)
+    }
+
+
+def write(
+    dataset: xr.Dataset, path: Path, storage: Mapping[Hashable, Storage], result: str, threads: int
+) -> None:
+    """Writes `dataset`, a part of the Zarr `result`, with time as its unlimited dimension."""
+    import h5py
     import netCDF4
 
-    time, names = _record_dim(dataset), _computed(dataset)
+    time, names, tasks = _record_dim(dataset), _computed(dataset), {}
     coordinates = {name: own.dims for name, own in dataset.coords.items() if own.dims != (name,)}
     others = dataset.drop_vars(names).variables.items()
     rest: Any = xr.Dataset({name: _small_variable(variable) for name, variable in others})
@@ -60,12 +85,55 @@ def write(dataset: xr.Dataset, path: Path, is_compressed: bool) -> None:
     with netCDF4.Dataset(path, "a") as file:
         for dim in dataset.sizes.keys() - file.dimensions.keys():
             file.createDimension(str(dim), dataset.sizes[dim])
-        for name in names:
-            variable = dataset[name].variable.transpose(time, ..., missing_dims="ignore")
-            attached = [own for own, dims in coordinates.items() if set(dims) <= set(variable.dims)]
-            variable = numbers.of_values(variable)
-            target = _create(file, str(name), variable, attached, is_compressed)
-            dask.array.store(variable.data, target, lock=False, scheduler="synchronous")
+        for name, given in in_file_order(dataset).items():
+            variable, (filters, asked, declares_nan, stored) = (
+                numbers.of_values(given),
+                storage[name],
+            )
+            if attached := [
+                str(it) for it, dims in coordinates.items() if {*dims} <= {*given.dims}
+            ]:
+                variable.attrs["coordinates"] = " ".join(attached)
+            if not declares_nan and np.isnan(variable.attrs.get("_FillValue", 0)):
+                del variable.attrs["_FillValue"]
+            if stored and variable.dtype.itemsize == given.dtype.itemsize:
+                shape, own = stored.shape(), stored.tasks(result)
+            else:
+                shape = chunks.shape_within(variable.data.chunksize, variable.dtype.itemsize)
+                if asked:
+                    shape = [min(asked[dim], size) for dim, size in variable.sizes.items()]
+                own = chunks.encoding_tasks(variable.data, shape, filters)
+            target = _create(file, str(name), variable, shape, filters)
+            if shape:
+                tasks[unicodedata.normalize("NFC", str(name))] = variable.shape, own
+            else:
+                target[...] = variable.data.compute(scheduler="synchronous")
+
+    with h5py.File(path, "r+") as hdf5, ThreadPoolExecutor(threads + 1) as pool:
+        for name, (size, own) in tasks.items():
+            # NetCDF renames a variable that has the name of a dimension.
+            target = hdf5.get(f"_nc4_non_coord_{name}") or hdf5[name]
+            target.resize(size)
+            syncing = pool.submit(lambda: None)
+            for encoded in _in_order(pool, own, threads):
+                for corner, chunk in encoded:
+                    target.id.write_direct_chunk(corner, chunk)
+                encoded.clear()
+                if syncing.done():  # The disk works meanwhile.
+                    syncing.result()
+                    syncing = pool.submit(os.fdatasync, hdf5.id.get_vfd_handle())
+            syncing.result()
+
+
+def _in_order(pool: ThreadPoolExecutor, tasks: Iterable[chunks.Task], ahead: int) -> Iterator[Any]:
+    """The results of `tasks`, of which at most `ahead` are being made or held at a time."""
+    started: deque[Future[Any]] = deque()
+    for task in tasks:
+        started.append(pool.submit(task))
+        if len(started) == ahead:
+            yield started.popleft().result()
+    while started:
+        yield started.popleft().result()
 
 
 def _small_variable(given: xr.Variable) -> xr.Variable:
@@ -80,33 +148,22 @@ def _small_variable(given: xr.Variable) -> xr.Variable:
 
 
 def _create(
-    file: Any, name: str, variable: xr.Variable, coordinates: list[Any], is_compressed: bool
+    file: Any, name: str, variable: xr.Variable, chunk: list[int], filters: chunks.Filters
 ) -> Any:
-    dtype, attrs = variable.dtype, dict(variable.attrs)
-    if coordinates:
-        attrs["coordinates"] = " ".join(coordinates)
+    attrs = dict(variable.attrs)
     target = file.createVariable(
         name,
-        dtype,
+        variable.dtype,
         variable.dims,
         fill_value=attrs.pop("_FillValue", False),
-        chunksizes=_chunk_shape(variable.data.chunksize, dtype.itemsize) or None,
-        compression="zlib" if is_compressed else None,
-        complevel=1,
+        chunksizes=chunk or None,
+        compression="zlib" if filters.level else None,
+        complevel=filters.level,
+        shuffle=filters.shuffles,
     )
     target.setncatts(_storable(attrs))
     target.set_auto_maskandscale(False)
-    target.set_var_chunk_cache(size=_MAX_CHUNK_BYTES)
     return target
-
-
-def _chunk_shape(block: tuple[int, ...], element_bytes: int) -> list[int]:
-    """The shape of a block, with its longest axis halved until it is small enough."""
-    shape = list(block)
-    while math.prod(shape) * element_bytes > _MAX_CHUNK_BYTES:
-        longest = shape.index(max(shape))
-        shape[longest] = -(-shape[longest] // 2)
-    return shape
 
 
 def _storable(attrs: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -10,6 +10,7 @@ import math
 import re
 import struct
 import uuid
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -22,17 +23,22 @@ from xarray.backends import AbstractDataStore, BackendArray
 from xarray.core import indexing
 from zarr.abc.store import Store
 from zarr.core.buffer import default_buffer_prototype
-from zarr.core.sync import collect_aiterator, sync
+from zarr.core.sync import collect_aiterator
 from zarr.storage import MemoryStore, StorePath
 
 from gridshift import engine
 from gridshift.errors import IncompleteResult, ResultReplaced
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
+from gridshift.result.documents import nodes_of
+from gridshift.result.documents import read as _read
 from gridshift.result.gaps import WithGaps, attrs_with_gaps
 from gridshift.result.snapshot import SnapshotStore, pinned
 from gridshift.stores import zarr_store
 
+STORED_ARRAYS = "gridshift_stored_arrays"
+"""The key in an undecoded variable's encoding of the path and the document of each of its arrays.
+They are under the name of its Dask array, so a variable with other values does not find them."""
 _SPLIT = "split_into_groups"
 """The root's attribute that names the dimensions along which its groups join."""
 _DATE_KEYS = (CFTIME_FILL, "units", "calendar")
@@ -117,21 +123,17 @@ class StoredResult(AbstractDataStore):
         claim = _Claim(root, claim_of(root))
         if claim.is_deleted():
             raise ResultReplaced(f"{location} is being deleted")
-        metadata, withheld = json.loads(_read(root / "zarr.json") or "{}"), dict[str, str]()
-        if not metadata.get("consolidated_metadata"):  # `zarr.open` may have left an empty group.
-            withheld = claim.withheld()
-            metadata = json.loads(withheld["zarr.json"]) if withheld else metadata
-        if not metadata:
+        nodes, withheld = nodes_of(root, claim.withheld)
+        if "" not in nodes:
             raise IncompleteResult(f"{location} holds no result yet")
-        nodes = metadata["consolidated_metadata"]["metadata"]
-        groups = {"": cls(metadata["attributes"], presence, decode_times)}
+        groups = {"": cls(nodes[""]["attributes"], presence, decode_times)}
         for path, node in nodes.items():
             if node["node_type"] == "array":
                 group, _, name = path.rpartition("/")
                 group = "" if groups[""]._split else group
                 if group not in groups:
                     groups[group] = cls(nodes[group]["attributes"], presence, decode_times)
-                is_withheld = f"{path}/zarr.json" in withheld
+                is_withheld = path in withheld
                 groups[group]._arrays[name].append(_Array(root / path, node, claim, is_withheld))
         for own in groups.values():
             own._is_only_planned = isinstance(location, Mapping)
@@ -156,6 +158,9 @@ class StoredResult(AbstractDataStore):
             if max_block_bytes and array.metadata["codecs"][0]["name"] == "sharding_indexed":
                 blocks = _halved(blocks, max_block_bytes // variable.dtype.itemsize)
             dataset[name] = variable.chunk(blocks, name=f"{name}-{uuid.uuid4().hex}")
+            parts = _GroupedArray(self._arrays[name], self._split).parts
+            arrays = [(part.path.path, part.metadata) for part in parts]
+            dataset[name].encoding[STORED_ARRAYS] = {dataset[name].data.name: arrays}
         return dataset
 
     def get_attrs(self) -> dict[str, Any]:
@@ -197,11 +202,6 @@ def _halved(blocks: dict[str, tuple[int, ...]], max_elements: int) -> dict[str, 
         halves = (half for length in blocks[longest] for half in (-(-length // 2), length // 2))
         blocks = blocks | {longest: tuple(filter(None, halves))}
     return blocks
-
-
-def _read(path: StorePath) -> bytes | None:
-    found = sync(path.get(default_buffer_prototype()))
-    return None if found is None else found.to_bytes()
 
 
 def _content(record: bytes) -> Any:
@@ -301,7 +301,7 @@ class _Array:
 
     def attrs(self) -> dict[str, Any]:
         attrs = dict(self.metadata.get("attributes", {}))
-        if "_FillValue" in attrs and str(self.metadata["data_type"]).startswith("float"):
+        if "_FillValue" in attrs and str(self.metadata.get("data_type")).startswith("float"):
             (attrs["_FillValue"],) = struct.unpack("<d", base64.b64decode(attrs["_FillValue"]))
         if self.is_withheld:
             attrs = attrs_with_gaps(attrs)
@@ -329,8 +329,9 @@ class _Array:
     def presence(self) -> Readable:
         prefix = f"{self.path.path}/"
         keys = collect_aiterator(self.path.store.list_prefix(prefix))
-        names = [key.removeprefix(prefix).split("/") for key in keys]
-        files = [list(map(int, i)) for c, *i in names if c == "c" and all(map(str.isdigit, i))]
+        names = [key.removeprefix(prefix).removeprefix("c").split("/") for key in keys]
+        indices = [[*filter(None, name)] for name in names]
+        files = [[*map(int, i)][: len(self.dims)] for i in indices if all(map(str.isdigit, i))]
         return Presence(self.metadata["shape"], self.file_lengths(), files)
 
     def _view(self, shape: list[int], lengths: list[list[int]]) -> Readable:
@@ -339,6 +340,8 @@ class _Array:
         Chunk i of a rectilinear axis, of length n, has the key and the bytes of chunk i on a
         regular grid with a step of n. So one regular view for each distinct length reads them all.
         """
+        if zarray := self.metadata.get("zarray"):
+            return zarr.Array.from_dict(self.path, dict(zarray))
         for axis, edges in enumerate(lengths):
             if len(set(edges)) > 1:
                 views = {
@@ -353,9 +356,11 @@ class _Array:
                 ]
                 return ConcatArray(parts, axis)
         grid: Any = {"name": "regular", "configuration": {"chunk_shape": [n[0] for n in lengths]}}
-        return zarr.Array.from_dict(
-            self.path, {**self.metadata, "shape": shape, "chunk_grid": grid}
-        )
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Numcodecs codecs are not in the Zarr version 3")
+            return zarr.Array.from_dict(
+                self.path, {**self.metadata, "shape": shape, "chunk_grid": grid}
+            )
 
 
 class _LazyBackendArray(BackendArray):

@@ -18,6 +18,7 @@ import gridshift
 from support.binary import BINARY
 from support.data import repositories
 from support.fuzz.archives import draw_archives, store, store_as_netcdf
+from support.fuzz.encodings import draw_options
 from support.fuzz.grammar import arrays
 from support.fuzz.programs import draw_program, needed
 from support.fuzz.scope import named, namespace
@@ -80,6 +81,14 @@ def by_netcdf(lazy, folder, options):
     return picked(result.assign({name: with_dates(own) for name, own in result.items()}), lazy)
 
 
+def by_encoded_zarr(lazy, folder, options):
+    return by_zarr(lazy, folder, options | draw_options(named(lazy), is_netcdf=False))
+
+
+def by_encoded_netcdf(lazy, folder, options):
+    return by_netcdf(lazy, folder, options | draw_options(named(lazy), is_netcdf=True))
+
+
 def with_dates(array):
     """Dates of cftime stay numbers in xarray if one of them is missing."""
     if " SINCE " not in array.attrs.get("units", ""):
@@ -98,6 +107,7 @@ def by_one_job(lazies, folder, options):
 
 
 ROUTES = [by_compute] * 3 + [by_one_job] * 3 + [by_saved_plan] * 2 + [by_zarr, by_netcdf]
+ROUTES += [by_encoded_zarr] * 2 + [by_encoded_netcdf]
 
 
 class Finding(Exception):
@@ -173,7 +183,7 @@ def check(program, paths, route, options, home, again=None):
         got = results(program, paths, route, options, home)
         for value in (own for own in program if own.name in got):
             # A NetCDF file has time first, as CDO needs it.
-            compare(got[value.name], value, program, is_ordered=route is not by_netcdf)
+            compare(got[value.name], value, program, is_ordered="netcdf" not in route.__name__)
         if again:
             if bits(got) != bits(results(program, again[0], route, again[1], home)):
                 raise Finding("bits", f"other chunks and {again[1]} give other bits")

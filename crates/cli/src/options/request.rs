@@ -1,6 +1,7 @@
 //! A request on the command line: flags, or a file that holds a logical plan.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::Read,
     path::{Path, PathBuf},
@@ -10,8 +11,8 @@ use anyhow::Result;
 use clap::Args;
 use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
-    AbsentChunks, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan, RequestFlags,
-    ValidRange,
+    AbsentChunks, ArrayEncoding, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan,
+    RequestFlags, ValidRange, ZarrFormat,
     operator::{ExtraBytes, OldResult},
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
@@ -121,10 +122,24 @@ struct FlagArgs {
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
     layout: Layout,
-    /// How the result is compressed: none, zstd, gzip or blosc, optionally with a level, as in
-    /// zstd:3
-    #[arg(long, default_value_t)]
-    codec: Codec,
+    /// How the result is compressed: none, zstd, gzip, zlib or blosc, optionally with a level, as in
+    /// zstd:3 [default: blosc for types of 2 or 4 bytes, otherwise zstd; zlib for NetCDF]
+    #[arg(long)]
+    codec: Option<Codec>,
+    /// How to store a variable, or without a name all of them; repeatable: dtype=float32,
+    /// `t2m:dtype=int16,scale_factor=0.01,add_offset=273,_FillValue=-32768`,
+    /// 'time:units=days since 1850-01-01'. Also `missing_value`, calendar, codec, chunks=24x90x90, shards
+    #[arg(long, value_name = "[NAME:]KEY=VALUE,...", value_parser = ArrayEncoding::named)]
+    encoding: Vec<(String, ArrayEncoding)>,
+    /// A global attribute of the result; repeatable: 'title=Monthly means'
+    #[arg(long = "attr", value_name = "NAME=TEXT", value_parser = attribute)]
+    attributes: Vec<(String, String)>,
+    /// The version of the Zarr format
+    #[arg(long, value_name = "2|3", default_value_t)]
+    zarr_format: ZarrFormat,
+    /// Keep no copy of all metadata in the root of the result
+    #[arg(long)]
+    no_consolidated: bool,
     /// Write no counts of valid values, and keep min and max of float32 values in float32
     #[arg(long)]
     compact: bool,
@@ -133,6 +148,14 @@ struct FlagArgs {
 impl FlagArgs {
     /// Refuses `std:ddof=0` beside `--ddof 1`. A [`Reduction`] does not know that a default was spelled out.
     fn check_parameters_are_given_once(&self) -> Result<(), UsageError> {
+        let mut encoded = BTreeMap::new();
+        if let Some((name, _)) =
+            self.encoding.iter().find(|(name, own)| encoded.insert(name, own).is_some())
+        {
+            return Err(UsageError(format!(
+                "--encoding is given twice for `{name}`; join the keys with commas"
+            )));
+        }
         let for_all =
             [("method", self.method != QuantileMethod::default()), ("ddof", self.ddof > 0)];
         for (name, _) in for_all.into_iter().filter(|(_, is_given)| *is_given) {
@@ -146,6 +169,12 @@ impl FlagArgs {
         }
         Ok(())
     }
+}
+
+fn attribute(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) =
+        text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("write NAME=TEXT")?;
+    Ok((name.into(), value.into()))
 }
 
 fn with_spelling(text: &str) -> Result<(Reduction, String), InvalidRequest> {
@@ -183,6 +212,10 @@ impl From<FlagArgs> for RequestFlags {
             old_result: args.old_result,
             layout: args.layout,
             codec: args.codec,
+            encoding: args.encoding.into_iter().collect(),
+            zarr_format: args.zarr_format,
+            unconsolidated: args.no_consolidated,
+            attributes: args.attributes.into_iter().collect(),
             compact: args.compact,
         }
     }

@@ -2,7 +2,7 @@
 //! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
 use gridshift_grid::{Dtype, InvalidRequest};
-use gridshift_plan::{ResultArray, Stage};
+use gridshift_plan::{ResultArray, Stage, quoted};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
 
@@ -38,11 +38,20 @@ const UNITS_METADATA: &str = "units_metadata";
 pub(super) const REFERENCES: [&str; 5] =
     ["ancillary_variables", "bounds", "climatology", "coordinates", "grid_mapping"];
 
-/// The attributes of a group. The history names no time, place or version, on which a result's
-/// bytes must not depend.
-pub(crate) fn of_group(source: &Attributes, request: &str) -> Attributes {
-    let mut attributes = source.clone();
-    append(&mut attributes, "history", "\n", format!("gridshift run {request}").trim_end());
+/// The `inherited` attributes of a group, with a line of history for the `request` to `source`. It names
+/// no time and no DEST, on which a result's bytes must not depend.
+pub(crate) fn of_group(inherited: &Attributes, source: Option<&str>, request: &str) -> Attributes {
+    /// A list of files may be far longer, and every group holds a copy.
+    const MAX_SOURCE_CHARS: usize = 1000;
+    let source = source.map(|name| match name.chars().nth(MAX_SOURCE_CHARS) {
+        Some(_) => quoted(format!("{name:.MAX_SOURCE_CHARS$}...")),
+        None => quoted(name.into()),
+    });
+    let version = concat!("# Gridshift ", env!("CARGO_PKG_VERSION"));
+    let words = ["gridshift run", source.as_deref().unwrap_or_default(), request, version];
+    let line = words.into_iter().filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" ");
+    let mut attributes = inherited.clone();
+    append(&mut attributes, "history", "\n", &line);
     attributes
 }
 

@@ -144,7 +144,7 @@ fn missing_values(attributes: &Attributes) -> Result<Vec<StoredNumber>, String> 
     Ok(masks)
 }
 
-fn to_json(number: StoredNumber) -> Value {
+pub(super) fn to_json(number: StoredNumber) -> Value {
     match number {
         StoredNumber::Integer(value) => {
             serde_json::Number::from_i128(value).map_or(number.float().into(), Value::Number)

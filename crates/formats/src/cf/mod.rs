@@ -6,6 +6,7 @@ pub(crate) mod decode;
 pub(crate) mod derivation;
 pub(crate) mod labels;
 pub(crate) mod mask;
+pub(crate) mod packing;
 pub(crate) mod scalar;
 pub(crate) mod units;
 pub(crate) mod valid_range;

@@ -8,9 +8,15 @@ use std::{
 
 use flate2::{Compression, write::GzEncoder};
 use gridshift_grid::Dtype;
-use gridshift_plan::{BloscCompressor, Codec};
+use gridshift_plan::{BloscCompressor, Codec, Shuffling};
 use serde_json::{Value, json};
 use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
+
+use super::{
+    blosc_stream::{self, BLOCK_BYTES},
+    deflate::Deflater,
+    shuffle::shuffle,
+};
 
 const MIB: u64 = 1 << 20;
 
@@ -18,23 +24,29 @@ const MIB: u64 = 1 << 20;
 const STEP_BYTES: u64 = 128 << 10;
 
 /// How `codec` is named in a Zarr array's list of codecs.
-pub(crate) fn metadata(codec: Codec, dtype: Dtype) -> Option<Value> {
+pub(crate) fn metadata(codec: Codec, dtype: Dtype) -> Vec<Value> {
     let (name, configuration) = match codec {
-        Codec::None => return None,
+        Codec::None => return Vec::new(),
         Codec::Zstd(level) => ("zstd", json!({ "level": level, "checksum": false })),
         Codec::Gzip(level) => ("gzip", json!({ "level": level })),
-        Codec::Blosc(compressor, level) => (
+        Codec::Zlib(level, _) => ("numcodecs.zlib", json!({ "level": level })),
+        Codec::Blosc(compressor, level, shuffling) => (
             "blosc",
             json!({
                 "cname": compressor.to_string(),
                 "clevel": level,
-                "shuffle": "shuffle",
+                "shuffle": shuffling.name(),
                 "typesize": dtype.bytes(),
                 "blocksize": 0,
             }),
         ),
     };
-    Some(json!({ "name": name, "configuration": configuration }))
+    let filter = ("numcodecs.shuffle", json!({ "elementsize": dtype.bytes() }));
+    let filter = matches!(codec, Codec::Zlib(_, Shuffling::Bytes)).then_some(filter);
+    let steps = filter.into_iter().chain([(name, configuration)]);
+    steps
+        .map(|(name, configuration)| json!({ "name": name, "configuration": configuration }))
+        .collect()
 }
 
 /// The most bytes that [`compress`] writes.
@@ -43,7 +55,11 @@ pub(crate) fn bound(codec: Codec, chunk_bytes: u64) -> u64 {
         Codec::None => chunk_bytes,
         Codec::Zstd(_) => zstd::zstd_safe::compress_bound(chunk_bytes as usize) as u64,
         // Deflate's fastest level may spend nine bits on a byte.
-        Codec::Gzip(_) => chunk_bytes + chunk_bytes / 7 + 128,
+        Codec::Gzip(_) | Codec::Zlib(..) => chunk_bytes + chunk_bytes / 7 + 128,
+        // With this room Blosc keeps its blocks even for noise, as a stream of them must.
+        Codec::SHUFFLED_LZ4 if chunk_bytes >= BLOCK_BYTES as u64 => {
+            chunk_bytes + chunk_bytes / 1024
+        }
         Codec::Blosc(..) => chunk_bytes + 16,
     }
 }
@@ -64,9 +80,11 @@ pub(crate) fn overhead_bytes(codec: Codec, chunk_bytes: u64) -> u64 {
             tables.min(2 * MIB + 50 * chunk_bytes)
         }
         Codec::Gzip(_) => MIB,
+        Codec::Zlib(..) => chunk_bytes + MIB,
+        Codec::SHUFFLED_LZ4 => 8 * BLOCK_BYTES as u64,
         // Blosc works on blocks of up to 2 MiB. LZ4 needs three blocks and a small table, where the
         // other compressors have large ones.
-        Codec::Blosc(BloscCompressor::Lz4, _) => 3 * chunk_bytes.min(2 * MIB) + MIB,
+        Codec::Blosc(BloscCompressor::Lz4, ..) => 3 * chunk_bytes.min(2 * MIB) + MIB,
         Codec::Blosc(..) => 48 * MIB,
     }
 }
@@ -86,11 +104,14 @@ pub(crate) fn compress(
             encoder.write_all(chunk)?;
             Ok(encoder.finish()?.position() as usize)
         }
-        Codec::Blosc(compressor, level) => with_blosc((compressor, level), dtype, chunk, out),
+        Codec::Blosc(name, level, shuffling) => {
+            with_blosc((name, level, shuffling), dtype, chunk, out)
+        }
+        Codec::Zlib(level, shuffling) => with_zlib(level, shuffling, dtype)?(chunk, out),
     }
 }
 
-/// Like [`compress`], for many chunks. Setting up zstd takes far longer than compressing a small
+/// Like [`compress`], for many chunks. Setting up zstd or zlib takes far longer than compressing a small
 /// chunk.
 pub(crate) fn repeatedly(
     codec: Codec,
@@ -100,9 +121,31 @@ pub(crate) fn repeatedly(
         Codec::Zstd(level) => Some(zstd::bulk::Compressor::new(level)?),
         _ => None,
     };
-    Ok(move |chunk: &[u8], out: &mut [u8]| match &mut zstd {
-        Some(zstd) => zstd.compress_to_buffer(chunk, out),
-        None => compress(codec, dtype, chunk, out),
+    let mut zlib = match codec {
+        Codec::Zlib(level, shuffling) => Some(with_zlib(level, shuffling, dtype)?),
+        _ => None,
+    };
+    Ok(move |chunk: &[u8], out: &mut [u8]| match (&mut zstd, &mut zlib) {
+        (Some(zstd), _) => zstd.compress_to_buffer(chunk, out),
+        (_, Some(zlib)) => zlib(chunk, out),
+        _ => compress(codec, dtype, chunk, out),
+    })
+}
+
+/// A function that does to a chunk what HDF5's shuffle and deflate filters do.
+fn with_zlib(
+    level: u8,
+    shuffling: Shuffling,
+    dtype: Dtype,
+) -> io::Result<impl FnMut(&[u8], &mut [u8]) -> io::Result<usize>> {
+    let (mut deflater, mut planes) = (Deflater::new(level)?, Vec::new());
+    Ok(move |chunk: &[u8], out: &mut [u8]| {
+        if shuffling == Shuffling::None {
+            return deflater.zlib(chunk, out);
+        }
+        planes.resize(chunk.len(), 0);
+        shuffle(dtype.bytes(), chunk, &mut planes);
+        deflater.zlib(&planes, out)
     })
 }
 
@@ -112,18 +155,23 @@ pub(crate) fn headroom_bytes(codec: Codec, chunk_bytes: u64) -> Option<u64> {
     match codec {
         Codec::None => Some(0),
         // A whole number of cache lines, so that the chunk stays aligned.
+        Codec::SHUFFLED_LZ4 => Some(growth_bytes.next_multiple_of(64)),
         Codec::Zstd(_) => Some((growth_bytes + chunk_bytes.min(STEP_BYTES)).next_multiple_of(64)),
-        Codec::Gzip(_) | Codec::Blosc(..) => None,
+        Codec::Gzip(_) | Codec::Blosc(..) | Codec::Zlib(..) => None,
     }
 }
 
 /// Compresses what follows the `headroom` of `buffer` to its start, and returns that length.
-/// The output only ever overwrites input that zstd has copied to its window.
+/// The output only ever overwrites input that the compressor has taken.
 pub(crate) fn compress_in_place(
     codec: Codec,
+    dtype: Dtype,
     buffer: &mut [u8],
     headroom: usize,
 ) -> io::Result<usize> {
+    if codec == Codec::SHUFFLED_LZ4 {
+        return blosc_stream::in_place(dtype, buffer, headroom);
+    }
     let Codec::Zstd(level) = codec else { return Ok(buffer.len()) };
     let mut encoder = Encoder::new(level)?;
     encoder.set_pledged_src_size(Some((buffer.len() - headroom) as u64))?;
@@ -148,28 +196,31 @@ pub(crate) fn compress_in_place(
 /// Calls the C library itself, since its safe interfaces return a buffer of their own.
 #[allow(unsafe_code)]
 fn with_blosc(
-    (compressor, level): (BloscCompressor, u8),
+    (compressor, level, shuffling): (BloscCompressor, u8, Shuffling),
     dtype: Dtype,
     chunk: &[u8],
     out: &mut [u8],
 ) -> io::Result<usize> {
     let name = CString::new(compressor.to_string())?;
     // What Blosc writes depends on the room that it is given.
-    let room = bound(Codec::Blosc(compressor, level), chunk.len() as u64) as usize;
+    let codec = Codec::Blosc(compressor, level, shuffling);
+    let room = bound(codec, chunk.len() as u64) as usize;
     let out = out.get_mut(..room).ok_or(io::ErrorKind::WriteZero)?;
-    let (byte_shuffle, automatic_blocks, threads) = (1, 0, 1);
+    // Blosc multiplies this length by the size of an element, and chooses one itself for 0.
+    let has_own_blocks = codec == Codec::SHUFFLED_LZ4 && chunk.len() >= BLOCK_BYTES;
+    let (block, threads) = (if has_own_blocks { BLOCK_BYTES / dtype.bytes() } else { 0 }, 1);
     // SAFETY: each pointer and its length are those of one slice, and `name` ends with a zero.
     let written = unsafe {
         blosc_src::blosc_compress_ctx(
             level.into(),
-            byte_shuffle,
+            shuffling as i32,
             dtype.bytes(),
             chunk.len(),
             chunk.as_ptr().cast(),
             out.as_mut_ptr().cast(),
             out.len(),
             name.as_ptr(),
-            automatic_blocks,
+            block,
             threads,
         )
     };
@@ -190,7 +241,8 @@ mod tests {
 
     #[test]
     fn noise_fits_the_bound_whatever_the_buffer_held() {
-        let codecs = "none zstd:-7 zstd zstd:9 gzip:0 gzip:1 gzip:9 blosc blosc:zstd:9 blosc:zlib";
+        let codecs = "none zstd:-7 zstd zstd:9 gzip:0 gzip:1 gzip:9 blosc blosc:zstd:9 blosc:zlib \
+                      blosc:bitshuffle zlib:0 zlib zlib:9:noshuffle";
         for codec in codecs.split(' ').map(|codec| codec.parse().unwrap()) {
             for chunk in [1, 8, 1000, 300_000].map(noise) {
                 let [clean, dirty] = [0, 0xff].map(|byte| {
@@ -210,7 +262,8 @@ mod tests {
             for (level, chunk) in [(-7, noise(len)), (1, noise(len)), (9, half_zeros)] {
                 let headroom = headroom_bytes(Codec::Zstd(level), len as u64).unwrap() as usize;
                 let mut buffer = [&vec![0xff; headroom][..], &chunk].concat();
-                let end = compress_in_place(Codec::Zstd(level), &mut buffer, headroom).unwrap();
+                let end = compress_in_place(Codec::Zstd(level), Dtype::U8, &mut buffer, headroom)
+                    .unwrap();
                 let frame = &buffer[..end];
                 assert_eq!(zstd::bulk::decompress(frame, len).unwrap(), chunk);
                 // numcodecs sizes its buffer by this.

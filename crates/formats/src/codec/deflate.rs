@@ -8,10 +8,12 @@
 use std::{ffi::c_void, io, ptr::NonNull};
 
 use libdeflate_sys::{
-    libdeflate_alloc_decompressor, libdeflate_decompressor, libdeflate_free_decompressor,
+    libdeflate_alloc_compressor, libdeflate_alloc_decompressor, libdeflate_compressor,
+    libdeflate_decompressor, libdeflate_free_compressor, libdeflate_free_decompressor,
     libdeflate_gzip_decompress_ex, libdeflate_result,
     libdeflate_result_LIBDEFLATE_INSUFFICIENT_SPACE as INSUFFICIENT_SPACE,
-    libdeflate_result_LIBDEFLATE_SUCCESS as SUCCESS, libdeflate_zlib_decompress_ex,
+    libdeflate_result_LIBDEFLATE_SUCCESS as SUCCESS, libdeflate_zlib_compress,
+    libdeflate_zlib_decompress_ex,
 };
 
 /// The signature that libdeflate's `_decompress_ex` functions share.
@@ -82,6 +84,33 @@ impl Drop for Inflater {
     fn drop(&mut self) {
         // SAFETY: the state came from `libdeflate_alloc_decompressor`, and is not used again.
         unsafe { libdeflate_free_decompressor(self.0.as_ptr()) }
+    }
+}
+
+/// The state of libdeflate's compressor.
+pub(super) struct Deflater(NonNull<libdeflate_compressor>);
+
+impl Deflater {
+    pub fn new(level: u8) -> io::Result<Self> {
+        // SAFETY: it takes any level, and a null result is checked.
+        let state = unsafe { libdeflate_alloc_compressor(level.into()) };
+        NonNull::new(state).map(Self).ok_or_else(|| io::Error::other("zlib has no such level"))
+    }
+
+    /// Writes `bytes` as a zlib stream, and returns its length.
+    pub fn zlib(&mut self, bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
+        let (from, to) = (bytes.as_ptr().cast(), into.as_mut_ptr().cast());
+        // SAFETY: the state is live, and each pointer comes with the length of its own slice.
+        let len =
+            unsafe { libdeflate_zlib_compress(self.0.as_ptr(), from, bytes.len(), to, into.len()) };
+        if len == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(len) }
+    }
+}
+
+impl Drop for Deflater {
+    fn drop(&mut self) {
+        // SAFETY: the state came from `libdeflate_alloc_compressor`, and is not used again.
+        unsafe { libdeflate_free_compressor(self.0.as_ptr()) }
     }
 }
 

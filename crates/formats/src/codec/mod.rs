@@ -6,6 +6,7 @@
 //! chunk, because fresh memory costs more than decompressing into it (journal 052).
 
 pub(crate) mod blosc;
+mod blosc_stream;
 mod checksum;
 pub(crate) mod compress;
 mod decompress;

@@ -80,6 +80,11 @@ pub trait Catalog: Send + Sync {
     /// must not change it, or an interrupted job could not be resumed afterwards.
     fn storage_hash(&self, name: &str) -> u128;
 
+    /// What a result's `history` calls the source. [`open_catalog`](crate::open_catalog) knows that for every format.
+    fn name(&self) -> Option<&str> {
+        None
+    }
+
     /// The objects that hold coordinates, if links or references may lead elsewhere than to those
     /// of the variables. Labels are copied when a job is planned, so its plan does not name them.
     fn coordinate_objects(&self) -> Vec<gridshift_storage::Location> {

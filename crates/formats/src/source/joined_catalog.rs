@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use async_trait::async_trait;
 use gridshift_grid::{AxisChunks, Region};
 use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, without_secrets};
 
 use crate::{
     Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceSchema,
@@ -19,9 +19,18 @@ pub(crate) struct JoinedCatalog {
     /// Each source, by the name that its scans give it.
     sources: BTreeMap<Option<String>, Box<dyn Catalog>>,
     schema: SourceSchema,
+    /// The location of the job's own source, without what may be secret.
+    name: String,
 }
 
 impl JoinedCatalog {
+    pub fn new(location: &Location) -> Self {
+        let text = location.to_string();
+        // The query of synthetic data says what they are.
+        let name = if text.starts_with("synth://") { text } else { without_secrets(&text) };
+        Self { name, ..Self::default() }
+    }
+
     pub fn add(&mut self, source: Option<&str>, catalog: Box<dyn Catalog>) {
         fn extend<T: Clone>(
             all: &mut BTreeMap<String, T>,
@@ -96,6 +105,10 @@ impl JoinedCatalog {
 
 #[async_trait]
 impl Catalog for JoinedCatalog {
+    fn name(&self) -> Option<&str> {
+        Some(&self.name)
+    }
+
     fn schema(&self) -> &SourceSchema {
         &self.schema
     }

@@ -167,13 +167,25 @@ fn new_indexes(plan: &LogicalPlan) -> BTreeSet<String> {
     names
 }
 
+/// Whether `plan` may store a variable of `scan` as other numbers, of which its valid range is untrue.
+fn is_recoded(plan: &LogicalPlan, scan: &Scan) -> bool {
+    let Some(Operator::Write(write)) = plan.operators().last() else { return false };
+    write.encoding.iter().filter(|(_, asked)| asked.recodes()).any(|(path, _)| {
+        let name = path.rsplit('/').next().unwrap_or(path);
+        let renamed = write.outputs.iter().flat_map(|output| &output.name);
+        name.is_empty()
+            || scan.variables.is_empty()
+            || scan.variables.iter().chain(renamed).any(|variable| variable == name)
+    })
+}
+
 /// The scans of `plan` whose values reach an operator that does more than copy them.
 fn computed_scans(plan: &LogicalPlan) -> Vec<Scan> {
     use Operator::{Rechunk, Scan, Select, Take, Write};
     let (mut is_computed, mut scans) = (vec![false; plan.operators().len()], Vec::new());
     for (id, operator) in plan.operators().iter().enumerate().rev() {
         match operator {
-            Scan(scan) if is_computed[id] => scans.push(scan.clone()),
+            Scan(scan) if is_computed[id] || is_recoded(plan, scan) => scans.push(scan.clone()),
             Select(_) | Take(_) | Rechunk(_) | Write(_) if !is_computed[id] => {}
             _ => operator.inputs().into_iter().for_each(|input| is_computed[input] = true),
         }

@@ -1,6 +1,7 @@
 //! The synthetic data as a Zarr v3 group that xarray opens.
 
 use bytes::Bytes;
+use gridshift_plan::ResultStorage;
 use serde_json::{Value, json};
 
 use super::{DIMS, VARIABLE, catalog::attributes_of};
@@ -11,7 +12,7 @@ impl Synthetic {
     pub(crate) fn objects(
         &self,
         chunk: &[u64],
-        compressor: Option<Value>,
+        compressor: Vec<Value>,
     ) -> Result<Vec<(String, Bytes)>> {
         let mut t2m = array("float32", &DIMS, &self.shape(), chunk, compressor);
         t2m["attributes"] = attributes_of(VARIABLE).into();
@@ -20,14 +21,14 @@ impl Synthetic {
         hierarchy.add_array("", VARIABLE, t2m)?;
         for (dim, len) in DIMS.into_iter().zip(self.shape()) {
             let data_type = if dim == "time" { "int64" } else { "float64" };
-            let mut metadata = array(data_type, &[dim], &[len], &[len], None);
+            let mut metadata = array(data_type, &[dim], &[len], &[len], Vec::new());
             metadata["attributes"] = attributes_of(dim).into();
             hierarchy.add_array("", dim, metadata)?;
             let values = self.coordinate(dim, 0..len).bytes.into_fixed();
             let values = values.expect("numbers have a fixed size").into_owned();
             objects.push((format!("{dim}/c/0"), values.into()));
         }
-        objects.extend(hierarchy.into_objects());
+        objects.extend(hierarchy.into_objects(&ResultStorage::default())?);
         Ok(objects)
     }
 }
@@ -41,7 +42,7 @@ fn array(
     dims: &[&str],
     shape: &[u64],
     chunk: &[u64],
-    compressor: Option<Value>,
+    compressor: Vec<Value>,
 ) -> Value {
     let bytes = json!({ "name": "bytes", "configuration": { "endian": "little" } });
     let codecs: Value = [bytes].into_iter().chain(compressor).collect();

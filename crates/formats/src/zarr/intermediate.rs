@@ -36,7 +36,7 @@ const REQUEST_BYTES: u64 = 64 << 10;
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 /// The [`ArrayDescriptor`] of an intermediate output. Each of its files is one input chunk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IntermediateArray {
     dest: Location,
     /// `None` while a job is only estimated. Nothing can then be read.

@@ -117,6 +117,27 @@ impl Times {
         times.is_datetime64.then(|| ends.map(|nanos| nanos as f64 / times.unit as f64))
     }
 
+    /// The same dates in other `units`: integers if all are whole. `calendar` must have those dates.
+    pub fn counted_in(&self, units: &str, calendar: &str) -> Result<RawTimes, InvalidRequest> {
+        let other = Self::decode(RawTimes::Ints(Vec::new()), units, calendar)?;
+        let instants = (0..self.count()).map(|index| self.instant(index));
+        let is_real = |calendar| matches!(calendar, Calendar::Standard | Calendar::Gregorian);
+        let agree = |day| self.calendar.date(day) == other.calendar.date(day);
+        let are_real = is_real(self.calendar) && is_real(other.calendar);
+        if self.calendar != other.calendar && !(are_real && instants.clone().map(day_of).all(agree))
+        {
+            let problem = format!("the dates are not those of the calendar `{calendar}`");
+            return Err(InvalidRequest::Times { units: units.into(), problem });
+        }
+        let (offsets, unit) = (instants.map(|instant| instant - other.epoch), other.unit);
+        let whole = |offset| i64::try_from(offset / unit).ok().filter(|_| offset % unit == 0);
+        let float = |offset| (offset / unit) as f64 + (offset % unit) as f64 / unit as f64;
+        let integers = offsets.clone().map(whole).collect::<Option<_>>();
+        let raw =
+            integers.map_or_else(|| RawTimes::Floats(offsets.map(float).collect()), RawTimes::Ints);
+        Self::decode(raw.clone(), units, calendar).map(|_| raw)
+    }
+
     /// The number of times.
     pub fn count(&self) -> u64 {
         self.raw.count()

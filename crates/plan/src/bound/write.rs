@@ -8,6 +8,7 @@ use std::{
     rc::Rc,
 };
 
+use gridshift_failure::Flag;
 use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,7 @@ use crate::{
         check_name, invalid_operator,
         operator::{OperatorId, Write},
     },
+    options::{ArrayEncoding, ChunkSize, Codec, Layout, ZarrFormat},
     schema::{QUANTILE, Schema, view::CoordinateOrigin},
 };
 
@@ -40,6 +42,8 @@ pub struct ResultArray {
     pub dims: Vec<(String, String)>,
     /// The coordinates of the group that are attached to this array.
     pub coordinates: Vec<String>,
+    /// How the request wants the array stored.
+    pub encoding: ArrayEncoding,
 }
 
 impl ResultArray {
@@ -79,7 +83,15 @@ pub(super) fn bind(
     write: &Write,
     inputs: &[&[Array]],
 ) -> Result<BoundResult, InvalidRequest> {
-    write.codec.check()?;
+    write.codec.map_or(Ok(()), Codec::check)?;
+    if write.zarr_format == Some(ZarrFormat::V2) && write.layout == Layout::Rectilinear {
+        let problem = "Zarr format 2 has only regular grids";
+        return Err(InvalidRequest::option(
+            Flag::Layout.with(write.layout),
+            problem,
+            "leave it out",
+        ));
+    }
     check_array_count(inputs.iter().map(|input| input.len()).sum())?;
     let mut placed = Vec::new();
     for (output, (wanted, input)) in write.outputs.iter().zip(inputs).enumerate() {
@@ -113,7 +125,8 @@ pub(super) fn bind(
         let advice = "give each output a name or a group of its own";
         invalid_operator(id, format!("the arrays in `{group}` differ along `{dim}`; {advice}"))
     })?;
-    let arrays = with_counts(graph, &placed);
+    let mut arrays = with_counts(graph, &placed);
+    apply_encodings(graph, write, &mut arrays)?;
     if let Some((_, name)) =
         repeated(arrays.iter().map(|Written { array, .. }| (&array.group, &array.name)))
     {
@@ -138,6 +151,45 @@ pub(super) fn bind(
         schema.coordinates.retain(|coordinate| coordinate.is_index() || coordinate.name != *name);
     }
     Ok(BoundResult { arrays, groups })
+}
+
+/// Gives each of `arrays` its encoding, and tiles of the chunks that it asks for. A count that asks for
+/// none has the tiles of its array, so that one stage computes both.
+fn apply_encodings(
+    graph: &Graph,
+    write: &Write,
+    arrays: &mut [Written],
+) -> Result<(), InvalidRequest> {
+    let mut of_counts = BTreeMap::new();
+    for Written { array, node, chunks: tiles, .. } in arrays {
+        let inherited = of_counts.remove(&(array.group.clone(), array.name.clone()));
+        let own = ArrayEncoding::find(&write.encoding, &array.group, &array.name);
+        let for_all = write.encoding.get("").filter(|_| inherited.is_none());
+        array.encoding = own.or(for_all).cloned().unwrap_or_default();
+        if let Some(Some(inherited)) = inherited {
+            *tiles = inherited;
+        }
+        let ArrayEncoding { chunks, shards, .. } = &array.encoding;
+        let refuse = |problem: &str| {
+            Err(InvalidRequest::variable(&array.name, problem, "change its encoding"))
+        };
+        if chunks.as_ref().is_some_and(|chunks| chunks.len() != array.dims.len()) {
+            return refuse(&format!("needs {} lengths for a chunk", array.dims.len()));
+        }
+        if write.zarr_format == Some(ZarrFormat::V2) && shards.is_some() && shards != chunks {
+            return refuse("cannot have shards in Zarr format 2");
+        }
+        for ((_, dim), &len) in array.dims.iter().zip(chunks.iter().flatten()) {
+            let labels = graph.nodes[*node].axis(dim).expect("it has its axes").labels.clone();
+            Rc::make_mut(tiles).insert(dim.clone(), (ChunkSize::Length(len), labels));
+        }
+        if let Some(count) = &array.count {
+            let asked = chunks.as_ref().map(|_| Rc::clone(tiles));
+            let known = of_counts.entry((array.group.clone(), count.clone())).or_insert(None);
+            *known = known.take().or(asked);
+        }
+    }
+    Ok(())
 }
 
 impl Placed {
@@ -197,9 +249,14 @@ fn can_share(graph: &Graph, arrays: [&Array; 2], dim: &str) -> bool {
 }
 
 /// The arrays of `placed`, and then the counts of those that are reductions. The reductions of a
-/// variable share one count, unless they count different values.
+/// variable share one count, unless they count different values. A count gives way to a variable of its
+/// name, such as the count of an earlier result, and is then called `NAME_count_2`.
 fn with_counts(graph: &Graph, placed: &[Placed]) -> Vec<Written> {
     let count_nodes = distinct_by_variable(placed, |placed| Some(placed.array.count?.0));
+    let taken: BTreeMap<_, _> = placed
+        .iter()
+        .map(|Placed { group, array, .. }| ((group, array.name()), array.node))
+        .collect();
     let (mut arrays, mut counts) = (Vec::new(), BTreeMap::new());
     for placed @ Placed { group, array, .. } in placed {
         // A count lacks the levels of its array's quantiles.
@@ -222,6 +279,7 @@ fn with_counts(graph: &Graph, placed: &[Placed]) -> Vec<Written> {
                     count,
                     dims,
                     coordinates,
+                    encoding: ArrayEncoding::default(),
                 },
                 variable: array.variable.clone(),
                 node,
@@ -230,8 +288,13 @@ fn with_counts(graph: &Graph, placed: &[Placed]) -> Vec<Written> {
         };
         let count = array.count.filter(|(count, _)| *count != array.node).map(|count| {
             let is_shared = count_nodes[&placed.key()].len() == 1;
-            let name =
+            let usual =
                 format!("{}_count", if is_shared { array.variable.clone() } else { array.name() });
+            let (mut name, mut number) = (usual.clone(), 1);
+            while taken.get(&(group, name.clone())).is_some_and(|node| *node != count.0) {
+                number += 1;
+                name = format!("{usual}_{number}");
+            }
             let key = (group.clone(), name.clone(), count.0);
             counts.entry(key).or_insert_with(|| written(name.clone(), count, None));
             name

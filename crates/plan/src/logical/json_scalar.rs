@@ -50,6 +50,29 @@ pub(super) mod scalar {
     }
 }
 
+/// For `#[serde(with)]`: stores an optional field as a [`JsonScalar`].
+pub(super) mod optional_scalar {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserializer, Serialize, Serializer};
+
+    use super::{InvalidRequest, JsonScalar};
+
+    #[allow(clippy::ref_option, reason = "serde passes a reference to the field")]
+    pub fn serialize<S: Serializer>(
+        value: &Option<impl Display>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        value.as_ref().map(JsonScalar::of).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err = InvalidRequest>>(
+        from: D,
+    ) -> Result<Option<T>, D::Error> {
+        super::scalar::deserialize(from).map(Some)
+    }
+}
+
 /// For `#[serde(with)]`: stores each value of a map as a [`JsonScalar`].
 pub(super) mod scalar_map {
     use std::{collections::BTreeMap, fmt::Display, str::FromStr};
@@ -57,6 +80,9 @@ pub(super) mod scalar_map {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     use super::JsonScalar;
+
+    /// The most entries. A parsed value may take far more memory than its text.
+    const MAX_ENTRIES: usize = 4096;
 
     pub fn serialize<S: Serializer>(
         map: &BTreeMap<String, impl Display>,
@@ -69,6 +95,9 @@ pub(super) mod scalar_map {
         from: D,
     ) -> Result<BTreeMap<String, T>, D::Error> {
         let scalars = BTreeMap::<String, JsonScalar>::deserialize(from)?;
+        if scalars.len() > MAX_ENTRIES {
+            return Err(D::Error::custom(format!("a map has more than {MAX_ENTRIES} entries")));
+        }
         scalars
             .into_iter()
             .map(|(key, value)| Ok((key, value.parse().map_err(D::Error::custom)?)))

@@ -29,7 +29,7 @@ impl LogicalPlan {
         let counter = Counter { bytes: &mut bytes, depth: 0, is_in_key: false, untyped_at: None };
         let mut counting = Serializer::with_formatter(io::sink(), counter);
         self.operators.serialize(&mut counting).expect("operators are plain data");
-        bytes as u64
+        (bytes + 2 * self.write().encoding.len() * size_of::<crate::ArrayEncoding>()) as u64
     }
 }
 

@@ -10,12 +10,15 @@ use serde::{Deserialize, Serialize};
 pub use super::relabel::{Change, Relabel};
 pub use super::weights::{MatrixDims, SparseWeights};
 use super::{
-    json_scalar::{scalar, scalar_map},
+    json_scalar::{optional_scalar, scalar, scalar_map},
     literal::Literal,
 };
 use crate::{
     KeyLabels,
-    options::{AbsentChunks, ChunkSize, Coarsening, Codec, GroupKey, Grouping, Layout, ValidRange},
+    options::{
+        AbsentChunks, ArrayEncoding, ChunkSize, Coarsening, Codec, GroupKey, Grouping, Layout,
+        ValidRange, ZarrFormat,
+    },
 };
 
 /// An operator's index in its plan.
@@ -467,15 +470,27 @@ pub struct Write {
     /// How a rechunk into periods of unequal length is stored.
     #[serde(default, with = "scalar")]
     pub layout: Layout,
-    /// How result chunks are compressed.
-    #[serde(default, with = "scalar")]
-    pub codec: Codec,
+    /// How result chunks are compressed. If `None`, the planner chooses for each array.
+    #[serde(default, with = "optional_scalar", skip_serializing_if = "Option::is_none")]
+    pub codec: Option<Codec>,
+    /// How some arrays and coordinates are stored, by name. The empty name is for all other arrays but counts.
+    #[serde(default, with = "scalar_map", skip_serializing_if = "BTreeMap::is_empty")]
+    pub encoding: BTreeMap<String, ArrayEncoding>,
+    /// The Zarr format. If `None`, 3.
+    #[serde(default, with = "optional_scalar", skip_serializing_if = "Option::is_none")]
+    pub zarr_format: Option<ZarrFormat>,
+    /// Whether each group holds a copy of the metadata below it. If `None`, it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consolidated: Option<bool>,
     /// Whether to leave out the counts, and to store the extremes of `float32` values in that type.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub compact: bool,
     /// The result's own attributes, in place of those of the source. `history` is added to either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<serde_json::Map<String, serde_json::Value>>,
+    /// Text attributes that the result gets beside those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_attributes: BTreeMap<String, String>,
     /// Words to add to the result's `history` attribute, after the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_note: Option<String>,

@@ -15,8 +15,19 @@ pub enum Codec {
     Zstd(i32),
     /// `gzip[:LEVEL]`
     Gzip(u32),
-    /// `blosc[:COMPRESSOR][:LEVEL]`, with the bytes shuffled.
-    Blosc(BloscCompressor, u8),
+    /// `blosc[:COMPRESSOR][:LEVEL][:SHUFFLING]`
+    Blosc(BloscCompressor, u8, Shuffling),
+    /// `zlib[:LEVEL][:noshuffle]`: the shuffle and deflate filters of HDF5.
+    Zlib(u8, Shuffling),
+}
+
+keyword_enum! {
+    /// Whether the bytes or the bits of all elements are sorted by their place before compression.
+    Shuffling as "shuffle" {
+        None = "noshuffle",
+        Bytes = "shuffle",
+        Bits = "bitshuffle",
+    }
 }
 
 keyword_enum! {
@@ -31,17 +42,25 @@ keyword_enum! {
 }
 
 impl Codec {
-    /// Whether the codec has a streaming form with the same bytes. A Blosc chunk begins with the
-    /// offsets of all its compressed blocks. The matches that `miniz_oxide` finds at level 1 depend
-    /// on how its input is cut.
+    /// `blosc` with its defaults.
+    pub const SHUFFLED_LZ4: Self = Self::Blosc(BloscCompressor::Lz4, 5, Shuffling::Bytes);
+
+    /// Whether the codec has a streaming form with the same bytes. Blosc's compresses twice, so only its
+    /// fastest setting has one. The matches that `miniz_oxide` finds at level 1 depend on how its input
+    /// is cut, and libdeflate takes only whole buffers.
     pub fn can_stream(self) -> bool {
-        !matches!(self, Self::Blosc(..) | Self::Gzip(1))
+        self == Self::SHUFFLED_LZ4
+            || !matches!(self, Self::Blosc(..) | Self::Gzip(1) | Self::Zlib(..))
     }
 
     /// Refuses a level that the compressor does not have.
     pub(crate) fn check(self) -> Result<(), InvalidRequest> {
         match self {
-            Self::None | Self::Zstd(-7..=22) | Self::Gzip(0..=9) | Self::Blosc(_, 0..=9) => Ok(()),
+            Self::None
+            | Self::Zstd(-7..=22)
+            | Self::Gzip(0..=9)
+            | Self::Blosc(_, 0..=9, _)
+            | Self::Zlib(0..=9, Shuffling::None | Shuffling::Bytes) => Ok(()),
             _ => Err(malformed(self)),
         }
     }
@@ -51,7 +70,8 @@ fn malformed(codec: impl fmt::Display) -> InvalidRequest {
     InvalidRequest::option(
         Flag::Codec.with(codec),
         "there is no such codec or level",
-        "write none, zstd[:-7..22], gzip[:0..9] or blosc[:lz4|lz4hc|blosclz|zstd|zlib][:0..9]",
+        "write none, zstd[:-7..22], gzip[:0..9], zlib[:0..9][:noshuffle] or \
+         blosc[:lz4|lz4hc|blosclz|zstd|zlib][:0..9][:noshuffle|bitshuffle]",
     )
 }
 
@@ -67,7 +87,10 @@ impl fmt::Display for Codec {
             Self::None => f.write_str("none"),
             Self::Zstd(level) => write!(f, "zstd:{level}"),
             Self::Gzip(level) => write!(f, "gzip:{level}"),
-            Self::Blosc(compressor, level) => write!(f, "blosc:{compressor}:{level}"),
+            Self::Blosc(name, level, Shuffling::Bytes) => write!(f, "blosc:{name}:{level}"),
+            Self::Blosc(name, level, shuffling) => write!(f, "blosc:{name}:{level}:{shuffling}"),
+            Self::Zlib(level, Shuffling::Bytes) => write!(f, "zlib:{level}"),
+            Self::Zlib(level, shuffling) => write!(f, "zlib:{level}:{shuffling}"),
         }
     }
 }
@@ -77,18 +100,26 @@ impl FromStr for Codec {
 
     fn from_str(text: &str) -> Result<Self, InvalidRequest> {
         let bad_level = |_| malformed(text);
-        let codec = match text.split(':').collect::<Vec<_>>()[..] {
+        let mut words: Vec<_> = text.split(':').collect();
+        let may_shuffle = ["blosc", "zlib"].contains(&words[0]);
+        let shuffling = words.pop_if(|last| may_shuffle && Shuffling::NAMES.contains(last));
+        let shuffling = shuffling.map_or(Ok(Shuffling::Bytes), str::parse)?;
+        let codec = match words[..] {
             ["none"] => Self::None,
             ["zstd"] => Self::default(),
             ["zstd", level] => Self::Zstd(level.parse().map_err(bad_level)?),
             ["gzip"] => Self::Gzip(5),
             ["gzip", level] => Self::Gzip(level.parse().map_err(bad_level)?),
-            ["blosc"] => Self::Blosc(BloscCompressor::Lz4, 5),
+            ["zlib"] => Self::Zlib(1, shuffling),
+            ["zlib", level] => Self::Zlib(level.parse().map_err(bad_level)?, shuffling),
+            ["blosc"] => Self::Blosc(BloscCompressor::Lz4, 5, shuffling),
             ["blosc", either] => match either.parse() {
-                Ok(level) => Self::Blosc(BloscCompressor::Lz4, level),
-                Err(_) => Self::Blosc(either.parse()?, 5),
+                Ok(level) => Self::Blosc(BloscCompressor::Lz4, level, shuffling),
+                Err(_) => Self::Blosc(either.parse()?, 5, shuffling),
             },
-            ["blosc", name, level] => Self::Blosc(name.parse()?, level.parse().map_err(bad_level)?),
+            ["blosc", name, level] => {
+                Self::Blosc(name.parse()?, level.parse().map_err(bad_level)?, shuffling)
+            }
             _ => return Err(malformed(text)),
         };
         codec.check().map(|()| codec)

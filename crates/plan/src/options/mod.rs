@@ -3,6 +3,7 @@
 mod chunks;
 mod coarsening;
 mod codec;
+mod encoding;
 mod grouping;
 mod key_labels;
 
@@ -11,7 +12,8 @@ use gridshift_grid::keyword_enum;
 pub use self::{
     chunks::{ChunkRule, ChunkSize},
     coarsening::{Boundary, Coarsening},
-    codec::{BloscCompressor, Codec},
+    codec::{BloscCompressor, Codec, Shuffling},
+    encoding::ArrayEncoding,
     grouping::{GroupKey, Grouping},
     key_labels::KeyLabels,
 };
@@ -24,6 +26,16 @@ keyword_enum! {
         #[default]
         Groups = "groups",
         Rectilinear = "rectilinear",
+    }
+}
+
+keyword_enum! {
+    /// The version of the Zarr specification that a result follows.
+    #[derive(Default)]
+    ZarrFormat as "Zarr format" {
+        V2 = "2",
+        #[default]
+        V3 = "3",
     }
 }
 

@@ -76,6 +76,12 @@ impl AxisPlan {
         self.bounds.dedup_by(|bound, kept| *bound - *kept < min_tiles && *bound < end);
     }
 
+    /// Merges neighbouring slices until each begins at a multiple of so many `tiles`.
+    pub fn align_slices(&mut self, tiles: u64) {
+        let end = self.tiling.tiles.count();
+        self.bounds.retain(|bound| bound.is_multiple_of(tiles) || *bound == end);
+    }
+
     /// Merges each run of `tiles` tiles into one. That number must divide each of the
     /// [`Self::slice_boundaries`].
     pub fn coalesce_tiles(&mut self, tiles: u64) {

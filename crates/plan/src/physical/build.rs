@@ -6,9 +6,10 @@ use gridshift_grid::{
     AxisChunks, Frequency, InvalidRequest, Labels, Period, Region,
     index::{length, product, total},
 };
-use gridshift_reduce::Expr;
+use gridshift_reduce::{Expr, OutputArray};
 
 use super::{
+    asked_grid,
     axis::AxisPlan,
     boxes,
     commits::{self, StageBytes},
@@ -24,12 +25,12 @@ use crate::{
     bound::{
         concat::ConcatNode,
         graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind, Role},
-        write::{BoundResult, Written},
+        write::{BoundResult, ResultArray, Written},
     },
     concatenation::{ConcatenatedPart, Concatenation},
     logical::operator::Write,
     lower::{LoweredInput, LoweredStage, Target, mean_seconds},
-    options::{AbsentChunks, BloscCompressor, ChunkSize, Codec, Layout},
+    options::{AbsentChunks, ChunkSize, Codec, Layout, ZarrFormat},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::TimeGrouping,
 };
@@ -100,6 +101,33 @@ impl<'a> StageBuilder<'a> {
 
     /// Adds the stage of `lowered`. Returns the stages that must follow it to complete its results.
     pub fn add(&mut self, lowered: &LoweredStage) -> Result<Vec<LoweredStage>, InvalidRequest> {
+        let (stage, copies) = self.build(lowered)?;
+        let (mut rest, mut regridded) = (lowered.clone(), Vec::new());
+        for (target, output) in rest.targets.iter_mut().zip(&stage.outputs) {
+            let Some(index) = target.written.filter(|_| !asked_grid::is_met(&stage, output)) else {
+                continue;
+            };
+            let Written { array, chunks, .. } = &self.written[index];
+            if lowered.inputs[0].operand.node == target.node {
+                let problem = "cannot have these chunks and shards";
+                return Err(InvalidRequest::variable(&array.name, problem, "change its encoding"));
+            }
+            regridded.push(LoweredStage::copy(self.graph, *target, (**chunks).clone()));
+            target.written = None;
+        }
+        if !regridded.is_empty() {
+            regridded.extend(self.add(&rest)?);
+            return Ok(regridded);
+        }
+        self.stages.push(stage);
+        Ok(copies)
+    }
+
+    /// The stage of `lowered`, and the stages that copy those of its results which fit no regular grid.
+    fn build(
+        &mut self,
+        lowered: &LoweredStage,
+    ) -> Result<(Stage, Vec<LoweredStage>), InvalidRequest> {
         let (lowered, grid, reader) = self.reader(lowered)?;
         let lowered = &lowered;
         let mut pipeline = Pipeline { reader, program: lowered.program.clone() };
@@ -126,7 +154,6 @@ impl<'a> StageBuilder<'a> {
                 .map(|request| request.groups.as_ref().map_or(request.role, |_| AxisRole::Grouped))
                 .collect(),
             outputs: Vec::new(),
-            codec: self.codec(lowered, &axes),
             ascending: lowered.axes.iter().map(ascends).collect(),
             by: groupings.descriptions(),
             times: requests[order[0]].times.cloned(),
@@ -135,21 +162,27 @@ impl<'a> StageBuilder<'a> {
         };
         stage.check_size()?;
         let copies = self.add_outputs(&mut stage, lowered);
-        self.stages.push(stage);
-        Ok(copies)
+        Ok((stage, copies))
     }
 
-    /// The codec of the outputs of `stage`. Nobody sees intermediate files, and shuffled LZ4 is far
-    /// faster than zstd (journal 166). But Blosc cannot be streamed, as large or gathered tiles are.
-    fn codec(&self, stage: &LoweredStage, axes: &[AxisPlan]) -> Codec {
-        const MAX_BLOSC_CELLS: u64 = 1 << 22;
-        let is_intermediate = stage.targets.iter().all(|target| target.written.is_none());
-        let computes = !stage.program.branches.is_empty() || !stage.program.tile_ops.is_empty();
-        let cells = product(axes.iter().map(|axis| axis.tile_cells(0).longest()));
-        if is_intermediate && computes && cells <= MAX_BLOSC_CELLS {
-            return Codec::Blosc(BloscCompressor::Lz4, 5);
-        }
-        self.write.codec
+    /// The results that `stage` writes.
+    fn results<'b>(&'b self, stage: &'b LoweredStage) -> impl Iterator<Item = &'b ResultArray> {
+        stage.targets.iter().filter_map(|target| Some(&self.written[target.written?].array))
+    }
+
+    /// The codec of an `array`, of which a tile has so many `cells`, and which may be a `result`.
+    ///
+    /// Shuffled LZ4 is far faster than zstd. It is also smaller, for elements of 2 or 4 bytes (journal 1543),
+    /// and nobody sees intermediate files (journal 166).
+    fn codec(&self, array: OutputArray, cells: u64, result: Option<&ResultArray>) -> Codec {
+        /// Blosc takes at most 2 GiB, and a cell has up to 8 bytes.
+        const MAX_BLOSC_CELLS: u64 = 1 << 27;
+        let suits_blosc = result.is_none_or(|result| {
+            matches!(result.encoding.dtype.unwrap_or(array.dtype).bytes(), 2 | 4)
+        });
+        let asked = result.and_then(|result| result.encoding.codec.or(self.write.codec));
+        let fits = cells.saturating_mul(array.layers) <= MAX_BLOSC_CELLS;
+        asked.or((suits_blosc && fits).then_some(Codec::SHUFFLED_LZ4)).unwrap_or_default()
     }
 
     /// The reader of `stage`, with the stage that is left to shuffle, and the grid of its input chunks.
@@ -382,7 +415,12 @@ impl<'a> StageBuilder<'a> {
             has_small_steps: !computes
                 && (has_gaps || pipeline.is_dependent() && lowered.map.is_some()),
             loads_tiles,
-            streams_files: !reduces && !loads_tiles && self.write.codec.can_stream(),
+            streams_files: !reduces
+                && !loads_tiles
+                && self.results(lowered).all(|ResultArray { encoding, .. }| {
+                    !encoding.recodes()
+                        && encoding.codec.or(self.write.codec).is_none_or(Codec::can_stream)
+                }),
             may_coalesce: exact.is_none(),
             keeps_values: loads_tiles
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
@@ -475,12 +513,24 @@ impl<'a> StageBuilder<'a> {
         });
         let (read, written) = (rules.read_bytes, total(written));
         let bytes = StageBytes { read, written, is_reduced: rules.computes };
+        let shard = if self.write.zarr_format == Some(ZarrFormat::V2) && !is_intermediate {
+            Some(vec![1; axes.len()])
+        } else {
+            let dims = Groupings::new(self.graph, lowered).output_dims();
+            self.results(lowered).find_map(|result| result.asked_shard(&dims))
+        };
+        for (axis, &chunks) in axes.iter_mut().zip(shard.iter().flatten()) {
+            axis.align_slices(chunks);
+        }
         if !is_linked {
             commits::merge_slices(&mut axes, time, &requests[time], &bytes);
         }
         // A later stage reads whole files, and a function needs many owners.
         let by_bytes = (!is_read_later && !rules.calls_function).then_some(requests);
-        sharding::choose_shards(&mut axes, time, &arrays, &rules, by_bytes);
+        match shard {
+            Some(chunks) => sharding::set_shards(&mut axes, &chunks, &rules),
+            None => sharding::choose_shards(&mut axes, time, &arrays, &rules, by_bytes),
+        }
         Ok(axes)
     }
 
@@ -488,7 +538,7 @@ impl<'a> StageBuilder<'a> {
     /// stage that copies it into the result is returned.
     fn add_outputs(&mut self, stage: &mut Stage, lowered: &LoweredStage) -> Vec<LoweredStage> {
         let (mut copies, time) = (Vec::new(), stage.outer_axis());
-        for (target, (_, grouping)) in lowered.targets.iter().zip(stage.pipeline.outputs()) {
+        for (target, (array, grouping)) in lowered.targets.iter().zip(stage.pipeline.outputs()) {
             let Target { node, mut written } = *target;
             let own_axis = |at: usize| self.graph.nodes[node].axis(&stage.output_dims[at]);
             let has_axis = |&at: &usize| {
@@ -523,7 +573,9 @@ impl<'a> StageBuilder<'a> {
             let of_node = &self.graph.nodes[node].axes;
             let layer_axes = of_node[..of_node.len() - axes.len()].iter();
             let layer_axes = layer_axes.map(|axis| (axis.dim.clone(), axis.len())).collect();
-            stage.outputs.push(Output { result, layer_axes, axes, parts, origin, tiles });
+            let cells = product(tiles.iter().map(AxisChunks::longest));
+            let codec = self.codec(array, cells, result.as_ref());
+            stage.outputs.push(Output { result, layer_axes, axes, parts, origin, tiles, codec });
         }
         copies
     }

@@ -230,12 +230,16 @@ fn writes(index: usize, stage: &Stage) -> Vec<WriteSummary> {
                 None => format!("{index}.{place}"),
             },
             is_intermediate: result.is_none(),
-            dtype: array.dtype.name(),
+            dtype: result
+                .as_ref()
+                .and_then(|result| result.encoding.dtype)
+                .unwrap_or(array.dtype)
+                .name(),
             shape: chunks.iter().map(AxisChunks::extent).collect(),
             chunks: chunks.iter().map(AxisChunks::longest).collect(),
             zarr_groups: parts.len(),
             files: stage.shards(),
-            codec: stage.codec.to_string(),
+            codec: stage.outputs[place].codec.to_string(),
         }
     };
     stage.pipeline.outputs().into_iter().enumerate().map(write).collect()

@@ -30,7 +30,7 @@ pub(super) fn of_stages(stages: &[Stage], derivations: &[Derivation]) -> impl Se
         let results = outputs.iter_mut().filter_map(|output| output.result.as_mut());
         let lineages: Vec<_> =
             results.map(|result| lineages[std::mem::take(&mut result.derivation)]).collect();
-        (pipeline, outputs, lineages, stage.output_dims.clone(), stage.codec)
+        (pipeline, outputs, lineages, stage.output_dims.clone())
     };
     stages.iter().map(|stage| (of_stage(stage), stage.geometry())).collect::<Vec<_>>()
 }

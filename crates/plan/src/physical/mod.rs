@@ -6,6 +6,7 @@
 //! `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
 //! finished plan.
 
+mod asked_grid;
 mod axis;
 mod boxes;
 mod build;
@@ -49,6 +50,7 @@ use crate::{
     bound,
     logical::{LogicalPlan, literal::split_qualified_name},
     lower::lower,
+    options::{ArrayEncoding, ZarrFormat},
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
     schema::{Schema, attributes::Derivation},
     sub_shuffle::{self, AxisSlice, SubShuffle},
@@ -68,12 +70,26 @@ pub struct PhysicalPlan {
     rechecked: Vec<BTreeSet<usize>>,
     groups: BTreeMap<String, Schema>,
     attributes: Option<String>,
+    storage: ResultStorage,
     derivations: Vec<Derivation>,
     history: String,
     warnings: BTreeSet<String>,
     /// The cached value of [`Self::bytes_read`], which every progress report needs and which takes
     /// a step for each slice.
     bytes_read: u64,
+}
+
+/// What a request says about the form of its result, beyond the arrays that its stages write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ResultStorage {
+    /// The Zarr format.
+    pub zarr_format: ZarrFormat,
+    /// Whether groups hold no copy of the metadata below them.
+    pub is_unconsolidated: bool,
+    /// How arrays and coordinates are stored, by name.
+    pub encoding: BTreeMap<String, ArrayEncoding>,
+    /// The attributes that each group gets beside its others.
+    pub added_attributes: BTreeMap<String, String>,
 }
 
 /// The stages that compute `result`, with the number of each one's first sub-shuffle and then that of all.
@@ -115,7 +131,8 @@ impl PhysicalPlan {
             }
             planned => planned?,
         };
-        let attributes = logical.write().attributes.as_ref();
+        let write = logical.write();
+        let attributes = write.attributes.as_ref();
         Ok(Self {
             bytes_read: total(stages.iter().map(Stage::bytes_read)),
             history: identity::history(logical, &stages),
@@ -124,6 +141,12 @@ impl PhysicalPlan {
             firsts,
             groups: result.groups,
             attributes: attributes.map(|given| serde_json::json!(given).to_string()),
+            storage: ResultStorage {
+                zarr_format: write.zarr_format.unwrap_or_default(),
+                is_unconsolidated: write.consolidated == Some(false),
+                encoding: write.encoding.clone(),
+                added_attributes: write.added_attributes.clone(),
+            },
             derivations: graph.derivations,
             warnings: graph.warnings,
         })
@@ -147,6 +170,11 @@ impl PhysicalPlan {
     /// The attributes that the result has in place of its source's, as a JSON object.
     pub fn attributes(&self) -> Option<&str> {
         self.attributes.as_deref()
+    }
+
+    /// The form of the result.
+    pub fn storage(&self) -> &ResultStorage {
+        &self.storage
     }
 
     /// Where the attributes of the result's arrays come from.
@@ -173,7 +201,12 @@ impl PhysicalPlan {
     /// the same sub-shuffles. It is made of the pipelines and tiles that run, so no operator can be
     /// left out of it, and no spelling of a request is in it.
     pub fn identity(&self) -> impl Serialize {
-        (identity::of_stages(&self.stages, &self.derivations), &self.groups, &self.attributes)
+        (
+            identity::of_stages(&self.stages, &self.derivations),
+            &self.groups,
+            &self.attributes,
+            &self.storage,
+        )
     }
 
     /// The number of sub-shuffles, at least 1.

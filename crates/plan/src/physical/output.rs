@@ -3,7 +3,7 @@
 use gridshift_grid::{AxisChunks, Region};
 use serde::{Deserialize, Serialize};
 
-use crate::bound::write::ResultArray;
+use crate::{bound::write::ResultArray, options::Codec};
 
 /// One array that a stage writes. It has one file for each shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Output {
     pub origin: Vec<u64>,
     /// The output's cells in each tile, along each of the stage's axes.
     pub tiles: Vec<AxisChunks>,
+    /// How the output's chunks are compressed.
+    pub codec: Codec,
 }
 
 /// The part of an output that lies in one Zarr group.

@@ -119,6 +119,25 @@ pub(super) fn choose_shards(
     axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.tiles_per_shard = side.len);
 }
 
+/// Gives shards so many `chunks` along each axis, at multiples of which all slices must begin.
+pub(super) fn set_shards(axes: &mut [AxisPlan], chunks: &[u64], rules: &TileRules) {
+    let sides = axes.iter().map(|axis| ShardSide::new(axis, false)).collect();
+    let mut shard = ShardDimensions { sides, chunk_bytes: 0, element_bytes: rules.element_bytes };
+    let has_small_pieces = shard.piece_bytes() < SMALL_PIECE_BYTES;
+    for (side, &len) in shard.sides.iter_mut().zip(chunks).filter(|(side, _)| side.next.is_some()) {
+        side.len = len.min(side.tiles);
+    }
+    let coalesces =
+        rules.may_coalesce && has_small_pieces && shard.tile_bytes() <= MAX_AUTO_TILE_BYTES;
+    for (axis, side) in axes.iter_mut().zip(shard.sides) {
+        if coalesces {
+            axis.coalesce_tiles(side.len);
+        } else {
+            axis.tiles_per_shard = side.len;
+        }
+    }
+}
+
 /// The shape of a shard while it is being chosen.
 struct ShardDimensions {
     sides: Vec<ShardSide>,

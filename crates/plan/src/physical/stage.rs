@@ -15,7 +15,6 @@ use super::{
 };
 use crate::{
     bound::{graph::AxisRole, scan::MAX_TOTAL_BYTES},
-    options::Codec,
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::AxisSlice,
     weighting::SourceAxis,
@@ -39,8 +38,6 @@ pub struct Stage {
     pub roles: Vec<AxisRole>,
     /// The arrays that the stage writes, in the order of the pipeline's outputs.
     pub outputs: Vec<Output>,
-    /// How the outputs' chunks are compressed.
-    pub codec: Codec,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
     /// The period or the keys of each of the stage's groupings that has any.

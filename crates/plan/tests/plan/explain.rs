@@ -53,7 +53,7 @@ fn a_rechunk_of_two_variables_is_two_stages_without_an_aggregate() {
 Stage {index}: sub_shuffles=2
   Scan: {name} float32 [time=341880:359424, lat=0:100, lon=22450:22500] input_chunks=17544
   Shuffle: gather, tile=[8784, 60, 50]
-  Write: #0 as {name} float32 shape=[17544, 100, 50] chunks=[8784, 60, 50] zarr_groups=2 files=4 codec=zstd:1
+  Write: #0 as {name} float32 shape=[17544, 100, 50] chunks=[8784, 60, 50] zarr_groups=2 files=4 codec=blosc:lz4:5
 "
         )
     };

@@ -54,7 +54,7 @@ pub fn request(options: &str) -> Result<RequestFlags, InvalidRequest> {
             "--min-count" => request.min_count = value.parse()?,
             "--absent-chunks" => request.absent_chunks = value.parse()?,
             "--layout" => request.layout = value.parse()?,
-            "--codec" => request.codec = value.parse()?,
+            "--codec" => request.codec = Some(value.parse()?),
             other => panic!("no option {other}"),
         }
     }

@@ -136,6 +136,9 @@ impl PartProducer {
         let progress = chunk.compressor.compress(&self.band[chunk.unread.clone()], out)?;
         chunk.unread.start += progress.read_bytes;
         chunk.encoded_bytes += progress.written_bytes as u64;
+        if progress.restarts {
+            (chunk.assembler, chunk.unassembled.start) = (tile.band_assembler(context), 0);
+        }
         if progress.is_done {
             self.receipt.add_tile(tile.summary, chunk.assembler.finish()?);
             self.lengths.push(chunk.encoded_bytes);

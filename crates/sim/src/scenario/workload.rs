@@ -256,7 +256,7 @@ impl Workload {
             chunks,
             reduce: self.reductions().cloned().collect(),
             by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),
-            codec: self.codec,
+            codec: Some(self.codec),
             ..RequestFlags::default()
         };
         let request = match &self.formulas[..] {

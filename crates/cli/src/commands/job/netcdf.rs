@@ -31,6 +31,8 @@ pub struct Staging {
     pub folder: Location,
     /// The existing files that the writer will replace or remove.
     pub replaces: Vec<Location>,
+    /// The request, with the codecs in which the writer wants each array.
+    pub plan: LogicalPlan,
 }
 
 /// What the writer has made.

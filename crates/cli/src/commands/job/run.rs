@@ -196,7 +196,7 @@ impl Runner {
         let (series, memory) = (args.series.as_deref(), args.node.memory);
         let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, series, memory);
         let ((writer, staging), dest) = (unless_stopped(stop, writer).await?, dest.to_string());
-        let staged = Submission { dest: staging.folder, ..submission };
+        let staged = Submission { dest: staging.folder, request: staging.plan, ..submission };
         let mut status =
             JobStatus { dest, ..self.run_in_staging(staged, &staging.replaces).await? };
         if status.state != JobState::Committed {

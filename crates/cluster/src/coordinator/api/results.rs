@@ -111,6 +111,11 @@ pub(super) async fn metadata_for(
     let Some(repository) = Repository::of(dest).filter(|_| !submission.sink) else {
         return Ok(metadata);
     };
+    if metadata.objects.iter().any(|(key, _)| key == ".zgroup") {
+        let refusal =
+            "an Icechunk repository holds only Zarr format 3\n  Choose that, or another DEST.";
+        return Err(Error::refused(FailureKind::InvalidRequest, refusal.to_owned()));
+    }
     Box::pin(repository.check_takes(&metadata, false)).await?;
     Ok(metadata.into_outline())
 }

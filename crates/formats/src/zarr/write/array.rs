@@ -1,12 +1,13 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
-use gridshift_grid::Dtype;
-use gridshift_plan::{Derivation, Output, OutputPart, PhysicalPlan, Stage};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_plan::{Derivation, Output, OutputPart, PhysicalPlan, Stage, ZarrFormat};
 use gridshift_reduce::OutputArray;
 use gridshift_storage::{INTERMEDIATES, key_in};
 use serde_json::{Value, json};
 
-use crate::{Attributes, codec::compress};
+use super::conversion::{Conversion, Transposition};
+use crate::{Attributes, cf::packing::Packing, codec::compress};
 
 /// One part of one output of a stage.
 pub(crate) struct ZarrOutput<'a> {
@@ -19,6 +20,8 @@ pub(crate) struct ZarrOutput<'a> {
     pub name: String,
     /// Whether the array holds the stored values of a variable of the source.
     pub is_rechunk: bool,
+    /// Whether the array is in Zarr format 2. An intermediate one never is.
+    pub is_v2: bool,
 }
 
 impl<'a> ZarrOutput<'a> {
@@ -40,7 +43,8 @@ impl<'a> ZarrOutput<'a> {
                 .as_ref()
                 .map(|result| &all[Derivation::unedited(all, result.derivation)]);
             let is_rechunk = matches!(derivation, Some(Derivation::Variable(_)));
-            Self { stage, output, part, field, group, name, is_rechunk }
+            let is_v2 = output.result.is_some() && plan.storage().zarr_format == ZarrFormat::V2;
+            Self { stage, output, part, field, group, name, is_rechunk, is_v2 }
         };
         stage.outputs.iter().zip(stage.pipeline.outputs()).enumerate().map(zarr_output).collect()
     }
@@ -61,6 +65,46 @@ impl<'a> ZarrOutput<'a> {
         result.dims.iter().map(|(dim, axis)| (dim.as_str(), place(axis))).collect()
     }
 
+    /// How the stage's elements become the stored numbers, if the request asks for others.
+    pub fn packing(&self) -> Option<Packing> {
+        let asked = self.output.result.as_ref().map(|result| &result.encoding);
+        let (asked, program) =
+            (asked.filter(|asked| asked.recodes())?, &self.stage.pipeline.program);
+        let from = if program.function.is_some() {
+            // Every number that a user's function returns is a value.
+            Encoding { missing: Vec::new(), ..self.field.encoding() }
+        } else if program.branches.is_empty() && program.tile_ops.is_empty() {
+            self.stage.pipeline.encoding()
+        } else {
+            self.field.encoding()
+        };
+        let dtype = if self.is_rechunk { from.decoded } else { self.field.dtype };
+        Some(Packing::new(from, asked, dtype))
+    }
+
+    /// The type of the stored numbers.
+    pub fn stored_type(&self) -> Dtype {
+        self.packing().map_or(self.field.dtype, |packing| packing.to.dtype)
+    }
+
+    /// What is done to a chunk before it is compressed. Format 2 has no codec that transposes.
+    pub(super) fn conversion(&self) -> Conversion {
+        let transposition = self.transposition().filter(|_| self.is_v2).map(|_| {
+            let Output { layer_axes, axes, .. } = self.output;
+            let layers = layer_axes.len();
+            let in_chunk = |(_, place): (_, usize)| {
+                place.checked_sub(layers).map_or(place, |at| layers + axes[at])
+            };
+            let hidden = (0..self.stage.dims.len()).map(|axis| layers + axis).chain(0..layers);
+            let shown: Vec<_> = self.dims().into_iter().map(in_chunk).collect();
+            Transposition {
+                layer_shape: layer_axes.iter().map(|(_, len)| *len).collect(),
+                order: hidden.filter(|axis| !shown.contains(axis)).chain(shown.clone()).collect(),
+            }
+        });
+        Conversion { packing: self.packing(), transposition }
+    }
+
     pub fn is_sharded(&self) -> bool {
         self.part.chunks_per_shard.iter().any(|&chunks| chunks > 1)
     }
@@ -71,7 +115,7 @@ impl<'a> ZarrOutput<'a> {
             "zarr_format": 3,
             "node_type": "array",
             "shape": self.each_axis(|len| len, |axis| self.part.shape[axis]),
-            "data_type": self.field.dtype.to_string(),
+            "data_type": self.stored_type().to_string(),
             "chunk_grid": self.chunk_grid(),
             "chunk_key_encoding": { "name": "default", "configuration": { "separator": "/" } },
             "fill_value": self.fill_value(&attributes),
@@ -131,7 +175,7 @@ impl<'a> ZarrOutput<'a> {
     }
 
     fn codecs(&self) -> Value {
-        let compressor = compress::metadata(self.stage.codec, self.field.dtype);
+        let compressor = compress::metadata(self.output.codec, self.stored_type());
         let layout = self.transposition().into_iter().chain([little_endian()]);
         let of_a_chunk: Value = layout.chain(compressor).collect();
         if !self.is_sharded() {
@@ -152,12 +196,16 @@ impl<'a> ZarrOutput<'a> {
     /// What an absent chunk reads as. The source's own fill value is often 0, which would pass for
     /// data. So floats get NaN, and integers a value that is masked, if they have one.
     fn fill_value(&self, attributes: &Attributes) -> Value {
-        let OutputArray { dtype, fill, .. } = self.field;
+        let packed = self.packing().map(|packing| (packing.to.dtype, packing.to.fill));
+        let (dtype, fill) = packed.unwrap_or((self.field.dtype, self.field.fill));
         let spare = 64 - 8 * dtype.bytes();
         let integer = |bits: u64| match dtype {
             Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => json!(bits),
             _ => json!((bits << spare) as i64 >> spare),
         };
+        if packed.is_some() {
+            return if dtype.is_float() { json!("NaN") } else { integer(fill) };
+        }
         let (is_rechunk, encoding) = (self.is_rechunk, self.stage.pipeline.encoding());
         if dtype.is_float() {
             let number = Some(f64::from_bits(fill))

@@ -15,7 +15,7 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{SPLIT_ATTRIBUTE, withheld};
+use super::{SPLIT_ATTRIBUTE, v2, withheld};
 use crate::{
     cf::{attributes::CFTIME_FILL, decode::DECODING_ATTRIBUTES},
     json,
@@ -39,7 +39,10 @@ const RANGE_ATTRIBUTES: [&str; 7] = [
     CFTIME_FILL,
 ];
 
-/// The [`MetadataFormat`] of Zarr v3.
+/// The bits in which the digest of a group differs if it was written without consolidated metadata.
+const UNCONSOLIDATED: u64 = 1;
+
+/// The [`MetadataFormat`] of Zarr.
 ///
 /// Without `HAS_RANGES` it leaves out [`RANGE_ATTRIBUTES`], as Gridshift 0.5.0 and older did.
 pub(crate) struct ZarrDocuments<const HAS_RANGES: bool = true>;
@@ -50,26 +53,40 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
     }
 
     fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        Some(
-            key.ends_with(DOCUMENT_NAME)
-                .then(|| DocumentDigest::<HAS_RANGES>::parse(bytes))??
-                .digest,
-        )
+        if !key.ends_with(DOCUMENT_NAME) {
+            return v2::digest(key, bytes);
+        }
+        let DocumentDigest { digest, is_group, consolidated } =
+            DocumentDigest::<HAS_RANGES>::parse(bytes)?;
+        Some(if is_group && consolidated.is_none() { digest ^ UNCONSOLIDATED } else { digest })
     }
 
     /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`
-    /// read that consolidated metadata, and not the documents themselves.
+    /// read that consolidated metadata, and not the documents themselves. A group that was written
+    /// without copies may still lack them, unless it is the empty one that stands in for it.
     fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
-        let document = DocumentDigest::<HAS_RANGES>::parse(bytes)
-            .filter(|document| written.get(key) == Some(&document.digest));
-        let Some(document) = document else { return false };
-        let Some(copies) = document.consolidated else { return true };
+        if !key.ends_with(DOCUMENT_NAME) {
+            return v2::is_intact(key, bytes, written);
+        }
+        let (Some(document), Some(expected)) =
+            (DocumentDigest::<HAS_RANGES>::parse(bytes), written.get(key))
+        else {
+            return false;
+        };
+        let copies = match (document.is_group, expected ^ document.digest, document.consolidated) {
+            (false, difference, _) => return difference == 0,
+            (true, UNCONSOLIDATED, None) => return has_attributes(bytes),
+            (true, 0 | UNCONSOLIDATED, Some(copies)) => copies,
+            _ => return false,
+        };
         let folder = key.strip_suffix(DOCUMENT_NAME).unwrap_or(key);
         let after = written.range(folder..);
         let mut below = after.map_while(|(key, &hash)| Some((key.strip_prefix(folder)?, hash)));
         below.all(|(key, hash)| {
             let node = key.strip_suffix(DOCUMENT_NAME).and_then(|node| node.strip_suffix('/'));
-            node.is_none_or(|node| copies.get(node).is_some_and(|copy| copy.0 == hash))
+            node.is_none_or(|node| {
+                copies.get(node).is_some_and(|copy| matches!(copy.0 ^ hash, 0 | UNCONSOLIDATED))
+            })
         })
     }
 
@@ -81,18 +98,28 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
     /// marked as an empty group, which xarray ignores beside arrays. In the groups layout it is
     /// not, because it would be taken for a period.
     fn bookkeeping_marker(&self, metadata: &ResultMetadata) -> Option<(&'static str, Bytes)> {
+        let is_v3 = metadata.objects.iter().any(|(key, _)| key == DOCUMENT_NAME);
         let mut nodes =
             metadata.objects.iter().filter_map(|object| object.0.strip_suffix("/zarr.json"));
         let has_groups = nodes.any(|node| node.contains('/'));
-        (!has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
+        (is_v3 && !has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
     }
+}
+
+fn has_attributes(document: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Node {
+        attributes: JsonDigest,
+    }
+    json::parse::<Node>(document).is_ok_and(|node| node.attributes != JsonDigest::default())
 }
 
 /// What is compared of one `zarr.json`.
 pub(crate) struct DocumentDigest<const HAS_RANGES: bool> {
     /// A hash of the document's structure, and of the attributes that xarray decodes values by.
     pub digest: u64,
-    /// If the document is a group's: the digest of each node in its consolidated metadata, by relative path.
+    is_group: bool,
+    /// The digest of each node in a group's consolidated metadata, if it has that, by relative path.
     pub consolidated: Option<BTreeMap<String, NodeDigest<HAS_RANGES>>>,
 }
 
@@ -101,13 +128,12 @@ impl<const HAS_RANGES: bool> DocumentDigest<HAS_RANGES> {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut node: NodeMetadata<Option<Consolidated<HAS_RANGES>>, HAS_RANGES> =
             json::parse(bytes).ok()?;
-        let listed = node
-            .consolidated_metadata
-            .take()
-            .map(|consolidated| consolidated.metadata)
-            .unwrap_or_default();
-        let consolidated = (node.node_type == NodeType::Group).then_some(listed);
-        Some(Self { digest: node.digest(), consolidated })
+        let consolidated = node.consolidated_metadata.take().map(|copies| copies.metadata);
+        Some(Self {
+            digest: node.digest(),
+            is_group: node.node_type == NodeType::Group,
+            consolidated,
+        })
     }
 }
 
@@ -183,7 +209,7 @@ impl<Below, const HAS_RANGES: bool> NodeMetadata<Below, HAS_RANGES> {
 /// A hash of a JSON value that does not depend on how a Zarr library spells it: not on the order
 /// of keys, on `1` against `1.0`, or on members that are null or empty.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct JsonDigest(u64);
+pub(super) struct JsonDigest(pub u64);
 
 impl JsonDigest {
     fn of(kind: u8, bytes: &[u8]) -> Self {
@@ -194,7 +220,7 @@ impl JsonDigest {
         Self::of(b's', text.as_bytes())
     }
 
-    fn followed_by(self, next: Self) -> Self {
+    pub fn followed_by(self, next: Self) -> Self {
         Self(xxh3_64_with_seed(&next.0.to_le_bytes(), self.0))
     }
 }
@@ -205,7 +231,7 @@ impl<'de> Deserialize<'de> for JsonDigest {
     }
 }
 
-fn decoding_attributes<'de, D: Deserializer<'de>, const HAS_RANGES: bool>(
+pub(super) fn decoding_attributes<'de, D: Deserializer<'de>, const HAS_RANGES: bool>(
     from: D,
 ) -> Result<JsonDigest, D::Error> {
     from.deserialize_any(JsonDigester {

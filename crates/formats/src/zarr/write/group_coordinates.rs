@@ -14,7 +14,7 @@ use super::{
 use crate::{Catalog, Result};
 
 /// The attributes by which a coordinate names its bounds.
-const BOUNDS_KEYS: [&str; 2] = ["bounds", "climatology"];
+pub(super) const BOUNDS_KEYS: [&str; 2] = ["bounds", "climatology"];
 
 /// One array that describes the data of a group.
 pub(super) struct StoredCoordinate {

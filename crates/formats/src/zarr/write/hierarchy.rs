@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridshift_grid::InvalidRequest;
+use gridshift_plan::{ResultStorage, ZarrFormat};
 use gridshift_storage::{BOOKKEEPING, key_in};
 use serde_json::{Value, json};
 
-use super::{coordinates::EncodedCoordinate, document::DOCUMENT_NAME};
+use super::{coordinates::EncodedCoordinate, document::DOCUMENT_NAME, v2};
 use crate::{Attributes, cf::attributes::prune_references, json::to_text};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
@@ -33,7 +34,18 @@ impl Hierarchy {
         metadata: Value,
     ) -> Result<(), InvalidRequest> {
         // A lone array is named after its folder, which may be called anything.
-        if [BOOKKEEPING, DOCUMENT_NAME, ".", ".."].contains(&name) {
+        if [
+            BOOKKEEPING,
+            DOCUMENT_NAME,
+            v2::ARRAY,
+            v2::ATTRIBUTES,
+            v2::GROUP,
+            v2::CONSOLIDATED,
+            ".",
+            "..",
+        ]
+        .contains(&name)
+        {
             let problem = "has a name that a result cannot give to an array";
             return Err(InvalidRequest::variable(name, problem, "rename it in the source"));
         }
@@ -83,6 +95,20 @@ impl Hierarchy {
         Ok(())
     }
 
+    /// Refuses any of `names` that stands for no array, alone or as `GROUP/NAME`.
+    pub fn check_has<'a>(
+        &self,
+        names: impl Iterator<Item = &'a String>,
+    ) -> Result<(), InvalidRequest> {
+        let known: BTreeSet<_> = self.arrays.values().flat_map(BTreeMap::keys).collect();
+        for path in names.filter(|name| !name.is_empty() && !known.contains(name)) {
+            if !path.rsplit_once('/').is_some_and(|(group, name)| self.has_array(group, name)) {
+                return Err(InvalidRequest::unknown("variable to encode", path, &known));
+            }
+        }
+        Ok(())
+    }
+
     fn has_array(&self, group: &str, name: &str) -> bool {
         self.arrays.get(group).is_some_and(|arrays| arrays.contains_key(name))
     }
@@ -98,8 +124,63 @@ impl Hierarchy {
     }
 
     /// Every object with its key. Each comes after all that it describes, so the root comes last.
-    pub fn into_objects(mut self) -> Vec<(String, Bytes)> {
+    pub fn into_objects(
+        mut self,
+        storage: &ResultStorage,
+    ) -> Result<Vec<(String, Bytes)>, InvalidRequest> {
         self.prune_references();
+        match storage.zarr_format {
+            ZarrFormat::V2 => self.into_v2(!storage.is_unconsolidated),
+            ZarrFormat::V3 => Ok(self.into_v3(!storage.is_unconsolidated)),
+        }
+    }
+
+    fn into_v2(self, is_consolidated: bool) -> Result<Vec<(String, Bytes)>, InvalidRequest> {
+        let (mut objects, mut documents) = (self.chunks, Vec::new());
+        for (key, _) in &mut objects {
+            let (array, chunk) = key.rsplit_once('/').expect("a chunk lies in an array");
+            *key = key_in(array, v2::chunk_key(chunk));
+        }
+        for (group, attributes) in self.groups.into_iter().rev() {
+            let first = documents.len();
+            for (name, metadata) in self.arrays.get(&group).into_iter().flatten() {
+                let lacks = || {
+                    InvalidRequest::variable(name, "has a type that Zarr format 2 lacks", "drop it")
+                };
+                let ([array, attributes], path) =
+                    (v2::documents_of(metadata).ok_or_else(lacks)?, key_in(&group, name));
+                documents.push((key_in(&path, v2::ATTRIBUTES), attributes));
+                documents.push((key_in(&path, v2::ARRAY), array));
+            }
+            documents.push((key_in(&group, v2::ATTRIBUTES), attributes.into()));
+            documents.push((key_in(&group, v2::GROUP), json!({ "zarr_format": 2 })));
+            objects.extend(
+                documents[first..].iter().map(|(key, own)| (key.clone(), to_text(own).into())),
+            );
+            if is_consolidated {
+                let (folder, first) =
+                    (key_in(&group, ""), if group.is_empty() { 0 } else { first });
+                let copies = documents[first..]
+                    .iter()
+                    .map(|(key, own)| (key[folder.len()..].into(), own.clone()));
+                let all = json!({ "zarr_consolidated_format": 1, "metadata": copies.collect::<Attributes>() });
+                objects.push((key_in(&group, v2::CONSOLIDATED), to_text(&all).into()));
+            }
+        }
+        Ok(objects)
+    }
+
+    fn into_v3(mut self, is_consolidated: bool) -> Vec<(String, Bytes)> {
+        let group_metadata = |attributes: &Attributes, below: Vec<(String, Value)>| {
+            let mut group =
+                json!({ "zarr_format": 3, "node_type": "group", "attributes": attributes });
+            if is_consolidated {
+                let below = Attributes::from_iter(below);
+                group["consolidated_metadata"] =
+                    json!({ "kind": "inline", "must_understand": false, "metadata": below });
+            }
+            group
+        };
         let mut objects = self.chunks;
         let mut below_root = BTreeMap::new();
         let root = self.groups.remove("").unwrap_or_default();
@@ -112,8 +193,8 @@ impl Hierarchy {
         // Each group is consolidated too, so that its folder opens as a store of its own.
         for (group, attributes) in self.groups {
             let arrays = self.arrays.remove(&group).unwrap_or_default();
-            objects.push(document(&group, &group_metadata(&attributes, arrays)));
-            below_root.insert(group, group_metadata(&attributes, []));
+            objects.push(document(&group, &group_metadata(&attributes, Vec::from_iter(arrays))));
+            below_root.insert(group, group_metadata(&attributes, Vec::new()));
         }
         let mut listed = Vec::from_iter(below_root);
         listed.sort_by_key(|(path, _)| self.listed_last.contains(path));
@@ -145,19 +226,6 @@ fn axes_of(metadata: &Value) -> impl Iterator<Item = (&str, u64)> {
 
 fn document(node: &str, metadata: &Value) -> (String, Bytes) {
     (key_in(node, DOCUMENT_NAME), to_text(metadata).into())
-}
-
-fn group_metadata(
-    attributes: &Attributes,
-    below: impl IntoIterator<Item = (String, Value)>,
-) -> Value {
-    let below = serde_json::Map::from_iter(below);
-    json!({
-        "zarr_format": 3,
-        "node_type": "group",
-        "attributes": attributes,
-        "consolidated_metadata": { "kind": "inline", "must_understand": false, "metadata": below },
-    })
 }
 
 #[test]

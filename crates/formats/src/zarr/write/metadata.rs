@@ -14,7 +14,7 @@ use super::{
     array::ZarrOutput,
     group_coordinates::{self, StoredCoordinate},
     hierarchy::Hierarchy,
-    views,
+    recode, views,
 };
 use crate::{
     Attributes, Catalog, Result,
@@ -29,8 +29,12 @@ pub(super) async fn objects(
     check_dates(catalog, plan)?;
     let derived = DerivedAttributes::new(catalog, plan)?;
     let given = plan.attributes().map(|text| serde_json::from_str(text).unwrap_or_default());
-    let inherited =
-        attributes::of_group(given.as_ref().unwrap_or(catalog.attributes()), plan.history());
+    let (storage, mut own) =
+        (plan.storage(), given.unwrap_or_else(|| catalog.attributes().clone()));
+    own.extend(
+        storage.added_attributes.iter().map(|(key, text)| (key.clone(), text.as_str().into())),
+    );
+    let inherited = attributes::of_group(&own, catalog.name(), plan.history());
     let (mut hierarchy, mut read, mut split) =
         (Hierarchy::default(), BTreeMap::new(), BTreeSet::new());
     hierarchy.add_group("", inherited.clone());
@@ -49,9 +53,10 @@ pub(super) async fn objects(
                     check_own_labels(catalog, plan, &result.name, attributes).await?;
                 }
                 let referenced = of_arrays.iter().flat_map(attributes::references).collect();
-                new.insert(
-                    group_coordinates::read(catalog, schema, &data_names, &referenced).await?,
-                )
+                let mut stored =
+                    group_coordinates::read(catalog, schema, &data_names, &referenced).await?;
+                recode::coordinates(&mut stored, named, &storage.encoding)?;
+                new.insert(stored)
             }
         };
         for coordinate in &mut *coordinates {
@@ -72,7 +77,7 @@ pub(super) async fn objects(
                 data_names.contains(name)
                     || result.coordinates.iter().all(|attached| attached != name)
             };
-            let mut attributes = attributes.clone();
+            let mut attributes = as_stored(result, array, attributes)?;
             attributes::add_coordinates(&mut attributes, result.auxiliary());
             let attributes = attributes::without_coordinates(&attributes, is_other);
             hierarchy.add_array(&group, &array.name, array.metadata(attributes))?;
@@ -86,7 +91,28 @@ pub(super) async fn objects(
     }
     hierarchy.check_group_names()?;
     hierarchy.check_dimensions()?;
-    Ok(hierarchy.into_objects())
+    hierarchy.check_has(storage.encoding.keys())?;
+    Ok(hierarchy.into_objects(storage)?)
+}
+
+/// The `attributes` of `result`, with those that say how its `array` is packed.
+fn as_stored(
+    result: &ResultArray,
+    array: &ZarrOutput,
+    attributes: &Attributes,
+) -> Result<Attributes, InvalidRequest> {
+    let ResultArray { name, encoding: asked, .. } = result;
+    let refuse = |problem| Err(InvalidRequest::variable(name, problem, "change its encoding"));
+    if asked.units.is_some() || asked.calendar.is_some() {
+        return refuse("is no coordinate, and only those can be stored in other units");
+    }
+    match array.packing() {
+        Some(_) if attributes::holds_times(attributes) => {
+            refuse("holds dates or durations, which keep their type and fill value")
+        }
+        Some(packing) => packing.attributes(name, asked, attributes),
+        None => Ok(attributes.clone()),
+    }
 }
 
 /// xarray treats what a group's `coordinates` attribute names as a coordinate, and not as data.

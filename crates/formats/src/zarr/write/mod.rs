@@ -1,4 +1,4 @@
-//! What a result looks like: a Zarr v3 group that xarray opens.
+//! What a result looks like: a Zarr group that xarray opens, by default in format 3.
 //!
 //! ```text
 //!   p90.zarr/
@@ -14,6 +14,7 @@
 //! source and the plan, and a chunk that is absent does not read as data (journals 007 and 660).
 
 pub(crate) mod array;
+mod conversion;
 pub(crate) mod coordinates;
 mod decode;
 pub(crate) mod document;
@@ -24,9 +25,11 @@ mod group_coordinates;
 pub(crate) mod hierarchy;
 pub(crate) mod metadata;
 pub(crate) mod read_back;
+mod recode;
 pub(crate) mod shard;
 #[cfg(test)]
 mod tests;
+mod v2;
 mod views;
 mod withheld;
 
@@ -43,7 +46,7 @@ use crate::{Catalog, Result, ResultEncoder, ResultSink, sink::json_bytes};
 /// The root's attribute that names the dimensions along which its groups are joined again.
 pub(crate) const SPLIT_ATTRIBUTE: &str = "split_into_groups";
 
-/// The [`ResultSink`] that writes a Zarr v3 group which xarray opens.
+/// The [`ResultSink`] that writes a Zarr group which xarray opens.
 pub struct ZarrSink;
 
 #[async_trait]

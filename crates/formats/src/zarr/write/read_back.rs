@@ -6,7 +6,7 @@ use gridshift_grid::{AxisChunks, Encoding};
 use gridshift_plan::{AbsentChunks, PhysicalPlan};
 use gridshift_storage::{ByteSpan, Location, ObjectReader, OsStores};
 
-use super::array::ZarrOutput;
+use super::{array::ZarrOutput, document::DOCUMENT_NAME, v2};
 use crate::{
     ArrayDescriptor, Attributes, Result, Source, cf::decode::masked_value, zarr::ZarrArray,
 };
@@ -40,13 +40,19 @@ impl ResultReader {
         let dtype = array.field.dtype;
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
         let added_axis = |len| AxisChunks::regular(len, len);
+        let unpacked = if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced };
+        let mut metadata = array.metadata(Attributes::new());
+        if array.is_v2 {
+            v2::describe_chunks(&mut metadata);
+        }
+        let document = if array.is_v2 { v2::ATTRIBUTES } else { DOCUMENT_NAME };
         Self {
             name: array.name.clone(),
             chunks: array.each_axis(added_axis, |axis| array.part.chunks[axis].clone()),
             source_axes: array.each_axis(|_| None, Some),
-            document_key: format!("{}/zarr.json", array.path()),
-            array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
-            encoding: if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced },
+            document_key: format!("{}/{document}", array.path()),
+            array: ZarrArray::new(dest, array.path(), &metadata),
+            encoding: array.packing().map_or(unpacked, |packing| packing.to),
         }
     }
 
@@ -66,7 +72,8 @@ impl ResultReader {
         let body = reader.get(&self.document_key, ByteSpan::Whole).await.ok()??;
         let bytes = Some(body).filter(|body| body.len <= MAX_DOCUMENT_BYTES)?.read().await.ok()?;
         let document: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
-        Some(format!("{:.MAX_UNITS_CHARS$}", document["attributes"]["units"].as_str()?))
+        let attributes = document.get("attributes").unwrap_or(&document);
+        Some(format!("{:.MAX_UNITS_CHARS$}", attributes["units"].as_str()?))
     }
 
     /// Opens the array's chunks. Reading one that is not published yet is an error.

@@ -89,7 +89,7 @@ impl ShardShape {
     ) -> io::Result<()> {
         let offsets = SubChunkOffsets::new(self, tile, dtype, result.len());
         let mut chunk = vec![0; offsets.rows.len() * offsets.row_bytes];
-        let mut decompressor = ChunkDecompressor::new(codec, chunk.len());
+        let mut decompressor = ChunkDecompressor::new(codec, dtype, chunk.len());
         for (number, corner) in offsets.corners.iter().enumerate() {
             let Some(corner) = corner else { continue };
             decompressor.decompress(

@@ -118,9 +118,9 @@ fn places(field: &OutputArray, tile: &Tile, origin: Vec<u64>, shape: &[u64]) -> 
 
 #[tokio::test]
 async fn ragged_shards_read_back_in_every_codec() {
-    for codec in ["none", "zstd", "gzip", "blosc", "blosc:zstd:9"] {
+    for codec in ["none", "zstd", "gzip", "blosc", "blosc:zstd:9:bitshuffle", "zlib"] {
         let request = request("time=2019-11..2020-01", "lat=2 lon=1", "mean quantile:0.1,0.5,0.9");
-        let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
+        let (by, codec) = (Some(Period::Month), Some(codec.parse().unwrap()));
         let written =
             Written::new(&RequestFlags { by: by.map(Into::into), codec, ..request }).await;
         assert!(!written.plan.stages()[0].outputs[0].parts[0].is_coalesced);
@@ -140,7 +140,7 @@ async fn sub_chunked_tiles_read_back_in_chunks_of_the_size_asked_for() {
         assert_eq!(sharding["chunk_shape"], json!(chunk));
         written
     };
-    for codec in ["none", "zstd", "gzip", "blosc"].map(|name| name.parse().unwrap()) {
+    for codec in ["none", "zstd", "gzip", "blosc", "zlib"].map(|name| Some(name.parse().unwrap())) {
         let request = request("time=2019..2020", "lat=2 lon=1", "quantile:0.1,0.5,0.9");
         let written = sub_chunked(
             RequestFlags { by: Some(Period::Year.into()), codec, ..request },
@@ -219,5 +219,5 @@ async fn only_the_same_result_has_the_same_hash() {
     assert_eq!(ours, hash(RequestFlags { absent_chunks: AbsentChunks::Fill, ..base() }).await);
     assert_ne!(ours, hash(request("time=2018", "lat=3 lon=4", "mean")).await);
     assert_ne!(ours, hash(request("time=2019", "lat=3 lon=4", "sum")).await);
-    assert_ne!(ours, hash(RequestFlags { codec: Codec::None, ..base() }).await);
+    assert_ne!(ours, hash(RequestFlags { codec: Some(Codec::None), ..base() }).await);
 }

@@ -14,7 +14,7 @@ use gridshift_reduce::OutputArray;
 use gridshift_storage::{ResultMetadata, key_in};
 use serde_json::Value;
 
-use super::{array::ZarrOutput, document::DOCUMENT_NAME};
+use super::{array::ZarrOutput, document::DOCUMENT_NAME, v2};
 use crate::{Attributes, cf::attributes::holds_dates, json};
 
 /// The keys of those documents in `metadata`, each with the sub-shuffles that it waits for.
@@ -27,11 +27,13 @@ pub(super) fn documents(
     for (index, stage) in plan.stages().iter().enumerate() {
         for part in 0..stage.outputs[0].parts.len() {
             for array in ZarrOutput::all(plan, index, part) {
-                let nodes = [array.path(), array.group.clone(), String::new()];
-                let keys = nodes.map(|node| key_in(&node, DOCUMENT_NAME));
                 // An intermediate array has no document.
-                if objects.get(&keys[0]).is_some_and(|document| !shows_absence(&array, document)) {
-                    of_parts.entry((index, part)).or_default().extend(keys);
+                if let Some(document) = document_of(&array, &objects)
+                    && !shows_absence(&array, &document)
+                {
+                    of_parts.entry((index, part)).or_default().extend(
+                        leading_to(&array).into_iter().filter(|key| objects.contains_key(key)),
+                    );
                 }
             }
         }
@@ -44,6 +46,33 @@ pub(super) fn documents(
         }
     }
     withheld
+}
+
+/// The keys of the documents by which a reader finds `array`.
+///
+/// A group of format 2 lists nothing. It opens meanwhile with its other arrays, unless they are periods.
+fn leading_to(array: &ZarrOutput<'_>) -> Vec<String> {
+    let (own, of_groups): (_, &[_]) = match (array.is_v2, array.part.period.is_empty()) {
+        (false, _) => (DOCUMENT_NAME, &[DOCUMENT_NAME]),
+        (true, true) => (v2::ARRAY, &[v2::CONSOLIDATED]),
+        (true, false) => (v2::ARRAY, &[v2::CONSOLIDATED, v2::GROUP]),
+    };
+    let above = of_groups.iter().flat_map(|name| [key_in(&array.group, name), key_in("", name)]);
+    above.chain([key_in(&array.path(), own)]).collect()
+}
+
+/// The fill value and the attributes of `array` among `objects`, as format 3 has them.
+fn document_of(array: &ZarrOutput<'_>, objects: &BTreeMap<&String, &Bytes>) -> Option<Value> {
+    let read = |name| {
+        let bytes = objects.get(&key_in(&array.path(), name))?;
+        Some(json::parse::<Value>(bytes).unwrap_or_default())
+    };
+    if !array.is_v2 {
+        return read(DOCUMENT_NAME);
+    }
+    let (fill, mut attributes) = (read(v2::ARRAY)?["fill_value"].take(), read(v2::ATTRIBUTES)?);
+    attributes["_FillValue"] = fill.clone();
+    Some(serde_json::json!({ "fill_value": fill, "attributes": attributes }))
 }
 
 /// The keys of the withheld groups that directly hold an array of the job's which is not withheld.
@@ -64,18 +93,17 @@ pub(crate) fn readable_groups(metadata: &ResultMetadata) -> Vec<&str> {
 
 /// Whether xarray reads an absent chunk of `array`, which has this `document`, as missing or as a
 /// number that is never data: a count of -1, or the end of the range of 64 bits.
-fn shows_absence(array: &ZarrOutput<'_>, document: &[u8]) -> bool {
-    let Ok(document) = json::parse::<Attributes>(document) else { return false };
+fn shows_absence(array: &ZarrOutput<'_>, document: &Value) -> bool {
     let (Some(fill), Some(Value::Object(attributes))) =
-        (document.get("fill_value"), document.get("attributes"))
+        (document.get("fill_value").filter(|fill| !fill.is_null()), document.get("attributes"))
     else {
         return false;
     };
-    if *fill == i64::MIN || *fill == u64::MAX || array.field == OutputArray::COUNT {
+    if *fill == i64::MIN || *fill == u64::MAX || array.field == OutputArray::COUNT && *fill == -1 {
         return true;
     }
     // cftime decodes a missing date as the epoch. A reduction that could meet that is refused.
-    if array.is_rechunk && holds_dates(attributes) {
+    if (array.is_rechunk || array.is_v2) && holds_dates(attributes) {
         return false;
     }
     let masks = |key: &str| match attributes.get(key) {
@@ -83,7 +111,7 @@ fn shows_absence(array: &ZarrOutput<'_>, document: &[u8]) -> bool {
         mask => mask.is_some_and(|mask| mask.as_f64() == fill.as_f64()),
     };
     // xarray applies `_Unsigned` to the values, and not to a `missing_value`.
-    array.field.dtype.is_float()
+    array.stored_type().is_float()
         || masks("_FillValue")
         || (masks("missing_value") && !attributes.contains_key("_Unsigned"))
 }

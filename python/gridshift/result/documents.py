@@ -1,0 +1,88 @@
+"""The metadata of a result, in the terms of Zarr format 3 whichever format it has."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Callable
+from typing import Any
+
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.sync import collect_aiterator, sync
+from zarr.storage import StorePath
+
+Nodes = dict[str, dict[str, Any]]
+"""The document of each array and group, by path. The root's path is empty."""
+
+_OF_ARRAYS = ("zarr.json", ".zarray")
+_DOCUMENTS = (*_OF_ARRAYS, ".zgroup", ".zattrs")
+
+
+def read(path: StorePath) -> bytes | None:
+    """The object at `path`, if there is one."""
+    found = sync(path.get(default_buffer_prototype()))
+    return None if found is None else found.to_bytes()
+
+
+def nodes_of(root: StorePath, withheld: Callable[[], dict[str, str]]) -> tuple[Nodes, set[str]]:
+    """The nodes of the result at `root`, and the paths of those that are still withheld.
+
+    `withheld` gives the documents that wait for their chunks, or have done so, by key.
+    """
+    if nodes := _consolidated(lambda key: read(root / key)):
+        return nodes, set()
+    waiting = withheld()
+    if not (nodes := _consolidated(waiting.get)):
+        listed = _listed(root)
+        absent = {key: json.loads(text) for key, text in waiting.items() if key not in listed}
+        nodes, waiting = _nodes(listed | absent), waiting if absent else {}
+    return nodes, {key.rpartition("/")[0] for key in waiting if key.endswith(_OF_ARRAYS)}
+
+
+def _consolidated(text_of: Callable[[str], bytes | str | None]) -> Nodes:
+    root = json.loads(text_of("zarr.json") or "{}")
+    if copies := root.get("consolidated_metadata"):
+        return {"": root, **copies["metadata"]}
+    return _nodes(json.loads(text_of(".zmetadata") or "{}").get("metadata", {}))
+
+
+def _listed(root: StorePath, folder: str = "") -> dict[str, Any]:
+    """The documents in `folder` and below, by key, without the empty groups that stand in."""
+    names = sorted(collect_aiterator(root.store.list_dir((root / folder).path)))
+    keys = [folder + name for name in names if name in _DOCUMENTS]
+    found = {key: json.loads(read(root / key) or "{}") for key in keys}
+    own = found.get(f"{folder}zarr.json", {})
+    if own.get("node_type") == "group" and not own.get("attributes"):
+        del found[f"{folder}zarr.json"]
+    if "shape" not in own and ".zarray" not in names and folder.count("/") < 2:
+        for name in names:
+            if name not in (*_DOCUMENTS, ".zmetadata", "__gridshift"):
+                found |= _listed(root, f"{folder}{name}/")
+    return found
+
+
+def _nodes(documents: dict[str, Any]) -> Nodes:
+    nodes = {}
+    for key, document in documents.items():
+        path, _, name = key.rpartition("/")
+        attributes = dict(documents.get(key.removesuffix(name) + ".zattrs", {}))
+        if name == "zarr.json":
+            nodes[path] = document
+        elif name == ".zgroup":
+            nodes[path] = {"node_type": "group", "attributes": attributes}
+        elif name == ".zarray":
+            nodes[path] = _array_of_format_2(document, attributes)
+    return nodes
+
+
+def _array_of_format_2(zarray: dict[str, Any], attributes: dict[str, Any]) -> dict[str, Any]:
+    if (fill := zarray["fill_value"]) not in (None, "NaN"):
+        attributes["_FillValue"] = float(fill) if isinstance(fill, str) else fill
+    return {
+        "node_type": "array",
+        "shape": zarray["shape"],
+        "chunk_grid": {"configuration": {"chunk_shape": zarray["chunks"]}},
+        "chunk_key_encoding": {"configuration": {"separator": zarray["dimension_separator"]}},
+        "dimension_names": attributes.pop("_ARRAY_DIMENSIONS"),
+        "attributes": attributes,
+        "zarray": zarray,
+    }
