@@ -55,6 +55,12 @@ pub(crate) trait Accumulator: Send {
     /// The result of a cell that has `count` valid values, at least one.
     fn finish(&self, cell: usize, count: u64) -> Scalar;
 
+    /// Writes the results of the cells from `first_cell` on, which have these `counts`, if they are
+    /// floats and that is faster than one by one. Returns whether it has.
+    fn finish_floats(&self, _first_cell: usize, _counts: &[u64], _out: &mut [f64]) -> bool {
+        false
+    }
+
     /// The result of a cell whose elements are all missing.
     fn finish_without_values(&self) -> Scalar {
         Scalar::NONE

@@ -163,11 +163,7 @@ impl PartialAggregation {
             cells,
             &mut checked,
             beside_check(work_bytes),
-            |slab| {
-                slab.finish(aggregates, cells, writer)?;
-                slab.counts().for_each(|(cell, count)| writer.set_count(cell, count));
-                Ok(())
-            },
+            |slab| slab.finish(aggregates, cells, writer),
         )?;
         Ok(checked.totals()?.1.elements)
     }

@@ -28,7 +28,7 @@ pub(crate) use self::{
     exchange::PartialAggregation,
     sender::PartialAggregate,
     state::Accumulators,
-    superaccumulator::{ExactSum, Superaccumulators},
+    superaccumulator::{ExactSum, NarrowSum, Superaccumulators},
 };
 use crate::{
     Error, Reduction, block::check::CheckedBlocks, layout::cells::Cells,

@@ -12,7 +12,7 @@ use super::{
     zeros,
 };
 use crate::{
-    Error,
+    Error, Reduction,
     block::{Block, BlockBody, RUN, append},
     layout::cells::{Cells, Direction},
     output::ResultWriter,
@@ -221,41 +221,57 @@ impl Accumulators {
         (0..len).step_by(PAGE_CELLS).map(move |first| first..len.min(first + PAGE_CELLS))
     }
 
-    /// Writes the result of every reduction for every cell.
+    /// Writes the result of every reduction for every cell, and the counts.
     pub fn finish(
         &self,
         aggregates: &Aggregates,
         cells: &Cells,
         output: &mut ResultWriter,
     ) -> Result<(), Error> {
-        for (cell, count) in self.counts() {
+        let mut floats = [0.0; RUN];
+        for (counts, first) in self.counts.chunks(RUN).zip(self.range.clone().step_by(RUN)) {
+            let (floats, has_empty_cells) = (&mut floats[..counts.len()], counts.contains(&0));
             for ((array, reduction), accumulator) in aggregates.0.iter().zip(&self.each) {
-                let result = match count {
-                    // As in xarray's resample, a period without any element has no sum, not even 0.
-                    0 if cells.rows_of(cell) == 0 => Scalar::NONE,
-                    0 => accumulator.finish_without_values(),
-                    _ => accumulator.finish(cell - self.range.start, count),
-                };
-                match result {
-                    Scalar::Float(value) => output.set(*array, 0, cell, value),
-                    Scalar::Integer(value) => output.set_integer(*array, cell, value)?,
-                    Scalar::Position(index) => {
-                        match reduction.labels().and_then(|labels| labels.get(index)) {
-                            Some(NumericLabel::Int(label)) => {
-                                output.set_integer(*array, cell, label.into())?;
-                            }
-                            Some(NumericLabel::Float(label)) => output.set(*array, 0, cell, label),
-                            None => return Err(Error::Malformed("a position has no label")),
-                        }
+                let is_written =
+                    accumulator.finish_floats(first - self.range.start, counts, floats);
+                if is_written {
+                    output.set_all(*array, first, floats);
+                    if !has_empty_cells {
+                        continue;
                     }
                 }
+                for (cell, &count) in (first..).zip(counts) {
+                    let result = match count {
+                        // As in xarray's resample, a period without any element has no sum, not even 0.
+                        0 if cells.has_empty_groups && cells.rows_of(cell) == 0 => Scalar::NONE,
+                        0 => accumulator.finish_without_values(),
+                        _ if is_written => continue,
+                        _ => accumulator.finish(cell - self.range.start, count),
+                    };
+                    write_scalar(output, (*array, reduction), cell, &result)?;
+                }
             }
+            output.set_counts(first, counts);
         }
         Ok(())
     }
+}
 
-    /// Each cell, and its count of valid values.
-    pub fn counts(&self) -> impl Iterator<Item = (usize, u64)> {
-        self.range.clone().zip(self.counts.iter().copied())
+#[inline]
+fn write_scalar(
+    output: &mut ResultWriter,
+    (array, reduction): (usize, &Reduction),
+    cell: usize,
+    result: &Scalar,
+) -> Result<(), Error> {
+    match *result {
+        Scalar::Float(value) => output.set(array, 0, cell, value),
+        Scalar::Integer(value) => output.set_integer(array, cell, value)?,
+        Scalar::Position(index) => match reduction.labels().and_then(|labels| labels.get(index)) {
+            Some(NumericLabel::Int(label)) => output.set_integer(array, cell, label.into())?,
+            Some(NumericLabel::Float(label)) => output.set(array, 0, cell, label),
+            None => return Err(Error::Malformed("a position has no label")),
+        },
     }
+    Ok(())
 }

@@ -67,6 +67,8 @@ pub(crate) struct Cells {
     pub count: usize,
     /// Elements in the result chunk, with its padding.
     pub chunk_len: usize,
+    /// Whether some cells reduce no element at all.
+    pub has_empty_groups: bool,
 }
 
 /// The part of an input chunk that lies in the tile and in one group of each reduced axis, such as
@@ -112,7 +114,8 @@ impl Cells {
             CellAxis { start: range.start, len, ends, keys: None, cell_stride: 0, chunk_stride: 0 }
         };
         let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
-        let mut cells = Cells { axes, count: 1, chunk_len: 1 };
+        let has_empty_groups = tile.groups.iter().flatten().any(|lengths| lengths.contains(&0));
+        let mut cells = Cells { axes, count: 1, chunk_len: 1, has_empty_groups };
         if let Some((axis, keys)) = &tile.keys {
             cells.axes[*axis].keys = Some(Arc::clone(keys));
         }

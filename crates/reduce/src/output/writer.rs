@@ -46,6 +46,44 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         *self.slot(array, layer, cell) = bits.to_ne_bytes();
     }
 
+    /// Like [`Self::set`], for the first layer of the cells from `first_cell` on.
+    pub fn set_all(&mut self, array: usize, first_cell: usize, values: &[f64]) {
+        match self.arrays[array] {
+            OutputArray { dtype: Dtype::F64, fill, .. } => {
+                self.put_all(array, first_cell, values, |value| {
+                    if value.is_nan() { fill } else { value.to_bits() }.to_ne_bytes()
+                })
+            }
+            _ => (first_cell..)
+                .zip(values)
+                .for_each(|(cell, &value)| self.set(array, 0, cell, value)),
+        }
+    }
+
+    /// Like [`Self::set_count`], for the cells from `first_cell` on.
+    pub fn set_counts(&mut self, first_cell: usize, counts: &[u64]) {
+        let sum: u128 = counts.iter().map(|&count| u128::from(count)).sum();
+        self.valid = self.valid.saturating_add(sum.try_into().unwrap_or(u64::MAX));
+        self.put_all(self.arrays.len() - 1, first_cell, counts, u64::to_ne_bytes);
+    }
+
+    #[inline]
+    fn put_all<T: Copy>(
+        &mut self,
+        array: usize,
+        mut cell: usize,
+        mut values: &[T],
+        encode: impl Fn(T) -> [u8; 8],
+    ) {
+        while !values.is_empty() {
+            let index = self.index(0, cell);
+            let len = values.len().min(self.run.0.end - cell);
+            let slots = &mut self.chunks[array].as_chunks_mut().0[index..index + len];
+            slots.iter_mut().zip(values).for_each(|(slot, &value)| *slot = encode(value));
+            (cell, values) = (cell + len, &values[len..]);
+        }
+    }
+
     /// Writes bits that are no value by themselves.
     pub fn set_bits(&mut self, array: usize, layer: usize, cell: usize, bits: u64) {
         *self.slot(array, layer, cell) = bits.to_ne_bytes();

@@ -28,7 +28,7 @@ pub(crate) struct ValueRange {
 
 impl ValueRange {
     const F32: Self = ValueRange { lowest_bit: -149, highest_bit: 128, precision_bits: 24 };
-    const F64: Self = ValueRange { lowest_bit: -1074, highest_bit: 1024, precision_bits: 53 };
+    pub const F64: Self = ValueRange { lowest_bit: -1074, highest_bit: 1024, precision_bits: 53 };
 
     /// The range of the exact products of a value of this range and one of `other`.
     pub fn times(self, other: Self) -> Self {

@@ -58,14 +58,19 @@ impl ExactSum {
         }
         let (low, high) = self.digits.split_at(self.digits.len().saturating_sub(4));
         let top = high.iter().rev().fold(0, |top, &digit| top << 32 | u128::from(digit));
-        let shift = top.leading_zeros();
-        let (quotient, remainder) =
-            num_traits::Euclid::div_rem_euclid(&(top << shift), &divisor.into());
-        let is_inexact = remainder != 0 || low.iter().any(|&digit| digit != 0);
-        let exponent = self.exponent + 32 * low.len() as i32 - shift as i32;
-        let magnitude = round(quotient | u128::from(is_inexact), exponent);
+        let has_more = low.iter().any(|&digit| digit != 0);
+        let magnitude = divide(top, has_more, self.exponent + 32 * low.len() as i32, divisor);
         if self.is_negative { -magnitude } else { magnitude }
     }
+}
+
+/// The rounded quotient of `top * 2^exponent`, which is not 0 and `has_more` bits below those or not.
+#[inline]
+pub(super) fn divide(top: u128, has_more: bool, exponent: i32, divisor: u64) -> f64 {
+    let shift = top.leading_zeros();
+    let (quotient, remainder) =
+        num_traits::Euclid::div_rem_euclid(&(top << shift), &divisor.into());
+    round(quotient | u128::from(remainder != 0 || has_more), exponent - shift as i32)
 }
 
 /// The float nearest to `integer * 2^exponent`, ties to even. `integer` has at least 64 bits.

@@ -13,9 +13,11 @@
 mod encoding;
 mod exact_sum;
 mod kulisch;
+mod narrow;
+mod quotients;
 
-pub(crate) use self::exact_sum::ExactSum;
 use self::kulisch::{DigitRange, KulischAccumulators};
+pub(crate) use self::{exact_sum::ExactSum, narrow::NarrowSum};
 use super::{CellBytes, Values, zeros};
 use crate::{
     layout::cells::Direction,
@@ -93,7 +95,7 @@ impl Superaccumulators {
         }
     }
 
-    /// Dekker's product: the four products of the halves of two floats are all exact.
+    /// Adds each rounded product and its rounding error, which a fused multiply-add gives exactly.
     fn add_group_of_products(
         &mut self,
         isa: InstructionSet,
@@ -105,21 +107,22 @@ impl Superaccumulators {
         let is_extreme = |(x, y): (f64, f64)| {
             x.is_finite() & y.is_finite() & !(can_multiply(x) & can_multiply(y))
         };
-        let mut terms = [0.0; GROUP_LEN];
+        let (mut products, mut errors) = ([0.0; GROUP_LEN], [0.0; GROUP_LEN]);
         let has_extremes = vectorised!(isa, |_simd| {
-            let (mut all_bits, mut has_extremes) = (0, false);
-            for (x, y) in pairs() {
-                all_bits |= x.to_bits() | y.to_bits();
+            let (mut has_errors, mut has_extremes) = (false, false);
+            for ((product, error), (x, y)) in products.iter_mut().zip(&mut errors).zip(pairs()) {
+                let is_usual = can_multiply(x) & can_multiply(y);
+                *product = if is_usual { x * y } else { 0.0 };
+                *error = if is_usual { x.mul_add(y, -(x * y)) } else { 0.0 };
+                has_errors |= *error != 0.0;
                 has_extremes |= is_extreme((x, y));
             }
-            // Values that were stored as `f32` have no low halves.
-            let combinations = if all_bits & LOW_HALF_MASK == 0 { 1 } else { 4 };
-            for combination in 0..combinations {
-                for (term, (x, y)) in terms.iter_mut().zip(pairs()) {
-                    let product = half(x, combination & 1 != 0) * half(y, combination & 2 != 0);
-                    *term = if can_multiply(x) & can_multiply(y) { product } else { 0.0 };
-                }
-                self.add_group(cell, direction, &mut terms[..xs.len()]);
+            self.add_group(cell, direction, &mut products[..xs.len()]);
+            // Products of values that were stored as `f32` are exact.
+            match direction {
+                _ if !has_errors => {}
+                Direction::Across => self.add_from_level(1, cell, &mut errors[..xs.len()]),
+                Direction::Along => self.add_along(cell, &mut errors[..xs.len()]),
             }
             has_extremes
         });
@@ -142,7 +145,13 @@ impl Superaccumulators {
     /// Adds one term to each cell from `first_cell` on, a level at a time.
     #[inline(always)]
     fn add_across(&mut self, first_cell: usize, terms: &mut [f64]) {
-        for level in 0..self.max_levels {
+        self.add_from_level(0, first_cell, terms);
+    }
+
+    /// Like [`Self::add_across`], for terms too small for the levels before `first_level`, which are in use.
+    #[inline(always)]
+    fn add_from_level(&mut self, first_level: usize, first_cell: usize, terms: &mut [f64]) {
+        for level in first_level..self.max_levels {
             let mut is_exact = true;
             for (sum, term) in self.level_mut(level)[first_cell..].iter_mut().zip(&mut *terms) {
                 (*sum, *term) = two_sum(*sum, *term);
@@ -210,15 +219,11 @@ impl Superaccumulators {
         self.overflow.total(cell, self.levels.iter().map(|level| level[cell]))
     }
 
-    /// The same as [`ExactSum::divided_by`] of the [`total`](Self::total), and usually faster.
-    pub fn total_divided_by(&self, cell: usize, divisor: u64) -> f64 {
-        match &self.levels[..] {
-            // IEEE 754 division of two exact operands is rounded once too.
-            [sums] if self.overflow.is_zero(cell) && divisor >> f64::MANTISSA_DIGITS == 0 => {
-                sums[cell] / divisor as f64
-            }
-            _ => self.total(cell).divided_by(divisor),
-        }
+    /// The exact sum of `cell`, if it is finite and has few enough bits.
+    #[inline]
+    pub fn narrow_total(&self, cell: usize) -> Option<NarrowSum> {
+        let mut terms = self.levels.iter().map(|level| NarrowSum::of(level[cell]));
+        terms.try_fold(NarrowSum::ZERO, NarrowSum::plus).filter(|_| self.overflow.is_zero(cell))
     }
 }
 
@@ -232,17 +237,7 @@ fn two_sum(sum: f64, term: f64) -> (f64, f64) {
     if error.abs() < f64::INFINITY { (rounded, error) } else { (sum, term) }
 }
 
-/// The bits of a mantissa that [`half()`] rounds away from the high half.
-const LOW_HALF_MASK: u64 = (1 << 27) - 1;
-
-/// One of two floats of at most 26 significant bits that add up to `value`.
-#[inline(always)]
-fn half(value: f64, is_low: bool) -> f64 {
-    let high = f64::from_bits(value.to_bits().wrapping_add(1 << 26) & !LOW_HALF_MASK);
-    if is_low { value - high } else { high }
-}
-
-/// Whether products of the halves of two such values neither overflow nor underflow.
+/// Whether the product of two such values and its rounding error neither overflow nor underflow.
 #[inline(always)]
 fn can_multiply(value: f64) -> bool {
     (value == 0.0) | (1e-120 < value.abs()) & (value.abs() < 1e120)

@@ -69,7 +69,14 @@ impl Accumulator for Extreme {
         Scalar::Float((self.greatest[cell] ^ self.flip).element())
     }
 
-    fn as_quantile(&self) -> Option<f64> {
+    fn finish_floats(&self, first_cell: usize, _counts: &[u64], out: &mut [f64]) -> bool {
+for (result, key) in out.iter_mut().zip(&self.greatest[first_cell..]) {
+*result = (key ^ self.flip).element();
+}
+true
+}
+
+fn as_quantile(&self) -> Option<f64> {
         Some(if self.flip == 0 { 1.0 } else { 0.0 })
     }
 }

@@ -95,7 +95,13 @@ impl Accumulator for Sum {
         Scalar::Float(self.sums.total_divided_by(cell, if self.is_mean { count } else { 1 }))
     }
 
-    fn finish_without_values(&self) -> Scalar {
+    fn finish_floats(&self, first_cell: usize, counts: &[u64], out: &mut [f64]) -> bool {
+let max_divisor = if self.is_mean { u64::MAX } else { 1 };
+self.sums.write_quotients(first_cell, counts, move |count| count.min(max_divisor).max(1), out);
+true
+}
+
+fn finish_without_values(&self) -> Scalar {
         if self.is_mean { Scalar::NONE } else { Scalar::Float(0.0) }
     }
 

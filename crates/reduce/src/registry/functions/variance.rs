@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::{
     Error,
     aggregate::{
-        Accumulator, AccumulatorArgs, CellBytes, ExactSum, Scalar, Superaccumulators, Values,
+        Accumulator, AccumulatorArgs, CellBytes, ExactSum, NarrowSum, Scalar, Superaccumulators, Values,
     },
     registry::{Algorithm, ParameterKind, ParameterSpec, ReductionSpec, ResultType},
 };
@@ -110,6 +110,15 @@ impl Covariance {
         // The first of the two divisions truncates, so it gets bits to spare.
         const SPARE_BITS: i32 = 128;
         let (inputs, products) = &self.products[pair];
+let in_128_bits = || {
+    let x = self.sums[inputs[0]].narrow_total(cell)?;
+    let y = if inputs[0] == inputs[1] { x } else { self.sums[inputs[1]].narrow_total(cell)? };
+    let scaled = products.narrow_total(cell)?.times(NarrowSum::of_count(count))?;
+    Some(scaled.minus(x.times(y)?)?.divided_by(count.checked_mul(count)?))
+};
+if let Some(covariance) = in_128_bits() {
+    return Some(covariance);
+}
         let ([x, y], products) = (inputs.map(|input| self.sums[input].total(cell)), products.total(cell));
         let exponent = products.exponent.min(x.exponent + y.exponent) - SPARE_BITS;
         let numerator = ((products.integer()? * count) << (products.exponent - exponent))
