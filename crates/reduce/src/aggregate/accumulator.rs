@@ -66,6 +66,16 @@ pub(crate) trait Accumulator: Send {
         Scalar::NONE
     }
 
+    /// Whether this state also gives the result of another `reduction`, which then keeps none of its own.
+    fn also_serves(&self, _reduction: &Reduction) -> bool {
+        false
+    }
+
+    /// Like [`finish`](Self::finish), for a `reduction` that this state [also serves](Self::also_serves).
+    fn finish_as(&self, _reduction: &Reduction, _cell: usize, _count: u64) -> Scalar {
+        unreachable!("this accumulator serves no other reduction")
+    }
+
     /// Whether adding the exact sum of some values is the same as adding each of them.
     fn is_additive(&self) -> bool {
         false

@@ -42,30 +42,47 @@ pub(super) fn add_chunks(
     runs.flush(accumulators);
 }
 
-/// Adds each run by itself, with its position and with the same elements of every variable.
+/// Adds runs with their positions, and with the same elements of every variable. The rows of one map
+/// are joined into longer runs.
 fn add_run_by_run(
     decoder: &ValueDecoder,
     cells: &Cells,
     chunks: &[Chunk],
     accumulators: &mut Accumulators,
 ) {
-    let (width, inputs) = (decoder.element_bytes(), accumulators.inputs);
+    let (width, inputs, first_cell) =
+        (decoder.element_bytes(), accumulators.inputs, accumulators.first_cell());
     let mut buffers = SmallVec::<[_; 1]>::from_elem(DecodeBuffer::ZERO, inputs);
     let mut gathered = SmallVec::<[_; 2]>::from_elem([0; 8 * RUN], inputs);
+    let mut add = |gathered: &[[u8; 8 * RUN]], start, len: usize| {
+        let stored: SmallVec<[_; 2]> =
+            gathered.iter().map(|buffer| &buffer[..len * width]).collect();
+        accumulators.add_run(decoder, &stored, start, &mut buffers);
+    };
+    let mut joined: Option<(RunStart, usize)> = None;
     for chunk in chunks {
         let elements = chunk.region.elements() as usize;
         TileInputs::new(cells, std::slice::from_ref(chunk)).for_each_run(width, |run| {
+            let position = cells.position_in_chunk(chunk.region, run.start_in(chunk) / width);
+            let own = RunStart { cell: run.cell - first_cell, direction: run.direction, position };
+            let is_continued = |start: RunStart, len: usize| {
+                own.direction == Direction::Across
+                    && own == RunStart { cell: start.cell + len, ..start }
+                    && len + run.len <= RUN
+            };
+            if let Some((start, len)) = joined.take_if(|(start, len)| !is_continued(*start, *len)) {
+                add(&gathered, start, len);
+            }
+            let (_, len) = joined.get_or_insert((own, 0));
             for (input, gathered) in gathered.iter_mut().enumerate() {
                 run.moved_by(input * elements * width)
-                    .copy(width, &mut gathered[..run.len * width]);
+                    .copy(width, &mut gathered[*len * width..][..run.len * width]);
             }
-            let stored: SmallVec<[_; 2]> =
-                gathered.iter().map(|buffer| &buffer[..run.len * width]).collect();
-            let position = cells.position_in_chunk(chunk.region, run.start_in(chunk) / width);
-            let cell = run.cell - accumulators.first_cell();
-            let start = RunStart { cell, direction: run.direction, position };
-            accumulators.add_run(decoder, &stored, start, &mut buffers);
+            *len += run.len;
         });
+    }
+    if let Some((start, len)) = joined {
+        add(&gathered, start, len);
     }
 }
 

@@ -52,10 +52,19 @@ fn zeros<T: Clone + Default>(len: usize) -> Vec<T> {
 pub(crate) struct Aggregates(pub Vec<(usize, Reduction)>);
 
 impl Aggregates {
-    /// A new accumulator of each reduction.
+    /// A new accumulator of each reduction that no earlier one serves.
     fn accumulators(&self, decoder: &ValueDecoder, cells: usize) -> Vec<Box<dyn Accumulator>> {
-        let each = self.0.iter().map(|(_, reduction)| reduction.accumulator(decoder, cells));
-        each.collect::<Option<_>>().expect("only partial aggregates are listed")
+        let mut each = Vec::<Box<dyn Accumulator>>::new();
+        for (_, reduction) in &self.0 {
+            if !each.iter().any(|earlier| earlier.also_serves(reduction)) {
+                each.push(
+                    reduction
+                        .accumulator(decoder, cells)
+                        .expect("only partial aggregates are listed"),
+                );
+            }
+        }
+        each
     }
 
     /// The number of variables that each input chunk must hold.

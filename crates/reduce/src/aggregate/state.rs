@@ -32,7 +32,7 @@ impl DecodeBuffer {
 }
 
 /// Where a run of elements starts, and which way it goes. See the fields of [`Values`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct RunStart {
     pub cell: usize,
     pub direction: Direction,
@@ -63,6 +63,7 @@ impl Accumulators {
         decoder: &ValueDecoder,
         range: Range<usize>,
     ) -> Self {
+        assert!(aggregates.inputs() <= 2, "a reduction takes one variable or two");
         let each = aggregates.accumulators(decoder, range.len());
         Accumulators { counts: zeros(range.len()), range, each, inputs: aggregates.inputs() }
     }
@@ -89,14 +90,13 @@ impl Accumulators {
         for (stored, buffer) in stored.iter().zip(&mut *buffers) {
             decoder.values(stored, &mut buffer.rounded[..len]);
         }
-        if buffers.len() > 1 {
-            for index in 0..len {
-                if buffers.iter().any(|buffer| buffer.rounded[index].is_nan()) {
-                    for buffer in &mut *buffers {
-                        buffer.rounded[index] = f64::NAN;
-                    }
+        if let [first, second] = buffers {
+            vectorised!(decoder.isa, |_simd| {
+                for (x, y) in first.rounded[..len].iter_mut().zip(&mut second.rounded) {
+                    (*x, *y) =
+                        if x.is_nan() | y.is_nan() { (f64::NAN, f64::NAN) } else { (*x, *y) };
                 }
-            }
+            });
         }
         let mut inputs = SmallVec::<[Values; 2]>::new();
         for (stored, DecodeBuffer { rounded, residues }) in stored.iter().zip(buffers) {
@@ -231,9 +231,14 @@ impl Accumulators {
         let mut floats = [0.0; RUN];
         for (counts, first) in self.counts.chunks(RUN).zip(self.range.clone().step_by(RUN)) {
             let (floats, has_empty_cells) = (&mut floats[..counts.len()], counts.contains(&0));
-            for ((array, reduction), accumulator) in aggregates.0.iter().zip(&self.each) {
-                let is_written =
-                    accumulator.finish_floats(first - self.range.start, counts, floats);
+            let mut in_use = 0;
+            for (array, reduction) in &aggregates.0 {
+                let shared =
+                    self.each[..in_use].iter().find(|earlier| earlier.also_serves(reduction));
+                let accumulator = shared.unwrap_or_else(|| &self.each[in_use]);
+                in_use += usize::from(shared.is_none());
+                let is_written = shared.is_none()
+                    && accumulator.finish_floats(first - self.range.start, counts, floats);
                 if is_written {
                     output.set_all(*array, first, floats);
                     if !has_empty_cells {
@@ -246,6 +251,9 @@ impl Accumulators {
                         0 if cells.has_empty_groups && cells.rows_of(cell) == 0 => Scalar::NONE,
                         0 => accumulator.finish_without_values(),
                         _ if is_written => continue,
+                        _ if shared.is_some() => {
+                            accumulator.finish_as(reduction, cell - self.range.start, count)
+                        }
                         _ => accumulator.finish(cell - self.range.start, count),
                     };
                     write_scalar(output, (*array, reduction), cell, &result)?;

@@ -8,6 +8,9 @@
 //! Cells are numbered group by group, and inside a group in C order of the kept axes. Whatever the
 //! axes are, a piece then falls into one [`GroupSlice`] for each such range that it touches, which is a
 //! plain table of rows and cells. So the inner loops need know only that table's [`Direction`].
+//!
+//! A coarsened map has groups of a few elements, too small for a slice each. Its cells are numbered in
+//! plain C order, and a slice takes a whole row of such *blocks* (journal 1501).
 
 use std::{ops::Range, sync::Arc};
 
@@ -21,6 +24,9 @@ use crate::{
 
 /// A box inside a tile: a range on each axis, counted from the tile's corner.
 pub(crate) type TileBox = SmallVec<[Range<usize>; 5]>;
+
+/// Blocks that are longer than this along the last axis are worth a slice each.
+const MAX_JOINED_BLOCK_LEN: usize = LANES;
 
 /// One axis of a tile.
 #[derive(Clone, Debug)]
@@ -69,6 +75,8 @@ pub(crate) struct Cells {
     pub chunk_len: usize,
     /// Whether some cells reduce no element at all.
     pub has_empty_groups: bool,
+    /// The length of the last axis's groups, if one slice may span several of them.
+    block_len: Option<usize>,
 }
 
 /// The part of an input chunk that lies in the tile and in one group of each reduced axis, such as
@@ -83,6 +91,8 @@ pub(crate) struct GroupSlice {
     /// How many elements the slice has for each of its cells.
     pub rows: usize,
     pub direction: Direction,
+    /// How many groups of the last axis the slice spans. Several are all of the same length.
+    blocks: usize,
 }
 
 /// The order in which the elements of a slice lie in a block.
@@ -115,7 +125,8 @@ impl Cells {
         };
         let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
         let has_empty_groups = tile.groups.iter().flatten().any(|lengths| lengths.contains(&0));
-        let mut cells = Cells { axes, count: 1, chunk_len: 1, has_empty_groups };
+        let block_len = short_block_len(tile);
+        let mut cells = Cells { axes, count: 1, chunk_len: 1, has_empty_groups, block_len };
         if let Some((axis, keys)) = &tile.keys {
             cells.axes[*axis].keys = Some(Arc::clone(keys));
         }
@@ -124,8 +135,9 @@ impl Cells {
             cells.chunk_len *= len as usize;
         }
         // Kept axes run fastest, so that the cells of one group are consecutive.
-        for reduced in [false, true] {
-            for axis in cells.axes.iter_mut().rev().filter(|axis| axis.ends.is_some() == reduced) {
+        let runs_slowly = |axis: &CellAxis| axis.ends.is_some() && block_len.is_none();
+        for slowly in [false, true] {
+            for axis in cells.axes.iter_mut().rev().filter(|axis| runs_slowly(axis) == slowly) {
                 axis.cell_stride = cells.count.max(1);
                 cells.count *= axis.cells();
             }
@@ -212,7 +224,8 @@ impl Cells {
                     self.axes.iter().zip(&slice.extent).filter(|(axis, _)| axis.ends.is_none());
                 let span: usize =
                     kept.map(|(axis, range)| (range.len() - 1) * axis.cell_stride).sum();
-                (start, end) = (start.min(slice.first_cell), end.max(slice.first_cell + span + 1));
+                (start, end) =
+                    (start.min(slice.first_cell), end.max(slice.first_cell + span + slice.blocks));
             });
         }
         start.min(end)..end
@@ -271,11 +284,20 @@ impl Cells {
                 is_innermost_reduced = axis.ends.is_some();
             }
         }
+        if let (Some(len), Some(row), Some(range)) =
+            (self.block_len, extent.last_mut(), piece.last())
+            && row.start % len == 0
+            && let blocks @ 2.. = (range.end - row.start) / len
+        {
+            row.end = row.start + blocks * len;
+            let (cells, direction) = (cells * blocks, Direction::Across);
+            return GroupSlice { extent, first_cell, cells, rows, direction, blocks };
+        }
         // Keep the input's own order, which needs no transposing, unless its runs would be shorter
         // than a vector.
         let is_along = if rows.min(cells) >= LANES { is_innermost_reduced } else { rows > cells };
         let direction = if is_along { Direction::Along } else { Direction::Across };
-        GroupSlice { extent, first_cell, cells, rows, direction }
+        GroupSlice { extent, first_cell, cells, rows, direction, blocks: 1 }
     }
 
     /// Whether a piece is one slice in row order, so that the rows of other chunks with the same
@@ -308,6 +330,10 @@ impl Cells {
             start += (axis.start + range.start as u64 - stored.start) as usize * stride;
             stride *= (stored.end - stored.start) as usize;
         }
+        if slice.blocks > 1 {
+            steps[0].len /= slice.blocks;
+            steps.insert(1, Stride { len: slice.blocks, from: steps[0].len, to: 1 });
+        }
         let is_inner = |step: &Stride| (step.to == 0) == (slice.direction == Direction::Along);
         let inner = steps.iter().copied().filter(is_inner);
         (start, StridedIter::new(inner.chain(steps.iter().copied().filter(|step| !is_inner(step)))))
@@ -315,14 +341,14 @@ impl Cells {
 
     /// An iterator from the elements of one contiguous row of a slice to their cells.
     pub fn walk_cells(&self, slice: &GroupSlice) -> StridedIter {
-        self.walk_kept(&slice.extent, |axis| axis.cell_stride)
+        self.walk_kept(&slice.extent, slice.blocks, |axis| axis.cell_stride)
     }
 
     /// A piece's start in the result chunk of a rechunk, and an iterator from a contiguous copy
     /// of the piece to that chunk.
     pub fn walk_result(&self, piece: &TileBox) -> (usize, StridedIter) {
         let starts = self.axes.iter().zip(piece).map(|(axis, at)| at.start * axis.chunk_stride);
-        (starts.sum(), self.walk_kept(piece, |axis| axis.chunk_stride))
+        (starts.sum(), self.walk_kept(piece, 1, |axis| axis.chunk_stride))
     }
 
     /// An iterator over the runs of cells in the result chunk, which leaves out its padding.
@@ -335,14 +361,21 @@ impl Cells {
         StridedIter::new(self.axes.iter().rev().map(step))
     }
 
-    fn walk_kept(&self, extent: &TileBox, stride: impl Fn(&CellAxis) -> usize) -> StridedIter {
-        let mut dense = 1;
+    /// Walks the kept axes of `extent`, and innermost so many `blocks`.
+    fn walk_kept(
+        &self,
+        extent: &TileBox,
+        blocks: usize,
+        stride: impl Fn(&CellAxis) -> usize,
+    ) -> StridedIter {
+        let mut dense = blocks;
         let kept = self.axes.iter().zip(extent).rev().filter(|(axis, _)| axis.ends.is_none());
-        StridedIter::new(kept.map(|(axis, range)| {
+        let steps = kept.map(|(axis, range)| {
             let step = Stride { len: range.len(), from: dense, to: stride(axis) };
             dense *= range.len();
             step
-        }))
+        });
+        StridedIter::new(std::iter::once(Stride { len: blocks, from: 1, to: 1 }).chain(steps))
     }
 
     /// Divides all cells into *slabs*: ranges of at most `width` that are processed together.
@@ -350,6 +383,18 @@ impl Cells {
         let count = self.count;
         (0..count).step_by(width).map(move |first| first..count.min(first + width))
     }
+}
+
+/// The length of the last axis's groups, if they are short and equal but for a shorter last one, and
+/// another axis has several groups too.
+fn short_block_len(tile: &Tile) -> Option<usize> {
+    let (Some(lengths), others) = tile.groups.split_last()? else { return None };
+    let [len, middle @ .., last] = &lengths[..] else { return None };
+    let is_coarsened = tile.keys.is_none()
+        && others.iter().flatten().any(|groups| groups.len() > 1)
+        && middle.iter().all(|other| other == len)
+        && last <= len;
+    Some(*len as usize).filter(|len| is_coarsened && (1..=MAX_JOINED_BLOCK_LEN).contains(len))
 }
 
 /// A cell's coordinate on one axis.

@@ -3,6 +3,8 @@
 
 use smallvec::SmallVec;
 
+use crate::output::fill;
+
 /// One axis of the box, with its stride in elements in the array that is read (`from`) and in the
 /// one that is written (`to`).
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +81,9 @@ pub fn copy_strided(from: &[u8], to: &mut [u8], width: usize, axes: &[Stride]) {
         let (from, to) =
             (&from[start * width..], &mut to[target * width..][..runs.run.len * width]);
         if runs.run.from == 0 {
-            to.chunks_exact_mut(width).for_each(|element| element.copy_from_slice(&from[..width]));
+            let mut bits = [0; 8];
+            bits[..width].copy_from_slice(&from[..width]);
+            fill(to, width, u64::from_le_bytes(bits));
         } else {
             gather(from, runs.run.from, width, to);
         }

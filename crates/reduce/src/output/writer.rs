@@ -52,7 +52,7 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
             OutputArray { dtype: Dtype::F64, fill, .. } => {
                 self.put_all(array, first_cell, values, |value| {
                     if value.is_nan() { fill } else { value.to_bits() }.to_ne_bytes()
-                })
+                });
             }
             _ => (first_cell..)
                 .zip(values)

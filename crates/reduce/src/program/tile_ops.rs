@@ -114,8 +114,20 @@ impl BlockReceiver for Receiver<'_> {
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let Self { exchange, inner, tile } = self;
-        let mut held: Vec<_> = exchange.chunk_bytes(tile).map(zeroed).collect();
+        // An array that is an output is made in its place. An array may be several outputs.
+        let first_output = |array| exchange.outputs.iter().position(|&output| output == array);
+        let own_bytes = |(array, bytes)| if first_output(array).is_some() { 0 } else { bytes };
+        let mut held: Vec<_> =
+            exchange.chunk_bytes(tile).enumerate().map(own_bytes).map(zeroed).collect();
         let mut chunks: Vec<_> = held.iter_mut().map(Vec::as_mut_slice).collect();
+        let mut repeats = Vec::new();
+        for (index, (out, &array)) in out.iter_mut().zip(&exchange.outputs).enumerate() {
+            if first_output(array) == Some(index) {
+                chunks[array] = out;
+            } else {
+                repeats.push((out, array));
+            }
+        }
         let work_bytes = received.work_bytes.saturating_sub(exchange.chunk_bytes(tile).sum());
         let exchanged = exchange.operations.first().map_or(chunks.len(), |(_, made)| made.start);
         let received = Received { work_bytes, ..received };
@@ -125,8 +137,8 @@ impl BlockReceiver for Receiver<'_> {
             let earlier: Vec<_> = earlier.iter().map(|chunk| &**chunk).collect();
             operation.run(tile, &earlier, work_bytes, own)?;
         }
-        for (out, &number) in out.iter_mut().zip(&exchange.outputs) {
-            out.copy_from_slice(chunks[number]);
+        for (out, array) in repeats {
+            out.copy_from_slice(chunks[array]);
         }
         Ok(counts)
     }

@@ -5,6 +5,7 @@ mod aggregate;
 mod bootstrap;
 mod map;
 mod rolling;
+mod rolling_rows;
 mod series;
 
 use std::{fmt::Debug, ops::Range, panic::RefUnwindSafe};

@@ -10,12 +10,17 @@ use gridshift_grid::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Operation, TileArray, bootstrap::Bootstrap, rolling::Rolling};
+use super::{Operation, TileArray, bootstrap::Bootstrap, rolling::Rolling, rolling_rows};
 use crate::{
     Cancellation, Error, OutputArray, Window,
     output::fill,
+    simd::LANES,
     values::decode::{ValueDecoder, ValueRange},
 };
+
+/// Neighbouring series are decoded together, in a *strip* of about this many values that stays in the
+/// cache. One series alone would use a single value of each cache line (journal 1501).
+const STRIP_LEN: u64 = 1 << 16;
 
 /// A function that makes a series of another, of the same length. Those that xarray has are named as there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +97,32 @@ impl SeriesFunction {
         }
     }
 
+    /// Like [`apply`](Self::apply), for each column of a table. `series` has room for one.
+    fn apply_to_columns(
+        self,
+        table: &mut [f64],
+        series: &mut [f64],
+        range: ValueRange,
+    ) -> Result<(), Error> {
+        let width = table.len() / series.len();
+        Cancellation::check()?;
+        if matches!(self, Self::Rolling(rolling) if rolling_rows::apply(rolling, table, width, range))
+        {
+            return Ok(());
+        }
+        for column in 0..width {
+            Cancellation::check()?;
+            for (value, row) in series.iter_mut().zip(table.chunks_exact(width)) {
+                *value = row[column];
+            }
+            self.apply(series, range);
+            for (value, row) in series.iter().zip(table.chunks_exact_mut(width)) {
+                row[column] = *value;
+            }
+        }
+        Ok(())
+    }
+
     /// The array that the function makes of one with this `encoding`. Its elements take 8 bytes,
     /// though later maps compute in the type that xarray would give them, which may be narrower.
     pub fn output(self, encoding: &Encoding) -> OutputArray {
@@ -135,7 +166,8 @@ fn accumulate(series: &mut [f64]) {
 /// Fails if one of these integers is so large that `f64` may have rounded it.
 fn check_exact(integers: &[f64]) -> Result<(), Error> {
     const LIMIT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-    let may_be_rounded = integers.iter().any(|integer| integer.abs() >= LIMIT);
+    let may_be_rounded =
+        integers.iter().fold(false, |is_large, integer| is_large | (integer.abs() >= LIMIT));
     if may_be_rounded { Err(Error::IntegerRange) } else { Ok(()) }
 }
 
@@ -174,9 +206,12 @@ impl Operation for Series {
     }
 
     fn work_bytes(&self, tile: &Tile) -> Range<u64> {
-        let len = tile.chunk_shape[self.axis];
-        let bytes =
-            (tile.chunk_shape.iter().product::<u64>() + len) * 8 + self.function.work_bytes(len);
+        let (len, elements) =
+            (tile.chunk_shape[self.axis], tile.chunk_shape.iter().product::<u64>());
+        let strip_len = STRIP_LEN.max(len * LANES as u64).min(elements);
+        let bytes = (strip_len + len) * 8
+            + self.function.work_bytes(len)
+            + rolling_rows::work_bytes(strip_len);
         bytes..bytes
     }
 
@@ -189,35 +224,47 @@ impl Operation for Series {
     ) -> Result<(), Error> {
         let (decoder, result) =
             (ValueDecoder::new(&self.encoding, false), self.function.output(&self.encoding));
-        let mut values = vec![0.0; tile.chunk_shape.iter().product::<u64>() as usize];
-        decoder.values(earlier[self.input], &mut values);
         let [step, result_step] = [tile, tile.grouping(0)].map(|Tile { chunk_shape, .. }| {
             chunk_shape[self.axis + 1..].iter().product::<u64>() as usize
         });
-        let (footprint, core) = (&tile.region.0[self.axis], &tile.grouping(0).region.0[self.axis]);
+        let Tile { region, chunk_shape, .. } = tile.grouping(0);
+        if region.shape() != *chunk_shape {
+            fill(out[0], result.dtype.bytes(), result.fill);
+        }
+        let (footprint, core) = (&tile.region.0[self.axis], &region.0[self.axis]);
         let core = (core.start - footprint.start) as usize..(core.end - footprint.start) as usize;
-        let mut series = vec![0.0; length(footprint) as usize];
-        fill(out[0], result.dtype.bytes(), result.fill);
+        let len = length(footprint) as usize;
+        let max_width =
+            (STRIP_LEN as usize / len.max(1)).clamp(LANES, rolling_rows::MAX_WIDTH).min(step);
+        let (mut values, mut series) = (vec![0.0; len * max_width], vec![0.0; len]);
         let elements: &mut [[u8; 8]] = out[0].as_chunks_mut().0;
-        for [start, result_start] in self.starts(tile) {
-            for (value, decoded) in series.iter_mut().zip(values[start..].iter().step_by(step)) {
-                *value = *decoded;
+        let mut starts = self.starts(tile).filter(|_| len > 0).peekable();
+        while let Some([start, result_start]) = starts.next() {
+            let is_next = |&index: &usize| {
+                starts.next_if_eq(&[start + index, result_start + index]).is_some()
+            };
+            let width = 1 + (1..max_width).take_while(is_next).count();
+            let strip = &mut values[..len * width];
+            let run_len = if width == step { strip.len() } else { width };
+            for (run, first) in strip.chunks_exact_mut(run_len).zip((start..).step_by(step)) {
+                decoder.values(&earlier[self.input][first * decoder.element_bytes()..], run);
             }
             if decoder.is_wide_integer() {
-                check_exact(&series)?;
+                check_exact(strip)?;
             }
-            Cancellation::check()?;
-            self.function.apply(&mut series, decoder.range());
+            self.function.apply_to_columns(strip, &mut series, decoder.range())?;
             if !result.dtype.is_float() {
-                check_exact(&series)?;
+                check_exact(strip)?;
             }
-            let results = elements[result_start..].iter_mut().step_by(result_step);
-            for (element, &value) in results.zip(&series[core.clone()]) {
-                *element = match result.dtype {
-                    _ if value.is_nan() => result.fill.to_ne_bytes(),
-                    Dtype::F64 => value.to_ne_bytes(),
-                    _ => (value as i64).to_ne_bytes(),
-                };
+            let rows = strip[core.start * width..core.end * width].chunks_exact(width);
+            for (row, first) in rows.zip((result_start..).step_by(result_step)) {
+                for (element, &value) in elements[first..first + width].iter_mut().zip(row) {
+                    *element = match result.dtype {
+                        _ if value.is_nan() => result.fill.to_ne_bytes(),
+                        Dtype::F64 => value.to_ne_bytes(),
+                        _ => (value as i64).to_ne_bytes(),
+                    };
+                }
             }
         }
         Ok(())

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use crate::{
-    Error,
+    Error, Reduction,
     aggregate::{
         Accumulator, AccumulatorArgs, CellBytes, ExactSum, NarrowSum, Scalar, Superaccumulators, Values,
     },
@@ -126,6 +126,25 @@ if let Some(covariance) = in_128_bits() {
         Some(ExactSum::from_integer(&(numerator / count), exponent).divided_by(count))
     }
 
+    fn result(&self, statistic: Statistic, cell: usize, count: u64) -> Scalar {
+        if count <= self.ddof {
+            return Scalar::NONE;
+        }
+        let population = |pair| self.of_population(pair, cell, count).unwrap_or(f64::NAN);
+        Scalar::Float(match statistic {
+            Statistic::Covariance => from_population(population(0), count, self.ddof, false),
+            Statistic::Deviation => from_population(population(0), count, self.ddof, true),
+            Statistic::Correlation => {
+                (population(0) / population(1).sqrt() / population(2).sqrt()).clamp(-1.0, 1.0)
+            }
+            Statistic::Slope => population(0) / population(1),
+            Statistic::Intercept => {
+                let mean = |input: usize| self.sums[input].total_divided_by(cell, count);
+                mean(0) - population(0) / population(1) * mean(1)
+            }
+        })
+    }
+
     fn all_sums(&self) -> impl Iterator<Item = &Superaccumulators> {
         self.sums.iter().chain(self.products.iter().map(|(_, sums)| sums))
     }
@@ -152,24 +171,17 @@ impl Accumulator for Covariance {
         self.sums.iter_mut().chain(products).try_for_each(|sums| sums.merge(cells.clone(), page))
     }
 
-    fn finish(&self, cell: usize, count: u64) -> Scalar {
-        if count <= self.ddof {
-            return Scalar::NONE;
-        }
-        let population = |pair| self.of_population(pair, cell, count).unwrap_or(f64::NAN);
-        Scalar::Float(match self.statistic {
-            Statistic::Covariance => from_population(population(0), count, self.ddof, false),
-            Statistic::Deviation => from_population(population(0), count, self.ddof, true),
-            Statistic::Correlation => {
-                (population(0) / population(1).sqrt() / population(2).sqrt()).clamp(-1.0, 1.0)
-            }
-            Statistic::Slope => population(0) / population(1),
-            Statistic::Intercept => {
-                let mean = |input: usize| self.sums[input].total_divided_by(cell, count);
-                mean(0) - population(0) / population(1) * mean(1)
-            }
-        })
-    }
+fn finish(&self, cell: usize, count: u64) -> Scalar {
+self.result(self.statistic, cell, count)
+}
+
+fn also_serves(&self, reduction: &Reduction) -> bool {
+self.statistic == Statistic::Slope && reduction.spec().name == INTERCEPT.name
+}
+
+fn finish_as(&self, _: &Reduction, cell: usize, count: u64) -> Scalar {
+self.result(Statistic::Intercept, cell, count)
+}
 }
 
 /// The variance of `count` values with `ddof` degrees of freedom removed, or its root, from the

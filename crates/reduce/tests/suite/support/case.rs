@@ -99,6 +99,10 @@ impl Case {
 }
 
 fn groups(rng: &mut StdRng, len: u64) -> Vec<u64> {
+    if rng.random_ratio(1, 3) {
+        let block = rng.random_range(1..=5);
+        return (0..len).step_by(block as usize).map(|start| (len - start).min(block)).collect();
+    }
     let cuts = *[0, 0, 1, 3].choose(rng).unwrap();
     let mut ends: Vec<u64> = (0..cuts).map(|_| rng.random_range(0..=len)).chain([0, len]).collect();
     ends.sort_unstable();
