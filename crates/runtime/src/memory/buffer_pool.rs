@@ -27,6 +27,9 @@ const MAX_HEAP_FRAGMENTATION_BYTES: u64 = 2 << 20;
 /// Smaller buffers come from the heap, and are not pooled. This is no tuning setting, because the
 /// coordinator and all nodes must agree on [`size_class`].
 const MIN_MAPPING_BYTES: u64 = 64 << 10;
+/// While this much of the budget is unused, buffers smaller than a huge page are mapped a slab at a time,
+/// and the spare ones go to the free list (journal 1502).
+const MIN_SPARE_FOR_SLABS_BYTES: u64 = 1 << 30;
 
 /// The bytes that must be reserved for a buffer of `len` bytes. Sizes are rounded up, by at most
 /// an eighth, so that they recur and buffers can be reused.
@@ -137,6 +140,7 @@ impl BufferPool {
         if is_fragmented {
             state.fragmented_bytes = 0;
         }
+        let maps_slab = spare_bytes >= MIN_SPARE_FOR_SLABS_BYTES;
         drop(state);
         drop(evicted);
         if is_fragmented {
@@ -146,9 +150,19 @@ impl BufferPool {
         let pages = match reused {
             Some(mapping) => Pages::Mapped(mapping.resized(bytes)),
             None if bytes < MIN_MAPPING_BYTES => Pages::Heap(vec![0; bytes as usize / 8]),
+            None if maps_slab => Pages::Mapped(self.first_of_slab(bytes)),
             None => Pages::Mapped(Mapping::new(bytes)),
         };
         Buffer { pages, len, reservation, pool: self.clone() }
+    }
+
+    /// Maps a slab, and puts all of its parts but one on the free list.
+    fn first_of_slab(&self, bytes: u64) -> Mapping {
+        let mut parts = Mapping::slab(bytes);
+        let (first, mut state) = (parts.pop().expect("a slab has a part"), self.state.lock());
+        state.resident_bytes += parts.len() as u64 * bytes;
+        state.free_list.extend(parts.into_iter().map(|part| (Instant::now(), part)));
+        first
     }
 
     /// Makes a buffer of `len` bytes from a part of `reservation`, which keeps the rest.
