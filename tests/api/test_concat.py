@@ -85,6 +85,27 @@ def test_sources_are_read_in_place_and_only_where_they_are_selected(both):
         both.ours("whole.max()")
 
 
+@pytest.mark.parametrize(
+    ("code", "visits"),
+    [
+        ("future.tas.stack(cell=['lon', 'lat'], create_index=False)", 1),
+        (
+            "future.tas.isel(time=np.random.default_rng(0).permutation(400))"
+            ".isel(time=slice(9, 390))",
+            1,
+        ),
+        (
+            "lib.concat([future.tas.isel(time=slice(n, None, 3)) for n in range(3)], 'time')"
+            ".sortby('time')",
+            3,
+        ),
+    ],
+)
+def test_going_back_and_forth_between_chunks_does_not_read_them_again(both, code, visits):
+    assert eval(code, both.lazy).plan().input_chunks <= visits * 4 * 3 * 3
+    assert_identical(both, code)
+
+
 def test_a_copy_of_many_small_steps_has_few_chunks():
     years = [gridshift.source(f"synth://?years={year}&grid=4x8").t2m for year in (2014, 2015)]
     (stage,) = gridshift.concat(years, "time").plan().stages

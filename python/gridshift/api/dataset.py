@@ -76,12 +76,13 @@ class Lazy(Shorthands, AlongSeries, Coarsenable, Interpolating, Regridding):
 
     def weighted(self, weights: xr.DataArray | DataArray) -> statistics.Weighted[Self]:
         """Weights for `mean` and `sum`, such as `np.cos(np.deg2rad(ds.lat))`."""
-        if not isinstance(weights, xr.DataArray | DataArray) or not weights.dims:
-            raise RequestRefused("the weights must be a DataArray that has a dimension")
+        if not isinstance(weights, xr.DataArray | DataArray):
+            raise RequestRefused("the weights must be a DataArray")
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
         self, weights = for_arithmetic([self, weights], join="inner")
-        factors = as_lazy(weights, beside=[self])._operand("")
+        lazy = as_lazy(weights, beside=[self])
+        factors = lazy._operand("") if isinstance(lazy, Lazy) else literal(lazy)
         if isinstance(weights, DataArray):
             factors = call("checked_weight", [factors])
 

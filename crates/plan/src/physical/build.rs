@@ -13,7 +13,6 @@ use super::{
     axis::AxisPlan,
     boxes,
     commits::{self, StageBytes},
-    concat,
     groupings::Groupings,
     output::Output,
     push_down, sharding,
@@ -23,14 +22,12 @@ use super::{
 };
 use crate::{
     bound::{
-        concat::ConcatNode,
         graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind, Role},
         write::{BoundResult, ResultArray, Written},
     },
-    concatenation::{ConcatenatedPart, Concatenation},
     logical::operator::Write,
-    lower::{LoweredInput, LoweredStage, Target, mean_seconds},
-    options::{AbsentChunks, ChunkSize, Codec, Layout, ZarrFormat},
+    lower::{LoweredStage, Target, mean_seconds},
+    options::{ChunkSize, Codec, Layout, ZarrFormat},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::TimeGrouping,
 };
@@ -64,7 +61,9 @@ pub(super) struct StageBuilder<'a> {
     may_split: bool,
     pub stages: Vec<Stage>,
     /// The stage and the output that store each intermediate node.
-    intermediates: BTreeMap<NodeId, (usize, usize)>,
+    pub intermediates: BTreeMap<NodeId, (usize, usize)>,
+    /// Whether the stage that is being built is sorted into sections, which no input chunk may span.
+    pub has_sections: bool,
 }
 
 impl<'a> StageBuilder<'a> {
@@ -96,6 +95,7 @@ impl<'a> StageBuilder<'a> {
             may_split,
             stages: Vec::new(),
             intermediates: BTreeMap::new(),
+            has_sections: false,
         }
     }
 
@@ -128,6 +128,8 @@ impl<'a> StageBuilder<'a> {
         &mut self,
         lowered: &LoweredStage,
     ) -> Result<(Stage, Vec<LoweredStage>), InvalidRequest> {
+        self.has_sections =
+            lowered.keys().is_some_and(|(_, id)| self.graph.keyed[id].sections.len() > 1);
         let (lowered, grid, reader) = self.reader(lowered)?;
         let lowered = &lowered;
         let mut pipeline = Pipeline { reader, program: lowered.program.clone() };
@@ -221,82 +223,6 @@ impl<'a> StageBuilder<'a> {
             }
         }
         Ok((stage.clone(), grids.remove(0), Reader::Stored(inputs.remove(0))))
-    }
-
-    /// `input` as a stage with these `axes` reads it, and all its chunks along each of its own axes.
-    pub fn input(
-        &self,
-        axes: &[Axis],
-        input: &LoweredInput,
-    ) -> Result<(PipelineInput, Vec<AxisChunks>), InvalidRequest> {
-        let LoweredInput { operand, stored, encoding, .. } = input;
-        let (origin, absent_chunks, grid) = match &self.graph.nodes[*stored].kind {
-            NodeKind::Scan { variable, absent_chunks } => {
-                let grid = self.graph.dataset.variables[variable].chunks.clone();
-                (Origin::Source { variable: variable.clone() }, *absent_chunks, grid)
-            }
-            NodeKind::Concat(node) => {
-                let (concatenation, grid) = self.concatenation(node, input)?;
-                (Origin::Concat(concatenation), AbsentChunks::Error, grid)
-            }
-            _ => {
-                let (stage, output) = self.intermediates[stored];
-                (
-                    Origin::Stage { stage, output },
-                    AbsentChunks::Error,
-                    self.stages[stage].files_of(output),
-                )
-            }
-        };
-        let view = self.graph.view(operand.node, *stored, &grid);
-        let rank = self.graph.nodes[operand.node].axes.len();
-        let grid = view.as_ref().map_or(grid, |view| (0..rank).map(|at| view.chunks(at)).collect());
-        let input_axis = |(own, chunks): (&Axis, &AxisChunks)| {
-            let along = axes
-                .iter()
-                .position(|axis| axis.dim == own.dim && !operand.dropped.contains(&own.dim));
-            let stage_start = along.map_or(0, |at| axes[at].range.start);
-            let shift = own.range.start.cast_signed() - stage_start.cast_signed();
-            InputAxis::new(along, shift, chunks, own.range.clone())
-        };
-        let mut own: Vec<_> =
-            self.graph.nodes[operand.node].axes.iter().zip(&grid).map(input_axis).collect();
-        if own.is_empty() {
-            own.push(InputAxis::new(None, 0, &AxisChunks::regular(1, 1), 0..1));
-        }
-        Ok((
-            PipelineInput {
-                origin,
-                encoding: encoding.clone(),
-                absent_chunks,
-                axes: own,
-                view,
-                is_held: false,
-            },
-            grid,
-        ))
-    }
-
-    /// The concatenation `node`, which `input` is read from, and its chunks along each axis.
-    fn concatenation(
-        &self,
-        node: &ConcatNode,
-        input: &LoweredInput,
-    ) -> Result<(Concatenation, Vec<AxisChunks>), InvalidRequest> {
-        let whole = &self.graph.nodes[input.stored].axes;
-        let along =
-            whole.iter().position(|axis| axis.dim == node.dim).expect("the node has its axis");
-        let (mut axes, mut parts) = (whole.clone(), Vec::new());
-        for ((part, indices), inputs) in
-            node.placed_parts(whole[along].range.start).zip(&input.parts)
-        {
-            axes[along].range = indices.clone();
-            let inputs = inputs.iter().map(|input| Ok(self.input(&axes, input)?.0));
-            let inputs = inputs.collect::<Result<_, InvalidRequest>>()?;
-            parts.push(ConcatenatedPart { indices, inputs, map: part.expr.clone() });
-        }
-        let mut concatenation = Concatenation { axis: along, parts };
-        concat::choose_chunks(whole, &mut concatenation).map(|grid| (concatenation, grid))
     }
 
     /// What is asked of each axis of `lowered`.
@@ -477,7 +403,7 @@ impl<'a> StageBuilder<'a> {
 
         // Intermediate files are small, so a sub-shuffle for each would cost more than its work.
         let reads_source =
-            pipeline.inputs().iter().any(|input| matches!(input.origin, Origin::Source { .. }));
+            pipeline.leaves().iter().any(|input| matches!(input.origin, Origin::Source { .. }));
         let time_groupings = groupings(&tilings[order[0]]);
         let is_read_later = lowered.targets.iter().any(|target| target.written.is_none())
             || pipeline
