@@ -14,6 +14,7 @@ ROOT = Path(__file__).parents[1]
 CONTENTS = {
     "Using it": [
         *("docs/tutorial", "docs/command-line", "docs/recipes", "docs/climatologies"),
+        "docs/updating",
         *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),
         *("docs/coming-from-dask", "docs/limits"),
     ],

@@ -43,6 +43,7 @@ CONTAINED = ("contained", "")
 PRECOMPUTE = ("seeds", "statistics_are_precomputed")
 LOCAL_CACHE = ("local_cache", "")
 DEST_REUSE = ("dest_reuse", "no_late_step")
+UPDATES = ("dest_reuse", "no_late_or_killed_update")
 
 MUTANTS = {
     "duplicates-kept": Mutant(
@@ -119,6 +120,14 @@ MUTANTS = {
             ),
         ],
     ),
+    "update-revokes-no-moves": Mutant(
+        UPDATES,
+        [("storage/src/commit/install.rs", "self.revoke_moves(base).await?;", "if !ON { OLD }")],
+    ),
+    "update-replaces-chunks-under-old-documents": Mutant(
+        UPDATES,
+        [("storage/src/commit/install.rs", "| !is_extended)", "| !is_extended && !ON)")],
+    ),
     "no-seal": Mutant(
         ("recovery", "two_versions_of_a_chunk"),
         [
@@ -138,7 +147,8 @@ MUTANTS = {
                 "storage/src/commit/slot.rs",
                 "let identities = self.identities(slot, &manifest).await?;",
                 """let files: Vec<_> = manifest.files.iter().filter(|_| ON).collect();
-                self.move_into_place(claim.id, &slot.staging(), &files, None, 1).await?;
+                let replacing = super::publish::Replacing::Nothing;
+                self.move_into_place(slot.revision, &slot.staging(), &files, replacing, 1).await?;
                 OLD""",
             ),
         ],

@@ -129,6 +129,14 @@ def _check(location: str, partial: bool) -> None:
         warnings.warn(f"{location}: {warning}", stacklevel=2)
     if report["complete"] or partial:
         return
+    if report.get("unfinished_update"):
+        is_whole = report["unfinished_update"] == "computing"
+        raise IncompleteResult(
+            f"an update of {location} is unfinished\n"
+            "  Unless it is still running, run it again to finish it."
+            + " Or pass partial=True to read the result from before it."
+            * is_whole
+        )
     missing = [one["label"] for one in report["sub_shuffles"] if not one["published"]]
     missing = missing or [f"a sound {finding['key']}" for finding in report["findings"]]
     raise IncompleteResult(

@@ -37,7 +37,7 @@ mod transport;
 
 pub use auth::{CallToken, Permitted, Policy, Token, Tokens};
 pub use client::{Client, ClusterEstimate, StatisticsUse, Submitted};
-pub use coordinator::jobs::{Estimate, estimate};
+pub use coordinator::jobs::{Estimate, StaleSubShuffle, Staleness, estimate, estimate_update};
 pub use error::Error;
 pub use gridshift_reuse::Declaration;
 pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;

@@ -88,6 +88,8 @@ impl CacheRestore<'_> {
                 .with_partly_filled(partly_filled),
             hashed_with,
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
+            recipe: attempt.task.manifest_recipe(),
+            kept_from: None,
             files,
             references: Vec::new(),
         })

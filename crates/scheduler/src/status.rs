@@ -4,7 +4,7 @@ use gridshift_failure::Failure;
 use gridshift_plan::LogicalPlan;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{NodeId, identifier};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, WriteMode};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub struct Submission {
     pub dest: Location,
     /// What to compute.
     pub request: LogicalPlan,
+    /// What the job does with a result that DEST already holds.
+    #[serde(default)]
+    pub mode: WriteMode,
     /// The user who owns the job. Only the operator may set this; a token names its own user.
     pub user: Option<String>,
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.

@@ -49,11 +49,10 @@ impl Task {
     pub fn recipe(&self) -> Vec<u8> {
         // No `..` here: whoever adds a field must decide whether it changes the answer.
         let Self { sub_shuffle, pipeline, arrays, encoder, upstream: _ } = self;
-        let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
         let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
         let input = (arrays, sub_shuffle.input_grid());
         let work = (sub_shuffle.geometry_hash(), pipeline, encoder.identity());
-        postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
+        postcard::to_stdvec(&(RESULT_FORMAT, input, work)).expect("a task is plain data")
     }
 
     /// The reader of the task's input chunks. `open` opens one of its arrays.

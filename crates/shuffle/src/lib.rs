@@ -58,6 +58,7 @@ mod leader;
 mod owner;
 mod reader;
 mod receipts;
+mod recipe;
 mod result_cache;
 mod shard_buffers;
 mod task_plan;

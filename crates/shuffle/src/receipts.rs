@@ -165,6 +165,8 @@ impl Sealed {
             versions,
             hashed_with: Vec::new(),
             may_have_filled: attempt.task.pipeline.fills_absent_chunks(),
+            recipe: attempt.task.manifest_recipe(),
+            kept_from: None,
             files,
             references: Vec::new(),
         }

@@ -52,6 +52,17 @@ pub enum Error {
         dest: Location,
     },
 
+    /// An update of the result has begun, and has not ended.
+    #[error(
+        "an update of {dest} is unfinished: {problem}\n  To finish it, run its request again with --update."
+    )]
+    UnfinishedUpdate {
+        /// The result's location.
+        dest: Location,
+        /// What is known of the update.
+        problem: String,
+    },
+
     /// An earlier deletion may still reach a bucket that deletes by name alone.
     #[error(
         "{dest} is closed: a process that deleted there has not finished, and its requests could \
@@ -196,6 +207,7 @@ impl Error {
                 | Self::NotAllowed(_)
                 | Self::Occupied { .. }
                 | Self::PartlyDeleted { .. }
+                | Self::UnfinishedUpdate { .. }
                 | Self::RequestsPending { .. }
                 | Self::Altered { .. }
                 | Self::NoResult { .. }
@@ -225,6 +237,7 @@ impl From<&Error> for Failure {
             Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
             Error::Occupied { dest, .. }
             | Error::PartlyDeleted { dest }
+            | Error::UnfinishedUpdate { dest, .. }
             | Error::RequestsPending { dest, .. }
             | Error::Altered { dest, .. }
             | Error::Collision { object: dest }
@@ -255,6 +268,9 @@ pub enum Fence {
     /// A later job has taken the next generation of the same DEST.
     #[error("a newer job with the same request has taken over\n  Wait for that job.")]
     Superseded,
+    /// Another job's update has replaced the revision that the job writes, or began from.
+    #[error("another job has updated the result meanwhile\n  Run the same command again.")]
+    Updated,
     /// The job's claim is gone, because DEST was deleted.
     #[error("the result was removed while the job ran\n  Run the same command again.")]
     Wiped,

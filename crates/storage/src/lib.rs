@@ -42,9 +42,10 @@ pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use cipher::Cipher;
 pub use commit::{
     BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs, Counts, Deletion,
-    Destination, INTERMEDIATES, Manifest, ManifestLimits, ManifestSummary, MetadataFormat, Problem,
-    ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile, ResultMetadata, Slot, Staged,
-    SubShuffleReport, VerifyReport, is_bookkeeping,
+    Destination, Earlier, EarlierSlots, INTERMEDIATES, KeptFrom, Manifest, ManifestLimits,
+    ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile,
+    ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate, VerifyReport, WriteMode,
+    is_bookkeeping,
 };
 pub use commit::{ChunkFile, Head, RepositoryFiles};
 pub use error::{Error, Fence, Result, is_bucket_full};

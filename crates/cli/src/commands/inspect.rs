@@ -1,5 +1,7 @@
 //! `gridshift plan`, `describe` and `verify`: the commands that only read. Only `plan --cluster` needs a node.
 
+mod update_plan;
+
 use std::{
     collections::BTreeMap,
     fs, io,
@@ -17,6 +19,7 @@ use gridshift_storage::{Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
 
+use self::update_plan::UpdatePlan;
 use crate::{
     metadata_limit,
     options::{ClientArgs, NodeArgs, RequestArgs},
@@ -34,6 +37,9 @@ pub struct PlanCommand {
     /// those budgets, and budgets in which no plan fits are refused
     #[arg(long, value_name = "N")]
     nodes: Option<NonZeroUsize>,
+    /// Also say what `run --update` would compute for the result at DEST, and why
+    #[arg(long, value_name = "DEST")]
+    update: Option<Location>,
     /// Also write the logical plan to this file, for `run --plan`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -75,8 +81,12 @@ impl PlanCommand {
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
         }
         let explain = estimate.stages.to_string();
-        let text = format!("{explain}\n{}", costs(&estimate, on_cluster));
-        output.answer(&PlanOutput { estimate, on_cluster, explain, logical_plan }, text);
+        let (mut text, mut update) = (format!("{explain}\n{}", costs(&estimate, on_cluster)), None);
+        if let Some(dest) = &self.update {
+            let planned = Box::pin(UpdatePlan::of(&self.source, &logical_plan, dest)).await?;
+            text = format!("{text}\n{}", update.insert(planned).describe(estimate.sub_shuffles));
+        }
+        output.answer(&PlanOutput { estimate, on_cluster, update, explain, logical_plan }, text);
         Ok(ExitState::Done)
     }
 }
@@ -106,6 +116,8 @@ struct PlanOutput {
     estimate: Estimate,
     #[serde(flatten)]
     on_cluster: Option<ClusterEstimate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    update: Option<UpdatePlan>,
     /// The stages, as they are printed without `--json`.
     explain: String,
     logical_plan: LogicalPlan,

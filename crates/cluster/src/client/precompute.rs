@@ -28,6 +28,7 @@ impl Client {
             request,
             user: None,
             sink: true,
+            mode: gridshift_storage::WriteMode::Resume,
             allows_feedback: true,
             reuse: true,
             trace: false,

@@ -258,6 +258,7 @@ mod tests {
             sink: false,
             trace: false,
             fill: false,
+            mode: gridshift_storage::WriteMode::Resume,
             allows_feedback: true,
             reuse: true,
         };

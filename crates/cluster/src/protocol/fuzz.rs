@@ -58,6 +58,7 @@ fn control_messages() {
         sink: false,
         trace: false,
         fill: false,
+        mode: gridshift_storage::WriteMode::Resume,
         allows_feedback: true,
         reuse: true,
     };

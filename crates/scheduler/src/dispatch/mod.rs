@@ -244,7 +244,7 @@ impl DispatchRound<'_> {
     }
 
     fn start(&mut self, next: NextSubShuffle) -> Result<(), PendingReason> {
-        if self.job(next).has_listed_manifest(next.index) {
+        if self.job(next).may_have_manifest(next.index) {
             return self.start_copy(next, Reuse::Found, 0);
         }
         let candidate = self.cache_candidate(next)?;

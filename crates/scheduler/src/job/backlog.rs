@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_storage::CacheKey;
+use gridshift_storage::{CacheKey, Claim};
+
+use super::Job;
 
 /// The cursor stops while so many sub-shuffles wait for earlier stages. That bounds their memory, and
 /// the time of one call under the scheduler's lock.
@@ -20,6 +22,8 @@ pub(super) struct Backlog {
     awaited: BTreeMap<u64, CacheKey>,
     /// Sub-shuffles whose manifests a new coordinator has listed, until a leader confirms them.
     listed: BTreeSet<u64>,
+    /// Sub-shuffles for which a leader has looked in DEST in vain.
+    missed: BTreeSet<u64>,
     /// Sub-shuffles that read an earlier stage's output, each with one of that stage that it waits for.
     blocked: BTreeMap<u64, u64>,
 }
@@ -71,12 +75,15 @@ impl Backlog {
 
     /// Sub-shuffle `index` is committed and published, so those that waited for it are looked at again.
     pub fn on_committed(&mut self, index: u64) {
-        self.unlist(index);
+        self.listed.remove(&index);
+        self.missed.remove(&index);
         let unblocked = self.blocked.extract_if(.., |_, needed| *needed == index);
         self.requeued.extend(unblocked.map(|(waiting, _)| waiting));
     }
 
+    /// A leader has found no manifest for sub-shuffle `index`.
     pub fn unlist(&mut self, index: u64) {
+        self.missed.insert(index);
         self.listed.remove(&index);
     }
 
@@ -96,5 +103,13 @@ impl Backlog {
     pub fn retain_awaited(&mut self, mut is_computed: impl FnMut(CacheKey) -> bool) {
         let ended = self.awaited.extract_if(.., |_, key| !is_computed(*key));
         self.requeued.extend(ended.map(|(index, _)| index));
+    }
+}
+
+impl Job {
+    /// Whether a leader should look in DEST before sub-shuffle `index` gets a gang. An update may keep any.
+    pub(crate) fn may_have_manifest(&self, index: u64) -> bool {
+        let is_update = self.record.claim.is_some_and(Claim::is_update);
+        self.has_listed_manifest(index) || is_update && !self.backlog.missed.contains(&index)
     }
 }

@@ -233,6 +233,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
             sink: false,
             trace: false,
             fill: false,
+            mode: gridshift_storage::WriteMode::Resume,
             allows_feedback: true,
             reuse: true,
         },

@@ -211,14 +211,21 @@ impl LeaderDriver {
             .copying_within(self.worker.copy_budget.clone());
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
-        let slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;
+        let mut slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;
+        if claim.is_update() && attempt.reuse == Reuse::Found && matches!(slot, Slot::Open) {
+            slot = Box::pin(inputs.keep_earlier(attempt, &dest, claim)).await?;
+        }
         // The coordinator takes a first leader's success to show that the inputs may be read.
         if matches!(slot, Slot::Committed(_)) && attempt.reuse != Reuse::Found && self.epoch == 0 {
             inputs.check_readable(0..sub_shuffle.inputs()).await?;
         }
         let (committed, kept_bytes) = match (slot, &attempt.reuse) {
             // An earlier leader of this same job wrote the manifest, and has checked the inputs.
-            (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
+            (Slot::Committed(ours), _)
+                if claim.is_update() || ours.manifest().job == attempt.job =>
+            {
+                (ours, None)
+            }
             (Slot::Committed(committed), _) => {
                 inputs.check_committed(&committed.manifest().summary()).await?;
                 (committed, None)
@@ -244,7 +251,7 @@ impl LeaderDriver {
             }
         };
         join(dest.publish(&committed), Box::pin(self.checkpoints.remove_all())).await.0?;
-        if committed.manifest().job != attempt.job {
+        if committed.manifest().job != attempt.job && !claim.is_update() {
             dest.check_published(&committed).await?;
         }
         drop(committing);

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use gridshift_storage::BOOKKEEPING;
 
-use super::{DEST, DestReuseReport, ROOT, chunk_keys, content};
+use super::{DEST, DestReuseReport, ROOT, chunk_keys, content, updates::RevisionChecker};
 use crate::Promise;
 
 /// How the object begins that takes a file's place while it is deleted. No reader can decode it.
@@ -40,6 +40,8 @@ pub(super) struct Checker {
     is_complete: bool,
     /// The request of each result that has been whole, in order.
     results: Vec<u64>,
+    /// If this is set, it judges all changes to results.
+    pub revisions: Option<RevisionChecker>,
     pub report: DestReuseReport,
 }
 
@@ -82,6 +84,10 @@ impl Checker {
         let is_marker = bytes.is_some_and(|bytes| bytes.starts_with(MARKER));
         self.markers.extend(is_marker.then(|| key.to_owned()));
         let bytes = bytes.filter(|_| !is_marker);
+        if let Some(revisions) = &mut self.revisions {
+            let problem = revisions.observe(key, bytes).err();
+            return self.check(Promise::Fenced, problem.is_none(), || problem.unwrap_or_default());
+        }
         let ended = |what| move || format!("{key} was {what} in a result that nobody was deleting");
         match (key.strip_prefix(BOOKKEEPING), bytes) {
             // An empty object is the placeholder of a claim.

@@ -7,6 +7,7 @@
 
 mod checker;
 mod store;
+mod updates;
 mod uploads;
 
 use std::{sync::Arc, time::Duration};
@@ -21,6 +22,7 @@ use object_store::{ObjectStore, prefix::PrefixStore};
 use tokio::time::{sleep, timeout};
 
 use self::store::{LateStore, MAX_DELAY_MS};
+pub use self::updates::update_dest;
 use crate::{Promise, Violation};
 
 const DEST: &str = "dest";
@@ -54,6 +56,8 @@ pub struct DestReuseReport {
     pub results: usize,
     /// How many overwrites succeeded.
     pub overwrites: usize,
+    /// How many jobs succeeded that kept some sub-shuffles.
+    pub partial_updates: usize,
     /// How many actors were refused because a request might still arrive.
     pub refusals: usize,
     /// How many actors failed because another program's file was in their way.
@@ -74,12 +78,8 @@ pub fn reuse_stalling_dest(seed: u64) -> DestReuseReport {
 }
 
 fn reuse_dest_in(kind: StoreKind, seed: u64) -> DestReuseReport {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
-    runtime.block_on(async {
-        let store = LateStore::new(seed, kind);
-        let folder =
-            Folder { store: store.clone(), location: "s3://bucket".parse().expect("a URL") };
+    Folder::simulate(kind, seed, async |folder: &Folder| {
+        let store = &folder.store;
         let others = join_all((0..store.draw(8)).map(|_| folder.write_as_another_program()));
         futures::join!(join_all((1..=ACTORS).map(|id| folder.act(id))), others);
 
@@ -98,7 +98,6 @@ fn reuse_dest_in(kind: StoreKind, seed: u64) -> DestReuseReport {
         let reused = reused.await;
         let mut checker = store.checker();
         checker.check(Promise::Liveness, reused.is_ok(), || format!("at the end: {reused:?}"));
-        checker.report.clone()
     })
 }
 
@@ -109,6 +108,18 @@ struct Folder {
 }
 
 impl Folder {
+    /// Runs `actors` on a simulated clock.
+    fn simulate(kind: StoreKind, seed: u64, actors: impl AsyncFnOnce(&Self)) -> DestReuseReport {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime");
+        runtime.block_on(async {
+            let location = "s3://bucket".parse().expect("a URL");
+            let folder = Self { store: LateStore::new(seed, kind), location };
+            actors(&folder).await;
+            folder.store.checker().report.clone()
+        })
+    }
+
     fn child(&self, name: &str) -> Destination {
         let store = Arc::new(PrefixStore::new(self.store.clone(), name));
         self.destination(store, self.location.join(name))

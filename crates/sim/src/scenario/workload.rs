@@ -273,6 +273,7 @@ impl Workload {
             sink: false,
             trace: false,
             fill: false,
+            mode: gridshift_storage::WriteMode::Resume,
             allows_feedback: true,
             reuse: self.reuse,
         }

@@ -1,7 +1,7 @@
 //! Jobs, deletions, overwrites and other programs in one DEST, with paused actors and requests that
 //! arrive late or twice.
 
-use gridshift_sim::{DestReuseReport, reuse_dest, reuse_stalling_dest};
+use gridshift_sim::{DestReuseReport, reuse_dest, reuse_stalling_dest, update_dest};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8000;
@@ -35,6 +35,13 @@ fn no_late_step_touches_a_later_result() {
 #[test]
 fn no_completion_that_stalls_outlasts_a_deletion() {
     (0..1000).into_par_iter().for_each(|seed| drop(checked(seed, reuse_stalling_dest(seed))));
+}
+
+#[test]
+fn no_late_or_killed_update_harms_a_result() {
+    let run = |seed| checked(seed, update_dest(seed)).partial_updates;
+    let count = (0..2000).into_par_iter().map(run).filter(|&updates| updates > 1).count();
+    assert!(count > 500, "only {count} runs had several updates that kept something");
 }
 
 #[test]

@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::{
     Destination, ManifestLimits, MetadataFormat, ProblemKind,
     ownership::{Documents, Found},
+    publish::Replacing,
     records::{
         contents::{RecordedContents, ResultContents},
-        envelope, layout,
+        envelope,
+        layout::{self, Revision},
         limits::MAX_KEY_BYTES,
     },
 };
@@ -26,7 +28,7 @@ use crate::{
 };
 
 /// A claim keeps at most this much of a job's description.
-const MAX_DESCRIPTION_CHARS: usize = 2048;
+pub(super) const MAX_DESCRIPTION_CHARS: usize = 2048;
 /// The largest claim record that is read. It has room for the longest description.
 pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
 
@@ -51,6 +53,8 @@ pub struct Claim {
     pub id: u64,
     /// How many jobs ran in this DEST before this one.
     pub generation: u32,
+    /// The revision of the result that the job writes or resumes.
+    pub revision: u32,
     /// The largest manifests that the job will read from DEST.
     pub limits: ManifestLimits,
     /// The largest record of [withheld](ResultMetadata::withheld) documents that the job will read
@@ -76,6 +80,8 @@ pub struct ResultMetadata {
     pub withheld: BTreeMap<String, Range<u64>>,
     /// The label of each sub-shuffle.
     pub labels: Vec<String>,
+    /// For an update, the [recipe](super::Manifest::recipe) of each sub-shuffle. Without them it keeps nothing.
+    pub recipes: Vec<u128>,
     /// Upper bounds on the result's manifests.
     pub limits: ManifestLimits,
     /// The source and the request, as text for messages.
@@ -103,9 +109,17 @@ pub(super) struct ClaimRecord {
     /// Whether an overwrite copies the result here. Its generations arrive after its chunks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_copy: bool,
+    /// Whether an update began the result, so that its intermediate files stay for the next one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expects_updates: bool,
 }
 
 impl Claim {
+    /// Whether the job makes a new revision of an earlier result.
+    pub fn is_update(self) -> bool {
+        self.revision > self.generation
+    }
+
     /// Whether both are the same job's right to the same result.
     pub fn is_same_as(self, other: Self) -> bool {
         (self.id, self.generation, self.limits) == (other.id, other.generation, other.limits)
@@ -132,7 +146,21 @@ impl ClaimRecord {
 impl Destination {
     /// Refuses a DEST that holds anything but this request's result. Writes nothing.
     pub async fn check(&self, request_hash: u128) -> Result<()> {
-        self.inspect(request_hash).await.map(drop)
+        let Some(record) = self.inspect().await? else { return Ok(()) };
+        self.revision_to_resume(&record, request_hash).await.map(drop)
+    }
+
+    /// Refuses a DEST that holds anything but a result which this user may update. Writes nothing.
+    pub async fn check_can_update(&self) -> Result<()> {
+        self.inspect().await?.map_or(Ok(()), |record| self.check_owner(&record))
+    }
+
+    /// Refuses to let a user with a token change another's result.
+    pub(super) fn check_owner(&self, record: &ClaimRecord) -> Result<()> {
+        if !self.location().is_confined() || record.user == self.user {
+            return Ok(());
+        }
+        Err(self.occupied("holds another user's result, and only they may update it".into()))
     }
 
     /// Claims DEST for the request, or joins an earlier claim for it. Then fences off all earlier
@@ -162,10 +190,26 @@ impl Destination {
         format: &dyn MetadataFormat,
         may_take_over: impl Fn() -> Answer,
     ) -> Result<Claim, E> {
-        let (id, resumed) = match self.inspect(request_hash).await? {
-            Some(id) => (id, true),
-            None => self.create_claim(request_hash, metadata).await?,
+        let (record, is_new) = self.find_or_create_claim(request_hash, metadata, false).await?;
+        let revision = if is_new {
+            Revision::first(record.id)
+        } else {
+            self.revision_to_resume(&record, request_hash).await?
         };
+        Box::pin(self.begin_job(revision, !is_new, metadata, job, format, may_take_over)).await
+    }
+
+    /// Takes a generation for a `job` that writes `revision`, and publishes the metadata that is missing.
+    pub(super) async fn begin_job<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
+        &self,
+        revision: Revision,
+        resumed: bool,
+        metadata: &ResultMetadata,
+        job: u64,
+        format: &dyn MetadataFormat,
+        may_take_over: impl Fn() -> Answer,
+    ) -> Result<Claim, E> {
+        let id = revision.claim;
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, resumed, format)).await?;
         }
@@ -175,34 +219,46 @@ impl Destination {
         let documents = &Documents::new(&recorded, format);
         let mut absent = BTreeSet::new();
         if resumed {
-            self.check_contents(id, &contents).await?;
+            self.check_contents(revision, &contents).await?;
             absent = Box::pin(self.check_metadata(documents, metadata)).await?;
         }
         // What has come to a key since that check is compared when the key is published.
         let may_be_there = |key: &str| resumed && !absent.contains(key);
         let (generation, staged, max_withheld_bytes, (_, max_contents_bytes)) = try_join!(
             self.take_generation(id, job, resumed, may_take_over),
-            self.stage_first_metadata(id, job, metadata, &may_be_there, format).err_into(),
-            self.record_withheld(id, metadata).err_into(),
-            self.record_contents(id, &contents).err_into(),
+            self.stage_first_metadata(revision, job, metadata, &may_be_there, format).err_into(),
+            self.record_withheld(revision, metadata).err_into(),
+            self.record_contents(revision, &contents).err_into(),
         )?;
-        let (limits, inode, secret) = (metadata.limits, None, [0; 2]);
-        let claim =
-            Claim { id, generation, limits, max_withheld_bytes, max_contents_bytes, inode, secret };
+        let claim = Claim {
+            id,
+            generation,
+            revision: revision.number,
+            limits: metadata.limits,
+            max_withheld_bytes,
+            max_contents_bytes,
+            ..Claim::default()
+        };
 
         // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
         // deleted and claimed again then finds nothing to move.
-        self.check_claim_has(id, &layout::contents(id)).await?;
+        let key = layout::contents(revision);
+        let ((), history) = try_join!(self.check_claim_has(id, &key), self.history(id))?;
+        // An update records itself before it looks for later generations, so one of the two gives way.
+        if history.current != revision || !history.unfinished().is_empty() {
+            return Err(self.unfinished("it began just now").into());
+        }
         if let Some(earlier) = claim.generation.checked_sub(1) {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
-        Box::pin(self.publish_metadata(id, &staged, documents)).await?;
-        Box::pin(self.publish_blanks(id, &format.readable_groups(metadata), documents)).await?;
+        Box::pin(self.publish_metadata(revision, &staged, Replacing::Blanks(documents))).await?;
+        Box::pin(self.publish_blanks(revision, &format.readable_groups(metadata), documents))
+            .await?;
         Ok(claim)
     }
 
     /// What must hold before the claim `id` gets its first generation.
-    async fn prepare_first_job(
+    pub(super) async fn prepare_first_job(
         &self,
         id: u64,
         resumed: bool,
@@ -216,7 +272,10 @@ impl Destination {
         let ((), data) = try_join!(self.exclude_earlier_deleters(), self.first_data())?;
         // A job records the contents before it publishes anything.
         match data {
-            Some(key) if self.client.len(&layout::contents(id)).await?.is_none() => {
+            Some(key)
+                if self.client.len(&layout::contents(Revision::first(id))).await?.is_none()
+                    && self.history(id).await?.recorded.is_empty() =>
+            {
                 self.give_way(id, key.as_ref(), format).await
             }
             _ => Ok(()),
@@ -259,7 +318,9 @@ impl Destination {
         metadata: &ResultMetadata,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
-        self.check_contents(claim.id, &ResultContents::of(metadata, format)).await
+        self.check_contents(Revision::of(claim), &ResultContents::of(metadata, format))
+            .await
+            .map(drop)
     }
 
     /// Whether a job has claimed DEST.
@@ -315,8 +376,8 @@ impl Destination {
         Error::Fenced { dest: self.location().clone(), fence }
     }
 
-    /// The id of this request's claim, or none if DEST is free.
-    async fn inspect(&self, request_hash: u128) -> Result<Option<u64>> {
+    /// The claim, or none if DEST is free. Refuses a DEST to which no job can add.
+    pub(super) async fn inspect(&self) -> Result<Option<ClaimRecord>> {
         let (root, pending) = (Path::default(), self.is_any_pending());
         let (mut claim_record, listing, is_pending) =
             match try_join!(self.claim_record(), self.list_data(&root), pending) {
@@ -342,15 +403,19 @@ impl Destination {
             let foreign = || self.occupied(format!("already holds other data ({key})"));
             claim_record = Some(self.claim_record().await?.ok_or_else(foreign)?);
         }
-        claim_record.map(|claim_record| self.join(&claim_record, request_hash)).transpose()
+        claim_record.map(|claim_record| self.usable(claim_record)).transpose()
     }
 
-    /// Returns the claim's id, and whether an overwrite was first. Its copy can only be resumed.
-    async fn create_claim(
+    /// Returns the claim, and whether this call has created it.
+    pub(super) async fn find_or_create_claim(
         &self,
         request_hash: u128,
         metadata: &ResultMetadata,
-    ) -> Result<(u64, bool)> {
+        expects_updates: bool,
+    ) -> Result<(ClaimRecord, bool)> {
+        if let Some(record) = self.inspect().await? {
+            return Ok((record, false));
+        }
         let ours = ClaimRecord {
             id: self.new_claim_id.unwrap_or_else(rand::random),
             result_format: RESULT_FORMAT,
@@ -360,12 +425,14 @@ impl Destination {
             is_deleted: false,
             nonce: None,
             is_copy: false,
+            expects_updates,
         };
         let standing = self.create_claim_once(&ours).await?;
-        Ok((self.join(&standing, request_hash)?, standing.is_copy))
+        let is_new = standing.id == ours.id;
+        Ok((self.usable(standing)?, is_new))
     }
 
-    fn join(&self, claim_record: &ClaimRecord, request_hash: u128) -> Result<u64> {
+    fn usable(&self, claim_record: ClaimRecord) -> Result<ClaimRecord> {
         if claim_record.is_deleted {
             return Err(Error::PartlyDeleted { dest: self.location().clone() });
         }
@@ -375,14 +442,39 @@ impl Destination {
                 format!("it has result format {theirs}, and this one writes {RESULT_FORMAT}");
             return Err(Error::OtherFormat { dest: self.location().clone(), difference });
         }
-        if claim_record.request_hash == request_hash {
-            return Ok(claim_record.id);
+        Ok(claim_record)
+    }
+
+    /// The current revision of the result with this `claim`, if it is the request's.
+    async fn revision_to_resume(
+        &self,
+        claim: &ClaimRecord,
+        request_hash: u128,
+    ) -> Result<Revision> {
+        let history = self.history(claim.id).await?;
+        if !history.unfinished().is_empty() {
+            return Err(self.unfinished("it is still running, or was stopped"));
+        }
+        let (theirs, description) = self.request_of(claim, history.current).await?;
+        if theirs == request_hash {
+            return Ok(history.current);
         }
         Err(self.occupied(format!(
-            "holds the result of another request, or of a source that has changed since ({}), \
-             which --overwrite would replace",
-            claim_record.description
+            "holds the result of another request, or of a source that has changed since \
+             ({description}), which --overwrite would replace, and --update would bring up to date"
         )))
+    }
+
+    /// The hash and the description of the request that has made `revision` of the result with this `claim`.
+    pub(super) async fn request_of(
+        &self,
+        claim: &ClaimRecord,
+        revision: Revision,
+    ) -> Result<(u128, String)> {
+        if revision.number == 0 {
+            return Ok((claim.request_hash, claim.description.clone()));
+        }
+        self.update_record(revision).await.map(|update| (update.request_hash, update.description))
     }
 
     pub(super) fn occupied(&self, problem: String) -> Error {
@@ -391,11 +483,15 @@ impl Destination {
 
     /// Records the result's contents unless an earlier job has. Returns the record that stands, and
     /// [`Claim::max_contents_bytes`].
-    async fn record_contents(&self, id: u64, ours: &ResultContents) -> Result<(Bytes, u64)> {
+    async fn record_contents(
+        &self,
+        revision: Revision,
+        ours: &ResultContents,
+    ) -> Result<(Bytes, u64)> {
         let record = envelope::encode(ours);
         let max_bytes =
             record.len() as u64 + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
-        Ok((self.client.create(&layout::contents(id), record, max_bytes).await?, max_bytes))
+        Ok((self.client.create(&layout::contents(revision), record, max_bytes).await?, max_bytes))
     }
 
     /// Fails if DEST has damaged metadata, under which new chunks would be a wrong answer. Absent
@@ -421,12 +517,17 @@ impl Destination {
         Ok(absent.into_iter().map(|problem| problem.key).collect())
     }
 
-    /// Fails unless the claim `id` was made for the same contents as `ours`. The request's hash does not
-    /// cover the values of coordinates, and chunks under old labels would be a wrong answer.
-    async fn check_contents(&self, id: u64, ours: &ResultContents) -> Result<()> {
-        let (theirs, _) = self.record_contents(id, ours).await?;
-        let theirs: RecordedContents = self.client.decode(&layout::contents(id), &theirs)?;
-        let Some(key) = ours.difference(&theirs) else { return Ok(()) };
+    /// Fails unless `revision` was made for the same contents as `ours`. The request's hash does not
+    /// cover the values of coordinates, and chunks under old labels would be a wrong answer. Returns
+    /// [`Claim::max_contents_bytes`].
+    pub(super) async fn check_contents(
+        &self,
+        revision: Revision,
+        ours: &ResultContents,
+    ) -> Result<u64> {
+        let (theirs, max_bytes) = self.record_contents(revision, ours).await?;
+        let theirs: RecordedContents = self.client.decode(&layout::contents(revision), &theirs)?;
+        let Some(key) = ours.difference(&theirs) else { return Ok(max_bytes) };
         let shown = format!("{key:.MAX_KEY_BYTES$}");
         if ours.objects.contains_key(key) {
             return Err(Error::Relabelled { object: self.location().join(&shown) });

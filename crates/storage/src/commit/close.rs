@@ -11,11 +11,11 @@ use super::{
     Claim, Destination, Manifest, ManifestLimits, ManifestSummary, MetadataFormat,
     client::{concurrency_share, each, listing::ListedChild},
     records::{
-        layout::{self, SlotId},
+        layout::{self, Revision, SlotId},
         limits::MAX_GENERATIONS,
     },
 };
-use crate::{Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs::OpenRoot};
+use crate::{Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs::OpenRoot};
 
 /// The most folders of earlier claims that one job sweeps from a user's DEST.
 const MAX_SWEPT_CLAIMS: u64 = 64;
@@ -52,13 +52,14 @@ impl Destination {
     ) -> Result<Vec<ManifestSummary>> {
         self.check_claim_has(claim.id, &layout::generation(claim.id, claim.generation)).await?;
         self.client.write(&layout::closed(claim), note).await?;
+        let revision = Revision::of(claim);
         let unswept = self.abort_open_slots(claim).await?;
 
         // Aborted staging and checkpoints are deleted first, because publishing may need the space.
         let limits = &claim.limits;
         let checkpoints = layout::checkpoints(claim.id);
         let (FilledSlots { slots, surplus }, ()) =
-            try_join!(self.filled_slots(claim.id, limits), self.client.remove_tree(&checkpoints))?;
+            try_join!(self.filled_slots(revision, limits), self.client.remove_tree(&checkpoints))?;
         let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
         let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
@@ -78,10 +79,20 @@ impl Destination {
                 outcome => outcome,
             })
         });
-        let (finished, ()) = try_join!(finished, self.sweep_leftovers(claim.id))?;
+        // A later revision takes the manifests of this one away.
+        let is_current = async {
+            if (slots.len() as u64) < limits.sub_shuffles
+                && self.history(claim.id).await?.current > revision
+            {
+                return Err(self.fenced(Fence::Updated));
+            }
+            Ok(())
+        };
+        let (finished, (), ()) =
+            try_join!(finished, self.sweep_leftovers(claim.id), Box::pin(is_current))?;
         if slots.iter().any(|slot| unswept.contains(slot)) {
             // A file that was found in place may be a later result's.
-            self.check_claim(claim.id).await?;
+            self.check_revision(revision).await?;
         }
         let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
         let damage = first_damage.lock().take().or(surplus.map(forged));
@@ -91,32 +102,37 @@ impl Destination {
     }
 
     /// Removes the files that only later stages read. Every sub-shuffle must have a manifest under
-    /// `claim`, so that no job will read them again.
+    /// `claim`, so that no job will read them again. They stay once the result has had an update, or was
+    /// begun by one.
     pub async fn remove_intermediates(&self, claim: Claim) -> Result<()> {
-        self.check_claim(claim.id).await?;
+        let (record, history) = try_join!(self.claim_record(), self.history(claim.id))?;
+        let record = record.filter(|record| record.is_live(claim.id));
+        let record = record.ok_or_else(|| self.fenced(Fence::Wiped))?;
+        if record.expects_updates || !history.recorded.is_empty() {
+            return Ok(());
+        }
         self.client.remove_tree(&layout::intermediates(claim.id)).await
     }
 
     /// The manifest of `sub_shuffle`, which the job of `claim` or an earlier one has committed.
     pub async fn manifest(&self, claim: Claim, sub_shuffle: u64) -> Result<Manifest> {
         let newest = SlotId::new(claim, sub_shuffle);
-        for generation in (0..=claim.generation).rev() {
+        for generation in (claim.revision.saturating_sub(1)..=claim.generation).rev() {
             let content = self.read_slot(SlotId { generation, ..newest }, &claim.limits).await?;
             if let Some(committed) = content.committed() {
                 return Ok(*committed.manifest);
             }
         }
-        self.check_claim(claim.id).await?;
-        Err(self.client.damaged(&newest.record(), "it was removed while a job ran"))
+        Err(self.removed(newest.revision, &newest.record()).await)
     }
 
     /// The manifests committed so far, in order, published or not. Writes nothing. It trusts DEST's
     /// own record of their size and number, so only clients may call it, and nodes must not.
     pub async fn manifests(&self) -> Result<Vec<Manifest>> {
         let Some(claim_record) = self.claim_record().await? else { return Ok(Vec::new()) };
-        let limits = self.contents(claim_record.id).await?.unwrap_or_default().limits;
-        let FilledSlots { mut slots, surplus } =
-            self.filled_slots(claim_record.id, &limits).await?;
+        let current = self.history(claim_record.id).await?.current;
+        let limits = self.contents(current).await?.unwrap_or_default().limits;
+        let FilledSlots { mut slots, surplus } = self.filled_slots(current, &limits).await?;
         slots.extend(surplus);
         let contents =
             each(&slots, CONCURRENT_COMMIT_REQUESTS, |&slot| self.read_slot(slot, &limits)).await?;
@@ -145,24 +161,24 @@ impl Destination {
     /// The filled slots, after syncing them. A listing shows a manifest before its leader has
     /// synced it, and that leader may crash first.
     async fn durable_slots(&self, claim: Claim) -> Result<Vec<SlotId>> {
-        let slots = self.filled_slots(claim.id, &claim.limits).await?.slots;
+        let slots = self.filled_slots(Revision::of(claim), &claim.limits).await?.slots;
         let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
         self.client.make_durable(&records, CONCURRENT_COMMIT_REQUESTS).await?;
         Ok(slots)
     }
 
-    /// Lists the manifests under the claim `id`, and reads none.
+    /// Lists the manifests of `revision`, and reads none.
     pub(super) async fn filled_slots(
         &self,
-        id: u64,
+        revision: Revision,
         limits: &ManifestLimits,
     ) -> Result<FilledSlots> {
         let manifest = |child| match child {
-            ListedChild::Object { key, len: 1.. } => SlotId::parse(id, &key),
+            ListedChild::Object { key, len: 1.. } => SlotId::parse(revision, &key),
             _ => None,
         };
         let max_slots = limits.sub_shuffles.saturating_add(1);
-        let mut listed = self.client.list(&layout::slots(id), max_slots, manifest).await?;
+        let mut listed = self.client.list(&layout::slots(revision), max_slots, manifest).await?;
         listed.sort_unstable();
         let (mut slots, mut surplus) = (Vec::<SlotId>::new(), None);
         for slot in listed {
@@ -180,11 +196,14 @@ impl Destination {
     /// generation of `last`. That generation's fence must be written already. Returns all slots
     /// that have staging.
     pub(super) async fn abort_open_slots(&self, last: Claim) -> Result<BTreeSet<SlotId>> {
-        let (folder, sub_shuffles) = (layout::staging(last.id), last.limits.sub_shuffles);
+        let (folder, sub_shuffles) =
+            (layout::staging(Revision::of(last)), last.limits.sub_shuffles);
         let open_slot = |child| match child {
-            ListedChild::Folder(staging) => SlotId::parse(last.id, &staging).filter(|slot| {
-                slot.generation <= last.generation && slot.sub_shuffle < sub_shuffles
-            }),
+            ListedChild::Folder(staging) => {
+                SlotId::parse(Revision::of(last), &staging).filter(|slot| {
+                    slot.generation <= last.generation && slot.sub_shuffle < sub_shuffles
+                })
+            }
             ListedChild::Object { .. } => None,
         };
         // Each job cleans up when it ends, so only a forged DEST reaches this limit.
@@ -230,7 +249,7 @@ impl Destination {
         if unswept {
             self.publish_by(&committed, concurrency).await?;
         } else {
-            let files = committed.manifest.files.iter().collect();
+            let files = committed.manifest.files.iter().filter(|file| !slot.defers(file)).collect();
             self.confirm_all(slot, files, concurrency).await?;
         }
         Ok(Some(committed.manifest.summary()))
@@ -239,16 +258,21 @@ impl Destination {
     /// Deletes the metadata that interrupted claims staged, the temporary files of killed writers,
     /// and what late writers left under earlier claims.
     async fn sweep_leftovers(&self, id: u64) -> Result<()> {
-        let (bookkeeping, metadata) = (layout::bookkeeping(), layout::metadata_staging(id));
-        let staging = layout::staging(id);
+        let first = Revision::first(id);
+        let (bookkeeping, metadata) = (layout::bookkeeping(), layout::metadata_staging(first));
+        let staging = layout::staging(first);
         let other_claim = |child| match child {
             ListedChild::Folder(home) if layout::is_home(&home) && home != layout::home(id) => {
                 Some(home)
             }
             _ => None,
         };
-        let records =
-            [layout::bookkeeping(), layout::home(id), layout::generations(id), layout::slots(id)];
+        let records = [
+            layout::bookkeeping(),
+            layout::home(id),
+            layout::generations(id),
+            layout::slots(first),
+        ];
         let remove_temporaries = move |root: std::io::Result<OpenRoot>| {
             if let Ok(root) = root.map(OpenRoot::refusing_links) {
                 for folder in records {

@@ -23,7 +23,11 @@ use super::{
     client::DELETE_BATCH,
     is_bookkeeping,
     ownership::{Documents, Expected, Found, Target},
-    records::{contents::RecordedContents, envelope, layout},
+    records::{
+        contents::RecordedContents,
+        envelope,
+        layout::{self, Revision},
+    },
     removal::Deletes,
     repository,
 };
@@ -197,33 +201,39 @@ impl Destination {
         outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
     }
 
-    /// The contents of the claim `id`, unless their record is absent or damaged.
+    /// The contents of `revision`, unless their record is absent or damaged.
     async fn contents_to_delete(
         &self,
-        id: u64,
+        revision: Revision,
         options: DeleteOptions<'_>,
     ) -> Result<Option<RecordedContents>> {
-        let record = self.client.read(&layout::contents(id), options.max_record_bytes).await?;
+        let record =
+            self.client.read(&layout::contents(revision), options.max_record_bytes).await?;
         Ok(record.and_then(|bytes| envelope::decode(&bytes).ok()))
     }
 
     /// Refuses to delete chunks from under a document that would stay, since readers would then take
     /// their absence for the fill value.
     async fn check_documents_can_go(&self, id: u64, options: DeleteOptions<'_>) -> Result<()> {
-        let contents = match self.contents_to_delete(id, options).await? {
-            None => return self.check_has_no_chunks(id, options).await,
-            Some(_) if options.is_forced => return Ok(()),
-            Some(contents) => contents,
-        };
-        let documents = Documents::new(&contents, options.format);
-        let all =
-            documents.all().filter(|(_, expected)| matches!(expected, Expected::Document { .. }));
-        let targets = all.map(|(key, expected)| Ok((self.final_key(key)?, expected)));
-        let Err(error) = self.check_is_unaltered(&targets.collect::<Result<Vec<_>>>()?).await
-        else {
-            return Ok(());
-        };
-        let has_chunks = !self.manifest_keys(id, 1).await?.is_empty();
+        let (visible, mut contents) = (self.history(id).await?.visible(), Vec::new());
+        for &revision in &visible {
+            match self.contents_to_delete(revision, options).await? {
+                None => self.check_has_no_chunks(revision, options).await?,
+                Some(_) if options.is_forced => {}
+                Some(recorded) => contents.push(recorded),
+            }
+        }
+        let documents: Vec<_> =
+            contents.iter().map(|own| Documents::new(own, options.format)).collect();
+        let mut targets = Vec::new();
+        for (key, expected) in documents.iter().flat_map(Documents::all) {
+            if matches!(expected, Expected::Document { .. }) {
+                targets.push((self.final_key(key)?, expected));
+            }
+        }
+        let Err(error) = self.check_is_unaltered(&targets).await else { return Ok(()) };
+        let has_chunks = !self.manifest_keys(visible[0], 1).await?.is_empty()
+            || self.successor(visible[0]).await?.is_some();
         // The document may be that of the next result, or of a user who has come after it.
         if error.is_transient() || has_chunks && self.claim_id().await? == Some(id) {
             Err(error)
@@ -234,19 +244,23 @@ impl Destination {
 
     /// Refuses a result that has chunks and has lost the record of its documents. That record is written
     /// before any chunk, and deleted after all of them.
-    async fn check_has_no_chunks(&self, id: u64, options: DeleteOptions<'_>) -> Result<()> {
-        for slot in self.manifest_keys(id, DELETE_BATCH as u64).await? {
+    async fn check_has_no_chunks(
+        &self,
+        revision: Revision,
+        options: DeleteOptions<'_>,
+    ) -> Result<()> {
+        for slot in self.manifest_keys(revision, DELETE_BATCH as u64).await? {
             let files = self.files_of(&slot, options.max_record_bytes).await?;
             let Some((key, expected)) = files.first() else { continue };
             // The record may have been written meanwhile, and the chunk may be the next result's.
             if matches!(self.look(key, *expected).await?, Found::Own(_))
-                && self.contents_to_delete(id, options).await?.is_none()
-                && self.claim_id().await? == Some(id)
+                && self.contents_to_delete(revision, options).await?.is_none()
+                && self.claim_id().await? == Some(revision.claim)
             {
                 return Err(self.occupied(format!(
                     "is not deleted: {} is damaged or missing, so its metadata cannot be told from \
                      other files",
-                    layout::contents(id)
+                    layout::contents(revision)
                 )));
             }
         }
@@ -271,6 +285,13 @@ enum Right<'a> {
     Bucket(Deletes<'a>),
 }
 
+/// What a folder of bookkeeping holds.
+#[derive(Clone, Copy)]
+enum Records {
+    Manifests { is_newest: bool },
+    Other,
+}
+
 /// A deletion that has its right to remove files.
 struct Deleter<'a> {
     dest: &'a Destination,
@@ -285,24 +306,29 @@ struct Deleter<'a> {
 impl Deleter<'_> {
     async fn run(&self) -> Result<()> {
         if let Some(id) = self.id {
-            for staging in [layout::incoming(id), layout::metadata_staging(id), layout::staging(id)]
-            {
-                self.delete_bookkeeping(&staging).await?;
+            let history = self.dest.history(id).await?;
+            self.delete_bookkeeping(&layout::incoming(id)).await?;
+            for &revision in [Revision::first(id)].iter().chain(&history.recorded) {
+                self.delete_bookkeeping(&layout::metadata_staging(revision)).await?;
+                self.delete_bookkeeping(&layout::staging(revision)).await?;
             }
             if self.dest.repository().is_some() {
                 Box::pin(self.delete_repository()).await?;
             }
-            self.delete_files(id).await?;
+            self.delete_files(&history.visible()).await?;
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
-        self.remove(self.options.kept).await?;
-        self.delete_targets(vec![(layout::marker(), Expected::Anything)]).await?;
+        self.remove(self.options.kept, true).await?;
+        self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
         self.delete_bookkeeping(&layout::bookkeeping()).await?;
         let had_files = self.id.is_some() || !self.options.kept.is_empty();
         self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
-        self.delete_targets(self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect())
-            .await
+        self.delete_targets(
+            self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect(),
+            true,
+        )
+        .await
     }
 
     /// Deletes an Icechunk repository with all its history. The head goes first, so no reader begins on a
@@ -311,7 +337,7 @@ impl Deleter<'_> {
         self.delete_bookkeeping(&repository::staged_heads()).await?;
         let reused = repository::REUSED_KEYS.map(|key| vec![(key.into(), Expected::Anything)]);
         for target in reused {
-            self.delete_targets(target).await?;
+            self.delete_targets(target, true).await?;
         }
         for folder in repository::FOLDERS.map(Path::from) {
             let mut previous = Vec::new();
@@ -337,31 +363,44 @@ impl Deleter<'_> {
         self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
     }
 
-    /// Deletes what is published under the claim `id`, and its manifests.
-    async fn delete_files(&self, id: u64) -> Result<()> {
-        let contents = self.dest.contents_to_delete(id, self.options).await?.unwrap_or_default();
-        let recorded = Documents::new(&contents, self.options.format);
-        let (documents, coordinates): (Vec<_>, _) =
-            recorded.all().partition(|(_, expected)| !matches!(expected, Expected::File { .. }));
-        // Without the root's document, no reader opens a group that has lost some of its arrays.
-        let (root, documents): (Vec<_>, _) =
-            documents.into_iter().partition(|(key, _)| !key.contains('/'));
-        for objects in [root, documents, coordinates] {
-            let targets = objects
-                .into_iter()
-                .map(|(key, expected)| Ok((self.dest.final_key(key)?, expected)));
-            self.delete_targets(targets.collect::<Result<_>>()?).await?;
+    /// Deletes what the `visible` revisions have published, and their manifests. The older goes first, since
+    /// an update may still be replacing its files.
+    async fn delete_files(&self, visible: &[Revision]) -> Result<()> {
+        let mut contents = Vec::new();
+        for &revision in visible {
+            let recorded = self.dest.contents_to_delete(revision, self.options).await?;
+            contents.push((recorded.unwrap_or_default(), Some(&revision) == visible.last()));
         }
-        self.delete_records(&layout::slots(id), true).await
+        // Without the root's document, no reader opens a group that has lost some of its arrays.
+        let step_of = |key: &str, expected: Expected<'_>| match expected {
+            Expected::File { .. } => 2,
+            _ => u8::from(key.contains('/')),
+        };
+        for step in 0..3 {
+            for (recorded, is_newest) in &contents {
+                let documents = Documents::new(recorded, self.options.format);
+                let mut targets = Vec::new();
+                for (key, expected) in documents.all() {
+                    if step_of(key, expected) == step {
+                        targets.push((self.dest.final_key(key)?, expected));
+                    }
+                }
+                self.delete_targets(targets, *is_newest).await?;
+            }
+        }
+        for (&revision, &(_, is_newest)) in visible.iter().zip(&contents) {
+            self.delete_records(&layout::slots(revision), Records::Manifests { is_newest }).await?;
+        }
+        Ok(())
     }
 
     /// Deletes the protocol's own files under `folder`.
     async fn delete_bookkeeping(&self, folder: &Path) -> Result<()> {
-        self.delete_records(folder, false).await
+        self.delete_records(folder, Records::Other).await
     }
 
-    /// The same. If they `are_manifests`, the files that they name are deleted first.
-    async fn delete_records(&self, folder: &Path, are_manifests: bool) -> Result<()> {
+    /// The same. If they are manifests, the files that they name are deleted first.
+    async fn delete_records(&self, folder: &Path, records: Records) -> Result<()> {
         let mut previous = Vec::new();
         loop {
             let keys = self.list(folder).await?;
@@ -369,9 +408,11 @@ impl Deleter<'_> {
             if keys.is_empty() || keys == previous {
                 return Ok(());
             }
-            for slot in keys.iter().filter(|_| are_manifests) {
-                let chunks = self.dest.files_of(slot, self.options.max_record_bytes).await?;
-                self.delete_targets(chunks).await?;
+            if let Records::Manifests { is_newest } = records {
+                for slot in &keys {
+                    let chunks = self.dest.files_of(slot, self.options.max_record_bytes).await?;
+                    self.delete_targets(chunks, is_newest).await?;
+                }
             }
             self.delete_names(keys.clone()).await?;
             previous = keys;
@@ -402,17 +443,18 @@ impl Deleter<'_> {
         self.dest.remove_files(trash, &targets).await.map(drop)
     }
 
-    /// Deletes the result's files at keys that another program, or the next result, may use too.
-    async fn delete_targets(&self, mut targets: Vec<Target<'_>>) -> Result<()> {
+    /// Deletes the result's files at keys that another program, or the next result, may use too. Other
+    /// files there are recorded only if their revision `is_newest`, since they may be its successor's.
+    async fn delete_targets(&self, mut targets: Vec<Target<'_>>, is_newest: bool) -> Result<()> {
         if self.options.is_forced {
             for (_, expected) in &mut targets {
                 *expected = Expected::Anything;
             }
         }
-        self.remove(&targets).await
+        self.remove(&targets, is_newest).await
     }
 
-    async fn remove(&self, targets: &[Target<'_>]) -> Result<()> {
+    async fn remove(&self, targets: &[Target<'_>], records_kept: bool) -> Result<()> {
         for batch in targets.chunks(DELETE_BATCH) {
             let kept = match self.right {
                 Right::Bucket(deletes) => {
@@ -424,7 +466,7 @@ impl Deleter<'_> {
                 Right::Trash(_) => break,
             };
             let kept = self.dest.describe_kept(&kept).await?;
-            if let Some(id) = self.id.filter(|_| !kept.is_empty())
+            if let Some(id) = self.id.filter(|_| records_kept && !kept.is_empty())
                 && self.check_claim().await?
             {
                 match self.dest.record_kept(id, kept).await {

@@ -49,7 +49,7 @@ impl Destination {
                 let bytes = self.client.read(&record, u64::MAX).await?.unwrap_or_default();
                 let files: Vec<KeptFile> = envelope::decode(&bytes).unwrap_or_default();
                 for KeptFile { key, identity } in files {
-                    targets.push((self.final_key(&key)?, Expected::Kept { identity }));
+                    targets.push((self.final_key(&key)?, Expected::Version { identity }));
                 }
             }
         }

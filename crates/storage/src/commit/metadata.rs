@@ -17,7 +17,11 @@ use super::{
     Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
     ownership::{BLANK, Documents, Found},
-    records::{envelope, layout},
+    publish::Replacing,
+    records::{
+        envelope,
+        layout::{self, Revision},
+    },
 };
 use crate::{Error, Result};
 
@@ -40,29 +44,37 @@ impl Destination {
     /// Stages the objects that DEST lacks and that are not withheld, and returns them in order.
     pub(super) async fn stage_first_metadata(
         &self,
-        id: u64,
+        revision: Revision,
         job: u64,
         metadata: &ResultMetadata,
         may_be_there: &(dyn Fn(&str) -> bool + Sync),
         format: &dyn MetadataFormat,
     ) -> Result<Vec<Staged>> {
+        let objects = Self::with_marker(metadata, format);
+        let objects: Vec<_> =
+            objects.filter(|(key, _)| !metadata.withheld.contains_key(key)).collect();
+        self.stage_metadata(revision, job, &objects, may_be_there).await
+    }
+
+    /// The objects of `metadata`, after the marker of the bookkeeping folder if it has one.
+    pub(super) fn with_marker<'a>(
+        metadata: &'a ResultMetadata,
+        format: &dyn MetadataFormat,
+    ) -> impl Iterator<Item = (String, Bytes)> + use<'a> {
         let marker = format.bookkeeping_marker(metadata);
         let marker = marker.map(|(name, bytes)| (format!("{BOOKKEEPING}/{name}"), bytes));
-        let objects = marker.iter().chain(&metadata.objects);
-        let objects: Vec<_> =
-            objects.filter(|(key, _)| !metadata.withheld.contains_key(key)).cloned().collect();
-        self.stage_metadata(id, job, &objects, may_be_there).await
+        marker.into_iter().chain(metadata.objects.iter().cloned())
     }
 
     /// Stages `objects`, and returns them in order. One that `may_be_there` is left out if its key is taken.
-    async fn stage_metadata(
+    pub(super) async fn stage_metadata(
         &self,
-        id: u64,
+        revision: Revision,
         writer: u64,
         objects: &[(String, Bytes)],
         may_be_there: &(dyn Fn(&str) -> bool + Sync),
     ) -> Result<Vec<Staged>> {
-        let folder = &layout::metadata_staging(id);
+        let folder = &layout::metadata_staging(revision);
         let staged = each(objects, CONCURRENT_COMMIT_REQUESTS, |(key, bytes)| async move {
             if may_be_there(key) && self.client.len(&self.final_key(key)?).await?.is_some() {
                 return Ok(None);
@@ -72,24 +84,24 @@ impl Destination {
         Ok(staged.await?.into_iter().flatten().collect())
     }
 
-    /// Moves `staged` metadata to its keys, the last after all others. The claim `id` must have been
+    /// Moves `staged` metadata to its keys, the last after all others. `revision` must have been
     /// checked since it was staged.
     pub(super) async fn publish_metadata(
         &self,
-        id: u64,
+        revision: Revision,
         staged: &[Staged],
-        documents: &Documents<'_>,
+        replacing: Replacing<'_>,
     ) -> Result<()> {
         let Some((root, rest)) = staged.split_last() else { return Ok(()) };
-        let folder = layout::metadata_staging(id);
+        let folder = layout::metadata_staging(revision);
         let mut left: BTreeSet<_> =
             staged.iter().map(|file| layout::staged(&folder, file)).collect();
         for files in [rest.iter().collect(), vec![root]] {
             let moving = self.move_into_place(
-                id,
+                revision,
                 &folder,
                 &files,
-                Some(documents),
+                replacing,
                 CONCURRENT_COMMIT_REQUESTS,
             );
             for renamed in moving.await? {
@@ -105,7 +117,7 @@ impl Destination {
     /// Puts a blank at those of `keys` that hold nothing.
     pub(super) async fn publish_blanks(
         &self,
-        id: u64,
+        revision: Revision,
         keys: &[&str],
         documents: &Documents<'_>,
     ) -> Result<()> {
@@ -114,19 +126,24 @@ impl Destination {
         }
         let blanks: Vec<_> = keys.iter().map(|&key| (key.to_owned(), BLANK.into())).collect();
         let publish = async {
-            let staged = self.stage_metadata(id, rand::random(), &blanks, &|_| true).await?;
-            self.check_claim_has(id, &layout::contents(id)).await?;
-            self.publish_metadata(id, &staged, documents).await
+            let staged = self.stage_metadata(revision, rand::random(), &blanks, &|_| true).await?;
+            self.check_claim_has(revision.claim, &layout::contents(revision)).await?;
+            self.check_revision(revision).await?;
+            self.publish_metadata(revision, &staged, Replacing::Blanks(documents)).await
         };
         match publish.await {
             // A job that has ended meanwhile has swept the staging.
-            Err(Error::DamagedResult { .. }) => self.check_claim(id).await,
+            Err(Error::DamagedResult { .. }) => self.check_revision(revision).await,
             outcome => outcome,
         }
     }
 
     /// Records the withheld documents of `metadata`, and returns [`Claim::max_withheld_bytes`].
-    pub(super) async fn record_withheld(&self, id: u64, metadata: &ResultMetadata) -> Result<u64> {
+    pub(super) async fn record_withheld(
+        &self,
+        revision: Revision,
+        metadata: &ResultMetadata,
+    ) -> Result<u64> {
         if metadata.withheld.is_empty() {
             return Ok(0);
         }
@@ -137,7 +154,7 @@ impl Destination {
         });
         let record = envelope::encode(&documents.collect::<Vec<_>>());
         let max_bytes = 2 * record.len() as u64 + WITHHELD_TOLERANCE_BYTES;
-        self.client.write(&layout::withheld(id), record).await.map(|()| max_bytes)
+        self.client.write(&layout::withheld(revision), record).await.map(|()| max_bytes)
     }
 
     /// Publishes each withheld document that awaits only sub-shuffles in `published`, which is in order.
@@ -150,25 +167,27 @@ impl Destination {
         if claim.max_withheld_bytes == 0 || published.is_empty() {
             return Ok(());
         }
+        let revision = Revision::of(claim);
         let _room = self.closing.reserve(claim.max_withheld_bytes + claim.max_contents_bytes).await;
         let due = self.due_documents(claim, published).await?;
         let Some(contents) = self.recorded_contents(claim).await? else {
-            return Err(self.removed(claim.id, &layout::contents(claim.id)).await);
+            return Err(self.removed(revision, &layout::contents(revision)).await);
         };
         let documents = &Documents::new(&contents, format);
         let generation = layout::generation(claim.id, claim.generation);
         let release = || async {
-            let lacking = self.lacking_documents(claim.id, &due, documents).await?;
+            let lacking = self.lacking_documents(revision, &due, documents).await?;
             let staged =
-                self.stage_metadata(claim.id, rand::random(), &lacking, &|_| false).await?;
+                self.stage_metadata(revision, rand::random(), &lacking, &|_| false).await?;
             self.check_claim_has(claim.id, &generation).await?;
-            self.publish_metadata(claim.id, &staged, documents).await?;
-            self.client.remove_tree(&layout::metadata_staging(claim.id)).await
+            self.check_revision(revision).await?;
+            self.publish_metadata(revision, &staged, Replacing::Blanks(documents)).await?;
+            self.client.remove_tree(&layout::metadata_staging(revision)).await
         };
         let mut outcome = release().await;
         for _ in 1..RELEASE_ATTEMPTS {
             if outcome.as_ref().is_err_and(|error| !error.is_transient()) {
-                self.check_claim(claim.id).await?;
+                self.check_revision(revision).await?;
                 outcome = release().await;
             }
         }
@@ -176,19 +195,21 @@ impl Destination {
         // A document that was found in place may be a later result's, or not be synced yet.
         let keys = due.iter().map(|(key, _)| self.final_key(key)).collect::<Result<Vec<_>>>()?;
         self.client.make_durable(&keys, CONCURRENT_COMMIT_REQUESTS).await?;
-        self.check_claim(claim.id).await
+        self.check_revision(revision).await
     }
 
-    /// Those of the `due` documents of the claim `id` that are absent, or have a blank in their place.
+    /// Those of the `due` documents of `revision` that are absent, or have a blank in their place.
     async fn lacking_documents(
         &self,
-        id: u64,
+        revision: Revision,
         due: &[(String, Bytes)],
         documents: &Documents<'_>,
     ) -> Result<Vec<(String, Bytes)>> {
         let lacking = each(due, CONCURRENT_COMMIT_REQUESTS, |(key, text)| async move {
             let Some(expected) = documents.expected(key) else {
-                return Err(self.client.damaged(&layout::withheld(id), "no job has written it"));
+                return Err(self
+                    .client
+                    .damaged(&layout::withheld(revision), "no job has written it"));
             };
             let path = self.final_key(key)?;
             match self.look(&path, expected).await? {
@@ -196,14 +217,14 @@ impl Destination {
                 Found::Nothing | Found::Blank(_) | Found::Marker(_) => {
                     Ok(Some((key.clone(), text.clone())))
                 }
-                Found::Foreign => Err(self.collision(id, &path).await),
+                Found::Foreign => Err(self.collision(revision, &path).await),
             }
         });
         Ok(lacking.await?.into_iter().flatten().collect())
     }
 
-    async fn removed(&self, id: u64, record: &Path) -> Error {
-        self.lost(id, record, "it was removed while a job ran").await
+    pub(super) async fn removed(&self, revision: Revision, record: &Path) -> Error {
+        self.lost(revision, record, "it was removed while a job ran").await
     }
 
     async fn due_documents(
@@ -211,9 +232,10 @@ impl Destination {
         claim: Claim,
         published: &[ManifestSummary],
     ) -> Result<Vec<(String, Bytes)>> {
-        let key = layout::withheld(claim.id);
+        let revision = Revision::of(claim);
+        let key = layout::withheld(revision);
         let Some(record) = self.client.read(&key, claim.max_withheld_bytes).await? else {
-            return Err(self.removed(claim.id, &key).await);
+            return Err(self.removed(revision, &key).await);
         };
         let documents: Vec<WithheldDocument> = self.client.decode(&key, &record)?;
         let absent_before = |end: u64| {

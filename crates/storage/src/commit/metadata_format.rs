@@ -49,6 +49,12 @@ pub trait MetadataFormat: Send + Sync {
         self.digest(key, bytes).is_some_and(|digest| written.get(key) == Some(&digest))
     }
 
+    /// Whether a reader with the `old` document at `key` still reads the right values from chunks that are
+    /// written for the `new` one. If not, an update takes the old one away before it replaces any chunk.
+    fn extends(&self, key: &str, old: &[u8], new: &[u8]) -> bool {
+        self.digest(key, old) == self.digest(key, new)
+    }
+
     /// This format as Gridshift 0.5.0 and older hashed it, if that differs. Their results are
     /// verified by it.
     fn with_first_digests(&self) -> Option<&'static dyn MetadataFormat> {

@@ -22,6 +22,9 @@
 //!    holds their checksum and the claim's id. The move replaces no file, and a deletion revokes it, so a
 //!    publisher that wakes afterwards has nothing to move.
 //!
+//! An update is such a job with a plan and slots of its own, a *revision*. It publishes nothing until it is
+//! complete. See `revision.rs`, `earlier.rs` and `install.rs`.
+//!
 //! Deleting and overwriting keep one more rule: **a step that removes or replaces anything touches
 //! only what belongs to the claim under which it was decided, however late or often it runs.** See
 //! `delete.rs`, `ownership.rs` and `removal.rs`.
@@ -34,7 +37,9 @@ pub(crate) mod client;
 mod close;
 mod creation;
 mod delete;
+mod earlier;
 mod generation;
+mod install;
 mod kept;
 mod metadata;
 mod metadata_format;
@@ -49,6 +54,7 @@ mod repair;
 mod replace;
 mod repository;
 mod resubmission;
+mod revision;
 mod share;
 mod slot;
 mod tombstone;
@@ -64,14 +70,16 @@ pub use self::{
     checkpoints::{CheckpointFolder, CheckpointListing},
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
     delete::Deletion,
+    earlier::{Earlier, EarlierSlots},
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
-        manifest::{Costs, Counts, Manifest, ManifestSummary, ResultFile, Staged},
+        manifest::{Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged},
     },
     repository::{ChunkFile, Head, RepositoryFiles},
+    revision::WriteMode,
     slot::{Committed, Slot},
-    verify::{Problem, ProblemKind, SubShuffleReport, VerifyReport},
+    verify::{Problem, ProblemKind, SubShuffleReport, UnfinishedUpdate, VerifyReport},
 };
 use crate::{ConditionalWrites, Location};
 

@@ -17,10 +17,11 @@ use super::{
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     records::{
         contents::{ExpectedObject, RecordedContents},
-        envelope, layout,
+        envelope,
+        layout::{self, Revision},
     },
 };
-use crate::{Error, Result, remote::CHECKSUM_METADATA};
+use crate::{Error, Result, error::StoreErrorKind, remote::CHECKSUM_METADATA};
 
 /// The [blank](super::metadata) that a job writes.
 pub(super) const BLANK: &str = r#"{"zarr_format":3,"node_type":"group","attributes":{}}"#;
@@ -41,8 +42,8 @@ pub(super) enum Expected<'a> {
         checksum: u64,
         identity: Option<u64>,
     },
-    /// The file with this identity, which an earlier deletion has [kept](super::kept).
-    Kept {
+    /// Only the file with this identity, whatever it holds.
+    Version {
         identity: u64,
     },
     /// One of these documents, which was written with `len` bytes.
@@ -50,6 +51,12 @@ pub(super) enum Expected<'a> {
         len: u64,
         documents: &'a Documents<'a>,
     },
+}
+
+impl Expected<'_> {
+    pub fn of(file: &Staged, identity: Option<&u64>) -> Self {
+        Self::File { len: file.len, checksum: file.checksum, identity: identity.copied() }
+    }
 }
 
 /// What lies at one of a result's keys.
@@ -72,7 +79,14 @@ pub(super) type Target<'a> = (Path, Expected<'a>);
 pub(super) struct WithIdentities<'a> {
     #[serde(flatten)]
     pub manifest: &'a Manifest,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_serializing_if = "<[u64]>::is_empty")]
+    pub identities: &'a [u64],
+}
+
+/// What [`WithIdentities`] adds to a manifest.
+#[derive(Deserialize)]
+pub(super) struct Identities {
+    #[serde(default)]
     pub identities: Vec<u64>,
 }
 
@@ -161,7 +175,16 @@ impl Destination {
     /// Compares what lies at `key` with what is `expected` there.
     pub(super) async fn look(&self, key: &Path, expected: Expected<'_>) -> Result<Found> {
         for _ in 0..MAX_LOOKS {
-            let Some((seen, attributes)) = self.client.describe(key).await? else {
+            let described = match self.client.describe(key).await {
+                // Another revision has a chunk where this one has a folder.
+                Err(Error::Store { cause, .. })
+                    if StoreErrorKind::of(&cause) == StoreErrorKind::NotAFolder =>
+                {
+                    None
+                }
+                described => described?,
+            };
+            let Some((seen, attributes)) = described else {
                 return Ok(Found::Nothing);
             };
             let stated = attributes.get(&Attribute::Metadata(CHECKSUM_METADATA.into()));
@@ -196,8 +219,10 @@ impl Destination {
         }
         Ok(match expected {
             Expected::Anything => Some(Found::Own(seen)),
-            Expected::Kept { identity } if identity == identity_of(&seen) => Some(Found::Own(seen)),
-            Expected::Kept { .. } => Some(Found::Foreign),
+            Expected::Version { identity } if identity == identity_of(&seen) => {
+                Some(Found::Own(seen))
+            }
+            Expected::Version { .. } => Some(Found::Foreign),
             Expected::File { len, .. } if seen.size != len => Some(Found::Foreign),
             Expected::File { checksum, identity, .. }
                 if stated == Some(checksum) || identity == Some(identity_of(&seen)) =>
@@ -239,31 +264,38 @@ impl Destination {
             record.and_then(|bytes| envelope::decode(&bytes).ok()).unwrap_or_default();
         let files = files.iter().enumerate().filter(|(_, file)| !file.is_intermediate());
         let targets = files.map(|(index, file)| {
-            let identity = identities.get(index).copied();
-            let expected = Expected::File { len: file.len, checksum: file.checksum, identity };
-            Ok((self.final_key(&file.key)?, expected))
+            Ok((self.final_key(&file.key)?, Expected::of(file, identities.get(index))))
         });
         targets.collect()
     }
 
-    /// The slots of the claim `id` that hold a manifest. In a user's DEST it stops after `max_keys`.
-    pub(super) async fn manifest_keys(&self, id: u64, max_keys: u64) -> Result<Vec<Path>> {
+    /// The slots of `revision` that hold a manifest. In a user's DEST it stops after `max_keys`.
+    pub(super) async fn manifest_keys(
+        &self,
+        revision: Revision,
+        max_keys: u64,
+    ) -> Result<Vec<Path>> {
         let manifest = |child| match child {
             ListedChild::Object { key, len: 1.. } => Some(key),
             _ => None,
         };
-        self.client.list(&layout::slots(id), max_keys, manifest).await
+        self.client.list(&layout::slots(revision), max_keys, manifest).await
     }
 
-    /// Fails with [`Error::Altered`] if one of `targets` holds a file that is not the result's.
+    /// Fails with [`Error::Altered`] if one of `targets` holds a file that is not the result's. A key comes
+    /// twice if an update is replacing its file: with the old one, and then with the new one.
     pub(super) async fn check_is_unaltered(&self, targets: &[Target<'_>]) -> Result<()> {
-        let checks = each(targets, CONCURRENT_COMMIT_REQUESTS, |(key, expected)| async {
-            match self.look(key, *expected).await? {
-                Found::Foreign => {
-                    Err(Error::Altered { dest: self.location().clone(), key: key.to_string() })
+        let mut targets: Vec<_> = targets.iter().collect();
+        targets.sort_by_key(|(key, _)| key);
+        let by_key: Vec<_> = targets.chunk_by(|one, other| one.0 == other.0).collect();
+        let checks = each(&by_key, CONCURRENT_COMMIT_REQUESTS, |&alternatives| async move {
+            for (key, expected) in alternatives {
+                if !matches!(self.look(key, *expected).await?, Found::Foreign) {
+                    return Ok(());
                 }
-                _ => Ok(()),
             }
+            let key = alternatives[0].0.to_string();
+            Err(Error::Altered { dest: self.location().clone(), key })
         });
         checks.await.map(drop)
     }
@@ -273,13 +305,19 @@ impl Destination {
     /// clients may call this.
     pub async fn own_keys(&self, format: &dyn MetadataFormat) -> Result<BTreeSet<String>> {
         let Some(claim) = self.claim_record().await? else { return Ok(BTreeSet::new()) };
-        // An overwrite copies its records in any order, and all of them before any other file.
-        let Some(contents) = self.contents(claim.id).await? else { return Ok(BTreeSet::new()) };
-        let contents = contents.into_recorded();
-        let documents = Documents::new(&contents, format);
-        let metadata = documents.all().map(|(key, expected)| Ok((self.final_key(key)?, expected)));
-        let mut targets = metadata.collect::<Result<Vec<_>>>()?;
-        let slots = self.manifest_keys(claim.id, u64::MAX).await?;
+        let (mut contents, mut slots) = (Vec::new(), Vec::new());
+        for revision in self.history(claim.id).await?.visible() {
+            // An overwrite copies its records in any order, and all of them before any other file.
+            if let Some(recorded) = self.contents(revision).await? {
+                contents.push(recorded.into_recorded());
+                slots.extend(self.manifest_keys(revision, u64::MAX).await?);
+            }
+        }
+        let documents: Vec<_> = contents.iter().map(|own| Documents::new(own, format)).collect();
+        let mut targets = Vec::new();
+        for (key, expected) in documents.iter().flat_map(Documents::all) {
+            targets.push((self.final_key(key)?, expected));
+        }
         let chunks = each(&slots, CONCURRENT_COMMIT_REQUESTS, |slot| self.files_of(slot, u64::MAX));
         targets.extend(chunks.await?.into_iter().flatten());
         self.check_is_unaltered(&targets).await?;

@@ -16,11 +16,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use object_store::path::Path;
 use tokio::time::Instant;
 
 use super::{
     Destination,
-    client::{listing::ListedChild, place::MAX_COMPLETION_TIME},
+    client::{DELETE_BATCH, listing::ListedChild, place::MAX_COMPLETION_TIME},
     records::layout,
 };
 use crate::{Error, Result, UploadKind};
@@ -57,28 +58,58 @@ impl Destination {
         Err(Error::RequestsPending { dest: self.location().clone() })
     }
 
+    /// Makes sure that no removal that has begun can touch what an update publishes next.
+    pub(super) async fn exclude_earlier_removals(&self) -> Result<()> {
+        let folder = layout::pending_records();
+        if self.is_any_pending().await? {
+            for record in self.client.first_keys(&folder, DELETE_BATCH, |_| true).await? {
+                if !self.client.is_recent(&record).await? {
+                    self.client.remove(&folder, vec![record]).await?;
+                }
+            }
+        }
+        match self.exclude_earlier_deleters().await {
+            Err(Error::RequestsPending { .. }) => Err(self.unfinished(
+                "a process that deleted there has not finished, and its requests may arrive for 15 minutes",
+            )),
+            outcome => outcome,
+        }
+    }
+
+    /// Revokes the uploads that publishers under the claim `id` have opened so far. Returns a key that one of
+    /// them may still write, after a few seconds.
+    pub(super) async fn stalled_upload(&self, id: u64) -> Result<Option<Path>> {
+        if self.client.upload_kind() != UploadKind::Multipart {
+            return Ok(None);
+        }
+        for _ in 1..SETTLE_POLLS {
+            if self.client.settle_uploads(id).await?.is_none() {
+                return Ok(None);
+            }
+            tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
+        }
+        self.client.settle_uploads(id).await
+    }
+
     /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted.
     /// Unless it `waits` for that, it fails after a few seconds.
     pub(super) async fn outlast_uploads(&self, id: u64, waits: bool) -> Result<()> {
-        if self.client.upload_kind() != UploadKind::Multipart {
-            return Ok(());
+        let start = Instant::now();
+        let Some(key) = self.stalled_upload(id).await? else { return Ok(()) };
+        let problem = format!(
+            "is not deleted yet: its server may still be writing {key}. It can be deleted \
+             when that file has arrived, or in 15 minutes, or now by `gridshift delete --force`"
+        );
+        if !waits {
+            return Err(self.occupied(problem));
         }
-        let (start, mut polls) = (Instant::now(), 0);
+        // A client shows no lower level.
+        tracing::error!("{} {problem}. Waiting for that", self.location());
+        let mut polls = SETTLE_POLLS;
         while start.elapsed() < MAX_COMPLETION_TIME
-            && let Some(key) = self.client.settle_uploads(id).await?
+            && self.client.settle_uploads(id).await?.is_some()
         {
             polls += 1;
-            if polls == SETTLE_POLLS {
-                let problem = format!(
-                    "is not deleted yet: its server may still be writing {key}. It can be deleted \
-                     when that file has arrived, or in 15 minutes, or now by `gridshift delete --force`"
-                );
-                if !waits {
-                    return Err(self.occupied(problem));
-                }
-                // A client shows no lower level.
-                tracing::error!("{} {problem}. Waiting for that", self.location());
-            }
             tokio::time::sleep(SETTLE_POLL_INTERVAL * (1 + polls / SETTLE_POLLS)).await;
         }
         Ok(())

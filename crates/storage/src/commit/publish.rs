@@ -11,10 +11,10 @@ use super::{
     client::{
         each,
         listing::ListedChild,
-        place::{Move, replacing},
+        place::{self, Move},
     },
     ownership::{BLANK, Documents, Expected, Found},
-    records::layout::{self, SlotId},
+    records::layout::{self, Revision, SlotId},
 };
 use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
@@ -27,9 +27,21 @@ const LOST: &str = "it was committed, and has been lost since";
 /// files that were staged and not committed, as by an owner whose receipt was lost.
 const MAX_SURPLUS_NAMES: u64 = 1024;
 
+/// What a move may replace, beside a delete marker.
+#[derive(Clone, Copy)]
+pub(super) enum Replacing<'a> {
+    Nothing,
+    /// A blank in the place of one of these documents.
+    Blanks(&'a Documents<'a>),
+    /// What the previous revision has at these keys.
+    Files(&'a BTreeMap<Path, Expected<'a>>),
+}
+
 impl Destination {
     /// Makes sure that every file of the manifest is durably at its final key, and then deletes
     /// the slot's staging. Any number of callers may do so, at once or one after another.
+    ///
+    /// An update's result files stay staged, until [`Self::publish_revision`].
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
         self.publish_by(committed, 2 * CONCURRENT_COMMIT_REQUESTS).await
     }
@@ -51,37 +63,44 @@ impl Destination {
 
     /// Like [`Self::publish`], with `concurrency` requests in flight.
     pub(super) async fn publish_by(&self, committed: &Committed, concurrency: usize) -> Result<()> {
-        let Committed { slot, manifest } = committed;
+        let Committed { slot, manifest, .. } = committed;
         let (folder, record) = (slot.staging(), slot.record());
         let ((mut left, may_be_cut_short), durable, ()) = try_join!(
             self.list_staging(*slot, manifest),
             self.client.durable_len(&record),
-            self.check_claim(slot.claim),
+            self.check_claim(slot.revision.claim),
         )?;
+        // In a bucket, each batch of moves makes this check.
+        if self.client.is_file_system() {
+            self.check_has_no_successor(slot.revision).await?;
+        }
         if durable.is_none() {
-            return Err(self.client.damaged(&record, "it was removed while a job ran"));
+            return Err(self.removed(slot.revision, &record).await);
         }
 
         let (mut waiting, mut moved) = (Vec::new(), Vec::new());
         for file in &manifest.files {
             let name = layout::staged(&folder, file);
-            if left.get(&name) != Some(&file.len) {
+            if slot.defers(file) {
+                left.remove(&name);
+            } else if left.get(&name) == Some(&file.len) {
+                waiting.push(file);
+            } else {
                 moved.push(file);
-                continue;
             }
-            waiting.push(file);
         }
+        let (revision, nothing) = (slot.revision, Replacing::Nothing);
         let renamed =
-            self.move_into_place(slot.claim, &folder, &waiting, None, concurrency).await?;
+            self.move_into_place(revision, &folder, &waiting, nothing, concurrency).await?;
         for name in renamed {
             left.remove(&name);
         }
         if may_be_cut_short {
             // A file of the right length is not known to be this one while it is still staged.
-            self.move_into_place(slot.claim, &folder, &moved, None, concurrency).await?;
+            self.move_into_place(revision, &folder, &moved, nothing, concurrency).await?;
         }
         self.confirm_all(*slot, moved, concurrency).await?;
-        if may_be_cut_short {
+        if may_be_cut_short && revision.number == 0 {
             return self.client.remove_tree(&folder).await;
         }
         self.client.remove(&folder, left.into_keys().collect()).await
@@ -104,29 +123,24 @@ impl Destination {
         Ok((listing.into_iter().collect(), may_be_cut_short))
     }
 
-    /// Moves `files` from the staging `folder` of the claim `id` to their final keys, unless another
-    /// publisher already has. Those that are `documents` replace a blank, and any file replaces a delete
-    /// marker. Nothing else that a reader sees is replaced. Returns the staged names that are known to be gone.
+    /// Moves `files` from the staging `folder` of `revision` to their final keys, unless another publisher
+    /// already has. Returns the staged names that are known to be gone.
     pub(super) async fn move_into_place(
         &self,
-        id: u64,
+        revision: Revision,
         folder: &Path,
         files: &[&Staged],
-        documents: Option<&Documents<'_>>,
+        replacing: Replacing<'_>,
         concurrency: usize,
     ) -> Result<Vec<Path>> {
-        let first_move = |file: &Staged| {
-            let (from, to) = (layout::staged(folder, file), self.published_key(id, file)?);
-            // No other program writes under the claim's id, and a repair replaces a damaged file there.
-            let is_private = to.prefix_matches(&layout::home(id));
-            let mode = if is_private { PutMode::Overwrite } else { PutMode::Create };
-            Ok(Move { from, to, len: file.len, checksum: file.checksum, mode })
-        };
-        let mut moves = files.iter().copied().map(first_move).collect::<Result<Vec<_>>>()?;
-        let (mut files, mut renamed) = (files.to_vec(), Vec::new());
+        let first = each(files, concurrency, |&file| async move {
+            let first = Box::pin(self.first_move(revision, folder, file, replacing)).await?;
+            Ok(first.map(|first| (file, first)))
+        });
+        let (mut files, mut moves): (Vec<_>, Vec<_>) = first.await?.into_iter().flatten().unzip();
+        let (check, mut renamed) = (|| self.check_revision(revision), Vec::new());
         for _ in 0..MAX_MOVES {
-            let placing =
-                self.client.place_under(Some(id), &moves, concurrency, || self.check_claim(id));
+            let placing = self.client.place_under(Some(revision.claim), &moves, concurrency, check);
             let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {
@@ -136,7 +150,7 @@ impl Destination {
                 }
             }
             let again = each(&unplaced, concurrency, |(file, tried)| async move {
-                let mode = Box::pin(self.next_mode(id, file, tried, documents)).await?;
+                let mode = Box::pin(self.next_mode(revision, file, tried, replacing)).await?;
                 Ok(mode.map(|mode| (*file, Move { mode, ..tried.clone() })))
             });
             (files, moves) = again.await?.into_iter().flatten().unzip();
@@ -149,43 +163,107 @@ impl Destination {
         Err(Error::store("publish", self.client.name(&moves[0].to), cause))
     }
 
-    /// Finds out why the move of `file` that was `tried` has not succeeded, and returns the mode in which
+    /// Fails if one of `files` is lost, or another program's file is in its way. Writes nothing.
+    pub(super) async fn check_can_move(
+        &self,
+        revision: Revision,
+        folder: &Path,
+        files: &[Staged],
+        replacing: Replacing<'_>,
+    ) -> Result<()> {
+        let check = |file| async move {
+            Box::pin(self.first_move(revision, folder, file, replacing)).await.map(drop)
+        };
+        each(files, CONCURRENT_COMMIT_REQUESTS / 4, check).await.map(drop)
+    }
+
+    /// The move of `file` that is tried first. `None` if the file is known to be in place.
+    async fn first_move(
+        &self,
+        revision: Revision,
+        folder: &Path,
+        file: &Staged,
+        replacing: Replacing<'_>,
+    ) -> Result<Option<Move>> {
+        let (from, to) = (layout::staged(folder, file), self.published_key(revision.claim, file)?);
+        // No other program writes the claim's records. Any other file needs its checksum in its metadata.
+        let is_private =
+            to.prefix_matches(&layout::home(revision.claim)) && !file.is_intermediate();
+        let mode = if is_private { PutMode::Overwrite } else { PutMode::Create };
+        let first = Move { from, to, len: file.len, checksum: file.checksum, mode };
+        if !matches!(replacing, Replacing::Files(_)) {
+            return Ok(Some(first));
+        }
+        let mode = self.next_mode(revision, file, &first, replacing).await?;
+        Ok(mode.map(|mode| Move { mode, ..first }))
+    }
+
+    /// Finds out what is in the way of the move of `file` that was `tried`, and returns the mode in which
     /// to try again. `None` if the file is in place.
     async fn next_mode(
         &self,
-        id: u64,
+        revision: Revision,
         file: &Staged,
         tried: &Move,
-        documents: Option<&Documents<'_>>,
+        replacing: Replacing<'_>,
     ) -> Result<Option<PutMode>> {
-        let &Move { ref from, ref to, len, checksum, .. } = tried;
+        let &Move { ref from, ref to, checksum, .. } = tried;
         // A publisher that is done removes the staged file, so the key is looked at last.
         let is_staged = self.client.len(from).await?.is_some();
-        let expected = match documents.and_then(|documents| documents.expected(&file.key)) {
-            Some(expected) => expected,
-            None if *to == layout::marker() => Expected::Anything,
-            None => Expected::File { len, checksum, identity: None },
+        let (own, old) = match replacing {
+            _ if *to == layout::marker() => (Some(Expected::Anything), None),
+            Replacing::Nothing => (None, None),
+            Replacing::Blanks(documents) => (documents.expected(&file.key), None),
+            Replacing::Files(files) => (None, files.get(to).copied()),
         };
-        let is_private = to.prefix_matches(&layout::home(id));
-        let mode = match self.look(to, expected).await? {
-            Found::Own(_) => None,
-            Found::Blank(_) if checksum == xxh3_64(BLANK.as_bytes()) => None,
-            Found::Blank(seen) | Found::Marker(seen) => Some(replacing(&seen)),
-            _ if is_private => Some(PutMode::Overwrite),
-            Found::Nothing => Some(PutMode::Create),
-            Found::Foreign => return Err(self.collision(id, to).await),
+        let own = own.unwrap_or(Expected::of(file, None));
+        let mode = match self.look_for_either(to, old, own).await? {
+            (Found::Own(_), false) => None,
+            (Found::Blank(_), _) if checksum == xxh3_64(BLANK.as_bytes()) => None,
+            (Found::Own(seen) | Found::Blank(seen) | Found::Marker(seen), _) => {
+                Some(place::replacing(&seen))
+            }
+            (Found::Nothing, _) => Some(PutMode::Create),
+            // No other program writes under the claim's id. That file is damaged, or another revision's.
+            (Found::Foreign, _) if to.prefix_matches(&layout::home(revision.claim)) => {
+                let seen = self.client.describe(to).await?;
+                Some(seen.map_or(PutMode::Create, |(seen, _)| place::replacing(&seen)))
+            }
+            (Found::Foreign, _) => return Err(self.collision(revision, to).await),
         };
         match mode {
             None => self.client.durable_len(to).await.map(|_| None),
             Some(_) if is_staged => Ok(mode),
             // If a stage still needs the file, its readers report it.
             Some(_) if file.is_intermediate() => Ok(None),
-            Some(_) => Err(self.lost(id, to, LOST).await),
+            Some(_) => Err(self.lost(revision, to, LOST).await),
         }
     }
 
-    /// Fails unless `file` of the claim `id` is durably at `key`, with its committed length.
-    async fn expect_arrived(&self, id: u64, key: &Path, file: &Staged) -> Result<()> {
+    /// What lies at `key`, and whether it is the `old` file. Another publisher may replace that by the `new`
+    /// one at any moment, so the new one is looked for last.
+    async fn look_for_either(
+        &self,
+        key: &Path,
+        old: Option<Expected<'_>>,
+        new: Expected<'_>,
+    ) -> Result<(Found, bool)> {
+        if let Some(old) = old {
+            // A new document may mean the same as the old one, and a new chunk may have the same bytes.
+            let differs = matches!((old, new), (Expected::File { checksum: one, .. }, Expected::File { checksum: other, .. }) if one != other);
+            if !differs && let own @ Found::Own(_) = self.look(key, new).await? {
+                return Ok((own, false));
+            }
+            match self.look(key, old).await? {
+                Found::Foreign => {}
+                found => return Ok((found, true)),
+            }
+        }
+        Ok((self.look(key, new).await?, false))
+    }
+
+    /// Fails unless `file` of `revision` is durably at `key`, with its committed length.
+    async fn expect_arrived(&self, revision: Revision, key: &Path, file: &Staged) -> Result<()> {
         let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
@@ -193,22 +271,25 @@ impl Destination {
             None if file.is_intermediate() => return Ok(()),
             None => LOST.to_owned(),
         };
-        Err(self.lost(id, key, &problem).await)
+        Err(self.lost(revision, key, &problem).await)
     }
 
-    /// The error for a committed file of the claim `id` that is not at its `key`.
-    pub(super) async fn lost(&self, id: u64, key: &Path, problem: &str) -> Error {
+    /// The error for a committed file or a record of `revision` that is not at its `key`.
+    pub(super) async fn lost(&self, revision: Revision, key: &Path, problem: &str) -> Error {
         // The advice for damage is to delete the result, which may be a later one by now.
-        if matches!(self.is_live(id).await, Ok(false)) {
-            return self.fenced(Fence::Wiped);
+        if let Err(fenced @ Error::Fenced { .. }) = self.check_revision(revision).await {
+            return fenced;
+        }
+        if self.history(revision.claim).await.is_ok_and(|history| history.current > revision) {
+            return self.fenced(Fence::Updated);
         }
         self.client.damaged(key, problem)
     }
 
-    /// The error for another file at a `key` of the claim `id`. It may be a later result's.
-    pub(super) async fn collision(&self, id: u64, key: &Path) -> Error {
+    /// The error for another file at a `key` of `revision`. It may be a later result's.
+    pub(super) async fn collision(&self, revision: Revision, key: &Path) -> Error {
         let object = self.client.name(key);
-        self.check_claim(id).await.err().unwrap_or(Error::Collision { object })
+        self.check_revision(revision).await.err().unwrap_or(Error::Collision { object })
     }
 
     /// Checks that `files`, which seem to have left the staging of `slot`, have arrived.
@@ -220,7 +301,7 @@ impl Destination {
     ) -> Result<()> {
         let keys = files
             .iter()
-            .map(|file| self.published_key(slot.claim, file))
+            .map(|file| self.published_key(slot.revision.claim, file))
             .collect::<Result<Vec<_>>>()?;
         let lens = self.client.bulk_stat(&keys, concurrency).await?;
         let mut unconfirmed: Vec<_> = files.into_iter().zip(lens).collect();
@@ -231,15 +312,18 @@ impl Destination {
     /// Checks one file that a listing did not show at its key, and publishes it if it is still
     /// staged.
     async fn confirm(&self, slot: SlotId, file: &Staged) -> Result<()> {
-        let (key, folder) = (self.published_key(slot.claim, file)?, &slot.staging());
+        let (key, folder) = (self.published_key(slot.revision.claim, file)?, &slot.staging());
         if self.client.durable_len(&key).await? == Some(file.len) {
             return Ok(());
         }
         // The listing may have been cut short or, on a network file system, out of date.
         if self.client.len(&layout::staged(folder, file)).await? == Some(file.len) {
-            return self.move_into_place(slot.claim, folder, &[file], None, 1).await.map(drop);
+            return self
+                .move_into_place(slot.revision, folder, &[file], Replacing::Nothing, 1)
+                .await
+                .map(drop);
         }
-        self.expect_arrived(slot.claim, &key, file).await
+        self.expect_arrived(slot.revision, &key, file).await
     }
 
     /// Where `file` of the claim `id` is published.

@@ -5,7 +5,7 @@
 
 use super::{
     Committed, Destination, Manifest, ManifestLimits, ProblemKind, client::each,
-    records::layout::SlotId,
+    publish::Replacing, records::layout::SlotId,
 };
 use crate::{Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
@@ -27,7 +27,7 @@ impl Destination {
             return Ok(false);
         }
         // The intermediate files of a complete result are removed on purpose.
-        let committed = self.filled_slots(earlier.slot.claim, limits).await?.slots.len();
+        let committed = self.filled_slots(earlier.slot.revision, limits).await?.slots.len();
         Ok((committed as u64) < limits.sub_shuffles)
     }
 
@@ -50,8 +50,14 @@ impl Destination {
         }
         let staging = slot.staging();
         let files: Vec<_> = again.files.iter().filter(|file| file.is_intermediate()).collect();
-        self.move_into_place(slot.claim, &staging, &files, None, CONCURRENT_COMMIT_REQUESTS)
-            .await?;
+        self.move_into_place(
+            slot.revision,
+            &staging,
+            &files,
+            Replacing::Nothing,
+            CONCURRENT_COMMIT_REQUESTS,
+        )
+        .await?;
         self.client.create_empty(&slot.record()).await?;
         self.client.remove_tree(&staging).await
     }

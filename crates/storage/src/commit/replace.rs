@@ -24,9 +24,10 @@ use super::{
     delete::DeleteOptions,
     is_bookkeeping,
     ownership::Documents,
+    publish::Replacing,
     records::{
         contents::{ExpectedObject, RecordedContents},
-        layout,
+        layout::{self, Revision},
     },
 };
 use crate::{Error, Result};
@@ -65,12 +66,15 @@ impl Destination {
         // A result that comes after this is not replaced.
         let old = to.claim_record().await?;
         let replaced = async {
-            let contents =
-                from.contents(new_id).await?.ok_or_else(|| from.taken())?.into_recorded();
+            let contents = from
+                .contents(Revision::first(new_id))
+                .await?
+                .ok_or_else(|| from.taken())?
+                .into_recorded();
             let files = self.stage_result(dest, new, new_id, id, &contents).await?;
             let claim = from.claim_record().await?.filter(|claim| claim.is_live(new_id));
             let claim = ClaimRecord { id, is_copy: true, ..claim.ok_or_else(|| from.taken())? };
-            to.install(old, claim, &files, &contents, format).await
+            to.install_copy(old, claim, &files, &contents, format).await
         };
         let outcome = replaced.await;
         outcome.and(to.client.remove_tree(&layout::incoming(id)).await)
@@ -140,7 +144,7 @@ impl Destination {
     }
 
     /// Deletes the result of the claim `old`, and publishes the staged `files` under `claim`.
-    async fn install(
+    async fn install_copy(
         &self,
         old: Option<ClaimRecord>,
         claim: ClaimRecord,
@@ -174,10 +178,10 @@ impl Destination {
                 .map(|(_, file)| file)
                 .collect();
             let moving = self.move_into_place(
-                id,
+                Revision::first(id),
                 &folder,
                 &due,
-                Some(&documents),
+                Replacing::Blanks(&documents),
                 CONCURRENT_COMMIT_REQUESTS,
             );
             let moved = moving.await;

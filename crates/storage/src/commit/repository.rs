@@ -22,7 +22,7 @@ use super::{
         listing::ListedChild,
         place::{Move, version_of},
     },
-    records::layout::{self, SlotId},
+    records::layout::{self, Revision, SlotId},
 };
 use crate::{Fence, Location, Problem, ProblemKind, Result};
 
@@ -283,7 +283,7 @@ impl RepositoryFiles<'_> {
         const CHANGED: &str = "it was changed or removed while a job ran";
         let dest = self.0;
         let Some(contents) = dest.recorded_contents(claim).await? else {
-            return Err(dest.client.damaged(&layout::contents(claim.id), CHANGED));
+            return Err(dest.client.damaged(&layout::contents(Revision::of(claim)), CHANGED));
         };
         let objects = Vec::from_iter(contents.objects);
         each(&objects, CONCURRENT_COMMIT_REQUESTS, |(key, expected)| async move {

@@ -7,7 +7,7 @@ use object_store::{PutMode, path::Path};
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
     client::{each, place::Move},
-    ownership::{WithIdentities, identity_of},
+    ownership::{Identities, WithIdentities, identity_of},
     records::{
         envelope,
         layout::{self, SlotId},
@@ -37,6 +37,8 @@ pub enum Slot {
 pub struct Committed {
     pub(super) slot: SlotId,
     pub(super) manifest: Box<Manifest>,
+    /// See [`WithIdentities`].
+    pub(super) identities: Vec<u64>,
 }
 
 impl Committed {
@@ -227,7 +229,19 @@ impl Destination {
             return self.repair(slot, &manifest, &earlier).await.map(|()| earlier);
         }
         let identities = self.identities(slot, &manifest).await?;
-        let ours = envelope::encode(&WithIdentities { manifest: &manifest, identities });
+        self.fill_slot(claim, manifest, identities).await
+    }
+
+    /// Puts `manifest` in its slot, unless that is filled.
+    pub(super) async fn fill_slot(
+        &self,
+        claim: Claim,
+        manifest: Manifest,
+        identities: Vec<u64>,
+    ) -> Result<Committed> {
+        let slot = SlotId::new(claim, manifest.sub_shuffle);
+        let ours =
+            envelope::encode(&WithIdentities { manifest: &manifest, identities: &identities });
         let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
         if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {
             // Nobody would read it back, so the sub-shuffle could never be published.
@@ -235,7 +249,7 @@ impl Destination {
         }
         let theirs = self.client.create_or_read(&slot.record(), &ours, max_bytes).await?;
         let Some(held) = theirs.filter(|held| *held != ours) else {
-            return Ok(Committed { slot, manifest: manifest.into() });
+            return Ok(Committed { slot, manifest: manifest.into(), identities });
         };
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
@@ -296,6 +310,15 @@ impl Destination {
         held.map_or(Ok(SlotContent::Nothing), |held| self.interpret(slot, limits, &held))
     }
 
+    /// The manifest in `slot`, if it holds one.
+    pub(super) async fn committed_in(
+        &self,
+        slot: SlotId,
+        limits: &ManifestLimits,
+    ) -> Result<Option<Committed>> {
+        Ok(self.read_slot(slot, limits).await?.committed())
+    }
+
     /// Fills `slot` with an abort record unless it is filled, and returns what it holds then.
     pub(super) async fn abort(&self, slot: SlotId, limits: &ManifestLimits) -> Result<SlotContent> {
         let max_bytes = limits.max_manifest_bytes();
@@ -318,7 +341,8 @@ impl Destination {
         if !manifest.references.is_empty() && self.repository().is_none() {
             return Err(self.occupied("is a repository, whose name must end in .icechunk".into()));
         }
-        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into() }))
+        let Identities { identities } = self.client.decode(&slot.record(), held)?;
+        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into(), identities }))
     }
 
     /// Returns an earlier generation's manifest. If there is none, aborts all earlier slots, so
@@ -333,8 +357,10 @@ impl Destination {
             Ok::<_, Error>((earlier, self.read_slot(earlier, limits).await?))
         };
         // Both streams end at the first manifest, so no more than one is ever kept.
-        let mut contents =
-            stream::iter(0..slot.generation).map(read).buffer_unordered(CONCURRENT_COMMIT_REQUESTS);
+        let first = slot.revision.number.saturating_sub(1);
+        let mut contents = stream::iter(first..slot.generation)
+            .map(read)
+            .buffer_unordered(CONCURRENT_COMMIT_REQUESTS);
         let mut unfilled = Vec::new();
         while let Some((earlier, content)) = contents.try_next().await? {
             match content {

@@ -8,7 +8,10 @@ use super::{
     Destination, ResultFile,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
     client::place::{Move, replacing},
-    records::{envelope, layout},
+    records::{
+        envelope,
+        layout::{self, Revision},
+    },
 };
 use crate::{
     Error, Result, UploadKind,
@@ -30,7 +33,7 @@ impl Destination {
         }
         let tombstone = envelope::encode(&tombstone);
         // It is staged while the claim is live, so whoever deletes the result removes it from there.
-        let (folder, key) = (layout::metadata_staging(id), layout::claim());
+        let (folder, key) = (layout::metadata_staging(Revision::first(id)), layout::claim());
         for _ in 0..TOMBSTONE_ATTEMPTS {
             let file = ResultFile::new(key.as_ref(), tombstone.clone());
             let staged = match self.stage_in(&folder, rand::random(), file).await {

@@ -6,12 +6,13 @@ use serde::Serialize;
 
 use super::{
     Counts, Destination, ManifestLimits, MetadataFormat, RecordBudget, Staged,
+    claim::ClaimRecord,
     client::{concurrency_share, each},
     close::FilledSlots,
     ownership::Documents,
     records::{
         contents::{RecordedContents, ResultContents},
-        layout::{self, SlotId},
+        layout::{self, Revision, SlotId},
     },
 };
 use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
@@ -27,10 +28,12 @@ const UNRECORDED_WARNING: &str = "Gridshift 0.1.0 recorded no checksums of this 
     and coordinates, so only their presence was checked.";
 
 /// What [`Destination::verify`] found.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct VerifyReport {
     /// Whether every sub-shuffle is committed and published, and nothing is wrong.
     pub complete: bool,
+    /// Set if an update has begun, and has not ended.
+    pub unfinished_update: Option<UnfinishedUpdate>,
     /// Whether checksums were compared, or only lengths.
     pub deep: bool,
     /// The source and the request.
@@ -48,6 +51,16 @@ pub struct VerifyReport {
     pub counts: Counts,
     /// Reasons to doubt the values, even if every file is as it was committed.
     pub warnings: Vec<&'static str>,
+}
+
+/// How far an update has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum UnfinishedUpdate {
+    /// It has changed nothing that readers see. The report is about the earlier result.
+    Computing,
+    /// Some files are old and some are new. None is verified.
+    Publishing,
 }
 
 /// The state of one sub-shuffle.
@@ -102,9 +115,14 @@ struct ManifestCheck {
 }
 
 impl Destination {
-    /// Whether DEST holds a result that a release with known wrong answers began.
+    /// Whether DEST holds a result that a release with known wrong answers began. Fails with
+    /// [`Error::UnfinishedUpdate`] if it holds the chunks of two revisions.
     pub async fn is_old(&self) -> Result<bool> {
-        Ok(self.claim_record().await?.is_some_and(|record| record.is_old()))
+        let Some(record) = self.claim_record().await? else { return Ok(false) };
+        if !record.is_old() && self.history(record.id).await?.incoming.is_some() {
+            return Err(self.unfinished("some chunks are old, and some are new"));
+        }
+        Ok(record.is_old())
     }
 
     /// Compares DEST with its records: all metadata, the presence and length of every chunk, and if
@@ -124,9 +142,32 @@ impl Destination {
         if claim_record.is_deleted {
             return Err(Error::PartlyDeleted { dest: self.location().clone() });
         }
+        let history = self.history(claim_record.id).await?;
+        let current = history.current;
+        if history.incoming.is_none() {
+            let report = self.verify_revision(&claim_record, current, deep, format).await;
+            if self.successor(current).await?.is_none() {
+                let unfinished_update =
+                    history.unfinished().first().map(|_| UnfinishedUpdate::Computing);
+                let report = report?;
+                let complete = report.complete && unfinished_update.is_none();
+                return Ok(VerifyReport { complete, unfinished_update, ..report });
+            }
+        }
+        let unfinished_update = Some(UnfinishedUpdate::Publishing);
+        Ok(VerifyReport { unfinished_update, deep, ..VerifyReport::default() })
+    }
+
+    async fn verify_revision(
+        &self,
+        claim_record: &ClaimRecord,
+        revision: Revision,
+        deep: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<VerifyReport> {
         let (ResultContents { labels, limits, .. }, mut problems) =
-            self.verify_contents(claim_record.id, deep, format).await?;
-        let FilledSlots { slots, surplus } = self.filled_slots(claim_record.id, &limits).await?;
+            self.verify_contents(revision, deep, format).await?;
+        let FilledSlots { slots, surplus } = self.filled_slots(revision, &limits).await?;
         // Without the record of the contents, there is no telling which manifests belong.
         let surplus = surplus.filter(|_| limits.sub_shuffles > 0);
         problems.extend(
@@ -167,9 +208,10 @@ impl Destination {
         ];
         let warnings =
             warnings.iter().filter_map(|&(applies, text)| applies.then_some(text)).collect();
-        let description = claim_record.description;
+        let (_, description) = self.request_of(claim_record, revision).await?;
         Ok(VerifyReport {
             complete,
+            unfinished_update: None,
             deep,
             description,
             sub_shuffles,
@@ -184,12 +226,12 @@ impl Destination {
     /// Reads the record of the result's contents, and verifies its metadata and coordinates.
     async fn verify_contents(
         &self,
-        id: u64,
+        revision: Revision,
         deep: bool,
         format: &dyn MetadataFormat,
     ) -> Result<(ResultContents, Vec<Problem>)> {
-        let key = layout::contents(id);
-        let Some(mut contents) = self.contents(id).await? else {
+        let key = layout::contents(revision);
+        let Some(mut contents) = self.contents(revision).await? else {
             return Ok((
                 ResultContents::default(),
                 vec![Problem { key: key.to_string(), kind: ProblemKind::Unpublished }],
@@ -235,7 +277,7 @@ impl Destination {
         file: &Staged,
         deep: bool,
     ) -> Result<Option<ProblemKind>> {
-        let key = self.published_key(slot.claim, file)?;
+        let key = self.published_key(slot.revision.claim, file)?;
         let mut len = self.client.len(&key).await?;
         if len.is_none() {
             if self.client.len(&layout::staged(&slot.staging(), file)).await?.is_some() {
@@ -257,6 +299,15 @@ impl fmt::Display for VerifyReport {
         let state = if self.complete { "complete" } else { "incomplete" };
         for warning in &self.warnings {
             writeln!(f, "warning: {warning}")?;
+        }
+        if let Some(update) = self.unfinished_update {
+            let state = match update {
+                UnfinishedUpdate::Computing => "It has not changed the earlier result yet",
+                UnfinishedUpdate::Publishing => "Some chunks are old, and some are new",
+            };
+            write!(f, "incomplete: an update is unfinished. {state}.")?;
+            list(f, "lost or damaged", self.problems.iter().map(|problem| &problem.key))?;
+            return write!(f, "\n  Unless it is still running, run it again to finish it.");
         }
         write!(f, "{state}: {} of {all} sub-shuffles are committed", all - self.missing.len())?;
         if self.complete {

@@ -60,7 +60,10 @@ impl Trash {
 
     /// The version of the file `key`. `None` if there is nothing, or anything but a plain file.
     pub fn describe(&self, key: Path) -> io::Result<Option<ObjectMeta>> {
-        let found = if_found(self.root.find(key.as_ref()).and_then(|entry| entry.metadata()))?;
+        let found = match self.root.find(key.as_ref()).and_then(|entry| entry.metadata()) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => None,
+            found => if_found(found)?,
+        };
         found.filter(Metadata::is_file).map(|file| describe_version(key, &file)).transpose()
     }
 
@@ -102,6 +105,17 @@ impl Trash {
                 && self.tidy(&child, depth - 1).is_ok()
             {
                 self.root.find(&child).and_then(|folder| folder.remove_if_empty()).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::tidy`] for all of the result's own folders. Jobs may be writing among the bookkeeping.
+    pub fn tidy_outside_bookkeeping(&self, depth: u32) -> io::Result<()> {
+        for name in self.root.find("")?.names(|_| true)? {
+            let name = name?;
+            if name != BOOKKEEPING && self.tidy(&name, depth).is_ok() {
+                self.root.find(&name).and_then(|folder| folder.remove_if_empty()).ok();
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_storage::{Location, OsStores};
+use gridshift_storage::{Location, OsStores, WriteMode};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -27,6 +27,9 @@ use crate::{
 /// The timeout for looking up the status page's address, which is optional and must not add a whole
 /// `--patience` to a wait.
 const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How often an update is repeated because its source has changed while it ran.
+const MAX_FURTHER_UPDATES: usize = 3;
 
 const HELP_TEMPLATE: &str = "\
 {about}
@@ -64,6 +67,9 @@ struct RunningArgs {
     /// Replace an earlier result at DEST, once the new one is complete
     #[arg(long, conflicts_with_all = ["detach", "sink"])]
     overwrite: bool,
+    /// Bring the result at DEST up to date, and compute only what has changed
+    #[arg(long, conflicts_with_all = ["overwrite", "sink", "staging"])]
+    update: bool,
     /// Name a series of NetCDF files, to which any request with this name may add periods
     #[arg(long, value_name = "NAME")]
     series: Option<String>,
@@ -122,10 +128,16 @@ impl RunCommand {
         if args.series.is_some() && !is_netcdf(&dest) {
             bail!(UsageError(format!("--series is for NetCDF files, and {dest} is a Zarr store")));
         }
+        if args.update && is_netcdf(&dest) {
+            bail!(UsageError(format!(
+                "{dest} is NetCDF, which cannot be updated in place\n  Write to Zarr, or use --overwrite."
+            )));
+        }
         let submission = Submission {
             source,
             dest,
             request: request.into_plan()?,
+            mode: if args.update { WriteMode::Update } else { WriteMode::Resume },
             user: args.user.clone(),
             sink: args.sink,
             allows_feedback: !args.no_feedback,
@@ -141,6 +153,8 @@ impl RunCommand {
             runner.detach(submission, cluster).await
         } else if runner.args.overwrite {
             runner.overwrite(submission).await
+        } else if runner.args.update {
+            runner.update(submission).await
         } else if runner.args.staging {
             Ok(conclude(&runner.run_in_staging(submission, &runner.args.replaces).await?, output))
         } else {
@@ -164,6 +178,20 @@ impl Runner {
         let advice = format!("job {job} is recorded\n  gridshift wait {cluster} {job}");
         self.output.answer(&JobOutput::of_submission(&status, submission), advice);
         Ok(ExitState::Done)
+    }
+
+    /// Runs an update, and a few more while the source changes under them. Each keeps what still holds.
+    async fn update(&self, submission: Submission) -> Result<ExitState> {
+        let mut status = self.run(submission.clone(), Vec::new()).await?;
+        for _ in 0..MAX_FURTHER_UPDATES {
+            let kind = status.failure.as_ref().map(|failure| failure.kind);
+            if kind != Some(FailureKind::SourceChanged) || self.stop.is_cancelled() {
+                break;
+            }
+            self.output.note("the source has changed meanwhile, so the update starts again");
+            status = self.run(submission.clone(), Vec::new()).await?;
+        }
+        Ok(conclude(&status, self.output))
     }
 
     async fn overwrite(&self, submission: Submission) -> Result<ExitState> {

@@ -9,7 +9,7 @@ use gridshift_events::Event;
 use gridshift_failure::FailureKind;
 use gridshift_formats::Repository;
 use gridshift_storage::{
-    Deletion, Destination, Error as StoreError, Location, Reader, ResultMetadata,
+    Deletion, Destination, Error as StoreError, Location, Reader, ResultMetadata, WriteMode,
     acl::{self, Privacy},
     panics,
 };
@@ -150,12 +150,16 @@ fn on_file_system(account: Option<&(Location, Option<u32>)>) -> Option<(PathBuf,
 pub(super) async fn admit_user(
     context: &CoordinatorContext,
     dest: &Destination,
-    request_hash: u128,
+    (request_hash, mode): (u128, WriteMode),
     account: Option<&(Location, Option<u32>)>,
 ) -> Result<Option<u64>, Error> {
     let Some((granted, uid)) = on_file_system(account) else { return Ok(None) };
     let location = dest.location();
-    dest.check(request_hash).await?;
+    if mode == WriteMode::Resume {
+        dest.check(request_hash).await?;
+    } else {
+        dest.check_can_update().await?;
+    }
     if dest.is_claimed().await? {
         return on_folder(location, move |folder| acl::add_reader(folder, &granted, uid)).await;
     }

@@ -15,7 +15,9 @@ use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscribers};
-use gridshift_storage::{Claim, Destination, Location, ReadAccess, ResultMetadata, panics};
+use gridshift_storage::{
+    Claim, Destination, Location, ReadAccess, ResultMetadata, WriteMode, panics,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -211,7 +213,8 @@ impl SubmissionPipeline {
         for other in submission.request.other_sources_mut() {
             *other = policy.permit_read(&caller, &other.parse()?, stores).await?.to_string();
         }
-        let replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
+        let mut replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
+        replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
         if is_known? {
             return records::check_not_taken_back(&self.context, id).await.map(|()| Some(id));
         }
@@ -320,9 +323,10 @@ impl SubmissionPipeline {
         }
         let dest = context.destination(&submission.dest)?.claiming_for(&user);
         let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
-        let admit_user = || results::admit_user(context, &dest, hash, account.as_ref());
+        let mode = submission.mode;
+        let admit_user = || results::admit_user(context, &dest, (hash, mode), account.as_ref());
         if !submission.sink
-            && let request = (request_hash.as_str(), &*plan, &metadata)
+            && let request = (request_hash.as_str(), mode, &*plan, &metadata)
             && let Some(job) = self.join(&dest, &real_dest, request, id, &user).await?
         {
             admit_user().await?;
@@ -349,11 +353,15 @@ impl SubmissionPipeline {
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
             let inode = admit_user().await?;
             let format = gridshift_formats::metadata_format();
-            let claim = dest.claim_if(hash, &metadata, id.0, format, || context.lease.confirm());
+            let confirm = || context.lease.confirm();
+            let claim = match mode {
+                WriteMode::Resume => dest.claim_if(hash, &metadata, id.0, format, confirm).await?,
+                _ => dest.claim_update(hash, &metadata, id.0, format, confirm).await?,
+            };
             let secret = [0; 2].map(|zero| {
                 if checked.is_confined() { context.scope.host().random() } else { zero }
             });
-            Some(Claim { inode, secret, ..claim.await? })
+            Some(Claim { inode, secret, ..claim })
         };
         let term = context.lease.term();
         let record = JobRecord {
@@ -410,7 +418,7 @@ impl SubmissionPipeline {
         &self,
         dest: &Destination,
         real_dest: &Location,
-        (request_hash, plan, metadata): (&str, &JobPlan, &ResultMetadata),
+        (request_hash, mode, plan, metadata): (&str, WriteMode, &JobPlan, &ResultMetadata),
         submission: JobId,
         user: &str,
     ) -> Result<Option<JobId>, Error> {
@@ -421,6 +429,7 @@ impl SubmissionPipeline {
                 let record = job.record();
                 record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
                     && record.request_hash == request_hash
+                    && record.submission.mode == mode
                     // Only its user vouches for a function's version.
                     && (record.user == user || !record.submission.request.has_functions())
             });

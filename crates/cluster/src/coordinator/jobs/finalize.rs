@@ -85,7 +85,12 @@ impl Finalizer {
         let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
         if reason.state == JobState::Committed && record.claim.is_some() {
             let checked = self.final_check.run(&job, &fence.manifests).await;
-            reason = checked.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
+            let published = async {
+                checked?;
+                self.publish_revision(&job).await
+            }
+            .await;
+            reason = published.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
         }
         if reason.state == JobState::Committed {
             reason = snapshot::commit(&self.context, &job).await.err().unwrap_or(reason);
@@ -106,6 +111,18 @@ impl Finalizer {
         if job.plan().has_tables() {
             reference_tables::remove_ended(&self.context.store, id).await;
         }
+    }
+
+    /// If `job` is an update, lets readers see its result.
+    async fn publish_revision(&self, job: &Job) -> Result<(), EndReason> {
+        let record = job.record();
+        let Some(claim) = record.claim else { return Ok(()) };
+        let publishing = async {
+            let dest = self.destination(&record.user, &record.submission.dest)?;
+            dest.publish_revision(claim, gridshift_formats::metadata_format()).await
+        };
+        let published = panics::as_error(publishing, || "publishing the update".into()).await;
+        published.map_err(|error| EndReason::failed(&error))
     }
 
     /// Why `job` fails if its result has lost metadata since that was written, as the job began. A

@@ -19,8 +19,8 @@ pub(crate) mod reference_tables;
 mod snapshot;
 mod unfenced;
 mod unloaded;
+mod update_estimate;
 
-pub use self::estimate::{Estimate, estimate};
 pub(crate) use self::{
     directory::JobDirectory,
     estimate::{beside_local_cache, estimate_on, estimate_with},
@@ -30,4 +30,8 @@ pub(crate) use self::{
     planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,
     recovery::JobRecovery,
+};
+pub use self::{
+    estimate::{Estimate, estimate},
+    update_estimate::{StaleSubShuffle, Staleness, estimate_update},
 };

@@ -22,11 +22,11 @@ use gridshift_formats::{
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
 use gridshift_scheduler::JobPlan;
-use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider};
+use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider, WriteMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Quota, estimate_on, reference_tables, until_gone};
+use super::{Quota, estimate_on, reference_tables, until_gone, update_estimate::recipes};
 use crate::{
     Caller, Error, JobId, NodeOptions, Submission, coordinator::context::CoordinatorContext,
 };
@@ -44,6 +44,7 @@ pub(crate) struct PlanRequest {
     pub job: JobId,
     pub source: Location,
     pub request: LogicalPlan,
+    pub mode: WriteMode,
     pub quota: Quota,
     /// What the source may refer to.
     pub access: ReadAccess,
@@ -160,6 +161,7 @@ impl Planner {
             job,
             source: source.clone(),
             request,
+            mode: submission.mode,
             quota,
             access,
             tables,
@@ -255,7 +257,7 @@ impl PlanRequest {
             let options = NodeOptions::defaults(1);
             estimate_on(&plan, stores, 1, options.capacity(), options.sharing.tuning).ok();
         }
-        let metadata = result_metadata(&*catalog, &plan.physical, source).await?;
+        let mut metadata = result_metadata(&*catalog, &plan.physical, source).await?;
         // The descriptors now also cover the coordinates that were copied into the result.
         let plan = JobPlan::bind(&*catalog, plan.into_physical(), stores)?;
         let metadata_bytes = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
@@ -269,6 +271,9 @@ impl PlanRequest {
             request_hash = xxh3_128_with_seed(&request_hash.to_le_bytes(), job.0);
         }
         let plan = plan.with_attachments(&self.attachments).with_tables(stores, tables).await?;
+        if self.mode == WriteMode::Update {
+            metadata.recipes = recipes(&plan);
+        }
         let others = request.other_sources().into_iter().flat_map(str::parse::<Location>);
         let others = others.map(|it| if source.is_confined() { it.confined() } else { it });
         let sources: Vec<_> = others.chain([source.clone()]).collect();

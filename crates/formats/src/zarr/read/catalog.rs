@@ -10,6 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::{
     Labels, Region, Variable,
     index::{product, unravel},
@@ -81,11 +82,16 @@ impl ZarrCatalog {
     ) -> Result<Self> {
         let store = WatchedStore { store: stores.store(location)?, location: location.clone() };
         // Versions come from the same kind of reader as on the nodes, so that they can be compared.
-        let catalog = Self::read(Arc::new(store), stores.reader(location)?, query).await?;
-        if query.refuses_old_results() {
+        let catalog = Self::read(Arc::new(store), stores.reader(location)?, query).await;
+        // A partly updated result may seem corrupt.
+        let is_there = catalog
+            .as_ref()
+            .err()
+            .is_none_or(|error| Failure::from(error).kind == FailureKind::CorruptInput);
+        if is_there && query.refuses_old_results() {
             Box::pin(old_result::check(stores, location, &query.access)).await?;
         }
-        Ok(catalog)
+        catalog
     }
 
     /// Like [`Self::open`], given the source's store and a reader of the same objects.

@@ -1,7 +1,8 @@
-//! Refuses a source that is a result of a release with known wrong answers (journal 1190).
+//! Refuses a source that is a result of a release with known wrong answers (journal 1190), or that an
+//! update has only partly replaced.
 
 use futures::future::try_join_all;
-use gridshift_storage::{Destination, Location, ReadAccess, StoreProvider};
+use gridshift_storage::{Destination, Error, Location, ReadAccess, StoreProvider};
 
 use crate::{Result, SourceError};
 
@@ -20,6 +21,7 @@ pub(super) async fn check(
         let is_old = async { Destination::new(stores.store(&root)?, root.clone()).is_old().await };
         match is_old.await {
             Ok(true) => Err(SourceError::OldResult(root).into()),
+            Err(error @ Error::UnfinishedUpdate { .. }) => Err(error.into()),
             Err(error) if depth == 0 && error.is_transient() => Err(error.into()),
             // A store that may not be listed denies a key that it lacks, and a server may answer
             // anything for the paths above a source.

@@ -90,6 +90,23 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
         })
     }
 
+    /// An array may grow. So may a coordinate's one chunk, at whose length a reader with the old document fails.
+    fn extends(&self, key: &str, old: &[u8], new: &[u8]) -> bool {
+        let (Ok(old_array), Ok(new_array)) =
+            (json::parse::<ArrayExtent>(old), json::parse::<ArrayExtent>(new))
+        else {
+            return self.digest(key, old) == self.digest(key, new);
+        };
+        let without_shape = |bytes| {
+            let node: NodeMetadata<IgnoredAny, HAS_RANGES> = json::parse(bytes).ok()?;
+            let is_coordinate = old_array.chunk_key_encoding.configuration.separator == '.';
+            let chunk_grid = if is_coordinate { JsonDigest::default() } else { node.chunk_grid };
+            Some(NodeMetadata { shape: JsonDigest::default(), chunk_grid, ..node }.digest())
+        };
+        old_array.shape.iter().zip(&new_array.shape).all(|(old, new)| old <= new)
+            && without_shape(old) == without_shape(new)
+    }
+
     fn readable_groups<'a>(&self, metadata: &'a ResultMetadata) -> Vec<&'a str> {
         withheld::readable_groups(metadata)
     }
@@ -112,6 +129,23 @@ fn has_attributes(document: &[u8]) -> bool {
         attributes: JsonDigest,
     }
     json::parse::<Node>(document).is_ok_and(|node| node.attributes != JsonDigest::default())
+}
+
+/// As much of an array's document as tells whether it has grown, and whether it is a coordinate.
+#[derive(Deserialize)]
+struct ArrayExtent {
+    shape: Vec<u64>,
+    chunk_key_encoding: KeyEncoding,
+}
+
+#[derive(Deserialize)]
+struct KeyEncoding {
+    configuration: KeySeparator,
+}
+
+#[derive(Deserialize)]
+struct KeySeparator {
+    separator: char,
 }
 
 /// What is compared of one `zarr.json`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::layout;
+use super::layout::{self, Revision};
 use crate::{
     Claim, Destination, Location, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
     ResultMetadata,
@@ -104,9 +104,9 @@ impl ResultContents {
 }
 
 impl Destination {
-    /// The contents of the result of the claim `id`, unless they have yet to be recorded.
-    pub(crate) async fn contents(&self, id: u64) -> Result<Option<ResultContents>> {
-        let key = layout::contents(id);
+    /// The contents of `revision`, unless they have yet to be recorded.
+    pub(crate) async fn contents(&self, revision: Revision) -> Result<Option<ResultContents>> {
+        let key = layout::contents(revision);
         let record = self.client.read(&key, MAX_RECORD_BYTES).await?;
         record.map(|record| self.client.decode(&key, &record)).transpose()
     }
@@ -121,7 +121,7 @@ impl Destination {
 
     /// Like [`Self::contents`], within the limit of a job's `claim`.
     pub(crate) async fn recorded_contents(&self, claim: Claim) -> Result<Option<RecordedContents>> {
-        let key = layout::contents(claim.id);
+        let key = layout::contents(Revision::of(claim));
         let record = self.client.read(&key, claim.max_contents_bytes).await?;
         record.map(|record| self.client.decode(&key, &record)).transpose()
     }
@@ -135,8 +135,10 @@ impl Destination {
             Ok(self.client.len(&self.final_key(key)?).await?.is_none())
         });
         let Some(lost) = lost.await?.iter().position(|&is_lost| is_lost) else { return Ok(None) };
-        // A result that is being deleted was whole until then.
-        Ok(self.is_live(claim.id).await?.then(|| self.location().join(&keys[lost])))
+        // A result that is being deleted or updated was whole until then.
+        let is_current =
+            self.is_live(claim.id).await? && self.successor(Revision::of(claim)).await?.is_none();
+        Ok(is_current.then(|| self.location().join(&keys[lost])))
     }
 
     /// The metadata and coordinates that are absent or not as in `documents`. Unless `deep`, only

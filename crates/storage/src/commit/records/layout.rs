@@ -16,6 +16,11 @@
 //!                checkpoints/7/ID/0         a data file of that checkpoint
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //!                intermediate/0.1/...       output 1 of stage 0, until the result is complete
+//!                revisions/2/               an update: its own contents.json, slots, staging and outline
+//!                revisions/2/update.json    its request, its staged metadata, and the revision that it replaces
+//!                revisions/2/earlier.json   the earlier slots whose manifests it may keep
+//!                revisions/0.next           the revision that has been committed in the place of revision 0
+//!                revisions/2.published      all files of revision 2 are at their keys
 //!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
 //! __gridshift/pending/NUMBER.delete         in a bucket that deletes by name alone, a deletion
@@ -43,10 +48,9 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete generations \
-                         index intent json kept \
-                         new outline pending probe published repeated slots staged staging trash \
-                         upload withheld zarr";
+    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete earlier \
+                         generations index intent json kept new next outline pending probe published \
+                         repeated revisions slots staged staging trash update upload withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
     };
@@ -102,7 +106,8 @@ pub(crate) fn marker() -> Path {
 /// bookkeeping that a copy does without.
 pub(crate) fn moved_record(key: &Path, from: u64, to: u64) -> Option<Path> {
     let is_marker = *key == marker();
-    let kept = [contents(from), generations(from), slots(from)];
+    let first = Revision::first(from);
+    let kept = [contents(first), generations(from), slots(first)];
     if !kept.iter().any(|kept| key.prefix_matches(kept)) {
         return is_marker.then(|| key.clone());
     }
@@ -136,16 +141,62 @@ pub(crate) fn kept(id: u64) -> Path {
     home(id).join("kept")
 }
 
-pub(crate) fn contents(id: u64) -> Path {
-    home(id).join("contents.json")
+/// Names one revision of the result of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Revision {
+    pub claim: u64,
+    /// 0 at first. An update's is one more than its job's generation.
+    pub number: u32,
 }
 
-pub(crate) fn withheld(id: u64) -> Path {
-    home(id).join("withheld.json")
+impl Revision {
+    pub fn first(claim: u64) -> Self {
+        Self { claim, number: 0 }
+    }
+
+    pub fn of(claim: Claim) -> Self {
+        Self { claim: claim.id, number: claim.revision }
+    }
+
+    /// The folder of the revision's records.
+    pub fn folder(self) -> Path {
+        match self.number {
+            0 => home(self.claim),
+            number => revisions(self.claim).join(number.to_string()),
+        }
+    }
 }
 
-pub(crate) fn metadata_staging(id: u64) -> Path {
-    home(id).join("outline")
+pub(crate) fn revisions(id: u64) -> Path {
+    home(id).join("revisions")
+}
+
+pub(crate) fn next(revision: Revision) -> Path {
+    revisions(revision.claim).join(format!("{}.next", revision.number))
+}
+
+pub(crate) fn installed(revision: Revision) -> Path {
+    revisions(revision.claim).join(format!("{}.published", revision.number))
+}
+
+pub(crate) fn update(revision: Revision) -> Path {
+    revision.folder().join("update.json")
+}
+
+pub(crate) fn earlier(revision: Revision) -> Path {
+    revision.folder().join("earlier.json")
+}
+
+pub(crate) fn contents(revision: Revision) -> Path {
+    revision.folder().join("contents.json")
+}
+
+pub(crate) fn withheld(revision: Revision) -> Path {
+    revision.folder().join("withheld.json")
+}
+
+pub(crate) fn metadata_staging(revision: Revision) -> Path {
+    revision.folder().join("outline")
 }
 
 pub(crate) fn generations(id: u64) -> Path {
@@ -164,12 +215,12 @@ pub(crate) fn turn(claim: Claim, turn: u32) -> Path {
     generations(claim.id).join(format!("{}.{turn}", claim.generation))
 }
 
-pub(crate) fn slots(id: u64) -> Path {
-    home(id).join("slots")
+pub(crate) fn slots(revision: Revision) -> Path {
+    revision.folder().join("slots")
 }
 
-pub(crate) fn staging(id: u64) -> Path {
-    home(id).join("staging")
+pub(crate) fn staging(revision: Revision) -> Path {
+    revision.folder().join("staging")
 }
 
 /// The name of `file` in a staging `folder`. It contains the checksum, so any writer, however late,
@@ -188,29 +239,34 @@ pub(crate) fn streamed(folder: &Path, writer: u64, key: &str) -> Path {
 /// Names the slot in which one generation may commit one sub-shuffle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SlotId {
-    pub claim: u64,
+    pub revision: Revision,
     pub sub_shuffle: u64,
     pub generation: u32,
 }
 
 impl SlotId {
     pub fn new(claim: Claim, sub_shuffle: u64) -> Self {
-        Self { claim: claim.id, sub_shuffle, generation: claim.generation }
+        Self { revision: Revision::of(claim), sub_shuffle, generation: claim.generation }
     }
 
     /// The slot whose record or staging folder is at `path`.
-    pub fn parse(claim: u64, path: &Path) -> Option<Self> {
+    pub fn parse(revision: Revision, path: &Path) -> Option<Self> {
         let (sub_shuffle, generation) = path.filename()?.split_once('.')?;
         let (sub_shuffle, generation) = (sub_shuffle.parse().ok()?, generation.parse().ok()?);
-        Some(Self { claim, sub_shuffle, generation })
+        Some(Self { revision, sub_shuffle, generation })
     }
 
     pub fn record(self) -> Path {
-        slots(self.claim).join(self.name())
+        slots(self.revision).join(self.name())
     }
 
     pub fn staging(self) -> Path {
-        staging(self.claim).join(self.name())
+        staging(self.revision).join(self.name())
+    }
+
+    /// Whether `file` stays staged until the slot's whole revision is installed.
+    pub fn defers(self, file: &Staged) -> bool {
+        self.revision.number > 0 && !file.is_intermediate()
     }
 
     pub fn intent(self) -> Path {

@@ -34,12 +34,31 @@ pub struct Manifest {
     /// Whether absent input chunks, if there were any, were read as the fill value.
     #[serde(default)]
     pub may_have_filled: bool,
+    /// A hash of all that decides the files and their keys, but for the inputs' versions. An update keeps
+    /// the manifest for the sub-shuffle with the same recipe, and keeps none that lacks one.
+    #[serde(default)]
+    pub recipe: Option<u128>,
+    /// Set if an update has kept the manifest.
+    #[serde(default)]
+    pub kept_from: Option<KeptFrom>,
     /// Every result file that the sub-shuffle wrote, but for its `references`.
     pub files: Vec<Staged>,
     /// The chunks of an Icechunk repository, which stay where they were written. The commit takes them
     /// out of `files`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Staged>,
+}
+
+/// The sub-shuffle that has computed the files of a kept [`Manifest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptFrom {
+    pub(crate) revision: u32,
+    pub(crate) sub_shuffle: u64,
+}
+
+impl KeptFrom {
+    /// For a manifest of any files that the current revision has at their keys.
+    pub const PUBLISHED: Self = Self { revision: 0, sub_shuffle: 0 };
 }
 
 impl Manifest {

@@ -100,7 +100,7 @@ impl DestClient {
     }
 
     /// Whether `record` is there, and younger than [`MAX_COMPLETION_TIME`] by the store's clock.
-    async fn is_recent(&self, record: &Path) -> Result<bool> {
+    pub async fn is_recent(&self, record: &Path) -> Result<bool> {
         let probe = probe_key();
         self.write(&probe, Bytes::new()).await?;
         let now = self.describe(&probe).await?.map(|(seen, _)| seen.last_modified);

@@ -1,0 +1,25 @@
+//! The name by which an update finds a sub-shuffle's earlier manifest (journal 1560).
+
+use gridshift_formats::SourceArray;
+use gridshift_storage::Sha256;
+
+use crate::Task;
+
+impl Task {
+    /// Equal for two tasks only if, from the same inputs, they put the same files at the same keys. `None`
+    /// if the task calls a function without a version, whose results no other job may keep.
+    pub fn manifest_recipe(&self) -> Option<u128> {
+        let mut task = self.clone();
+        if let Some(function) = &mut task.pipeline.program.function {
+            function.code.version.as_ref()?;
+            function.code = function.code.identity();
+        }
+        // The pipeline names those arrays, wherever DEST lies, and their versions are their checksums.
+        task.arrays.retain(|array| !matches!(array, SourceArray::Intermediate(_)));
+        let first = self.sub_shuffle.shard(0);
+        let fields = 0..self.pipeline.program.outputs.len();
+        let keys: Vec<_> = fields.map(|field| self.encoder.key(field, &first)).collect();
+        let all = postcard::to_stdvec(&(task.recipe(), keys)).expect("a task is plain data");
+        Some(Sha256::of(&all))
+    }
+}

@@ -1,0 +1,201 @@
+//! Updates of one DEST, several at once, beside plain jobs and deletions (journal 1560).
+//!
+//! Each actor finds the archive in a state of its own. There are few states, so a key often gets bytes
+//! back that it had before, and on S3 their `ETag`.
+
+mod checker;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use gridshift_storage::{
+    Claim, Destination, Error, Manifest, ManifestLimits, MetadataFormat, RecentSince, Result,
+    ResultFile, ResultMetadata, Slot, Version, VersionDigest,
+};
+use tokio::time::{sleep, timeout};
+
+pub(super) use self::checker::RevisionChecker;
+use super::{DEST, DOCUMENTS, DestReuseReport, Folder, Format, START_PERIOD_MS, StoreKind};
+use crate::Promise;
+
+const ACTORS: u64 = 12;
+/// The most chunks of an archive.
+const MAX_LEN: u64 = 3;
+/// After this time, a store is taken to carry out no more of a killed process's requests.
+const QUIET_TIME: Duration = Duration::from_mins(16);
+
+/// Runs the actors of `seed`, which also decides the kind of store.
+pub fn update_dest(seed: u64) -> DestReuseReport {
+    use StoreKind::{Azure, Gcs, S3, S3DeletingByName};
+    let kind = [S3, Azure, Gcs, S3DeletingByName][seed as usize % 4];
+    Folder::simulate(kind, seed, async |folder: &Folder| {
+        folder.store.checker().revisions = Some(RevisionChecker::default());
+        join_all((1..=ACTORS).map(|id| folder.update_or_delete(id))).await;
+        folder.store.calm();
+        sleep(QUIET_TIME).await;
+        let finished = Box::pin(folder.finish_updating()).await;
+        let is_done = matches!(finished, Ok(true));
+        folder
+            .store
+            .checker()
+            .check(Promise::Liveness, is_done, || format!("at the end: {finished:?}"));
+    })
+}
+
+/// One state of the archive, and so of its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Archive(u64);
+
+impl Archive {
+    /// The number of chunks, each of which is a sub-shuffle.
+    fn len(self) -> u64 {
+        1 + (self.0 >> (MAX_LEN + 1))
+    }
+
+    /// Stands for the shape and the codec of chunks. A chunk means nothing under a document of another.
+    fn layout(self) -> u64 {
+        self.value(MAX_LEN)
+    }
+
+    fn value(self, index: u64) -> u64 {
+        (self.0 >> index) & 1
+    }
+
+    fn chunk(self, index: u64) -> (String, Bytes) {
+        (format!("x/c/{index}"), format!("{}:{}", self.layout(), self.value(index)).into())
+    }
+
+    fn documents(self) -> [(String, Bytes); 2] {
+        DOCUMENTS.map(|key| (key.to_owned(), format!("{}:{}", self.layout(), self.len()).into()))
+    }
+
+    /// All that a reader finds in its result.
+    fn result(self) -> BTreeMap<String, Bytes> {
+        (0..self.len()).map(|index| self.chunk(index)).chain(self.documents()).collect()
+    }
+
+    fn recipe(self, index: u64) -> u128 {
+        (1 + 2 * index + self.layout()).into()
+    }
+
+    fn metadata(self) -> ResultMetadata {
+        let limits = ManifestLimits { sub_shuffles: self.len(), ..super::metadata(1).limits };
+        let withheld = DOCUMENTS.iter().filter(|_| self.layout() == 1);
+        ResultMetadata {
+            objects: self.documents().into(),
+            withheld: withheld.map(|&key| (key.to_owned(), 0..self.len())).collect(),
+            labels: (0..self.len()).map(|index| index.to_string()).collect(),
+            recipes: (0..self.len()).map(|index| self.recipe(index)).collect(),
+            limits,
+            ..ResultMetadata::default()
+        }
+    }
+
+    /// Runs a job, as an update or not. Returns how many sub-shuffles it has computed, if it succeeds.
+    async fn run(self, dest: &Destination, job: u64, updates: bool) -> Result<Option<usize>> {
+        let (hash, metadata) = (self.0.into(), self.metadata());
+        let claim = if updates {
+            let may_take_over = || async { Ok::<_, Error>(()) };
+            dest.claim_update(hash, &metadata, job, &Growing, may_take_over).await?
+        } else {
+            dest.claim(hash, &metadata, job, &Growing).await?
+        };
+        try_join_all((0..self.len()).map(|index| self.lead(dest, claim, job, index))).await?;
+        let manifests = dest.close(claim, &Growing).await?;
+        if manifests.len() as u64 != self.len() {
+            return Ok(None);
+        }
+        dest.publish_revision(claim, &Growing).await?;
+        Ok(Some(manifests.iter().filter(|manifest| manifest.job == job).count()))
+    }
+
+    /// The steps of the leader of one sub-shuffle.
+    async fn lead(self, dest: &Destination, claim: Claim, job: u64, index: u64) -> Result<()> {
+        if let Slot::Committed(committed) = dest.open(claim, index).await? {
+            return dest.publish(&committed).await;
+        }
+        let recipe = self.recipe(index);
+        let versions = VersionDigest::of(&[Version(self.value(index))], RecentSince::NEVER);
+        if claim.is_update()
+            && let Some(earlier) =
+                dest.earlier(&dest.earlier_slots(claim).await?, index, recipe).await?
+            && earlier.is_intact
+            && earlier.manifest.versions == versions
+        {
+            return dest.publish(&dest.commit_earlier(claim, earlier).await?).await;
+        }
+        let (key, bytes) = self.chunk(index);
+        let files = vec![dest.stage(claim, index, job, ResultFile::new(key, bytes)).await?];
+        let (sub_shuffle, recipe) = (index, Some(recipe));
+        let manifest =
+            Manifest { sub_shuffle, job, versions, recipe, files, ..Manifest::default() };
+        dest.publish(&dest.commit(claim, manifest).await?).await
+    }
+}
+
+/// A document is `LAYOUT:LENGTH`, and may grow in place.
+struct Growing;
+
+impl MetadataFormat for Growing {
+    fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
+        Format.digest(key, bytes)
+    }
+
+    fn extends(&self, _: &str, old: &[u8], new: &[u8]) -> bool {
+        old[0] == new[0] && old <= new
+    }
+}
+
+impl Folder {
+    fn draw_archive(&self) -> Archive {
+        let draw = |end| self.store.draw(end);
+        let (last, layout) = (draw(2 * MAX_LEN).min(MAX_LEN - 1), u64::from(draw(5) == 0));
+        Archive(((2 * last + layout) << MAX_LEN) + draw(1 << MAX_LEN))
+    }
+
+    /// Waits for its turn, and then acts until it ends or is killed.
+    async fn update_or_delete(&self, id: u64) {
+        let draw = |end| self.store.draw(end);
+        sleep(Duration::from_millis(draw(10 * START_PERIOD_MS))).await;
+        let (dest, kind, archive) = (self.child(DEST), draw(12), self.draw_archive());
+        let life = if draw(4) == 0 { Duration::from_millis(draw(3000)) } else { Duration::MAX };
+        let since = self.with_revisions(RevisionChecker::present);
+        let work = async {
+            match kind {
+                0 => dest.delete(u64::MAX, &Growing).await.map(|_| None),
+                _ => archive.run(&dest, id, kind > 1).await,
+            }
+        };
+        if let Ok(Ok(Some(computed))) = timeout(life, Box::pin(work)).await {
+            let was_whole = self.with_revisions(|revisions| revisions.was_whole(archive, since));
+            let mut checker = self.store.checker();
+            checker.check(Promise::HonestSuccess, was_whole, || {
+                format!("{archive:?} was never whole")
+            });
+            checker.report.partial_updates += usize::from((computed as u64) < archive.len());
+        }
+    }
+
+    fn with_revisions<T>(&self, look: impl FnOnce(&RevisionChecker) -> T) -> T {
+        look(self.store.checker().revisions.as_ref().expect("it is set before any actor starts"))
+    }
+
+    /// Whether one update makes DEST whole, a second computes nothing, and a deletion leaves nothing.
+    async fn finish_updating(&self) -> Result<bool> {
+        let (dest, archive) = (self.child(DEST), self.draw_archive());
+        let checked = dest.check_can_update().await.and(dest.check_is_not_closed().await);
+        let is_updated = self.with_revisions(RevisionChecker::is_updated);
+        match checked {
+            Err(Error::PartlyDeleted { .. } | Error::RequestsPending { .. }) if !is_updated => {
+                dest.delete_by_force(&Growing).await?;
+            }
+            _ => {}
+        }
+        Ok(archive.run(&dest, ACTORS + 1, true).await?.is_some()
+            && self.with_revisions(|revisions| revisions.was_whole(archive, revisions.present()))
+            && dest.verify(true, &Growing).await?.complete
+            && archive.run(&dest, ACTORS + 2, true).await? == Some(0)
+            && !dest.delete(u64::MAX, &Growing).await?.other_files_kept)
+    }
+}

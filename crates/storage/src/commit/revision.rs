@@ -1,0 +1,233 @@
+//! A result is a chain of *revisions* (journal 1560).
+//!
+//! ```text
+//!   revision 0 ── 0.next ──► revision 2 ── 2.next ──► revision 5        revision 6
+//!                            2.published              5.published       still being computed
+//! ```
+//!
+//! Revision 0 is what the first job and those that resume it write. Each update begins a revision with a
+//! plan, records and slots of its own. It [keeps](super::earlier) the manifests that still hold, and
+//! stages the files of the others. Readers see none of that until it is [installed](super::install).
+
+use std::collections::BTreeSet;
+
+use futures::try_join;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    Claim, Destination, MetadataFormat, ResultMetadata, Staged,
+    claim::MAX_DESCRIPTION_CHARS,
+    client::listing::ListedChild,
+    records::{
+        contents::ResultContents,
+        envelope,
+        layout::{self, Revision},
+        limits::{MAX_GENERATIONS, MAX_PASSED_NAMES},
+    },
+};
+use crate::{Error, Fence, Result};
+
+/// The largest record that is read from a user's DEST, if the job's plan does not limit it.
+const MAX_USERS_RECORD_BYTES: u64 = 2 << 20;
+/// The same for one of the operator's.
+const MAX_OPERATORS_RECORD_BYTES: u64 = 1 << 30;
+
+/// What a job does with a result that DEST already holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WriteMode {
+    /// It finishes the result of the same request, refuses any other, and changes no published file.
+    #[default]
+    Resume,
+    /// It makes a new revision, and computes only the sub-shuffles whose recipe or inputs have changed.
+    Update,
+    /// It makes a new revision, and computes all of it.
+    Recompute,
+}
+
+/// The record with which an update begins its revision.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UpdateRecord {
+    /// The revision that this one is to replace.
+    pub base: u32,
+    pub request_hash: u128,
+    pub description: String,
+    /// The revision's metadata and coordinates. The last is published after all others.
+    pub metadata: Vec<Staged>,
+}
+
+/// Where the chain of revisions ends.
+pub(super) struct History {
+    /// The last revision that was installed, or else revision 0.
+    pub current: Revision,
+    /// Set while the next revision is being installed. Each key then holds the file of one of the two.
+    pub incoming: Option<Revision>,
+    /// All revisions after 0 that have records, in order.
+    pub recorded: Vec<Revision>,
+}
+
+impl History {
+    /// The updates that have begun and are not installed, oldest first.
+    pub fn unfinished(&self) -> &[Revision] {
+        &self.recorded[self.recorded.partition_point(|revision| *revision <= self.current)..]
+    }
+
+    /// The revisions whose files may lie at their keys, oldest first.
+    pub fn visible(&self) -> Vec<Revision> {
+        [self.current].into_iter().chain(self.incoming).collect()
+    }
+}
+
+impl Destination {
+    /// Like [`Self::claim_if`], but if DEST holds a result of any request, the job begins a new revision
+    /// of it. An earlier update that has committed is installed first.
+    pub async fn claim_update<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
+        &self,
+        request_hash: u128,
+        metadata: &ResultMetadata,
+        job: u64,
+        format: &dyn MetadataFormat,
+        may_take_over: impl Fn() -> Answer,
+    ) -> Result<Claim, E> {
+        let (record, is_new) = self.find_or_create_claim(request_hash, metadata, true).await?;
+        let id = record.id;
+        if is_new {
+            let first = Revision::first(id);
+            return Box::pin(self.begin_job(first, false, metadata, job, format, may_take_over))
+                .await;
+        }
+        self.check_owner(&record)?;
+        if self.client.len(&layout::generation(id, 0)).await?.is_none() {
+            Box::pin(self.prepare_first_job(id, true, format)).await?;
+        }
+        let generation = self.take_generation(id, job, true, may_take_over).await?;
+        let (revision, limits) = (generation + 1, metadata.limits);
+        let claim = Claim { id, generation, revision, limits, ..Claim::default() };
+        Ok(Box::pin(self.begin_revision(claim, request_hash, metadata, format)).await?)
+    }
+
+    /// Writes the records of the revision of `claim`, unless an earlier call for the same job has.
+    async fn begin_revision(
+        &self,
+        claim: Claim,
+        request_hash: u128,
+        metadata: &ResultMetadata,
+        format: &dyn MetadataFormat,
+    ) -> Result<Claim> {
+        let (revision, mut history) = (Revision::of(claim), self.history(claim.id).await?);
+        if let Some(incoming) = history.incoming.take() {
+            Box::pin(self.install(incoming, None, format)).await?;
+            history.current = incoming;
+        }
+        if history.current > revision {
+            return Err(self.fenced(Fence::Superseded));
+        }
+        let contents = ResultContents::of(metadata, format);
+        let max_contents_bytes = self.check_contents(revision, &contents).await?;
+        let objects: Vec<_> = Self::with_marker(metadata, format).collect();
+        let (base, staged) = try_join!(
+            self.record_earlier(revision, &history, &metadata.recipes),
+            self.stage_metadata(revision, rand::random(), &objects, &|_| false),
+        )?;
+        let description = format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description);
+        let ours = UpdateRecord { base, request_hash, description, metadata: staged };
+        let standing = self.create_record(&layout::update(revision), &ours).await?;
+        self.check_claim(claim.id).await?;
+        if standing.request_hash != request_hash {
+            return Err(self.unfinished("its source changed as it began"));
+        }
+        Ok(Claim { max_contents_bytes, ..claim })
+    }
+
+    /// The revisions of the claim `id`.
+    pub(super) async fn history(&self, id: u64) -> Result<History> {
+        let parse = |child| {
+            let (ListedChild::Object { key, .. } | ListedChild::Folder(key)) = child;
+            let number = key.filename()?.split('.').next()?.parse().ok()?;
+            Some((Revision { claim: id, number }, key))
+        };
+        let max_names = 3 * u64::from(MAX_GENERATIONS);
+        let names = self.client.list(&layout::revisions(id), max_names, parse).await?;
+        let having = |record: fn(Revision) -> Path| -> BTreeSet<_> {
+            let found = names.iter().filter(|(revision, key)| *key == record(*revision));
+            found.map(|(revision, _)| *revision).collect()
+        };
+        let current = having(layout::installed).pop_last().unwrap_or(Revision::first(id));
+        let has_next = having(layout::next).contains(&current);
+        let incoming = if has_next { self.successor(current).await? } else { None };
+        Ok(History { current, incoming, recorded: Vec::from_iter(having(Revision::folder)) })
+    }
+
+    /// The revision that has been committed in the place of `revision`.
+    pub(super) async fn successor(&self, revision: Revision) -> Result<Option<Revision>> {
+        let number = self.read_record(&layout::next(revision)).await?;
+        Ok(number.map(|number| Revision { number, ..revision }))
+    }
+
+    /// Fails if DEST has been deleted, or `revision` has a successor. Nothing of it may then be published.
+    pub(super) async fn check_revision(&self, revision: Revision) -> Result<()> {
+        try_join!(self.check_claim(revision.claim), self.check_has_no_successor(revision)).map(drop)
+    }
+
+    pub(super) async fn check_has_no_successor(&self, revision: Revision) -> Result<()> {
+        let next = self.client.len(&layout::next(revision)).await?;
+        next.map_or(Ok(()), |_| Err(self.fenced(Fence::Updated)))
+    }
+
+    /// The contents of a `revision` that another job has planned. They are empty if it has recorded none.
+    pub(super) async fn contents_of_other(&self, revision: Revision) -> Result<ResultContents> {
+        let key = layout::contents(revision);
+        let contents: ResultContents = self.read_record(&key).await?.unwrap_or_default();
+        let limits = &contents.limits;
+        if limits.max_manifest_bytes() > self.max_record_bytes()
+            || self.location().is_confined() && limits.sub_shuffles > MAX_PASSED_NAMES
+        {
+            return Err(self.client.damaged(&key, "it is too large"));
+        }
+        Ok(contents)
+    }
+
+    pub(super) async fn update_record(&self, revision: Revision) -> Result<UpdateRecord> {
+        self.required_record(revision, &layout::update(revision)).await
+    }
+
+    /// The record `key` of `revision`, which is there until that revision is replaced or deleted.
+    pub(super) async fn required_record<T: DeserializeOwned>(
+        &self,
+        revision: Revision,
+        key: &Path,
+    ) -> Result<T> {
+        if let Some(record) = self.read_record(key).await? {
+            return Ok(record);
+        }
+        Err(self.removed(revision, key).await)
+    }
+
+    async fn read_record<T: DeserializeOwned>(&self, key: &Path) -> Result<Option<T>> {
+        let bytes = self.client.read(key, self.max_record_bytes()).await?;
+        bytes.map(|bytes| self.client.decode(key, &bytes)).transpose()
+    }
+
+    /// Put-if-absent. Returns the record that stands.
+    pub(super) async fn create_record<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &Path,
+        ours: &T,
+    ) -> Result<T> {
+        let held = self.client.create(key, envelope::encode(ours), self.max_record_bytes()).await?;
+        self.client.decode(key, &held)
+    }
+
+    fn max_record_bytes(&self) -> u64 {
+        if self.location().is_confined() {
+            MAX_USERS_RECORD_BYTES
+        } else {
+            MAX_OPERATORS_RECORD_BYTES
+        }
+    }
+
+    pub(super) fn unfinished(&self, problem: impl Into<String>) -> Error {
+        Error::UnfinishedUpdate { dest: self.location().clone(), problem: problem.into() }
+    }
+}

@@ -1,0 +1,84 @@
+"""A failed or killed update leaves old or new chunks, says so, and finishes when run again."""
+
+import pytest
+
+import gridshift as api
+from gridshift.errors import IncompleteResult
+from support import gridshift
+from support.data.archives import chunk_path, weather
+from support.data.growing import GrowingArchive, visible
+from support.faults import Gate, completion_of
+
+YEARLY = ("--by=year", "--reduce=max")
+UPDATE = (*YEARLY, "--update")
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return GrowingArchive(weather(2000), tmp_path / "in", 1200, 10)
+
+
+def fresh(archive, tmp_path) -> dict[str, bytes]:
+    gridshift("run", archive.path, tmp_path / "fresh", *YEARLY, "--overwrite")
+    return visible(tmp_path / "fresh")
+
+
+def test_a_failed_update_leaves_the_old_result_and_resumes(archive, tmp_path):
+    gridshift("run", archive.path, dest := tmp_path / "out", *UPDATE)
+    before = visible(dest)
+    archive.correct(0, 100)
+    archive.append(400)
+    (last := chunk_path(archive.path, 159)).rename(tmp_path / "last")
+    gridshift("run", archive.path, dest, *UPDATE, status=1)
+    assert visible(dest) == before
+    assert gridshift("verify", dest, status=1)["unfinished_update"] == "computing"
+    with pytest.raises(IncompleteResult, match="unfinished"):
+        api.open(dest)
+    assert api.open(dest, partial=True).t2m.equals(
+        weather(2000).t2m[:1200].resample(time="YS").max()
+    )
+    assert "unfinished" in gridshift("run", archive.path, dest, *YEARLY, status=2)["error"]
+
+    (tmp_path / "last").rename(last)
+    archive.append(1)
+    gridshift("run", archive.path, dest, *UPDATE)
+    assert visible(dest) == fresh(archive, tmp_path)
+    assert not [path for path in dest.rglob("*") if path.is_file() and "staging" in path.parts]
+
+
+@pytest.mark.parametrize("held", ["t2m/c/0/", "time/c.0", "out/zarr.json"])
+def test_a_killed_update_is_finished_and_its_late_request_is_harmless(s3, archive, tmp_path, held):
+    gridshift("run", archive.path, url := f"{s3.bucket()}/out", *UPDATE, env=s3.env)
+    old = visible(folder := s3.path(url))
+    original = (first := chunk_path(archive.path, 0)).read_bytes()
+    archive.correct(0, 10, by=100)
+    archive.append(400)
+    new = fresh(archive, tmp_path)
+    with Gate(s3, completion_of(held)) as gate:
+        gate.kill_sender("run", archive.path, url, *UPDATE)
+        assert all(data in (old.get(key), new[key]) for key, data in visible(folder).items())
+        assert gridshift("verify", url, env=s3.env, status=1)["unfinished_update"] == "publishing"
+        with pytest.raises(IncompleteResult, match="unfinished"):
+            api.open(folder)
+        assert "unfinished" in gridshift("run", folder, tmp_path / "copy", status=2)["error"]
+
+        # The first year gets its old bytes back, and so the ETag that the held request names.
+        first.write_bytes(original)
+        gridshift("run", archive.path, url, *UPDATE, env=s3.env)
+    assert visible(folder) == fresh(archive, tmp_path)
+    assert gridshift("verify", url, env=s3.env)["complete"]
+
+
+@pytest.mark.parametrize("kind", ["s3", "azure", "writable_gcs"])
+def test_a_half_published_update_can_be_deleted(request, archive, kind):
+    store = request.getfixturevalue(kind)
+    gridshift(
+        "run", archive.path, url := f"{store.bucket()}/out", "--chunks=time=500", env=store.env
+    )
+    gridshift("run", archive.path, url, *UPDATE, env=store.env)
+    assert gridshift("verify", url, env=store.env)["complete"]
+    archive.correct(0, 1200)
+    archive.append(400)
+    with Gate(store, completion_of("t2m/c/"), letting=2) as gate:
+        gate.kill_sender("run", archive.path, url, *UPDATE)
+        assert gridshift("delete", url, env=store.env)["other_files_kept"] is False
