@@ -296,8 +296,14 @@ fn reference_run(
     is_rewritten: bool,
 ) -> Result<ReferenceResult, Violation> {
     let workloads = scenario.workloads.iter().enumerate();
-    let data = workloads
-        .map(|(at, workload)| data[workload.input_of.unwrap_or(at)].frozen(workload, is_rewritten));
+    let data = workloads.map(|(at, workload)| {
+        // A very slow store would keep this run from ending in time.
+        let mut workload = workload.clone();
+        if let Some(store) = &mut workload.store {
+            store.chunk_time = store.chunk_time.min(crate::SharedStore::ARCHIVE.chunk_time);
+        }
+        data[workload.input_of.unwrap_or(at)].frozen(&workload, is_rewritten)
+    });
     let data: Vec<_> = data.collect();
     let one_node = Scenario {
         nodes: 1,

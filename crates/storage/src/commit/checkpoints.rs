@@ -48,9 +48,8 @@ impl Destination {
         CheckpointFolder { dest, claim, sub_shuffle }
     }
 
-    /// Removes the checkpoints of all sub-shuffles, because the store is full. Returns whether there
-    /// were any.
-    pub(super) async fn evict_checkpoints(&self, claim: Claim) -> bool {
+    /// Removes the checkpoints of all sub-shuffles, because the store is full.
+    pub(super) async fn evict_checkpoints(&self, claim: Claim) {
         let folder = |child| match child {
             ListedChild::Folder(folder) => Some(folder),
             ListedChild::Object { .. } => None,
@@ -60,7 +59,6 @@ impl Destination {
         for folder in &folders {
             self.client.remove_tree(folder).await.ok();
         }
-        !folders.is_empty()
     }
 }
 

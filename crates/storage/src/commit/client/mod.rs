@@ -191,12 +191,11 @@ impl DestClient {
     }
 
     pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
-        self.write_making_room(key, bytes, || async { false }).await
+        self.write_making_room(key, bytes, || async {}).await
     }
 
-    /// Like [`Self::write`]. Whenever the store is full, it awaits `make_room`, which says
-    /// whether to try again at once.
-    pub async fn write_making_room<F: Future<Output = bool>>(
+    /// Like [`Self::write`]. Whenever the store is full, it awaits `make_room`, and tries again at once.
+    pub async fn write_making_room<F: Future<Output = ()>>(
         &self,
         key: &Path,
         bytes: Bytes,
@@ -321,18 +320,23 @@ impl DestClient {
     }
 }
 
-/// Makes a `write`, and once more if the store was full and `make_room` has freed something.
+/// Makes a `write`, and if the store was full, once more after `make_room`. That may find nothing to free,
+/// because another writer just has.
 async fn again_with_room<T, W, R>(
     write: impl Fn() -> W,
     make_room: impl Fn() -> R,
 ) -> object_store::Result<T>
 where
     W: Future<Output = object_store::Result<T>>,
-    R: Future<Output = bool>,
+    R: Future<Output = ()>,
 {
     let written = write().await;
     let lacks_room = written.as_ref().is_err_and(|error| is_full(error) || is_bucket_full(error));
-    if lacks_room && Box::pin(make_room()).await { write().await } else { written }
+    if !lacks_room {
+        return written;
+    }
+    Box::pin(make_room()).await;
+    write().await
 }
 
 /// Turns "not found" into `None`.
