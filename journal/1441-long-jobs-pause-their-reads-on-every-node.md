@@ -17,6 +17,8 @@ Supersedes the choice against holding in [083](083-sharing-the-store.md), the pr
 | Pausing on every node (7c0bc1df7) | 1.07, 1.07 | 1.09, 1.09 | 1.36, 1.32 |
 | Also until its copies have checked (39d0a2bf8) | 1.09, 1.08, 1.07 | 1.11, **1.17**, 1.09 | **1.19, 1.46, 1.23** |
 
+The last row was taken out again. Its gain is within the noise, and it left the simulated store 94.7% busy, where 95% is promised.
+
 **The window alone shows no gain,** and pausing was not measured without it. In a unit test of 16 nodes its longest delay is 1.6 times that of the smallest windows.
 
 **Pausing.** The coordinator sets a bit in the priority of every store-bound attempt of a job with at least twice the work, and the gate holds its requests. 083 feared that this idles a store that is only far away.

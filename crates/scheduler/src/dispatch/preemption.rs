@@ -248,11 +248,6 @@ impl Preemption {
             .then_some(Victims { attempts, avoided_wait: None })
     }
 
-    /// Whether longer jobs have ever paused for the job `id`.
-    pub fn has_had_store(&self, id: JobId) -> bool {
-        self.jobs.get(&id).is_some_and(|space_use| space_use.has_store_until.is_some())
-    }
-
     /// Has the much longer jobs behind `position` leave their store to the job `id`, even on the nodes
     /// that it does not run on.
     pub fn pause_longer_jobs(

@@ -52,8 +52,7 @@ impl DispatchRound<'_> {
     }
 
     /// Has much longer jobs leave their store to the job `id`, while it has input left to read in its own
-    /// attempts, in the `awaited` ones, or in one that is `pending`. If another job reads for it, it keeps
-    /// the store until its copies have checked their access.
+    /// attempts, in the `awaited` ones, or in one that is `pending`.
     pub(super) fn reserve_store(
         &mut self,
         id: JobId,
@@ -62,15 +61,11 @@ impl DispatchRound<'_> {
         pending: Option<PendingReason>,
     ) {
         let attempts = &self.state.attempts;
-        let has_had_store = self.dispatcher.preemption.has_had_store(id);
         let awaited = awaited.iter().filter_map(|&attempt| attempts.get(attempt));
         let needs_store = awaited.chain(attempts.of_job(id)).any(|running| {
             let Progress { done, is_store_bound, .. } = running.progress;
-            if running.is_copy() {
-                return has_had_store && running.confirms_access.is_some();
-            }
-            let has_input_left = done < 1.0 || pending.is_some() || running.job() != id;
-            has_input_left && (is_store_bound || done == 0.0)
+            let has_input_left = done < 1.0 || pending.is_some();
+            !running.is_copy() && has_input_left && (is_store_bound || done == 0.0)
         });
         if needs_store {
             self.dispatcher.preemption.pause_longer_jobs(self.now, self.state, id, position);
