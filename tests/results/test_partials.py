@@ -54,8 +54,8 @@ def test_top_k_with_upper_bounds_under_the_minimum_memory_and_a_lost_node(
     tmp_path, new_cluster, q, steps, event
 ):
     hours = weather(steps=steps, grid=(60, 80), freq="h")
-    # In half the cells the answer ties with most values, so no quantile bound filters them out.
-    tied = hours["t2m"][:, :, ::2]
+    # Where the answer ties with most values, no quantile bound filters them out.
+    tied = hours["t2m"][:, :, ::2] if event == "tile_pruned" else hours["t2m"][:, :, 2:]
     tied.values[abs(tied.values - 280) < 18] = 280
     source = write(hours, tmp_path / "in", {"time": 1})
     request = Request(reduce=(f"quantile:{q}",), by="year", chunks={"lat": 15, "lon": 20})

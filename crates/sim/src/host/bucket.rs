@@ -265,12 +265,12 @@ impl SimStore {
         }
     }
 
-    /// Deletes the object at `key`, or flips one of its bits.
-    pub(super) fn damage(&self, key: &Path) {
+    /// Deletes the object at `key` if it `is_lost`, and otherwise flips one of its bits.
+    pub(super) fn damage(&self, key: &Path, is_lost: impl FnOnce() -> bool) {
         let objects = &self.bucket.objects;
         let Ok(object) = resolve_now(objects.get(key)) else { return };
         let mut bytes = resolve_now(object.bytes()).expect("memory answers").to_vec();
-        if bytes.is_empty() || self.world.one_in(2) {
+        if bytes.is_empty() || is_lost() {
             self.remove(key).ok();
         } else {
             let at = self.world.draw(0..bytes.len());

@@ -76,14 +76,15 @@ impl ObjectStore for SimStore {
                 self.world.triggers.fire(FaultPhase::Copying, self.pid);
             }
             if self.world.has(Condition::DamagedCache(self.pid)) && self.world.one_in(4) {
-                self.damage(key);
+                self.damage(key, || self.world.one_in(2));
             }
         }
         if key.as_ref().contains("/checkpoints/") {
             if self.world.has(Condition::LostCheckpoints) {
                 self.remove(key)?;
             } else if self.world.has(Condition::DamagedCheckpoints) && self.world.one_in(2) {
-                self.damage(key);
+                // Several shards read one file at once, so a loss hides the flips of the others.
+                self.damage(key, || self.world.one_in(8));
             }
         }
         self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
