@@ -21,12 +21,13 @@ Those two numbers are what is left of counting. Nodes that go within 2 s are one
 - In the simulation, a job whose nodes were all killed every 15 s did not fail in 16 rounds. Two things were mended together. The simulated bucket stamped records with real time,
   so a job did not age between coordinators. And the mark was saved in steps of 5%, so a new coordinator could take the unsaved rest for new progress.
   It is now saved at growing intervals after a setback. That job fails within three minutes, on one node and on three.
-- I expected `a_healthy_job_outlives_thirty_coordinators` to pass unchanged. Its job needs 800 s, and loses one of two or three nodes every few seconds. It now fails after 116 or 117 s.
+- I expected `a_healthy_job_outlives_thirty_coordinators` to pass unchanged. Its job needs 800 s, and loses one of two or three nodes every few seconds. It failed after 116 or 117 s.
   On five nodes the thirty kills take 62 s, and it outlives them. Thirteen kills of its leaders no longer fail a job.
 - A store that answers with errors is now tried for longer than four times. Three jobs took turns at such a DEST, and the first failed after 258 s (seed 51000162 with a lasting fault).
   Giving up now schedules the check for an outage, as silence did. And no try begins in the last 15 s, since the test of a lost DEST on real nodes took 165 s.
-- **Left open.** On 16 nodes that job fails too, after 117 s, so it showed no gain at all. The likely cause, not confirmed, is that progress is reported by whole rounds, and on that store no round ends in two minutes.
-  Counting answered requests as progress was weighed. Answers from DEST would then hide a silent source.
+- I took that for a job which keeps nothing, and narrowed the test. But it failed on 16 nodes too, with a progress of exactly 0: that was counted by whole rounds, and on this store no round ends in two minutes.
+  Now the source's replies count too, for the members that are left, and the test has its old cases again. Replies from DEST do not count, since they would hide a silent source.
+- **Left open.** A hopeless round that happens to get further than all before it clears the waste. So where rounds differ by chance, a job can take more than three minutes to fail.
 - A job that kills nodes in some way that [a child process](1361-decoding-in-a-child-process.md) does not catch now does so for 110 s, and no longer 13 times.
 
 **`ExpiredToken`** comes with status 400, and was taken for an outage. It is now a denial with advice of its own. The answer to a HEAD request has no error code.

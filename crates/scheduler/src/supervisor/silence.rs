@@ -122,15 +122,18 @@ fn longest_silence<'a>(running: impl Iterator<Item = &'a RunningAttempt>) -> Dur
     running.flat_map(|running| running.silences.values().copied()).max().unwrap_or_default()
 }
 
-/// How far `job` has come with these attempts `running`. Reading counts apart from delivering, since
-/// a long batch delivers only at its end. A commit counts for more than all that leads to it.
+/// How far `job` has come with these attempts `running`. Fetching, decoding and delivering count apart,
+/// since on a slow store a batch can take minutes for each. A commit counts for more than all that
+/// leads to it.
 fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>) -> f64 {
     let plan = &job.plan().physical;
     let mean_result_bytes = plan.result_bytes() as f64 / plan.sub_shuffles() as f64;
+    let mean_chunks = plan.input_chunks() as f64 / plan.sub_shuffles() as f64;
     let under_way = running.map(|RunningAttempt { progress, .. }| {
         let read = progress.costs.bytes_read as f64 / job.plan().mean_input_bytes().max(1.0);
         let written = progress.costs.bytes_written as f64 / mean_result_bytes.max(1.0);
-        read.min(1.0) + progress.done + written.min(1.0)
+        let fetched = progress.replies as f64 / mean_chunks.max(1.0);
+        fetched.min(1.0) + read.min(1.0) + progress.done + written.min(1.0)
     });
-    4.0 * (plan.sub_shuffles() - job.uncommitted()) as f64 + under_way.sum::<f64>()
+    5.0 * (plan.sub_shuffles() - job.uncommitted()) as f64 + under_way.sum::<f64>()
 }

@@ -31,6 +31,8 @@ pub struct Progress {
     pub waiting_for: Option<Wait>,
     /// What the members have read, sent, spilled and written, including repeated work.
     pub costs: Costs,
+    /// The requests for input that an object store has served to the members that are left.
+    pub replies: u64,
     /// The input that the members took from the local cache.
     pub cache_hits: CacheHits,
     /// What the members' cores have done, or waited for.

@@ -206,6 +206,8 @@ pub(crate) struct StoreUse {
     pub mostly_waits: Option<bool>,
     /// Whether the node takes the attempt to be store-bound, from this gang's waits or another's.
     pub is_store_bound: bool,
+    /// How many requests for input the store has begun to serve.
+    pub replies: u64,
 }
 
 /// A leader's response to a [`Report`]: what the member is to do next.

@@ -320,6 +320,7 @@ impl Member {
                 || self.gate.has_read_within(self.worker.timeouts.rpc()),
             mostly_waits: self.mostly_waits_for_store(&mut pending),
             is_store_bound: self.gate.is_store_bound(),
+            replies: self.gate.replies(),
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));

@@ -59,6 +59,9 @@ pub trait StoreTurn: Debug + Send + Sync {
 
     /// Waits until it may.
     async fn wait(&self);
+
+    /// The store has begun to serve one of the caller's requests.
+    fn on_reply(&self) {}
 }
 
 /// When one caller's requests may be sent, and what its node can afford.

@@ -315,7 +315,12 @@ fn a_job_whose_nodes_all_restart_before_anything_is_kept_fails_within_three_minu
     }
 }
 
+/// On 16 nodes, no batch is fetched whole while the kills last.
 #[test]
-fn a_job_that_gains_outlives_thirty_coordinators() {
-    assert!(never_fails(&lose_thirty_coordinators(5, 2, 400)));
+fn a_healthy_job_outlives_thirty_coordinators() {
+    let cases = [(3, 6, 400), (2, 12, 400), (5, 2, 400), (16, 8, 100)];
+    cases.into_par_iter().for_each(|(nodes, renewals, chunk_ms)| {
+        let report = lose_thirty_coordinators(nodes, renewals, chunk_ms);
+        assert!(never_fails(&report), "killed coordinators failed a healthy job on {nodes} nodes");
+    });
 }
