@@ -92,5 +92,6 @@ def test_the_stop_button_cancels_the_job_and_spares_the_kernel(notebook):
     *_, bar, error = shown
     assert "cancelled" in bar["data"]["text/plain"]
     assert error["ename"] == "KeyboardInterrupt"
-    assert not psutil.Process(notebook.kernel.provisioner.pid).children()
+    left = psutil.Process(notebook.kernel.provisioner.pid).children(recursive=True)
+    assert [process.cmdline()[1] for process in left] == ["serve"], "only the idle engine"
     assert [it["kind"] for it in notebook.run("job.plan()")] == ["execute_result"]

@@ -303,7 +303,7 @@ def test_nothing_outlives_python(tmp_path, dest, ending):
         engine = psutil.Process(python.pid).children(recursive=True)
         python.send_signal(ending)
         python.communicate()
-    assert len(engine) == 4, "the run, its two nodes, and the shell that removes their folder"
+    assert len(engine) == 5, "the idle engine, the run, its two nodes, and the shell that cleans up"
     wait_until(lambda: all(map(is_gone, engine)), "the engine to end")
     assert not list(scratch.iterdir())
 

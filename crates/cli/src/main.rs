@@ -5,6 +5,7 @@
 //!                                                                  │ found through CLUSTER
 //!   run, wait, cancel, status, precompute, share, down ─► client ──┘
 //!   plan, describe, verify, delete, synth, token, allow ─► the stores alone
+//!   serve ─► plan, describe, schema, compute, one after another, for Python
 //! ```
 //!
 //! **Invariant.** There is one way to run a job: a `run` without a cluster starts the same nodes,
@@ -17,7 +18,7 @@ mod options;
 mod output;
 mod signals;
 
-use std::{any::TypeId, process::ExitCode, time::Duration};
+use std::{any::TypeId, ffi::OsString, process::ExitCode, time::Duration};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use gridshift_storage::Location;
@@ -26,8 +27,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     commands::{
-        access, doctor, drain, inspect, job, node, precompute, reductions, results, schema,
-        snapshot, status, synth,
+        access, compute, doctor, drain, inspect, job, node, precompute, reductions, results,
+        schema, serve, snapshot, status, synth,
     },
     output::{ExitState, Output},
 };
@@ -108,6 +109,12 @@ enum Command {
     /// Print where the chunks of an Icechunk snapshot lie, for the Python package
     #[command(hide = true)]
     Snapshot(snapshot::SnapshotCommand),
+    /// Print the result of a request that fits in memory, for the Python package
+    #[command(hide = true)]
+    Compute(Box<compute::ComputeCommand>),
+    /// Run the commands that arrive on stdin, for the Python package
+    #[command(hide = true)]
+    Serve,
     /// Print which of some results a web server shows as an input, for the Python package
     #[command(hide = true)]
     FindInput(results::FindInputCommand),
@@ -124,7 +131,7 @@ enum LogFormat {
 }
 
 /// Parses the command line, on which any location may be a relative path.
-fn parse_arguments() -> Result<Cli, clap::Error> {
+fn parse_arguments(arguments: impl Iterator<Item = OsString>) -> Result<Cli, clap::Error> {
     fn with_typed_locations(command: clap::Command) -> clap::Command {
         let adapt = |argument: clap::Arg| {
             let is_location = argument.get_value_parser().type_id() == TypeId::of::<Location>();
@@ -133,12 +140,12 @@ fn parse_arguments() -> Result<Cli, clap::Error> {
         command.mut_args(adapt).mut_subcommands(with_typed_locations)
     }
     let mut command = with_typed_locations(Cli::command());
-    let matches = command.try_get_matches_from_mut(std::env::args_os())?;
+    let matches = command.try_get_matches_from_mut(arguments)?;
     Cli::from_arg_matches(&matches).map_err(|error| error.format(&mut command))
 }
 
 fn main() -> ExitCode {
-    let cli = match parse_arguments() {
+    let cli = match parse_arguments(std::env::args_os()) {
         Ok(cli) => cli,
         Err(error) => return output::report_usage_error(error).into(),
     };
@@ -169,33 +176,43 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         .thread_keep_alive(Duration::from_secs(3))
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(async {
-        match command {
-            Command::Run(run) => run.execute(output).await,
-            Command::Plan(plan) => plan.execute(output).await,
-            Command::Describe(describe) => describe.execute(output).await,
-            Command::Reductions => Ok(reductions::list(output)),
-            Command::Verify(verify) => verify.execute(output).await,
-            Command::Delete(delete) => delete.execute(output).await,
-            Command::Share(share) => share.execute(output).await,
-            Command::FindInput(find) => find.execute(output).await,
-            Command::Snapshot(snapshot) => snapshot.execute(output).await,
-            Command::Synth(synth) => synth.execute(output).await,
-            Command::Doctor(doctor) => doctor.execute(output).await,
-            Command::Up(up) => up.execute(output).await,
-            Command::Down(down) => down.execute(output).await,
-            Command::Node(node) => node.execute().await,
-            Command::Drain(drain) => drain.execute(output).await,
-            Command::Status(status) => status.execute(output).await,
-            Command::Wait(wait) => wait.execute(output).await,
-            Command::Cancel(cancel) => cancel.execute(output).await,
-            Command::Precompute(precompute) => precompute.execute(output).await,
-            Command::Token(token) => token.execute(output).await,
-            Command::Allow(allow) => allow.execute(output).await,
-            Command::Schema(schema) => schema.execute(output).await,
-            Command::Sandbox => unreachable!("it makes a runtime of its own"),
+    let run = async |command, output| match command {
+        Command::Run(run) => run.execute(output).await,
+        Command::Plan(plan) => plan.execute(output).await,
+        Command::Describe(describe) => describe.execute(output).await,
+        Command::Reductions => Ok(reductions::list(output)),
+        Command::Verify(verify) => verify.execute(output).await,
+        Command::Delete(delete) => delete.execute(output).await,
+        Command::Share(share) => share.execute(output).await,
+        Command::FindInput(find) => find.execute(output).await,
+        Command::Snapshot(snapshot) => snapshot.execute(output).await,
+        Command::Synth(synth) => synth.execute(output).await,
+        Command::Doctor(doctor) => doctor.execute(output).await,
+        Command::Up(up) => up.execute(output).await,
+        Command::Down(down) => down.execute(output).await,
+        Command::Node(node) => node.execute().await,
+        Command::Drain(drain) => drain.execute(output).await,
+        Command::Status(status) => status.execute(output).await,
+        Command::Wait(wait) => wait.execute(output).await,
+        Command::Cancel(cancel) => cancel.execute(output).await,
+        Command::Precompute(precompute) => precompute.execute(output).await,
+        Command::Token(token) => token.execute(output).await,
+        Command::Allow(allow) => allow.execute(output).await,
+        Command::Schema(schema) => schema.execute(output).await,
+        Command::Compute(compute) => compute.execute(output).await,
+        Command::Sandbox | Command::Serve => anyhow::bail!("this needs a process of its own"),
+    };
+    if matches!(command, Command::Serve) {
+        for arguments in serve::requests()? {
+            match parse_arguments(["gridshift".into()].into_iter().chain(arguments)) {
+                Ok(Cli { command, output, .. }) => (runtime.block_on(run(command, output)))
+                    .unwrap_or_else(|error| output.error(&error, false)),
+                Err(error) => output::report_usage_error(error),
+            };
         }
-    });
+        return Ok(ExitState::Done);
+    }
+    let outcome = runtime.block_on(run(command, output));
     // A read that hangs on a dead store must not keep the process alive.
     runtime.shutdown_timeout(Duration::from_millis(500));
     outcome

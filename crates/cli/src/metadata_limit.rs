@@ -6,14 +6,12 @@
 
 use std::{
     fmt::Display,
-    sync::{
-        OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use gridshift_cluster::NodeOptions;
 use gridshift_failure::{Failure, FailureKind};
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -27,7 +25,7 @@ const MIN_BYTES: u64 = 512 << 20;
 const FATAL_SIGNALS: [libc::c_int; 2] = [libc::SIGABRT, libc::SIGSEGV];
 
 /// What the signal handler prints on stderr and on stdout.
-static LAST_WORDS: OnceLock<[String; 2]> = OnceLock::new();
+static LAST_WORDS: Mutex<[String; 2]> = Mutex::new([String::new(), String::new()]);
 
 /// Awaits `reading`, which reads the metadata of `source`, under the limit. If it passes the limit
 /// or crashes, the process ends with an error. No process may be started meanwhile.
@@ -39,11 +37,19 @@ pub async fn within<T>(
     let before = getrlimit(Resource::Data);
     let default_bytes = || NodeOptions::defaults(1).memory_bytes.clamp(MIN_BYTES, MAX_BYTES);
     let bytes = before.current.unwrap_or_else(default_bytes);
-    LAST_WORDS.get_or_init(|| last_words(source, bytes, output));
+    *LAST_WORDS.lock() = last_words(source, bytes, output);
+    let limit = before.current.unwrap_or_else(|| bytes + data_bytes().unwrap_or(0));
     let handlers = FATAL_SIGNALS.map(|signal| set_action(signal, &exit_action()));
     let _restore = Restore { limit: before, handlers };
-    setrlimit(Resource::Data, Rlimit { current: Some(bytes), ..before }).ok();
+    setrlimit(Resource::Data, Rlimit { current: Some(limit), ..before }).ok();
     Box::pin(reading).await
+}
+
+/// What counts against the limit already. After earlier commands of `serve`, that is their threads' heaps.
+fn data_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmData:")?.1.split_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? << 10)
 }
 
 fn last_words(source: &impl Display, bytes: u64, output: Output) -> [String; 2] {
@@ -101,7 +107,7 @@ extern "C" fn exit_with_error(_: libc::c_int) {
         // SAFETY: it takes no arguments.
         unsafe { libc::pause() };
     }
-    if let Some([stderr, stdout]) = LAST_WORDS.get() {
+    if let Some([stderr, stdout]) = LAST_WORDS.try_lock().as_deref() {
         rustix::io::write(rustix::stdio::stderr(), stderr.as_bytes()).ok();
         rustix::io::write(rustix::stdio::stdout(), stdout.as_bytes()).ok();
     }

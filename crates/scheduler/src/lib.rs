@@ -59,7 +59,7 @@ pub use heartbeat::{
     CoordinatorCommand, Heartbeat, HeartbeatResponse, Inherited, MAX_INLINE_ATTEMPT_BYTES, NodeInfo,
 };
 pub use job::{
-    CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
+    CacheKeyRequest, CacheKeys, CommitTally, CommittedOutput, EndReason, FenceResult, Job,
     deadline::{Deadline, Setback},
     plan::{JobPlan, PLAN_FORMAT, StoredPlan},
     record::{Crashes, JobRecord},

@@ -55,11 +55,6 @@ def flags(options: Mapping[str, object]) -> list[str]:
     ]
 
 
-def call(*arguments: str, plan: str | None = None) -> Report:
-    """Runs a command to its end, and returns what it reports."""
-    return Command(arguments, plan).report()
-
-
 @contextlib.contextmanager
 def _inherited_files(text: str | None) -> Iterator[list[int]]:
     """The descriptor of a file that holds `text`, if any. It has no name, so it cannot be left."""

@@ -36,7 +36,8 @@ def caption(status: JobStatus) -> str:
         place = f", in place {status.queue_place}" if status.queue_place else ""
         cause = f", waiting for {status.waiting_for}" if status.waiting_for else ""
         return f"queued{place}{cause}"
-    parts = [f"{status.sub_shuffles_committed}/{status.sub_shuffles} committed"]
+    committed = f"{status.sub_shuffles_committed}/{status.sub_shuffles} committed"
+    parts = [committed] if status.sub_shuffles else []  # A result in memory has no commits.
     if status.state != "running":
         ending = "done" if status.state == "committed" else status.state
         parts.append(f"{ending} after {duration(status.wall_s)}")

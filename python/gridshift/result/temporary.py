@@ -17,12 +17,13 @@ import tempfile
 import warnings
 from collections.abc import Iterator
 from glob import escape, glob
+from pathlib import Path
 from typing import IO
 
 import psutil
 
 from gridshift import engine, stores
-from gridshift.engine.clusters import Cluster
+from gridshift.engine.clusters import Cluster, running_cluster_folder
 from gridshift.engine.units import size
 from gridshift.errors import AccessDenied, GridshiftError, RequestRefused, StoreFailed, UnknownName
 from gridshift.locations import Location, absolute
@@ -91,12 +92,9 @@ _open_stores: set[_Store] = set()
 
 @contextlib.contextmanager
 def temporary_store(folder: Location | None, cluster: Cluster) -> Iterator[str]:
-    """A new location in `folder`, which is removed afterwards.
-
-    The default for a cluster is the current folder, since its nodes seldom share a temporary one.
-    """
+    """A new location in `folder`, which is removed afterwards."""
     is_private = folder is None and cluster is None
-    folder = absolute(folder or (tempfile.gettempdir() if is_private else os.getcwd()))
+    folder = absolute(folder or (tempfile.gettempdir() if is_private else _folder_for(cluster)))
     prefix = f"{folder.rstrip('/')}/.gridshift-"
     start = _lock_path(prefix).removesuffix(_LOCK)
     for lock in glob(f"{escape(start)}{'[0-9a-f]' * 16}.zarr{_LOCK}"):
@@ -113,6 +111,19 @@ def temporary_store(folder: Location | None, cluster: Cluster) -> Iterator[str]:
     finally:
         _open_stores.remove(store)
         store.close(cluster)
+
+
+def _folder_for(cluster: Cluster) -> str:
+    """The current folder, since nodes seldom share a temporary one.
+
+    If `cluster` does not let this process's token write there, a folder where it does.
+    """
+    here, granted = os.getcwd(), []
+    if os.environ.get("GRIDSHIFT_TOKEN") and (folder := running_cluster_folder(cluster)):
+        with contextlib.suppress(GridshiftError):  # A bucket may hide its policy.
+            policy = engine.call("allow", folder)
+            granted = policy["write"].get(policy["token_holder"], [])
+    return here if not granted or any(map(Path(here).is_relative_to, granted)) else granted[0]
 
 
 def keep_sources(request: str, cluster: str, job: str) -> None:

@@ -7,6 +7,7 @@ use gridshift_cluster::{Policy, Tokens};
 use gridshift_storage::Location;
 use serde_json::json;
 
+use crate::options::ClientArgs;
 use crate::output::{
     ExitState, Output, UsageError,
     units::{count, table},
@@ -81,6 +82,8 @@ pub struct AllowCommand {
     /// Take these back instead
     #[arg(long)]
     withdraw: bool,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
 impl AllowCommand {
@@ -90,7 +93,14 @@ impl AllowCommand {
         } else {
             Policy::load(&*self.cluster.open()?, &self.cluster).await?
         };
-        let grants = json!({ "read": policy.readable(), "write": policy.writable(), "functions": policy.function_users() });
+        let holder = match self.client.token()?.and_then(|token| token.parse().ok()) {
+            Some(token) => Tokens::of(&self.cluster)?.user_of(&token).await.ok().flatten(),
+            None => None,
+        };
+        let grants = json!({
+            "read": policy.readable(), "write": policy.writable(),
+            "functions": policy.function_users(), "token_holder": holder,
+        });
         output.answer(&grants, listing(&policy));
         Ok(ExitState::Done)
     }

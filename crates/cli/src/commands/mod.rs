@@ -1,6 +1,7 @@
 //! The subcommands, except `up` and `down`, which are in [`crate::launch`].
 
 pub mod access;
+pub mod compute;
 pub mod doctor;
 pub mod drain;
 pub mod inspect;
@@ -10,6 +11,7 @@ pub mod precompute;
 pub mod reductions;
 pub mod results;
 pub mod schema;
+pub mod serve;
 pub mod snapshot;
 pub mod status;
 pub mod synth;

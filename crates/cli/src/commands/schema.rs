@@ -60,12 +60,15 @@ impl SchemaCommand {
             output.answer(&answer, Vec::from_iter(found).join("\n"));
             return Ok(ExitState::Done);
         }
-        let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())
-            .map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes)))
-            .collect();
+        let objects = in_base64(ZarrSink.metadata(&*catalog, &plan).await?);
         let digests = label_digests(catalog.dataset(), &request)?;
         let schema = json!({ "objects": objects, "label_digests": digests });
         output.answer(&schema, "the schema is printed only with --json");
         Ok(ExitState::Done)
     }
+}
+
+/// The `objects` of a result by their keys, in a form that JSON can hold.
+pub fn in_base64(objects: Vec<(String, impl AsRef<[u8]>)>) -> BTreeMap<String, String> {
+    objects.into_iter().map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes))).collect()
 }

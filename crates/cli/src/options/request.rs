@@ -29,13 +29,17 @@ pub struct RequestArgs {
     /// the options above
     #[arg(long = "plan", value_name = "FILE", conflicts_with = "FlagArgs")]
     plan_file: Option<PathBuf>,
+    /// For the Python package: the text of such a plan
+    #[arg(long, hide = true, conflicts_with_all = ["FlagArgs", "plan_file"])]
+    plan_json: Option<String>,
 }
 
 impl RequestArgs {
     /// The logical plan that the flags build, or that the file holds.
     pub fn into_plan(self) -> Result<LogicalPlan> {
-        if let Some(path) = self.plan_file {
-            let mut plan = LogicalPlan::from_file_json(&read_plan(&path)?)?;
+        let in_file = self.plan_file.as_deref().map(read_plan).transpose()?;
+        if let Some(json) = in_file.or(self.plan_json) {
+            let mut plan = LogicalPlan::from_file_json(&json)?;
             // Nodes take no relative path.
             for source in plan.other_sources_mut().filter(|text| text.parse::<Location>().is_err())
             {

@@ -149,7 +149,7 @@ impl Tokens {
 
     /// The user whose token this is. `None` always comes from a listing that began after this call,
     /// so a new token works at once.
-    pub(crate) async fn user_of(&self, token: &Token) -> Result<Option<String>, Error> {
+    pub async fn user_of(&self, token: &Token) -> Result<Option<String>, Error> {
         let hash = token.hash();
         self.look_up(|listing| listing.users_by_hash.get(&hash).cloned()).await
     }

@@ -105,19 +105,44 @@ pub fn read_chunks(
     into: &mut [u8],
     stride: usize,
 ) -> Result<Vec<Version>> {
-    let memory = source.read_memory(inputs.len(), stride as u64);
-    let stored_stride =
-        memory.fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0) as usize;
-    let stored = &mut vec![0; inputs.len() * stored_stride][..];
-    let mut fetched = Vec::new();
-    if memory.fetch.is_some() {
-        let (target, stride) =
-            if stored.is_empty() { (&mut *into, stride) } else { (&mut *stored, stored_stride) };
-        let fetching = source.fetch(inputs, target, stride, FetchLimits::default());
-        fetched = futures::executor::block_on(fetching)?;
+    source.fetch_and_read(inputs, None, (into, stride), &mut Vec::new())
+}
+
+impl dyn Source + '_ {
+    /// Like [`read_chunks`], for the elements that are [`wanted`](ReadBuffers::wanted). All further
+    /// buffers lie in `work`, which grows as needed and can serve the next call.
+    pub fn fetch_and_read(
+        &self,
+        inputs: &[Input],
+        wanted: Option<&Region>,
+        (into, stride): (&mut [u8], usize),
+        work: &mut Vec<u8>,
+    ) -> Result<Vec<Version>> {
+        let memory = self.read_memory(inputs.len(), stride as u64);
+        let stored_stride =
+            memory.fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0) as usize;
+        let (scratch_len, stored_len) =
+            (memory.scratch_bytes as usize, inputs.len() * stored_stride);
+        let stored_start = scratch_len.next_multiple_of(64);
+        if work.len() < stored_start + stored_len {
+            *work = vec![0; stored_start + stored_len];
+        }
+        let (scratch, stored) = work.split_at_mut(stored_start);
+        let (scratch, stored) = (&mut scratch[..scratch_len], &mut stored[..stored_len]);
+        let mut fetched = Vec::new();
+        if memory.fetch.is_some() {
+            let (target, stride) = if stored.is_empty() {
+                (&mut *into, stride)
+            } else {
+                (&mut *stored, stored_stride)
+            };
+            let fetching = self.fetch(inputs, target, stride, FetchLimits::default());
+            fetched = futures::executor::block_on(fetching)?;
+        }
+        let fetched = &fetched[..];
+        self.read(
+            inputs,
+            ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch },
+        )
     }
-    let (fetched, scratch) = (&fetched[..], &mut vec![0; memory.scratch_bytes as usize][..]);
-    let wanted = None;
-    source
-        .read(inputs, ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch })
 }

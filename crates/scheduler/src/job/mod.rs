@@ -32,7 +32,7 @@ use tokio::time::Instant;
 
 use self::{
     backlog::Backlog, cache_keys::Cacheability, clock::JobClock, precomputing::PrecomputeHistory,
-    silence::SilenceClock, tally::CommitTally,
+    silence::SilenceClock,
 };
 pub(crate) use self::{
     cache_keys::{CacheCandidate, CoverSearch, Precomputation},
@@ -42,6 +42,7 @@ pub use self::{
     cache_keys::{CacheKeyRequest, CacheKeys},
     ending::{EndReason, FenceResult},
     report::CommittedOutput,
+    tally::CommitTally,
 };
 use crate::{Crashes, Deadline, Declarations, JobId, JobPlan, JobRecord, Place, Subscribers};
 

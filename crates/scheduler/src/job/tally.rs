@@ -12,7 +12,7 @@ const SPARSE_PERIOD_RATIO: f64 = 0.95;
 
 /// Which sub-shuffles are committed, how many elements they hold, and what they have cost.
 #[derive(Clone, Default)]
-pub(super) struct CommitTally {
+pub struct CommitTally {
     committed: BTreeSet<u64>,
     /// How many of the committed sub-shuffles another job had computed.
     reused: u64,
@@ -24,23 +24,23 @@ pub(super) struct CommitTally {
 }
 
 impl CommitTally {
-    pub fn len(&self) -> u64 {
+    pub(super) fn len(&self) -> u64 {
         self.committed.len() as u64
     }
 
-    pub fn contains(&self, index: u64) -> bool {
+    pub(super) fn contains(&self, index: u64) -> bool {
         self.committed.contains(&index)
     }
 
-    pub fn reused(&self) -> u64 {
+    pub(super) fn reused(&self) -> u64 {
         self.reused
     }
 
-    pub fn counts(&self) -> Counts {
+    pub(super) fn counts(&self) -> Counts {
         self.counts
     }
 
-    pub fn costs(&self) -> Costs {
+    pub(super) fn costs(&self) -> Costs {
         self.costs
     }
 
@@ -93,7 +93,7 @@ impl CommitTally {
     }
 
     /// A sentence that says which sub-shuffles are committed, and which are not.
-    pub fn describe(&self, plan: &PhysicalPlan, may_be_more: bool) -> String {
+    pub(super) fn describe(&self, plan: &PhysicalPlan, may_be_more: bool) -> String {
         if self.committed.is_empty() {
             let unsure = "No commit was reported. `gridshift verify` says what is committed.";
             return if may_be_more { unsure } else { "Nothing is committed." }.into();

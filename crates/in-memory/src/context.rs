@@ -1,0 +1,89 @@
+//! What all tasks of one question share.
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+use gridshift_formats::Source;
+use gridshift_plan::{Origin, Stage, SubShuffle};
+use gridshift_scheduler::JobPlan;
+use gridshift_shuffle::{Task, TaskPlan};
+use gridshift_storage::{RecentSince, StoreWatch, WithRecentFiles};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::{Declined, TiledArray, stores::Stores};
+
+pub(crate) struct Context {
+    pub plan: JobPlan,
+    pub stores: Stores,
+    /// Each output of each stage.
+    pub outputs: Vec<Vec<Arc<TiledArray>>>,
+    pub watch: StoreWatch,
+    pub inputs_read: AtomicU64,
+    /// The buffers of the batches that have ended: for elements, and for their source.
+    pub spare_buffers: Mutex<Vec<(Vec<u8>, Vec<u8>)>>,
+    recent_since: RecentSince,
+    runtime: Handle,
+    /// The first failure. No task runs after it.
+    failure: Mutex<Option<Declined>>,
+}
+
+impl Context {
+    /// Call it inside the runtime that is to drive the requests to stores.
+    pub fn new(plan: JobPlan, stores: Stores, recent_since: RecentSince) -> Self {
+        let outputs_of = |stage: &Stage| {
+            let outputs = stage.outputs.iter().zip(stage.pipeline.outputs());
+            outputs
+                .map(|(output, (array, _))| TiledArray::new(output, array.dtype).into())
+                .collect()
+        };
+        Self {
+            outputs: plan.physical.stages().iter().map(outputs_of).collect(),
+            plan,
+            stores,
+            watch: StoreWatch::default(),
+            inputs_read: AtomicU64::new(0),
+            spare_buffers: Mutex::default(),
+            recent_since,
+            runtime: Handle::current(),
+            failure: Mutex::default(),
+        }
+    }
+
+    pub fn fail(&self, failure: Declined) {
+        self.failure.lock().get_or_insert(failure);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.lock().is_some()
+    }
+
+    /// Takes the first failure, if there is one. No task may be left.
+    pub fn check(&self) -> Result<(), Declined> {
+        self.failure.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Runs `work`, which may wait for a store, unless the question has failed. Keeps its failure.
+    pub fn run<T>(&self, work: impl FnOnce() -> Result<T, Declined>) -> Option<T> {
+        if self.has_failed() {
+            return None;
+        }
+        let _inside = self.runtime.enter();
+        let outcome = StoreWatch::over_blocking(Some(self.watch.clone()), work);
+        outcome.map_err(|failure| self.fail(failure)).ok()
+    }
+
+    /// The task of `sub_shuffle`, and the reader of its inputs.
+    pub fn open(&self, sub_shuffle: SubShuffle) -> Result<(Task, Arc<dyn Source>), Declined> {
+        let task = TaskPlan::task(&self.plan, sub_shuffle, None);
+        let stores = WithRecentFiles(&self.stores, self.recent_since);
+        let source = task.open(|array, absent| {
+            let mut inputs = task.arrays.iter().zip(task.pipeline.leaves());
+            match inputs.find(|(own, _)| std::ptr::eq(*own, array)).map(|(_, input)| &input.origin)
+            {
+                Some(&Origin::Stage { stage, output }) => Ok(self.outputs[stage][output].clone()),
+                _ => array.open(&stores, absent),
+            }
+        })?;
+        Ok((task, source))
+    }
+}

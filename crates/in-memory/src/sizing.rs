@@ -1,0 +1,149 @@
+//! Whether a plan fits its budget, and how its inputs are cut into batches.
+
+use gridshift_grid::index::total;
+use gridshift_plan::{PhysicalPlan, SubShuffle};
+use gridshift_reduce::{ExchangeOptions, TileCosts};
+use gridshift_scheduler::JobPlan;
+use gridshift_shuffle::Task;
+
+use crate::{Budget, Declined, stores::Stores};
+
+/// The most input that is fetched from an object store. Threads wait for their own requests here,
+/// while a node keeps enough of them in flight to hide any latency.
+const MAX_FETCHED_BYTES: u64 = 256 << 20;
+/// The decoded input that a thread holds at once, unless one chunk is larger.
+const ROUND_BYTES: u64 = 8 << 20;
+/// The most inputs that are read at once, or whose versions are looked up at once.
+pub(crate) const MAX_ROUND_INPUTS: u64 = 1024;
+/// With several batches for each thread, all threads end at about the same time.
+const BATCHES_PER_THREAD: u64 = 4;
+/// A batch is aggregated as it is read if that makes it this many times smaller.
+const MIN_AGGREGATION_GAIN: u64 = 4;
+/// The memory in which a tile is finished, unless it needs more or can use less.
+const WORK_BYTES: u64 = 64 << 20;
+/// What is kept of each input chunk, and of each sub-shuffle, until the source has been checked.
+const INPUT_RECORD_BYTES: u64 = 256;
+const SUB_SHUFFLE_RECORD_BYTES: u64 = 64 << 10;
+/// A result is held as tiles, then by whoever asked, and then once more if that decodes it.
+const RESULT_COPIES: u64 = 4;
+
+/// How the sub-shuffles of one stage are read.
+#[derive(Clone, Copy)]
+pub(crate) struct Batching {
+    /// The most consecutive inputs that make one block for each tile.
+    pub batch_inputs: u32,
+    /// The most inputs that are read at once. A batch has several rounds only if it is aggregated.
+    pub round_inputs: u32,
+    pub options: ExchangeOptions,
+}
+
+impl Batching {
+    /// For a stage that has so many `inputs`, and whose largest sub-shuffle is that of `task`.
+    fn new(task: &Task, inputs: u64, threads: u64) -> Self {
+        let Task { sub_shuffle, pipeline, .. } = task;
+        let own_inputs = u64::from(sub_shuffle.inputs()).max(1);
+        let long = inputs.div_ceil(threads * BATCHES_PER_THREAD).clamp(1, own_inputs);
+        let round = (ROUND_BYTES / stride_bytes(task)).clamp(1, long.min(MAX_ROUND_INPUTS));
+        let plain = ExchangeOptions { has_cheap_bytes: true, readers: 1, ..Default::default() };
+        let aggregating = ExchangeOptions { aggregates_at_readers: true, ..plain };
+
+        let costs = pipeline.exchange(aggregating).costs(&sub_shuffle.largest_tile());
+        let selected_bytes = sub_shuffle.elements() * pipeline.element_bytes() / own_inputs * long;
+        let pays = costs.partial.filter(|_| costs.values.is_none()).is_some_and(|partial| {
+            let tiles = sub_shuffle.max_tiles_of_consecutive(long);
+            tiles * partial.expected_block_bytes * MIN_AGGREGATION_GAIN <= selected_bytes
+        });
+        let (batch, options) = if pays { (long, aggregating) } else { (round, plain) };
+        Self { batch_inputs: batch as u32, round_inputs: round as u32, options }
+    }
+
+    /// The most memory that one thread needs for `task` beside its source's, and the size of all its blocks.
+    fn memory_bytes(self, task: &Task) -> (u64, u64) {
+        let Task { sub_shuffle, pipeline, .. } = task;
+        let tile = sub_shuffle.largest_tile();
+        let costs = pipeline.exchange(self.options).costs(&tile);
+        let tiles_of_batch = sub_shuffle.max_tiles_of_consecutive(self.batch_inputs.into());
+        let reading = u64::from(self.round_inputs) * stride_bytes(task)
+            + costs.partial.map_or(0, |own| own.reader_bytes(tiles_of_batch) + own.block_bytes);
+        let batches = u64::from(sub_shuffle.inputs().div_ceil(self.batch_inputs));
+        let of_tile = |index| {
+            let pieces = sub_shuffle.pieces_of(index);
+            let values = costs.values.unwrap_or_default();
+            let each = costs.partial.map_or(values.fixed_bytes, |partial| partial.block_bytes);
+            values.bytes(tile.region.elements(), pieces) + each * pieces.min(batches)
+        };
+        (reading + work_bytes(&costs), total((0..sub_shuffle.tiles()).map(of_tile)))
+    }
+}
+
+/// The room for one decoded input chunk of `task`.
+pub(crate) fn stride_bytes(task: &Task) -> u64 {
+    let bytes = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
+    bytes.max(1).next_multiple_of(64)
+}
+
+/// The memory in which a tile with these `costs` is finished.
+pub(crate) fn work_bytes(costs: &TileCosts) -> u64 {
+    WORK_BYTES.min(costs.resident_work_bytes.end).max(costs.resident_work_bytes.start)
+}
+
+/// The memory that is held from the first stage to the last.
+fn held_bytes(plan: &PhysicalPlan) -> u64 {
+    total([
+        plan.result_bytes().saturating_mul(RESULT_COPIES),
+        plan.input_chunks().saturating_mul(INPUT_RECORD_BYTES),
+        plan.sub_shuffles().saturating_mul(SUB_SHUFFLE_RECORD_BYTES),
+    ])
+}
+
+/// Declines a plan by its totals, before any time is spent on it.
+pub(crate) fn check_totals(plan: &PhysicalPlan, budget: Budget) -> Result<(), Declined> {
+    if plan.stages().iter().any(|stage| stage.pipeline.program.function.is_some()) {
+        Err(Declined::CallsFunction)
+    } else if plan.bytes_read().max(plan.elements()) > budget.input_bytes {
+        Err(Declined::TooLarge("input"))
+    } else if held_bytes(plan) > budget.memory_bytes {
+        Err(Declined::TooLarge("memory"))
+    } else {
+        Ok(())
+    }
+}
+
+/// The sub-shuffles and the batching of each stage, if all stages fit `budget`.
+pub(crate) fn stages(
+    plan: &JobPlan,
+    stores: &Stores,
+    budget: Budget,
+) -> Result<Vec<(Vec<SubShuffle>, Batching)>, Declined> {
+    let (physical, threads) = (&plan.physical, budget.threads as u64);
+    let mut stages = vec![(Vec::new(), None); physical.stages().len()];
+    for sub_shuffle in (0..physical.sub_shuffles()).map(|index| physical.sub_shuffle(index)) {
+        stages[sub_shuffle.stage].0.push(sub_shuffle);
+    }
+    for task in plan.largest() {
+        let (sub_shuffles, batching) = &mut stages[task.sub_shuffle.stage];
+        let inputs = total(sub_shuffles.iter().map(|own| own.inputs().into()));
+        let batching = *batching.get_or_insert_with(|| Batching::new(&task, inputs, threads));
+        let source = task.open(|array, absent| array.open(stores, absent))?;
+        let of_source = source.read_memory(batching.round_inputs as usize, stride_bytes(&task));
+        let (of_thread, blocks) = batching.memory_bytes(&task);
+        let of_thread = of_thread + of_source.total_bytes(batching.round_inputs.into());
+        // A thread begins a batch only if no tile waits, so each has at most one sub-shuffle under way.
+        let under_way = (sub_shuffles.len() as u64).min(threads + 1);
+        let bytes = [of_thread.saturating_mul(threads), blocks.saturating_mul(under_way)];
+        if total(bytes).saturating_add(held_bytes(physical)) > budget.memory_bytes {
+            return Err(Declined::TooLarge("memory"));
+        }
+    }
+    if physical.bytes_read() > MAX_FETCHED_BYTES {
+        for (array, _) in plan.arrays_read() {
+            let source = array.open(stores, gridshift_plan::AbsentChunks::default())?;
+            if source.read_memory(1, 1).fetch.is_some() {
+                return Err(Declined::TooLarge("input from an object store"));
+            }
+        }
+    }
+    let sized = |(sub_shuffles, batching): (_, Option<_>)| Some((sub_shuffles, batching?));
+    let stages: Option<_> = stages.into_iter().map(sized).collect();
+    stages.ok_or_else(|| Declined::Internal("a stage has no sub-shuffle".into()))
+}

@@ -1,0 +1,186 @@
+"""Engines that stay up between calls, so that a question starts no process (journal 1520).
+
+An engine serves one call at a time, and belongs to that call meanwhile. So a thread never waits for
+another, and an interrupt simply ends its engine. One is used again only by the process that started
+it, and only if a new one would start in the same surroundings.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import json
+import os
+import resource
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import psutil
+
+from gridshift import stores
+from gridshift.engine import command
+from gridshift.engine.command import Command, Report
+from gridshift.engine.forks import close_in_forks, no_fork
+from gridshift.errors import Failure, GridshiftError, RequestRefused
+
+_QUERIES = ("describe", "plan", "reductions", "schema")
+"""The commands that change nothing, and so may be ended or repeated at any moment."""
+_MAX_IDLE_ENGINES = 4
+_MAX_IDLE_BYTES = 256 << 20
+"""An engine that holds more memory after a call is ended."""
+_MAX_LOG_BYTES = 2000
+_ALLOCATOR = f"glibc.malloc.mmap_threshold={32 << 20}:glibc.malloc.trim_threshold={_MAX_IDLE_BYTES}"
+"""Freed memory stays with the engine, since faulting it in again takes longer than most work."""
+
+
+class EngineEnded(GridshiftError):
+    """An engine has crashed or was killed before its answer was complete."""
+
+
+class _Surroundings(NamedTuple):
+    """All that a new process would inherit, and that may change what it answers."""
+
+    pid: int
+    binary: str
+    environment: dict[str, str]
+    folder: tuple[int, int] | None
+    account: tuple[int, int, list[int]]
+    cores: set[int]
+    memory_limit: tuple[int, int]
+
+    @classmethod
+    def of(cls, arguments: Sequence[str]) -> _Surroundings:
+        folder = None
+        with contextlib.suppress(OSError):
+            found = os.stat(os.curdir)
+            folder = found.st_dev, found.st_ino
+        return cls(
+            os.getpid(),
+            command.binary(),
+            stores.environment(arguments) or dict(os.environ),
+            folder,
+            (os.geteuid(), os.getegid(), os.getgroups()),
+            os.sched_getaffinity(0),
+            resource.getrlimit(resource.RLIMIT_DATA),
+        )
+
+
+class Engine:
+    """One `gridshift serve`. It ends when its socket closes, as that does however Python ends."""
+
+    def __init__(self, surroundings: _Surroundings) -> None:
+        self.surroundings = surroundings
+        self._log = tempfile.TemporaryFile("a+b")  # noqa: SIM115
+        with no_fork:
+            self._socket, theirs = socket.socketpair()
+            with theirs:
+                for end in (self._socket, theirs):
+                    end.setblocking(True)  # Whatever `socket.setdefaulttimeout` has said.
+                self._output = self._socket.makefile("rb")
+                close_in_forks(self._output)
+                self._process = subprocess.Popen(
+                    [surroundings.binary, "serve", "--json"],
+                    env={"GLIBC_TUNABLES": _ALLOCATOR} | surroundings.environment,
+                    stdin=theirs,
+                    stdout=theirs,
+                    stderr=self._log,
+                    start_new_session=True,  # Only Python gets Ctrl-C.
+                )
+
+    def ask(self, arguments: Sequence[str]) -> Report:
+        """Starts a command, and returns the first line that it prints."""
+        encoded = [os.fsencode(argument) for argument in [*arguments, "--json"]]
+        lengths = " ".join(str(len(argument)) for argument in encoded)
+        self._log.truncate(0)
+        with contextlib.suppress(ConnectionError):  # Reading says how the engine has ended.
+            self._socket.sendall(b"".join([f"{lengths}\n".encode(), *encoded]), socket.MSG_NOSIGNAL)
+        return self.next_report()
+
+    def next_report(self) -> Report:
+        """The next line that the command prints. Raises if the command has failed."""
+        line = b""
+        with contextlib.suppress(ConnectionError):
+            line = self._output.readline()
+        if not line.endswith(b"\n"):
+            raise self._ended()
+        report: Report = json.loads(line)
+        if failure := Failure.from_report(report):
+            raise (RequestRefused if report["state"] == "refused" else GridshiftError).of(failure)
+        return report
+
+    def read_into(self, buffer: Any) -> None:
+        """Fills `buffer` with the next bytes that the command prints."""
+        if self._output.readinto(buffer) != len(buffer):
+            raise self._ended()
+
+    def _ended(self) -> EngineEnded:
+        status = self._process.wait()
+        self._log.seek(0)
+        log = self._log.read()[-_MAX_LOG_BYTES:].decode(errors="replace")
+        return EngineEnded(log.strip() or f"the engine ended with {status}")
+
+    def is_worth_keeping(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            if self._process.poll() is None:
+                return bool(psutil.Process(self._process.pid).memory_info().rss <= _MAX_IDLE_BYTES)
+        return False
+
+    def close(self) -> None:
+        """Ends the engine, unless it is the parent's of this fork."""
+        for own in (self._output, self._socket, self._log):
+            own.close()
+        if self._process.poll() is None and self.surroundings.pid == os.getpid():
+            self._process.kill()
+            # A process that waits for a dead file server cannot end.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._process.wait(timeout=1)
+
+
+_idle: list[Engine] = []
+"""Only single operations touch this, so it needs no lock that an interrupt or a fork could keep."""
+
+
+def _take_idle(surroundings: _Surroundings | None) -> Engine | None:
+    """An idle engine with these `surroundings`. Ends the others that it comes upon."""
+    with contextlib.suppress(IndexError):
+        while (engine := _idle.pop()).surroundings != surroundings:
+            engine.close()
+        return engine
+    return None
+
+
+atexit.register(_take_idle, None)
+
+
+@contextlib.contextmanager
+def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[Engine, Report]]:
+    """An engine that runs a command, and its first line. The caller must read all that follows."""
+    surroundings, report, is_kept = _Surroundings.of(arguments), None, False
+    arguments = [*arguments, *([] if plan is None else [f"--plan-json={plan}"])]
+    engine = _take_idle(surroundings)
+    try:
+        if engine:
+            try:
+                report = engine.ask(arguments)
+            except EngineEnded:  # It may have been killed while it was idle.
+                engine.close()
+        if engine is None or report is None:
+            engine = Engine(surroundings)
+            report = engine.ask(arguments)
+        yield engine, report
+        if is_kept := len(_idle) < _MAX_IDLE_ENGINES and engine.is_worth_keeping():
+            _idle.append(engine)
+    finally:
+        if engine and not is_kept:
+            engine.close()
+
+
+def call(*arguments: str, plan: str | None = None) -> Report:
+    """Runs a command to its end, and returns what it reports."""
+    if arguments[0] not in _QUERIES:
+        return Command(arguments, plan).report()
+    with asking(arguments, plan) as (_, report):
+        return report
