@@ -29,12 +29,15 @@ def test_a_user_sees_their_own_jobs_and_computes_on_their_cluster(
     largest = gridshift.source(site.era).t2m.max()
 
     with pytest.raises(gridshift.AccessDenied, match="temp_store="):
-        largest.compute(cluster=site.folder)
+        largest.compute(cluster=site.folder, temp_store=site.vault)
+    assert largest.compute(cluster=site.folder) == weather().t2m.max()  # It is too small for a job.
+    large = gridshift.source(synthetic("2019..2019", "40x60")).t2m.max()
+    assert large.compute(cluster=site.folder) == large.compute()
     with gridshift.Client(site.folder, temp_store=site.ada) as client:
-        assert largest.compute() == weather().t2m.max()
-    assert largest.compute() == weather().t2m.max()  # On nodes of its own again.
+        on_cluster = large.compute()
+    assert large.compute() == on_cluster  # On this machine again.
 
-    assert [(job.user, job.state) for job in client.jobs()] == [("ada", "committed")] * 2
+    assert [(job.user, job.state) for job in client.jobs()] == [("ada", "committed")] * 3
     assert {job.user for job in client.jobs(everyone=True)} == {"ada", "bo"}
     assert client.job(earlier).result().t2m.sizes["time"] == 3
     assert ask(client.dashboard_link, "/status")["viewer"] == "ada"

@@ -23,7 +23,7 @@ def test_a_scalar_coordinate_with_a_space_in_its_name_is_kept(tmp_path, cluster)
 def test_a_coordinate_with_the_name_of_a_count_is_refused(tmp_path, cluster):
     _, lazy = stored(tmp_path, p_count=("x", np.arange(6)))
     with pytest.raises(gridshift.RequestRefused, match="p_count"):
-        lazy.mean("time").compute(cluster=cluster.location)
+        lazy.mean("time").to_zarr(tmp_path / "out", cluster=cluster.location)
     assert "p_count" in lazy.rename("q").mean("time").compute(cluster=cluster.location).coords
 
 

@@ -39,12 +39,18 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport, is_pattern
+from gridshift.result import in_memory
+from gridshift.result.in_memory import Groups
 from gridshift.result.store import Stored, StoredResult, default_chunks, opened_for, planned_objects
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
 from gridshift.stores import StorageOptions
 
 VALID_RANGE = ("valid_range", "valid_min", "valid_max")
 _ANY_NAME = "described values"
+_MAX_INPUT_BYTES = 64 << 30
+"""Beyond this a job's start costs nothing, and a job outlasts a store's outage."""
+_MAX_INPUT_BYTES_BESIDE_CLUSTER = 64 << 20
+"""One core reads this much in the time that a cluster needs for any job."""
 _OF_WRITE = ("layout", "codec", "compact", "encoding", "zarr_format", "consolidated")
 """The options that are fields of a plan's `write`."""
 
@@ -76,6 +82,10 @@ class Options(TypedDict, total=False):
     local_cache: int | str
     """Disk for input chunks. It outlives the nodes only if `scratch` is given."""
     threads: int
+
+
+_WHOLE_AND_COMPACT: Options = {"layout": "rectilinear", "compact": True}
+"""The options with which a result has exactly the arrays that xarray would give."""
 
 
 class _Described(NamedTuple):
@@ -174,32 +184,62 @@ class Computation(Schema):
         temp_store: Location | None = None,
         **options: Unpack[Options],
     ) -> Any:
-        """Runs the job, and returns its result in memory, as xarray would have given it.
+        """The result in memory, as xarray would have given it.
 
-        A result that is larger than the free memory is refused. The counts of valid values are
-        left out; `to_zarr` keeps them, and has the other parameters.
+        What fits this machine's memory is computed here, with no job and no files. With a `cluster`
+        that holds for up to 64 MiB of input. A result that is larger than the free memory is
+        refused. The counts of valid values are left out; `to_zarr` keeps them, and has the other
+        parameters.
 
         Parameters
         ----------
         temp_store
-            A folder or bucket through which the result is passed, and which the nodes can write.
-            By default the system's temporary folder, or with a `cluster` the current one.
+            Runs a job in any case, whose result is passed through this folder or bucket. Other jobs
+            use the system's temporary folder, or with a `cluster` the current one, or else one that
+            your token may write.
         """
+        self._check_is_readable()
         # The types that the source had when this was last shown may be outdated.
         self = copy.copy(self)
         self._described = None
         self._apply_valid_ranges()
+        cluster = or_default(cluster)
+        stored = None if temp_store else self._in_memory(cluster, progress, options)
+        if stored is not None:
+            parts = self._parts(stored, only_requested=True)
+            return self._loaded(parts, _companions(stored, parts))
         check_fits_memory(self.nbytes)
-        if isinstance(cluster := or_default(cluster), NamedCluster):
+        if isinstance(cluster, NamedCluster):
             temp_store = temp_store or cluster.temp_store
         with temporary_store(temp_store, cluster) as dest:
             self._start(dest, cluster, options).wait(progress)
-            parts = self._parts(_open_groups(dest), only_requested=True)
-            planned = self._describe().parts
+            stored, planned = _open_groups(dest), self._describe().parts
+            parts = self._parts(stored, only_requested=True)
             parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
-            result = self._unwrap(self._combine(parts, merge_parts).load())
+            return self._loaded(parts, self._describe().companions)
+
+    def _in_memory(
+        self, cluster: Cluster, progress: bool | None, options: Options
+    ) -> Groups | None:
+        """The result from this process's own engine. None if it needs a job."""
+        if cluster is not None:
+            running_cluster_folder(cluster)  # Refuses what is no cluster.
+        if options.keys() - ({"memory", "threads"} if cluster is None else set()):
+            return None
+        check_have_their_units(
+            logical_plan.with_all_inputs(own.node for own in self._written.values())
+        )
+        plan, flags = self._split(options | _WHOLE_AND_COMPACT)
+        limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
+        return in_memory.computed(self._source, plan, [*flags, f"--max-input={limit}"], progress)
+
+    def _loaded(
+        self, parts: Mapping[str, xr.Dataset], companions: Mapping[str, xr.DataArray]
+    ) -> Any:
+        """What `compute` returns, of the requested `parts` and their `companions`."""
+        result = self._unwrap(self._combine(parts, merge_parts).load())
         if self._is_whole and isinstance(result, xr.Dataset):
-            for name, companion in self._describe().companions.items():
+            for name, companion in companions.items():
                 if not companion.ndim and name not in result.variables:  # A grid mapping.
                     result[name] = companion.variable.load()
         return result
@@ -207,11 +247,12 @@ class Computation(Schema):
     def _apply_valid_ranges(self) -> None:
         """Decodes each plain copy whose valid range is to be applied, which xarray would not do."""
         variables = dict(self._written)
-        for path, part in self._describe().parts.items():
-            nodes = logical_plan.with_all_inputs([variables[path].node])
+        for path, variable in self._written.items():
+            nodes = logical_plan.with_all_inputs([variable.node])
             is_applied = any(node.fields.get("valid_range") == "apply" for node in nodes)
-            if is_applied and any(array.attrs.keys() & VALID_RANGE for array in part.values()):
-                variables[path] = variables[path].with_quantity(variables[path])
+            arrays = self._describe().parts[path].values() if is_applied else ()
+            if any(array.attrs.keys() & VALID_RANGE for array in arrays):
+                variables[path] = variable.with_quantity(variable)
         if variables != self._written:
             self._written = variables
 
@@ -392,23 +433,17 @@ class Computation(Schema):
         # A copy of this object with other variables inherits the cache, and must not use it.
         if self._described is None or self._described.variables is not self._written:
             objects, digests = self._planned()
-            stored = _open_groups(objects)
+            stored = in_memory.opened(objects)
             requested = self._parts(stored, only_requested=True)
             parts = {path: without_values(part) for path, part in requested.items()}
-            values = {name for part in parts.values() for name in part.data_vars}
-            companions = {
-                str(name): array
-                for group in stored.values()
-                for name, array in group.data_vars.items()
-                if name not in values
-            }
+            companions = _companions(stored, parts)
             template = self._combine(parts, merge_templates)
             self._described = _Described(self._written, template, parts, digests, companions)
         return self._described
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        plan, _ = self._split({"layout": "rectilinear", "compact": True})
+        plan, _ = self._split(_WHOLE_AND_COMPACT)
         objects, digests = planned_objects(self._source, plan)
         by_output = zip(self._outputs(), digests, strict=True)
         by_path = {path: by_dim for (paths, *_), by_dim in by_output for path in paths}
@@ -511,6 +546,17 @@ def _overwrites(mode: str) -> bool:
             '  Use "w" to replace a result, or "w-" to make or resume one.'
         )
     return mode == "w"
+
+
+def _companions(stored: Groups, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.DataArray]:
+    """The data variables of a compact result that are in none of its requested `parts`."""
+    values = {name for part in parts.values() for name in part.data_vars}
+    return {
+        str(name): group[name]
+        for group in stored.values()
+        for name in group.data_vars
+        if name not in values
+    }
 
 
 def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:

@@ -84,8 +84,8 @@ class Engine:
                 self._process = subprocess.Popen(
                     [surroundings.binary, "serve", "--json"],
                     env={"GLIBC_TUNABLES": _ALLOCATOR} | surroundings.environment,
-                    stdin=theirs,
-                    stdout=theirs,
+                    stdin=theirs.fileno(),
+                    stdout=theirs.fileno(),
                     stderr=self._log,
                     start_new_session=True,  # Only Python gets Ctrl-C.
                 )

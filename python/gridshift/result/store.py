@@ -41,7 +41,7 @@ STORED_ARRAYS = "gridshift_stored_arrays"
 They are under the name of its Dask array, so a variable with other values does not find them."""
 _SPLIT = "split_into_groups"
 """The root's attribute that names the dimensions along which its groups join."""
-_DATE_KEYS = (CFTIME_FILL, "units", "calendar")
+DATE_KEYS = (CFTIME_FILL, "units", "calendar")
 """The attributes that say how such dates are stored."""
 _CLAIM = "__gridshift/claim.json"
 """The record that tells a result from any other that has been at its location."""
@@ -119,7 +119,7 @@ class StoredResult(AbstractDataStore):
         cls, location: Stored, presence: bool = False, decode_times: bool = True
     ) -> dict[str, StoredResult]:
         """The root, whose name is empty, and each named group. Periods belong to the root."""
-        root = StorePath(_store(location))
+        root = StorePath(store_of(location))
         claim = _Claim(root, claim_of(root))
         if claim.is_deleted():
             raise ResultReplaced(f"{location} is being deleted")
@@ -187,7 +187,7 @@ class StoredResult(AbstractDataStore):
             # Without their type in the encoding, xarray would load strings to make objects of them.
             encoding = {**chunks, "dtype": values.dtype}
             if is_decoded:
-                attrs = {key: value for key, value in attrs.items() if key not in _DATE_KEYS}
+                attrs = {key: value for key, value in attrs.items() if key not in DATE_KEYS}
             variables[name] = xr.Variable(dims, values, attrs, encoding)
             if self._presence and name in written:
                 present = it.lazily(_Array.presence)
@@ -244,7 +244,22 @@ class _Claim:
             )
 
 
-def _store(location: Stored) -> Store:
+def is_written_by_job(array: Mapping[str, Any]) -> bool:
+    """Coordinates are written with the metadata, and only they have keys like `c.0`."""
+    # In a repository they have Zarr's default keys, and name no separator.
+    return bool(array["chunk_key_encoding"].get("configuration") == {"separator": "/"})
+
+
+def attrs_of(array: Mapping[str, Any]) -> dict[str, Any]:
+    """The attributes in the metadata of an `array`, as xarray's decoders take them."""
+    attrs = dict(array.get("attributes", {}))
+    if "_FillValue" in attrs and str(array.get("data_type")).startswith("float"):
+        (attrs["_FillValue"],) = struct.unpack("<d", base64.b64decode(attrs["_FillValue"]))
+    return attrs
+
+
+def store_of(location: Stored) -> Store:
+    """The store at a location, or one that holds some objects."""
     if not isinstance(location, Mapping):
         return zarr_store(location) if isinstance(location, str) else location
     buffer = default_buffer_prototype().buffer
@@ -295,14 +310,10 @@ class _Array:
         return [int(number) for number in re.findall(r"(?:^-)?\d+", group)]
 
     def is_written_by_job(self) -> bool:
-        """Coordinates are written with the metadata, and only they have keys like `c.0`."""
-        # In a repository they have Zarr's default keys, and name no separator.
-        return bool(self.metadata["chunk_key_encoding"].get("configuration") == {"separator": "/"})
+        return is_written_by_job(self.metadata)
 
     def attrs(self) -> dict[str, Any]:
-        attrs = dict(self.metadata.get("attributes", {}))
-        if "_FillValue" in attrs and str(self.metadata.get("data_type")).startswith("float"):
-            (attrs["_FillValue"],) = struct.unpack("<d", base64.b64decode(attrs["_FillValue"]))
+        attrs = attrs_of(self.metadata)
         if self.is_withheld:
             attrs = attrs_with_gaps(attrs)
         return attrs
@@ -323,7 +334,7 @@ class _Array:
         return stored
 
     def dates(self) -> Readable:
-        encoding = {key: value for key, value in self.attrs().items() if key in _DATE_KEYS}
+        encoding = {key: value for key, value in self.attrs().items() if key in DATE_KEYS}
         return CftimeDates(self.values(), encoding.pop(CFTIME_FILL), encoding)
 
     def presence(self) -> Readable:

@@ -49,6 +49,11 @@ def by_compute(lazy, folder, options):
     return result
 
 
+def by_memory(lazy, folder, options):
+    """No job runs, unless the program calls a function."""
+    return by_compute(lazy, None, {"threads": options.get("threads", 3)})
+
+
 def by_zarr(lazy, folder, options):
     return picked(named(lazy).to_zarr(folder / "out", compact=True, **options), lazy).load()
 
@@ -107,7 +112,7 @@ def by_one_job(lazies, folder, options):
 
 
 ROUTES = [by_compute] * 3 + [by_one_job] * 3 + [by_saved_plan] * 2 + [by_zarr, by_netcdf]
-ROUTES += [by_encoded_zarr] * 2 + [by_encoded_netcdf]
+ROUTES += [by_encoded_zarr] * 2 + [by_encoded_netcdf] + [by_memory] * 4
 
 
 class Finding(Exception):

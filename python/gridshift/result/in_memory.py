@@ -1,0 +1,131 @@
+"""A result that the engine has handed over whole, or only planned, presented to xarray."""
+
+from __future__ import annotations
+
+import base64
+import json
+import time
+import warnings
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+import zarr
+from numcodecs import Zstd  # type: ignore[import-untyped]
+from zarr.storage import StorePath
+
+from gridshift.engine import Report
+from gridshift.engine.progress import progress_bar
+from gridshift.engine.resident import Engine, EngineEnded, asking
+from gridshift.engine.status import JobStatus
+from gridshift.escape import escape
+from gridshift.result.dates import CFTIME_FILL, CftimeDates
+from gridshift.result.store import DATE_KEYS, attrs_of, is_written_by_job, store_of
+
+Groups = dict[str, xr.Dataset]
+"""The root, whose name is empty, and each named group."""
+_Values = tuple[list[str | None], np.ndarray]
+"""An array as the engine has laid it out, with the dimension of each axis that has one."""
+
+
+def computed(
+    source: str, plan: str, flags: Sequence[str], progress: bool | None = None
+) -> Groups | None:
+    """The result of `plan`, from this machine's memory. None if it needs a job."""
+    arrays: dict[tuple[str, str], _Values] = {}
+    try:
+        with asking(["compute", source, *flags], plan) as (engine, report):
+            if "progress" in report:
+                report = _follow(engine, report, progress)
+            if "declined" in report:
+                engine.close()  # Its threads may still wait for a store.
+                return None
+            for array in report["arrays"]:
+                values = np.empty(array["shape"], array["dtype"])
+                engine.read_into(values.reshape(-1).view(np.uint8))
+                arrays[array["group"], array["name"]] = array["dims"], values
+    except EngineEnded:
+        return None  # A job finds the input that crashes its readers.
+    for warning in report["warnings"]:
+        warnings.warn(escape(warning), stacklevel=4)
+    return opened({key: base64.b64decode(text) for key, text in report["objects"].items()}, arrays)
+
+
+def _follow(engine: Engine, report: Report, progress: bool | None) -> Report:
+    """Shows the progress from `report` on, and returns the line after it."""
+    began, fixed = time.monotonic(), {"limit": None, "bytes_planned": report["progress"][1]}
+    before = report["progress"][0]
+    with progress_bar(progress) as draw:
+        while "progress" in report:
+            done = report["progress"][0]
+            now = {"wall_s": time.monotonic() - began, "bytes_read": done - before}
+            draw(JobStatus.from_report(fixed | now | {"state": "running", "bytes_done": done}))
+            report = engine.next_report()
+        if "arrays" in report:
+            draw(JobStatus.from_report(fixed | now | {"state": "committed"}))
+    return report
+
+
+def opened(
+    objects: Mapping[str, bytes], arrays: Mapping[tuple[str, str], _Values] | None = None
+) -> Groups:
+    """The result with this metadata and these coordinates. Without `arrays`, its values are 0."""
+    root = json.loads(objects["zarr.json"])
+    nodes = {"": root} | root["consolidated_metadata"]["metadata"]
+    groups: dict[str, dict[str, xr.Variable]] = {"": {}}
+    for path, node in nodes.items():
+        if node["node_type"] != "array":
+            continue
+        (group, _, name), dims = path.rpartition("/"), node.get("dimension_names", ())
+        if not is_written_by_job(node):
+            values = _coordinate(objects, path, node)
+        elif arrays is None:
+            values = np.broadcast_to(np.zeros((), node["data_type"]), node["shape"])
+        else:
+            values = _in_order(arrays[group, name], dims)
+        groups.setdefault(group, {})[name] = _variable(dims, values, attrs_of(node))
+    return {name: _decoded(own, nodes[name]["attributes"]) for name, own in groups.items()}
+
+
+def _coordinate(objects: Mapping[str, bytes], path: str, node: dict[str, Any]) -> np.ndarray:
+    """A coordinate is one chunk in zstd. Zarr's own reader takes a millisecond for each."""
+    if not str(node["data_type"]).startswith(("int", "uint", "float")):
+        array = zarr.Array.from_dict(StorePath(store_of(objects), path), node)
+        return np.asarray(array[...], array.dtype)
+    values = np.empty(node["shape"], node["data_type"])
+    Zstd().decode(objects[f"{path}/c{'.0' * values.ndim}"], values.reshape(-1))
+    return values
+
+
+def _in_order(laid_out: _Values, dims: Sequence[str]) -> np.ndarray:
+    axes, values = laid_out
+    named = [dim for dim in axes if dim is not None]
+    values = values.squeeze(tuple(at for at, dim in enumerate(axes) if dim is None))
+    return values.transpose([named.index(dim) for dim in dims])
+
+
+def _variable(dims: Sequence[str], values: np.ndarray, attrs: dict[str, Any]) -> xr.Variable:
+    """The undecoded variable. Only the dates that xarray could not decode are decoded here."""
+    if CFTIME_FILL in attrs:
+        encoding = {key: attrs.pop(key) for key in DATE_KEYS if key in attrs}
+        dates = CftimeDates(values, encoding.pop(CFTIME_FILL), encoding)
+        is_planned = not values.flags.writeable
+        values = np.broadcast_to(np.zeros((), object), values.shape) if is_planned else dates[()]
+    # Without their type in the encoding, xarray would make objects of strings.
+    return xr.Variable(dims, values, attrs, {"dtype": values.dtype})
+
+
+class _Group(xr.backends.AbstractDataStore):
+    def __init__(self, variables: dict[str, xr.Variable], attrs: dict[str, Any]) -> None:
+        self._variables, self._attrs = variables, attrs
+
+    def get_variables(self) -> dict[str, xr.Variable]:
+        return self._variables
+
+    def get_attrs(self) -> dict[str, Any]:
+        return self._attrs
+
+
+def _decoded(variables: dict[str, xr.Variable], attrs: dict[str, Any]) -> xr.Dataset:
+    return xr.open_dataset(_Group(variables, attrs), engine=xr.backends.StoreBackendEntrypoint)
