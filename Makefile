@@ -37,7 +37,7 @@ SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-bl
 ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build dev check check-rust check-python search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-wind bench-function bench-climatology probes tools system-packages slurm chromium cdo strace clang clean
+.PHONY: build dev check check-rust check-python search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -183,20 +183,14 @@ bench-scenarios: build
 bench-shapes: build .venv/.tested
 	.venv/bin/python -m bench.speed.shapes $(BENCH)
 
-# flox changes how xarray groups, so it is kept out of the tests' environment.
-bench-wind: build .venv/.tested
-	$(UV) pip install --quiet --python .venv --target .tools/flox flox numbagg
-	PYTHONPATH=.tools/flox .venv/bin/python -m bench.speed.wind_speed $(BENCH)
-
-# xclim and flox change how xarray computes, so they have an environment of their own.
-bench-climatology bench-indices: build cdo
-	$(UV) venv --quiet --allow-existing --python .venv/bin/python .tools/xclim
-	$(UV) pip install --quiet --python .tools/xclim -r pyproject.toml xclim flox numbagg distributed zarr zarrs netCDF4 psutil pytest
-	ln -sf ../../../.venv/bin/gridshift .tools/xclim/bin/gridshift
-	PYTHONPATH=python:tests .tools/xclim/bin/python -m bench.speed.$(@:bench-%=%) $(BENCH)
-
-bench-function: build .venv/.tested
-	.venv/bin/python -m bench.speed.user_function $(BENCH)
+# xclim and flox change how xarray computes, so the peers have an environment of their own.
+SWEEP_FOLDER ?= .tools/sweep
+bench-sweep: build cdo .tools/bin/versitygw $(RECENT)/.installed
+	$(UV) venv --quiet --allow-existing --python $(RECENT)/bin/python .tools/peers
+	$(UV) pip install --quiet --python .tools/peers -r pyproject.toml \
+		bottleneck distributed flox h5py netCDF4 obstore pytest scipy xclim zarrs
+	ln -sf ../../../.venv/bin/gridshift .tools/peers/bin/gridshift
+	PYTHONPATH=$(CURDIR)/python .tools/peers/bin/python -m bench.sweep $(SWEEP_FOLDER) $(BENCH)
 
 probes:
 	cargo build --locked --release -p gridshift-probes

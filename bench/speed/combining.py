@@ -11,13 +11,14 @@ import tempfile
 import time
 from pathlib import Path
 
+import dask
 import numpy as np
 import pandas as pd
 import xarray as xr
 
 import gridshift
 from bench.common import fields
-from bench.speed.wind_speed import dask_client
+from bench.sweep.engines import dask_workers
 from support import Cluster
 
 GRID = (80, 160)
@@ -106,7 +107,8 @@ def main():
     with (
         tempfile.TemporaryDirectory(dir=options.folder) as home,
         Cluster(Path(home)) as cluster,
-        dask_client(uses_zarrs=True, scratch=Path(home)),
+        dask_workers() as client,
+        dask.config.set(scheduler=client),
     ):
         cluster.add(1, f"--threads={len(os.sched_getaffinity(0))}", "--memory=4GiB", "--cache=0")
         for name in options.jobs:

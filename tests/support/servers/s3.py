@@ -35,7 +35,7 @@ def client_env(endpoint: str) -> dict[str, str]:
 class S3Server(contextlib.AbstractContextManager):
     def __init__(self, home: Path, host="127.0.0.1", port=None):
         self.folder = home / "buckets"
-        self.folder.mkdir(parents=True)
+        self.folder.mkdir(parents=True, exist_ok=True)
         self.host = host
         self.port = port or free_port()
         self.endpoint = f"http://{host}:{self.port}"

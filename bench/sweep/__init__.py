@@ -1,0 +1,1 @@
+"""Everyday requests for every operator, each beside its fastest peer."""
