@@ -107,13 +107,13 @@ MISTAKES = {
     "between 0 and 1": lambda a: a.quantile(90, "time").plan(),
     "a parameter twice": lambda a: a.agg(["quantile:0.9:q=0.1"], "time"),
     'memory="40MiB"': lambda a: a.plan(memory="1MiB"),
-    "there is no option `consolidated`": lambda a: a.to_zarr("x", consolidated=True),
+    "there is no option `synchronizer`": lambda a: a.to_zarr("x", synchronizer=True),
     "`scratch_budget`": lambda a: a.chunk(-1).plan(memory="40MiB", scratch_budget=0),
     "Choose another store": lambda a: a.to_zarr(__file__),
     "Use to_netcdf": lambda a: a.to_zarr("x.nc"),
     "there is no mode 'a'": lambda a: a.to_zarr("x", mode="a"),
     "Call compute() or to_zarr()": lambda a: a.curvefit("lat", abs),
-    "Call compute() first": lambda a: float(a.mean()),
+    "Select or reduce it first": lambda a: float(a.mean("time")),
     "neither true nor false": lambda a: bool(a == 0),
 }
 

@@ -95,6 +95,23 @@ def _is_elementwise(func: Callable[..., Any], kwargs: Mapping[str, Any] | None) 
     return isinstance(func, np.ufunc | np.vectorize) and func.signature is None and not kwargs
 
 
+def _differ(arrays: list[DataArray], dim: str) -> bool:
+    indexes = [array[dim].to_index() for array in arrays if dim in array.dims]
+    return not all(index.equals(indexes[0]) for index in indexes)
+
+
+def _of_one_length(arrays: list[DataArray], dim: str) -> list[DataArray]:
+    """`arrays` without labels along `dim`, and padded there, so that one tile holds them all."""
+    longest = max(array.sizes.get(dim, 0) for array in arrays)
+
+    def padded(array: DataArray) -> DataArray:
+        along = [name for name, labels in array.coords.items() if dim in labels.dims]
+        array = array._pinned([dim])._without_coordinates(along)
+        return array.isel({dim: np.arange(longest) % array.sizes[dim]})
+
+    return [padded(array) if dim in array.dims else array for array in arrays]
+
+
 @dataclass(frozen=True)
 class _Signature:
     """The arguments of `apply_ufunc`, but for the arrays."""
@@ -145,11 +162,14 @@ class _Call:
         self._lazy = [arg for arg in args if isinstance(arg, DataArray)]
         if not self._lazy:
             raise RequestRefused("none of the arguments is lazy\n  Use xarray.apply_ufunc.")
-        self._variables = [array._operand("") for array in self._lazy]
         self._templates = [arg._template() if isinstance(arg, DataArray) else arg for arg in args]
         self._arrays: list[Any] = [
             it for it in self._templates if isinstance(it, xr.DataArray | xr.Variable)
         ]
+        self._padded = [dim for dim in sorted(signature.excluded) if _differ(self._lazy, dim)]
+        for dim in self._padded:
+            self._lazy = _of_one_length(self._lazy, dim)
+        self._variables = [array._operand("") for array in self._lazy]
         self._sizes = {str(dim): size for own in self._lazy for dim, size in own.sizes.items()}
         self._core = list(dict.fromkeys(dim for core in signature.inputs for dim in core))
         every_dim = dict.fromkeys(str(dim) for array in self._arrays for dim in array.dims)
@@ -305,9 +325,10 @@ class _Call:
 
         def described(arg: Any, core: Sequence[str]) -> tuple[Any, Any, Any]:
             if not hasattr(arg, "dims"):
-                return arg, None, ()
+                return arg, None, {}
             is_lazy = isinstance(arg, DataArray)
-            return None if is_lazy else arg.values, [*map(name, arg.sizes)], [*map(name, core)]
+            lengths = {name(dim): arg.sizes[dim] if dim in self._padded else None for dim in core}
+            return None if is_lazy else arg.values, [*map(name, arg.sizes)], lengths
 
         return functools.partial(
             adapters.ufunc,

@@ -15,6 +15,7 @@ from gridshift import engine, stores
 from gridshift.api import chains, logical_plan
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.estimate import Plan
+from gridshift.api.intervals import with_intervals
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import check_have_their_units, required_units
 from gridshift.api.operands import check_labels_are_alike
@@ -494,6 +495,8 @@ class Computation(Schema):
             unlisted = [name for name in companions if len(str(name).split()) > 1]
             whole = stored[group].set_coords(unlisted) if unlisted else stored[group]
             parts[path] = whole[requested[path] if only_requested else names + companions]
+            if only_requested:
+                parts[path] = with_intervals(parts[path], self._written[path].node)
         return parts
 
     @staticmethod

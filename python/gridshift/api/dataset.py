@@ -21,7 +21,6 @@ from typing import (
     Any,
     ClassVar,
     Literal,
-    NoReturn,
     Self,
     cast,
     overload,
@@ -37,6 +36,7 @@ from gridshift.api import (
     user_functions,
 )
 from gridshift.api.alignment import for_arithmetic
+from gridshift.api.bins import Binning
 from gridshift.api.coarsen import Coarsenable
 from gridshift.api.combining import as_one_array
 from gridshift.api.computation import Computation, template_of
@@ -44,21 +44,27 @@ from gridshift.api.expressions import call
 from gridshift.api.grouping import GroupBy
 from gridshift.api.indexers import as_names
 from gridshift.api.interpolation import Interpolating
+from gridshift.api.left_operands import accept_lazy_operands
 from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.operands import LITERAL_NAME, literal, without_coordinates_of
+from gridshift.api.positions import Positions
 from gridshift.api.reductions import Dims, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
-from gridshift.api.schema import ArraySchema
 from gridshift.api.shorthands import ArrayShorthands, Shorthands
+from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 
+accept_lazy_operands()
 
-class Lazy(Shorthands, AlongSeries, Coarsenable, Interpolating, Regridding):
+
+class Lazy(
+    Shorthands, AlongSeries, Binning, Positions, Values, Coarsenable, Interpolating, Regridding
+):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     def __getattr__(self, name: str) -> Any:
@@ -200,7 +206,7 @@ class Lazy(Shorthands, AlongSeries, Coarsenable, Interpolating, Regridding):
         return next(iter(self._variables.values()))
 
 
-class DataArray(Lazy, ArrayShorthands, ArraySchema):
+class DataArray(Lazy, ArrayShorthands, ArrayValues):
     """One lazy variable."""
 
     _in_xarray: ClassVar[type] = xr.DataArray
@@ -238,11 +244,13 @@ class DataArray(Lazy, ArrayShorthands, ArraySchema):
         """A Dataset that has only this array."""
         return Dataset({name or self.name: self})
 
-    def __getitem__(self, key: str) -> xr.DataArray:
-        """A coordinate, or a part of its dates such as "time.month", as xarray gives it."""
-        if not isinstance(key, str):
-            raise RequestRefused("a lazy array has no positional indexing\n  Use isel or sel.")
-        return self._coordinate(key)
+    @overload
+    def __getitem__(self, key: str) -> xr.DataArray: ...
+    @overload
+    def __getitem__(self, key: Any) -> Any: ...
+    def __getitem__(self, key: Any) -> Any:
+        """A coordinate, a part of its dates such as "time.month", or a selection by position."""
+        return self._coordinate(key) if isinstance(key, str) else self._at(key)
 
     def _place(self, path: str) -> tuple[str, str]:
         """A store keeps a coordinate's name for it: `where(x.lat > 0, x, 0)` is named lat."""
@@ -253,17 +261,6 @@ class DataArray(Lazy, ArrayShorthands, ArraySchema):
         array = combined[self._place(next(iter(self._variables)))[1]]
         array.name = self.name
         return array
-
-    def __float__(self) -> NoReturn:
-        raise RequestRefused("a lazy array has no value yet\n  Call compute() first.")
-
-    __int__ = __float__
-
-    def __bool__(self) -> NoReturn:
-        raise RequestRefused(
-            "a lazy array is neither true nor false\n"
-            "  Combine conditions with &, | and ~, and choose values with where."
-        )
 
 
 class Dataset(Lazy):

@@ -12,6 +12,13 @@ from gridshift.api.expressions import FUNCTIONS
 from gridshift.errors import RequestRefused
 
 _SYNONYMS = {"radians": "deg2rad", "degrees": "rad2deg"}
+OPERATORS = {
+    **{"add": "add", "sub": "subtract", "mul": "multiply", "truediv": "divide", "pow": "power"},
+    **{"floordiv": "floor_divide", "mod": "remainder", "eq": "equal", "ne": "not_equal"},
+    **{"and": "bitwise_and", "or": "bitwise_or", "xor": "bitwise_xor"},
+    **{"lt": "less", "le": "less_equal", "gt": "greater", "ge": "greater_equal"},
+}
+"""The function of each of Python's binary operators."""
 
 
 def _operator(function: str, is_reflected: bool = False) -> Callable[..., Any]:

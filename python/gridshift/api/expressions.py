@@ -41,10 +41,12 @@ FUNCTIONS = _PREDICATES | _KEEP_BOOLEANS | _NUMERIC
 """The functions that the engine has: NumPy's ufuncs, `where`, `mask`, and casts by their types."""
 _MOVES = _names("select take rechunk lookup relabel")
 """The operators that only move the values of their first input."""
-_KEEP_TYPES = _names("min max quantile positive multiply absolute maximum minimum fmax fmin where")
+_KEEP_TYPES = _names(
+    "min max first last quantile positive multiply absolute maximum minimum fmax fmin where"
+)
 """The functions that give the same numbers for booleans as for floats, and keep either type."""
 _PASS_VALUES_ON = _names(
-    "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill"
+    "min max positive negative absolute maximum minimum fmax fmin where mask ffill bfill first last"
 )
 _ENDS_IN_A_SUM = re.compile(r": (sum|mean)( (within|over) \w+)?( \([^()]*\))?$")
 """The `cell_methods` of a mean or a sum."""
@@ -94,8 +96,7 @@ def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:
     if not (cast in FUNCTIONS if cast else isinstance(scalar, bool | int | float)):
         raise RequestRefused(
             f"cannot compute with a {type(scalar).__name__}\n"
-            "  An operand must be a number, a lazy array or an xarray object. Write an xarray\n"
-            "  object to the right of a lazy one, as in x * weights, or call the ufunc."
+            "  An operand must be a number, a lazy array or an xarray object."
         )
     expr.append({"constant": repr(scalar.item() if cast else scalar).lower()})
     if cast:
@@ -268,7 +269,8 @@ def _function(node: Node) -> str | None:
     """The function of a series, the reduction of an aggregate, or the last function of a map."""
     if node.op == "series":
         own = node.fields["function"]
-        return own if isinstance(own, str) else own.get("rolling", {}).get("reduction")
+        kind: str = own if isinstance(own, str) else next(iter(own)).removesuffix("_up_to")
+        return own[kind]["reduction"] if kind == "rolling" else kind
     if node.op == "map":
         name: str = node.fields["expr"][-1].get("call", ["positive"])[0]
         return name

@@ -25,21 +25,52 @@ def where(cond: Any, x: Any, y: Any) -> Any:
     raise RequestRefused("none of the operands is lazy\n  Use xarray.where.")
 
 
-def cov(da_a: DataArray, da_b: DataArray, dim: Dims = None, ddof: int = 1) -> DataArray:
-    """The covariance along `dim`, of the elements that are valid in both arrays."""
-    return _reduce_pair({"name": "cov", "parameters": {"ddof": ddof}}, da_a, da_b, dim)
+def cov(
+    da_a: DataArray, da_b: DataArray, dim: Dims = None, ddof: int = 1, weights: Any = None
+) -> DataArray:
+    """The covariance along `dim`, of the elements that are valid in both arrays.
+
+    With `weights`, the arrays are read twice.
+    """
+    if weights is None:
+        return _reduce_pair({"name": "cov", "parameters": {"ddof": ddof}}, da_a, da_b, dim)
+    a, b = _valid_in_both("cov", da_a, da_b)
+    count = a.count(dim)
+    result: DataArray = _weighted_cov(a, b, weights, dim) * (count / (count - ddof))
+    return result
 
 
-def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None) -> DataArray:
+def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None, weights: Any = None) -> DataArray:
     """Pearson's correlation along `dim`, of the elements that are valid in both arrays."""
-    return _reduce_pair({"name": "corr"}, da_a, da_b, dim)
+    if weights is None:
+        return _reduce_pair({"name": "corr"}, da_a, da_b, dim)
+    a, b = _valid_in_both("corr", da_a, da_b)
+    spread = a.weighted(weights).std(dim) * b.weighted(weights).std(dim)
+    result: DataArray = _weighted_cov(a, b, weights, dim) / spread
+    return result
 
 
-def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
+def _weighted_cov(a: DataArray, b: DataArray, weights: Any, dim: Dims) -> Any:
+    a, b = (array - array.weighted(weights).mean(dim) for array in (a, b))
+    return (a * b).weighted(weights).mean(dim)
+
+
+def _valid_in_both(name: str, a: DataArray, b: DataArray) -> tuple[DataArray, DataArray]:
+    a, b = _lazy_pair(name, a, b)
+    is_valid = a.notnull() & b.notnull()
+    return a.where(is_valid), b.where(is_valid)
+
+
+def _lazy_pair(name: str, a: Any, b: Any) -> tuple[DataArray, DataArray]:
     a, b = for_arithmetic([a, b], join="inner")
     a, b = (as_lazy(array, beside=[a, b]) for array in (a, b))
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
-        raise RequestRefused(f"{function['name']} takes two DataArrays")
+        raise RequestRefused(f"{name} takes two DataArrays")
+    return a, b
+
+
+def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
+    a, b = _lazy_pair(function["name"], a, b)
     product: DataArray = a * b
     how = Aggregate([function], product._reduced_dims(dim))
     return product._each(lambda _: reduce_pair(a._operand(""), b._operand(""), how))

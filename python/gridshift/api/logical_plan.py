@@ -44,6 +44,8 @@ class Node:
     """For a literal, whether it is known to hold no infinity."""
     opened: Opened | None = None
     """For a scan, what its source was like when it was opened."""
+    intervals: Mapping[str, Any] | None = None
+    """For the labels of bins, the interval of pandas that each text stands for."""
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""

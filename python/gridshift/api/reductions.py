@@ -123,6 +123,8 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
                 f"{spec.name} always skips missing values\n"
                 "  With skipna=False xarray would give the label of the first. Leave it out."
             )
+        if spec.name in ("first", "last") and is_false(keywords.get("skipna")):
+            raise RequestRefused(f"{spec.name} always skips missing values\n  Use fillna first.")
         call = ":".join([spec.name, *(f"{name}={_text(value)}" for name, value in given.items())])
         is_listed = any(np.ndim(value) > 0 for value in given.values())
         return array._reduce(replace(_aggregate([call], keywords), listed_q=is_listed), dim)

@@ -155,7 +155,7 @@ class Variable:
                 "  Give the key another name, or use resample."
             )
         node = how.node(self.node, in_dataset=in_dataset)
-        is_boolean = self.is_boolean and how.names in (("min",), ("max",))
+        is_boolean = self.is_boolean and how.names in (("min",), ("max",), ("first",), ("last",))
         if is_boolean:  # An aggregate is stored as a number, and a map in its own type.
             node = node.then("map", expr=[{"input": 0}])
         statistics = how.names if how.names[1:] else ()
@@ -173,9 +173,9 @@ class Variable:
         dims = tuple(grouping.dim if dim == on else dim for dim in self.dims)
         return replace(table, node=Node("lookup", fields, (table.node, grouped.node)), dims=dims)
 
-    def along(self, dim: str, function: str | Mapping[str, Any]) -> Variable:
+    def along(self, dim: str, function: str | Mapping[str, Any], **fields: Any) -> Variable:
         """`function`, as a plan spells it, of each series along `dim`."""
-        node = self.node.then("series", dim=dim, function=function)
+        node = self.node.then("series", dim=dim, function=function, **fields)
         return replace(self, node=node, is_boolean=False)
 
 

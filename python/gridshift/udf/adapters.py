@@ -61,7 +61,7 @@ def ufunc(
     region: Region,
     *,
     func: Callable[..., Any],
-    inputs: Sequence[tuple[Any, Dims | None, Dims]],
+    inputs: Sequence[tuple[Any, Dims | None, Mapping[str, int | None]]],
     loop_dims: Dims,
     outputs: Mapping[int, tuple[Dims, Dims]],
     output_count: int,
@@ -71,8 +71,9 @@ def ufunc(
     """`apply_ufunc`.
 
     Each of `inputs` has its values (None for the next of `arguments`), its dimensions (None for
-    what is passed on as it is) and its core dimensions. `outputs` has the core and the new
-    dimensions of those that are wanted. `sizes` has the lengths of the new ones that are known.
+    what is passed on as it is) and its core dimensions, each with its own length if it may be
+    padded. `outputs` has the core and the new dimensions of those that are wanted. `sizes` has the
+    lengths of the new ones that are known.
     """
     lazy, passed = iter(arguments), []
     for values, dims, core in inputs:
@@ -81,6 +82,7 @@ def ufunc(
         else:
             if values is None:
                 values = with_dims(next(lazy), list(region), dims)
+                values = values[(*(slice(core.get(dim)) for dim in dims), ...)]
             else:
                 cut = (region[dim] if dim in loop_dims else slice(None) for dim in dims)
                 values = values[(*cut, ...)].copy()
@@ -95,8 +97,8 @@ def ufunc(
             f"it must return a tuple of {output_count} arrays, as output_core_dims has"
         )
     kept, results = [dim for dim in region if dim not in over], []
-    for number, (core, new) in outputs.items():
-        result, dims = np.asarray(_unmasked(returned[number])), [*loop_dims, *core]
+    for number, (made, new) in outputs.items():
+        result, dims = np.asarray(_unmasked(returned[number])), [*loop_dims, *made]
         _check_shape(result, dims, {**{dim: _length(region[dim]) for dim in kept}, **sizes})
         results.append(with_dims(result, dims, [*new, *kept]))
     return results

@@ -10,6 +10,7 @@ import xarray as xr
 from support.fuzz import (  # noqa: F401  (They add steps.)
     arithmetic,
     combining,
+    ordered,
     reductions,
     relabelling,
     weighting,
@@ -107,7 +108,10 @@ def evaluate(name, code, kind, values, scope):
     if kind == DECIDES and not sharp:
         return None
     plain = {"use_bottleneck": False, "use_flox": False, "use_opt_einsum": False}
-    with xr.set_options(use_numbagg="fill(" in code, **plain), np.errstate(all="ignore"):
+    with (
+        xr.set_options(use_numbagg="fill(" in code or "max_gap" in code, **plain),
+        np.errstate(all="ignore"),
+    ):
         x = in_xarray(code, inputs, scope)
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))

@@ -24,6 +24,10 @@ def reversed_plus(a, b):
     return a[..., ::-1].astype(float) + b
 
 
+def appended(a, b):
+    return np.concatenate([a, b], axis=-1).astype(float)
+
+
 def rolled(block, dim):
     return block.astype(float).roll({dim: 1})
 
@@ -152,5 +156,7 @@ def namespace(module, sources, options=None):
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
     functions += [labels_at, regional]
-    names = {own.__name__: own for own in [*functions, filled, chunk, sent, computed, stored]}
+    names = {
+        own.__name__: own for own in [*functions, appended, filled, chunk, sent, computed, stored]
+    }
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}

@@ -1,0 +1,98 @@
+"""xarray's ways to get at values. Each computes the result, as each would with Dask's arrays."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, Self
+
+import numpy as np
+
+from gridshift.api.relabel import Relabelling
+from gridshift.api.schema import ArraySchema
+from gridshift.errors import RequestRefused
+
+
+def _of_result(name: str) -> Callable[..., Any]:
+    def method(self: Values, *args: Any, **kwargs: Any) -> Any:
+        return getattr(self.compute(), name)(*args, **kwargs)
+
+    method.__name__, method.__doc__ = name, f"xarray's `{name}` of the computed result."
+    return method
+
+
+class Values(Relabelling):
+    """Those that Datasets and DataArrays share."""
+
+    to_dataframe, to_pandas, to_dict = map(_of_result, ("to_dataframe", "to_pandas", "to_dict"))
+
+    def load(self, **options: Any) -> Any:
+        """The same as `compute`. This object stays lazy, so go on with the one that is returned."""
+        return self.compute(**options)
+
+
+class ArrayValues(Values, ArraySchema):
+    """Those that only DataArrays have."""
+
+    to_numpy, to_series, to_masked_array = map(
+        _of_result, ("to_numpy", "to_series", "to_masked_array")
+    )
+
+    @property
+    def values(self) -> np.ndarray:
+        """The computed values. They are read-only, since a change would not reach this array."""
+        values: np.ndarray = self.compute().values
+        values.flags.writeable = False
+        return values
+
+    @property
+    def dt(self) -> Any:
+        """xarray's accessor of the computed dates, as in `idxmax("time").dt.dayofyear`."""
+        if self.dtype.kind not in "MmO":
+            raise AttributeError("dt")
+        return self.compute().dt
+
+    def item(self, *index: Any) -> Any:
+        """The only element, or the one at `index`, as a Python scalar."""
+        return (self.compute() if index else self._only_element()).item(*index)
+
+    def __float__(self) -> float:
+        return float(self._only_element())
+
+    def __int__(self) -> int:
+        return int(self._only_element())
+
+    def __bool__(self) -> bool:
+        if self.size != 1:
+            raise RequestRefused(
+                "a lazy array is neither true nor false\n"
+                "  Combine conditions with &, | and ~, and choose values with where."
+            )
+        return bool(self._only_element())
+
+    def __format__(self, spec: str) -> str:
+        return format(self._only_element(), spec) if spec else str(self)
+
+    def __len__(self) -> int:
+        return len(self._template())
+
+    def __iter__(self) -> Iterator[Self]:
+        return (self._at(index) for index in range(len(self)))
+
+    def _at(self, key: Any) -> Self:
+        """What xarray selects with `[key]`: by position, along the dimensions in their order."""
+        if isinstance(key, Mapping):
+            return self.isel(key)
+        indexers = list(key) if isinstance(key, tuple) else [key]
+        dots = [place for place, indexer in enumerate(indexers) if indexer is ...]
+        if dots[1:] or len(indexers) - len(dots) > len(self.dims):
+            raise RequestRefused(f"there are too many indices for the dimensions {self.dims}")
+        for place in dots:
+            indexers[place : place + 1] = [slice(None)] * (len(self.dims) - len(indexers) + 1)
+        return self.isel(dict(zip(self.dims, indexers, strict=False)))
+
+    def _only_element(self) -> Any:
+        if self.size != 1:
+            raise RequestRefused(
+                f"an array of {self.size:,} elements is no scalar\n  Select or reduce it first."
+            )
+        return self.compute().squeeze()
