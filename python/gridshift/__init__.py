@@ -23,7 +23,7 @@ from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, polyval, where
 from gridshift.api.grouping import GroupBy, Resample
-from gridshift.api.merge import merge, open_mfdataset
+from gridshift.api.merge import combine_by_coords, combine_nested, merge, open_mfdataset
 from gridshift.api.regridding import Regions
 from gridshift.api.rolling import Rolling
 from gridshift.api.source import source
@@ -90,6 +90,8 @@ __all__ = [
     "align",
     "apply_ufunc",
     "climate",
+    "combine_by_coords",
+    "combine_nested",
     "concat",
     "corr",
     "cov",

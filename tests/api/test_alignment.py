@@ -56,6 +56,10 @@ def both(new_both):
         "era.convert_calendar('noleap')",
         "era.t.convert_calendar('360_day', align_on='date', missing=np.nan)",
         "era.t.resample(time='D').max().convert_calendar('noleap').groupby('time.month').max()",
+        "era.t.stack(cell=['lat', 'lon']).rename(lat='y', cell='z') * 2",
+        "era.assign(zonal=era.n.max('lon')).stack(cell=['lon', 'lat']).max('time').unstack()",
+        "era.t.stack(z=era.t.dims).thin(z=5).unstack('z', fill_value=0).isel(lat=[2, 0])",
+        "era.head(time=3).tail(lon=2).reset_coords(drop=True)",
         "era.sel(time=forecast.init + forecast.lead)",
         "((forecast.t - era.t.sel(time=forecast.init + forecast.lead)) ** 2).mean(['init', 'lat'])",
         "era.t.isel(time=computed(era.n.max('time')).astype(int))",
@@ -76,6 +80,13 @@ def test_only_the_common_labels_are_read(both):
     assert (era.t - model.t.sel(time="2020-03-31")).plan().input_chunks == 2
 
 
+def test_the_nearest_cells_of_another_grid_are_reduced_in_one_stage(both):
+    both.run("y, x = (xr.DataArray(at, dims=['y', 'x']) for at in np.mgrid[:30, :250.0])")
+    code = "era.t.max('time').sel(lat=y + x / 99, lon=x + y / 2, method='nearest')"
+    assert len(eval(code, both.lazy).plan(compact=True).stages) == 2
+    xr.testing.assert_equal(both.ours(code), eval(code, both.eager))
+
+
 def test_arrays_of_one_lineage_are_aligned_without_the_engine(both, monkeypatch):
     t, n = both.lazy["era"].t, both.lazy["era"].n
     monthly = [x.isel(time=slice(9)).resample(time="MS").max() for x in (t, n)]
@@ -92,6 +103,8 @@ def test_arrays_of_one_lineage_are_aligned_without_the_engine(both, monkeypatch)
         ("lib.align(era, model, join='exact')", "cannot align"),
         ("lib.where(era.t > 0, model.t, 0)", "does not match"),
         ("era.t.isel(lat=[0, 0]).reindex(lat=[30.1])", "cannot reindex"),
+        ("era.land.stack(z=[...]) - era.land.sortby('lat').stack(z=[...])", "does not match"),
+        ("era.t.pad(time=1)", "no dates"),
         ("era.t.pad(lat=1, mode='mean')", "pad takes the modes"),
     ],
 )

@@ -173,6 +173,19 @@ def test_fifty_members_are_opened_along_a_new_dimension(tmp_path, cluster):
         xr.testing.assert_allclose(result, job(theirs.astype("f8")))
 
 
+def test_preprocessed_files_are_ordered_by_their_labels(tmp_path, cluster):
+    for number, (start, member) in enumerate([("2002", 7), ("2001", 3), ("2001", 7), ("2002", 3)]):
+        dataset = run(start, 9, number)[["tas"]].drop_encoding().assign_attrs(member=member)
+        dataset.to_netcdf(tmp_path / f"{number}.nc")
+    ours, theirs = (
+        lib.open_mfdataset(
+            f"{tmp_path}/*.nc", preprocess=lambda ds: ds.expand_dims(member=[ds.attrs["member"]])
+        )
+        for lib in (gridshift, xr)
+    )
+    xr.testing.assert_equal(ours.compute(cluster=cluster.location, temp_store=tmp_path), theirs)
+
+
 def test_a_part_in_a_bucket_is_read_beside_a_local_one(both, s3, monkeypatch, tmp_path):
     s3.upload(both.paths["future"], url := f"{s3.bucket()}/future")
     for name, value in s3.env.items():

@@ -1,10 +1,11 @@
 //! Reading a concatenation in place: each of its chunks is a box of one part (journal 1600).
 
-use std::{ops::Range, slice};
+use std::ops::Range;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Input;
+use gridshift_plan::{Concatenation, SplitAxis};
 use gridshift_storage::{FetchLimits, Location, Version};
 
 use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source};
@@ -12,9 +13,10 @@ use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Re
 /// How many parts are asked at once for the versions of their chunks.
 const CONCURRENT_LOOKUPS: usize = 4;
 
-/// The chunks of a [`Concatenation`](gridshift_plan::Concatenation).
+/// The chunks of a [`Concatenation`].
 pub(crate) struct ConcatSource {
     axis: usize,
+    split: Option<SplitAxis>,
     parts: Vec<Part>,
     /// Whether the chunks of some part must be fetched before they are read.
     needs_fetch: bool,
@@ -29,8 +31,8 @@ struct Part {
 }
 
 impl ConcatSource {
-    /// The `parts` each have their indices along `axis`, and are in order.
-    pub fn new(axis: usize, parts: Vec<(Range<u64>, MappedSource)>) -> Self {
+    /// The `parts` are those of `whole` that are read, each with its indices.
+    pub fn new(whole: &Concatenation, parts: Vec<(Range<u64>, MappedSource)>) -> Self {
         let is_remote = |source: &MappedSource| source.read_memory(1, 0).fetch.is_some();
         let needs_fetch = parts.iter().any(|(_, source)| is_remote(source));
         let parts = parts.into_iter().map(|(indices, source)| Part {
@@ -38,22 +40,28 @@ impl ConcatSource {
             indices,
             source,
         });
-        Self { axis, parts: parts.collect(), needs_fetch }
+        Self { axis: whole.axis, split: whole.split.clone(), parts: parts.collect(), needs_fetch }
     }
 
-    fn number_of(&self, input: &Input) -> usize {
-        self.parts.partition_point(|part| part.indices.end <= input.region.0[self.axis].start)
+    /// The number of the part that holds `input`, and its box there.
+    fn number_of(&self, input: &Input) -> (usize, Input) {
+        let flat = self.split.as_ref().map(|split| split.flatten(self.axis, &input.region));
+        let region = flat.unwrap_or_else(|| input.region.clone());
+        let number =
+            self.parts.partition_point(|part| part.indices.end <= region.0[self.axis].start);
+        (number, Input { index: Vec::new(), region })
     }
 
-    fn source_of(&self, input: &Input) -> &MappedSource {
-        &self.parts[self.number_of(input)].source
+    fn locate(&self, input: &Input) -> (&Part, Input) {
+        let (number, input) = self.number_of(input);
+        (&self.parts[number], input)
     }
 
     /// The source of each part, with those of `inputs` that lie in it.
     fn by_part(&self, inputs: &[Input]) -> Vec<(&MappedSource, Vec<Input>)> {
         let mut groups: Vec<_> = self.parts.iter().map(|part| (&part.source, Vec::new())).collect();
-        for input in inputs {
-            groups[self.number_of(input)].1.push(input.clone());
+        for (number, input) in inputs.iter().map(|input| self.number_of(input)) {
+            groups[number].1.push(input);
         }
         groups
     }
@@ -78,8 +86,8 @@ impl ConcatSource {
         into: &mut [u8],
         limits: &FetchLimits,
     ) -> Result<FetchedChunk> {
-        let (Part { source, is_fetched, .. }, inputs) =
-            (&self.parts[self.number_of(input)], slice::from_ref(input));
+        let (Part { source, is_fetched, .. }, input) = self.locate(input);
+        let inputs = &[input];
         if *is_fetched {
             return Ok(source.fetch(inputs, into, into.len(), limits.clone()).await?[0]);
         }
@@ -130,20 +138,21 @@ impl Source for ConcatSource {
         let ReadBuffers { into, stride, fetched, stored, stored_stride, scratch, .. } = buffers;
         let mut versions = Vec::with_capacity(inputs.len());
         for (at, (input, into)) in inputs.iter().zip(into.chunks_mut(stride)).enumerate() {
-            let Part { source, is_fetched, .. } = &self.parts[self.number_of(input)];
+            let (Part { source, is_fetched, .. }, input) = self.locate(input);
             let fetched = fetched.get(at..=at).filter(|_| *is_fetched).unwrap_or_default();
             let stored =
                 if fetched.is_empty() { &mut [] } else { &mut stored[at * stored_stride..] };
             let (wanted, scratch) = (None, &mut *scratch);
             let buffers =
                 ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch };
-            versions.extend(source.read(slice::from_ref(input), buffers)?);
+            versions.extend(source.read(&[input], buffers)?);
         }
         Ok(versions)
     }
 
     fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
-        self.source_of(input).stored_size(input)
+        let (Part { source, .. }, input) = self.locate(input);
+        source.stored_size(&input)
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
@@ -155,19 +164,22 @@ impl Source for ConcatSource {
         let lookups: Vec<_> = self.by_part(inputs).into_iter().map(look_up).collect();
         let mut listed: Vec<_> =
             stream::iter(lookups).buffered(CONCURRENT_LOOKUPS).try_collect().await?;
-        Ok(inputs.iter().filter_map(|input| listed[self.number_of(input)].next()).collect())
+        Ok(inputs.iter().filter_map(|input| listed[self.number_of(input).0].next()).collect())
     }
 
     fn content_version(&self, input: &Input) -> Result<Version> {
-        self.source_of(input).content_version(input)
+        let (Part { source, .. }, input) = self.locate(input);
+        source.content_version(&input)
     }
 
     fn is_partly_filled(&self, input: &Input) -> bool {
-        self.source_of(input).is_partly_filled(input)
+        let (Part { source, .. }, input) = self.locate(input);
+        source.is_partly_filled(&input)
     }
 
     fn check_present(&self, input: &Input) -> Result<()> {
-        self.source_of(input).check_present(input)
+        let (Part { source, .. }, input) = self.locate(input);
+        source.check_present(&input)
     }
 
     async fn check_listed(&self, inputs: &[Input]) -> Result<()> {
@@ -193,10 +205,12 @@ impl Source for ConcatSource {
     }
 
     async fn object_of(&self, input: &Input) -> Option<Location> {
-        self.source_of(input).object_of(input).await
+        let (Part { source, .. }, input) = self.locate(input);
+        source.object_of(&input).await
     }
 
     fn name(&self, input: &Input) -> String {
-        self.source_of(input).name(input)
+        let (Part { source, .. }, input) = self.locate(input);
+        source.name(&input)
     }
 }

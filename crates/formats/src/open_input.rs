@@ -31,5 +31,5 @@ pub fn open_input(
         let source = MappedSource::of_part(part, &chunks, &input.encoding, sources)?;
         parts.push((part.indices.clone(), source));
     }
-    Ok(ViewSource::wrap(Arc::new(ConcatSource::new(concatenation.axis, parts)), input))
+    Ok(ViewSource::wrap(Arc::new(ConcatSource::new(concatenation, parts)), input))
 }

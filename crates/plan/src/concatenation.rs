@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use gridshift_grid::{
     AxisChunks, Region,
-    index::{length, product, total},
+    index::{length, product, ravel, total},
 };
 use gridshift_reduce::Expr;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,29 @@ pub struct Concatenation {
     pub axis: usize,
     /// The parts that may be read, in order.
     pub parts: Vec<ConcatenatedPart>,
+    /// Set if a stage sees several axes in place of the one that the parts lie along.
+    pub split: Option<SplitAxis>,
+}
+
+/// Several axes that have the elements of one in C order. Each of their chunks is a stretch of that one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SplitAxis {
+    /// The length of each of the several axes.
+    pub(crate) shape: Vec<u64>,
+    /// Their chunks, as stretches of the one axis.
+    pub(crate) chunks: AxisChunks,
+}
+
+impl SplitAxis {
+    /// The smallest region of the parts that holds `region`, in which the several axes begin at `axis`.
+    pub fn flatten(&self, axis: usize, region: &Region) -> Region {
+        let (mut flat, several) = (region.clone(), axis..axis + self.shape.len());
+        let each = || region.0[several.clone()].iter().zip(self.shape.iter().copied());
+        let start = ravel(each().map(|(indices, len)| (indices.start, len)));
+        let end = ravel(each().map(|(indices, len)| (indices.end - 1, len))) + 1;
+        flat.0.splice(several, Some(start..end));
+        flat
+    }
 }
 
 /// One stretch of a [`Concatenation`].
@@ -111,14 +134,22 @@ impl PipelineInput {
 
     /// For each part, its chunks that the stage's `region` is made from, if it has any.
     fn chunks_by_part(&self, region: &Region) -> Vec<Option<ChunkedRegion>> {
-        let Origin::Concat(Concatenation { axis, parts }) = &self.origin else { return Vec::new() };
+        let Origin::Concat(Concatenation { axis, parts, split }) = &self.origin else {
+            return Vec::new();
+        };
         let along = |(at, wanted): (usize, Range<u64>)| match &self.view {
             Some(view) => InputAxis::new(None, 0, &view.0[at].chunks, wanted).into_chunks(),
             None => self.axes[at].holding(wanted).into_chunks(),
         };
         let (ranges, chunks) =
             self.stored_region(region).0.into_iter().enumerate().map(along).unzip();
-        let all = ChunkedRegion { region: Region(ranges), chunks };
+        let mut all = ChunkedRegion { region: Region(ranges), chunks };
+        if let Some(split) = split {
+            all.region = split.flatten(*axis, &all.region);
+            let stretches =
+                split.chunks.window(&split.chunks.chunks_in(all.region.0[*axis].clone()));
+            all.chunks.splice(*axis..axis + split.shape.len(), [stretches]);
+        }
         parts.iter().map(|part| all.holding(*axis, &part.indices)).collect()
     }
 
@@ -128,7 +159,7 @@ impl PipelineInput {
         for axis in &mut self.axes {
             *axis = axis.holding(axis.indices(region));
         }
-        let Origin::Concat(Concatenation { axis, parts }) = &mut self.origin else { return };
+        let Origin::Concat(Concatenation { axis, parts, .. }) = &mut self.origin else { return };
         parts.retain_mut(|part| {
             let Some(ChunkedRegion { region, .. }) = kept.next().flatten() else { return false };
             part.indices = region.0[*axis].clone();

@@ -54,7 +54,7 @@ pub use bound::{
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,
 };
-pub use concatenation::{ChunkedRegion, ConcatenatedPart, Concatenation, Leaf};
+pub use concatenation::{ChunkedRegion, ConcatenatedPart, Concatenation, Leaf, SplitAxis};
 pub use flags::{RequestFlags, quoted};
 pub use fold::Fold;
 pub use formula::Formula;

@@ -10,13 +10,13 @@ import xarray as xr
 
 from gridshift.api.alignment import align, for_arithmetic
 from gridshift.api.operands import holding
-from gridshift.api.reindex import Reindexing, with_attributes_of
+from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 
 
-class Combining(Reindexing, Stacking):
+class Combining(Stacking):
     """The methods that Datasets and DataArrays share."""
 
     def fillna(self, value: Any) -> Self:

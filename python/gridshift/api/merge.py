@@ -10,15 +10,18 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import align
+from gridshift.api.alignment import align, templates_of
 from gridshift.api.concat import are_one_variable, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.source import source
 from gridshift.errors import RequestRefused
 
 _OF_CONCAT = ("data_vars", "coords", "compat", "join", "combine_attrs")
+_AS_A_SOURCE = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
+"""The options with which xarray joins files as `source` does."""
 _CONCURRENT_OPENS = 8
 
 
@@ -90,50 +93,96 @@ def open_mfdataset(
         A list or a glob. With "nested", each item is anything that `source` takes, such as the glob
         of one member's files. Lists are nested as deeply as there are dimensions.
     combine
-        "by_coords" is `source(paths)`, which orders the files by their labels. "nested" puts them
+        "by_coords" orders the files by their labels, as `source(paths)` does. "nested" puts them
         along `concat_dim` in the order given.
     concat_dim
         A `dim` of `concat`, or a list with one for each level. None merges.
     preprocess
-        With "nested", a function that changes each lazy Dataset first.
+        A function that changes each lazy Dataset first.
     chunks, engine, parallel
         These tell xarray how to read, and have no effect.
     options
-        Those of `source`, and with "nested" those of `concat`.
+        Those of `source`, and those of `concat`.
     """
+    if combine not in ("by_coords", "nested") or (combine != "nested" and concat_dim is not None):
+        raise RequestRefused('combine is "by_coords", or "nested", which takes a concat_dim')
     of_concat = {name: options.pop(name) for name in _OF_CONCAT if name in options}
-    if combine == "by_coords" and concat_dim is None and preprocess is None:
-        usual = {"data_vars": "minimal", "coords": "minimal", "compat": "override", "join": "exact"}
-        if of_concat.items() <= usual.items():
-            return source(paths, **options)
-    if combine != "nested":
-        raise RequestRefused(
-            'combine is "nested", or "by_coords" without concat_dim, preprocess or options of '
-            'concat\n  List the files in order, and pass combine="nested" and concat_dim.'
-        )
+    if combine == "by_coords" and not preprocess and of_concat.items() <= _AS_A_SOURCE.items():
+        return source(paths, **options)
     if isinstance(paths, str | os.PathLike):
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
             raise RequestRefused(f"no local file matches {pattern}\n  Give URLs as a list.")
-    dims = concat_dim if isinstance(concat_dim, list | tuple) else [concat_dim]
-    return _nested(paths, dims, functools.partial(source, **options), preprocess, of_concat)
 
-
-def _nested(
-    paths: Any,
-    dims: Sequence[Any],
-    open_one: Callable[[Any], Any],
-    preprocess: Callable[[Dataset], Any] | None,
-    options: Mapping[str, Any],
-) -> Any:
-    if not dims or isinstance(paths, str | os.PathLike) or not (paths := list(paths)):
-        raise RequestRefused("the paths need one level of lists for each concat_dim")
-    if dims[1:]:
-        parts = [_nested(inner, dims[1:], open_one, preprocess, options) for inner in paths]
-    else:
+    def opened(paths: Any, depth: int) -> list[Any]:
+        if depth > 1:
+            return [opened(inner, depth - 1) for inner in _as_list(paths)]
         with ThreadPoolExecutor(_CONCURRENT_OPENS) as threads:
-            parts = [*threads.map(open_one, paths)]
-        parts = [*map(preprocess, parts)] if preprocess else parts
-    if dims[0] is None:
-        return merge(parts, **{key: options[key] for key in options.keys() & {"compat", "join"}})
-    return concat(parts, dims[0], **options)
+            parts: list[Any] = [*threads.map(functools.partial(source, **options), _as_list(paths))]
+        return [*map(preprocess, parts)] if preprocess else parts
+
+    if combine == "by_coords":
+        return combine_by_coords(opened(paths, 1), **of_concat)
+    return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
+
+
+def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:
+    """Concatenates a list of lists, with a `dim` of `concat` for each level. None merges."""
+    dim, *inner_dims = _dims_of(concat_dim)
+    parts = _as_list(datasets)
+
+    def joined(parts: list[Any], depth: int) -> Any:
+        if not depth:
+            return (
+                merge(parts, **_of_merge(options)) if dim is None else concat(parts, dim, **options)
+            )
+        if len({len(_as_list(inner)) for inner in parts}) > 1:
+            raise RequestRefused("the lists of one level must be equally long")
+        return [joined([*column], depth - 1) for column in zip(*parts, strict=True)]
+
+    # As in xarray, the outermost level is joined first, so a new inner dimension comes before it.
+    outer = joined(parts, len(inner_dims))
+    return combine_nested(outer, inner_dims, **options) if inner_dims else outer
+
+
+def combine_by_coords(data_objects: Iterable[Any], **options: Any) -> Dataset:
+    """Concatenates the lazy Datasets that have the same variables, in the order that xarray finds
+    from their labels, and merges the results. The `options` are those of `concat`."""
+    alike: dict[frozenset[str], list[Dataset]] = {}
+    for dataset in map(as_dataset, data_objects):
+        alike.setdefault(frozenset(dataset), []).append(dataset)
+    combined = [_in_order_of_labels(parts, options) for parts in alike.values()]
+    return combined[0] if len(combined) == 1 else merge(combined, **_of_merge(options))
+
+
+def _in_order_of_labels(parts: Sequence[Dataset], options: Mapping[str, Any]) -> Dataset:
+    first, *_ = indexes = [template.indexes for template in templates_of(parts)]
+    dims = [dim for dim in first if not all(first[dim].equals(other.get(dim)) for other in indexes)]
+    try:
+        labels = ({dim: of_part[dim] for dim in dims} for of_part in indexes)
+        numbered = [xr.DataArray(number, at, dims, "part") for number, at in enumerate(labels)]
+        layout = xr.combine_by_coords(numbered, join="exact", compat="equals")["part"].values
+    except (KeyError, TypeError, ValueError) as error:
+        raise RequestRefused(f"cannot order the parts by their labels: {error}") from error
+    for axis in range(len(dims)):  # One element of each part is left.
+        layout = layout.take(np.sort(np.unique(layout, return_index=True, axis=axis)[1]), axis)
+
+    def nested(numbers: Any) -> Any:
+        return [*map(nested, numbers)] if numbers.ndim else parts[numbers]
+
+    combined: Dataset = combine_nested(nested(layout), dims, **options) if dims else parts[0]
+    return combined
+
+
+def _dims_of(concat_dim: Any) -> Sequence[Any]:
+    return (concat_dim or [None]) if isinstance(concat_dim, list | tuple) else [concat_dim]
+
+
+def _as_list(items: Any) -> list[Any]:
+    if isinstance(items, str | os.PathLike | Lazy) or not (listed := list(items)):
+        raise RequestRefused("there must be one level of lists for each concat_dim")
+    return listed
+
+
+def _of_merge(options: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: options[key] for key in options.keys() & {"compat", "join", "fill_value"}}

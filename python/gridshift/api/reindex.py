@@ -44,7 +44,9 @@ class Reindexing(Relabelling):
         labels = {**(indexers or {}), **by_name}
         return self._rearranged(
             "reindex",
-            lambda x: x.reindex(labels, method, tolerance, fill_value=_fills(x.coords, fill_value)),
+            lambda x: x.reindex(
+                labels, method, tolerance, fill_value=fill_values(x.coords, fill_value)
+            ),
             labels,
             fill_value,
         )
@@ -73,6 +75,12 @@ class Reindexing(Relabelling):
                 f"pad takes the modes {', '.join(_PAD_MODES)}, and one constant\n"
                 "  For several constants, pad each side in turn."
             )
+        for dim, index in self.indexes.items() if mode == "constant" else ():
+            if hasattr(index, "year") and np.any(widths.get(dim, 0)):
+                raise RequestRefused(
+                    f"padding {dim} would give it labels that are no dates\n"
+                    "  Use reindex with the dates that you want, or drop_vars first."
+                )
         return self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constant_values)
 
     def convert_calendar(
@@ -109,7 +117,7 @@ class Reindexing(Relabelling):
             if not positions.size:
                 raise RequestRefused(f"this selects nothing of {dim}")
             exists = ~np.isnan(positions)
-            positions = _with_neighbours_in_gaps(positions, exists)
+            positions = with_neighbours_in_gaps(positions, exists)
             taken, before = taken._each(Take(dim, {dim: positions}).of), before[{dim: positions}]
             if not exists.all():
                 taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, templates)
@@ -129,7 +137,7 @@ class Reindexing(Relabelling):
         self, exists: xr.DataArray, fill_value: Any, templates: Mapping[str, xr.DataArray]
     ) -> Self:
         """Each variable with its template's attributes, and `fill_value` where nothing `exists`."""
-        mask, fills = literal(exists), _fills(self._written, fill_value)
+        mask, fills = literal(exists), fill_values(self._written, fill_value)
 
         def filled(name: str, variable: Variable) -> Variable:
             if not set(mask.dims) <= set(variable.dims):
@@ -158,14 +166,14 @@ def are_same(ours: xr.Variable, theirs: xr.Variable) -> bool:
     return types[0] == types[1] and bool(plain.equals(theirs.to_base_variable()))
 
 
-def _fills(names: Iterable[Hashable], fill_value: Any) -> dict[Hashable, Any]:
+def fill_values(names: Iterable[Hashable], fill_value: Any) -> dict[Hashable, Any]:
     """The value for the gaps of each of `names` for which one is given."""
     if isinstance(fill_value, Mapping):
         return {name: fill_value[name] for name in names if name in fill_value}
     return {} if fill_value is None else dict.fromkeys(names, fill_value)
 
 
-def _with_neighbours_in_gaps(positions: np.ndarray, exists: np.ndarray) -> np.ndarray:
+def with_neighbours_in_gaps(positions: np.ndarray, exists: np.ndarray) -> np.ndarray:
     """Each gap gets the position before it, whose chunk is being read anyway."""
     latest = np.maximum.accumulate(np.where(exists, np.arange(exists.size), exists.argmax()))
     filled: np.ndarray = np.nan_to_num(positions[latest]).astype(int)

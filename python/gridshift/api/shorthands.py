@@ -13,6 +13,7 @@ import xarray as xr
 from gridshift.api.combining import Combining
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
+from gridshift.api.indexers import as_names
 from gridshift.api.reductions import Dims
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.variable import Variable
@@ -58,6 +59,29 @@ class Shorthands(Combining, Groupable):
         """All but the elements at these positions."""
         given = {**(indexers or {}), **by_name}
         return self._take_as(lambda it: it.drop_isel(given), given)
+
+    def drop_duplicates(self, dim: Any, *, keep: Any = "first") -> Self:
+        """One element for each label of `dim`, as after concatenating periods that overlap."""
+        return self._take_as(lambda it: it.drop_duplicates(dim, keep=keep), as_names(dim))
+
+    def head(self, indexers: Any = None, **by_name: int) -> Self:
+        """The first so many elements along some dimensions, or 5 along each."""
+        return self._take_as(lambda it: it.head(indexers, **by_name), by_name or self.dims)
+
+    def tail(self, indexers: Any = None, **by_name: int) -> Self:
+        """The last so many elements along some dimensions, or 5 along each."""
+        return self._take_as(lambda it: it.tail(indexers, **by_name), by_name or self.dims)
+
+    def thin(self, indexers: Any = None, **by_name: int) -> Self:
+        """Every nth element along some dimensions."""
+        return self._take_as(lambda it: it.thin(indexers, **by_name), by_name or self.dims)
+
+    def reset_coords(self, names: Any = None, *, drop: bool = False) -> Self:
+        """The same values without these coordinates, or all that are no index. It needs `drop`."""
+        if not drop:
+            raise RequestRefused("a coordinate cannot become a variable\n  Pass drop=True.")
+        expected = self._expected("reset", lambda x: x.reset_coords(names, drop=True))
+        return self._without_coordinates(self.coords.keys() - expected.coords.keys())
 
     def roll(
         self, shifts: Mapping[str, int] | None = None, roll_coords: bool = False, **by_name: int

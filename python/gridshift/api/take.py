@@ -13,11 +13,8 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.logical_plan import Node
-from gridshift.api.variable import Variable, concatenated
+from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
-
-_MAX_ROWS = 1024
-"""The most lists of points in a selection by arrays. Each list is read by itself."""
 
 
 @dataclass(frozen=True)
@@ -45,39 +42,26 @@ class Take:
 class TakeArrays:
     """Points that lie along several dimensions afterwards, as in `sel(time=init + lead)`.
 
-    It takes the points along the longest of those, and concatenates them along the others.
+    It takes them as one list, and splits that.
     """
 
     positions: Mapping[str, xr.Variable]
     """For each dimension that the points are taken from, their positions."""
 
     def of(self, variable: Variable) -> Variable:
-        """The taken elements of `variable`, without any coordinate along the new dimensions."""
+        """The taken elements of `variable`. Their coordinates must be assigned afterwards."""
         positions = {dim: at for dim, at in self.positions.items() if dim in variable.dims}
         each = (positions[dim].dims if dim in positions else [dim] for dim in variable.dims)
         dims = dict.fromkeys(str(new) for dims in each for new in dims)
-        return _in_rows(variable, positions).transposed([*dims])
-
-
-def _in_rows(variable: Variable, positions: Mapping[str, xr.Variable]) -> Variable:
-    sizes = {str(dim): size for at in positions.values() for dim, size in at.sizes.items()}
-    if len(sizes) > 1:
-        if (rows := np.prod([*sizes.values()]) // max(sizes.values())) > _MAX_ROWS:
-            raise RequestRefused(
-                f"cannot select by arrays of {rows} rows, and at most by {_MAX_ROWS}\n"
-                "  Flatten the arrays, and reshape the result in xarray."
-            )
-        across = min(sizes, key=sizes.__getitem__)
-        each = (
-            {dim: at.isel({across: row}, missing_dims="ignore") for dim, at in positions.items()}
-            for row in range(sizes[across])
-        )
-        return concatenated([_in_rows(variable, row) for row in each], across)
-    for dim, at in positions.items():
-        if not at.ndim:
-            variable = variable.select(dim, {"indices": [int(at), int(at) + 1]}, squeeze=True)
-    lists = {dim: at.values for dim, at in positions.items() if at.ndim}
-    return Take(next(iter(sizes)), lists).of(variable) if lists else variable
+        sizes = {str(new): size for at in positions.values() for new, size in at.sizes.items()}
+        flat, zeros = " and ".join(sizes), xr.Variable(sizes, np.zeros([*sizes.values()], int))
+        lists = {dim: (zeros + at).values.ravel() for dim, at in positions.items()}
+        taken = Take(flat, lists).of(variable)
+        if len(sizes) > 1:
+            split = (new for dim in taken.dims for new in (sizes if dim == flat else [dim]))
+            change = {"split": {"dim": flat, "into": [*sizes.items()]}}
+            taken = replace(taken.relabel(change), dims=tuple(split))
+        return taken.transposed([*dims])
 
 
 @dataclass(frozen=True)
@@ -140,6 +124,12 @@ def selected_by(select: Callable[[xr.Dataset], xr.Dataset], template: Any) -> Se
         or (name in along and name not in along[name])
         or of_arrays.intersection(labels.dims)
     }
+    for name, labels in coordinates.items():
+        if name in selected.dims and of_arrays.intersection(labels.dims) - {name}:
+            raise RequestRefused(
+                f"{name} would be a dimension, and a coordinate along others\n"
+                "  Give the dimensions of the indexers other names."
+            )
     return Selected(single, takes, TakeArrays(arrays) if arrays else None, coordinates)
 
 

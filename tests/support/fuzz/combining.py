@@ -37,7 +37,7 @@ def concat_along_a_dimension(r, v, values):
             [f"{v}.isel({dim}=slice(0, None, 2))", f"{other}.isel({dim}=slice(1, None, 2))"],
         ]
     )
-    then = r.choice(["", "", f".sortby({dim!r})"])
+    then = r.choice(["", "", f".sortby({dim!r})", f".drop_duplicates({dim!r})"])
     return f"M.concat([{', '.join(parts)}], {dim!r}){then}", KEEPS
 
 
@@ -55,7 +55,7 @@ def concat_along_a_new_dimension(r, v, values):
 def to_one_array(r, v, values):
     other = r.choice([value for value in values if is_array(value)])
     dataset = f"M.Dataset({{'u': {v}, 'w': {other}}})" if is_array(v) else v
-    return f"{dataset}.to_dataarray({gone(r, v)!r})", KEEPS
+    return f"{dataset}.to_dataarray('k{v}')", KEEPS
 
 
 @step(3)
@@ -70,7 +70,7 @@ def with_other_labels(r, v, values):
             f"{ours}.fillna({theirs})",
             f"{ours}.combine_first({theirs})",
             f"{ours}.reindex_like({theirs})",
-            f"{ours}.broadcast_like({theirs})",
+            f"{ours}.broadcast_like({theirs})" if is_array(other) else None,
             f"M.align({ours}, {theirs}, join={join!r})[{r.randrange(2)}]",
         ]
     ), KEEPS
@@ -100,8 +100,8 @@ def convert_calendar(r, v, _):
 @step(2)
 def select_by_arrays(r, v, _):
     dims, new = some_dims(r, v), gone(r, v)
-    rows = r.choice(["p", "p", *(dim for dim in v.x.dims if v.x.sizes[dim] < 6)])
-    sizes = {rows: 2 if rows in dims else v.x.sizes.get(rows, 2), new: 3}
+    rows = r.choice([f"p{v}", f"p{v}", *(dim for dim in v.x.dims if dim not in dims)])
+    sizes = {rows: v.x.sizes.get(rows, 2), new: 3}
 
     def indexer(dim, along):
         positions = [r.randrange(v.x.sizes[dim]) for _ in range(7)]
@@ -116,4 +116,6 @@ def select_by_arrays(r, v, _):
 @step()
 def stack(r, v, _):
     dims = r.sample(list(v.x.dims), r.choice([2, 2, 3]))
-    return f"{v}.stack({gone(r, v)}={dims}, create_index=False)", KEEPS
+    stacked = f"{v}.stack({(new := gone(r, v))}={dims}"
+    between = r.choice(["", f".ffill({new!r})", f".thin({new}={r.choice([2, 3])})"])
+    return r.choice([f"{stacked}, create_index=False)", f"{stacked}){between}.unstack()"]), KEEPS

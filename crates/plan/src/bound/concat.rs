@@ -42,6 +42,8 @@ const MAX_ARRAYS: usize = 2048;
 pub(crate) struct ConcatNode {
     pub dim: String,
     pub parts: Vec<ConcatPart>,
+    /// The axes that the node has in place of `dim`, if it has several, each with its length.
+    pub split_into: Vec<(String, u64)>,
     /// How many scans and earlier results the parts read.
     arrays: usize,
 }
@@ -149,7 +151,11 @@ pub(super) fn concatenate(
 }
 
 impl ConcatNode {
-    fn new(graph: &Graph, dim: &str, parts: Vec<ConcatPart>) -> Result<Self, InvalidRequest> {
+    pub(super) fn new(
+        graph: &Graph,
+        dim: &str,
+        parts: Vec<ConcatPart>,
+    ) -> Result<Self, InvalidRequest> {
         let behind = |operand: &Operand| {
             graph.concatenation_behind(operand.node).map_or(1, |inner| inner.arrays)
         };
@@ -159,7 +165,12 @@ impl ConcatNode {
                 "a concatenation reads more than {MAX_ARRAYS} arrays; store some of them together first"
             )));
         }
-        Ok(Self { dim: dim.into(), parts, arrays })
+        Ok(Self { dim: dim.into(), parts, split_into: Vec::new(), arrays })
+    }
+
+    /// Whether `dim` is one of several axes that share the parts. No selection along it reaches those.
+    pub fn is_split_into(&self, dim: &str) -> bool {
+        self.split_into.iter().any(|(name, _)| name == dim)
     }
 
     pub fn operands(&self) -> impl Iterator<Item = &Operand> {
@@ -195,7 +206,7 @@ impl ConcatNode {
                 parts.push(part);
             }
         }
-        Ok(Self { dim: self.dim.clone(), parts, arrays: self.arrays })
+        Ok(Self { dim: self.dim.clone(), parts, split_into: self.split_into.clone(), ..*self })
     }
 
     /// The concatenation of only the elements of `picks`. `None` if they go back and forth between the
@@ -205,10 +216,17 @@ impl ConcatNode {
         graph: &mut Graph,
         picks: &Picks,
     ) -> Result<Option<Self>, InvalidRequest> {
+        // Another operand of a map may have an axis with the name of one that has been split.
+        let takes_name = !self.split_into.is_empty()
+            && (picks.dim == self.dim || picks.positions.contains_key(&self.dim));
+        if takes_name || picks.positions.keys().any(|dim| self.is_split_into(dim)) {
+            return Ok(None);
+        }
         let Some(along) = picks.positions.get(&self.dim) else {
             let parts = self.parts.iter().map(|part| part.picked(graph, picks, part.len));
             let parts = parts.collect::<Result<_, _>>()?;
-            return Self::new(graph, &self.dim, parts).map(Some);
+            let split_into = self.split_into.clone();
+            return Ok(Some(Self { split_into, ..Self::new(graph, &self.dim, parts)? }));
         };
         let placed: Vec<_> = self.placed_parts(0).collect();
         let (mut parts, mut start) = (Vec::new(), 0);
@@ -265,7 +283,9 @@ impl Graph<'_> {
 
     /// Whether the elements of `node` are those that sources store, and not computed or decoded ones.
     pub(super) fn has_stored_bits(&self, node: NodeId) -> bool {
-        matches!(self.nodes[node].kind, NodeKind::Scan { .. })
-            || self.concatenation_behind(node).is_some_and(|concat| concat.parts[0].expr.is_none())
+        match self.concatenation_behind(node).map(|concat| &concat.parts[0]) {
+            Some(first) => first.expr.is_none() && self.has_stored_bits(first.operands[0].node),
+            None => matches!(self.nodes[node].kind, NodeKind::Scan { .. }),
+        }
     }
 }

@@ -178,7 +178,7 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
     let mut node = graph.nodes[id].clone();
     let place = node.axes.iter().position(|own| own.dim == axis.dim)?;
     node.axes[place] = match &mut node.kind {
-        NodeKind::Concat(_) => {
+        NodeKind::Concat(concat) if !concat.is_split_into(&axis.dim) => {
             let mut part = id;
             return cut_input(graph, &mut part, &axis.dim, kept).map(|_| part);
         }

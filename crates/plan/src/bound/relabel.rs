@@ -1,5 +1,7 @@
 //! Binding a `Relabel`: it changes the schema of each array, and no value.
 
+mod stack;
+
 use std::collections::BTreeMap;
 
 use gridshift_grid::{InvalidRequest, Labels};
@@ -52,6 +54,8 @@ pub(super) fn bind(
             Change::Reorder(order) => reorder(array, order),
             Change::Squeeze(dims) => dims.iter().try_for_each(|dim| squeeze(array, dim))?,
             Change::Expand { dim, size } => expand(graph, id, array, dim, *size)?,
+            Change::Split { dim, into } => stack::split(graph, id, array, dim, into)?,
+            Change::Index { dim, levels } => stack::index_by(graph, array, dim, levels)?,
             Change::Drop(names) => {
                 for name in names {
                     drop_coordinate(graph, array, name);

@@ -180,6 +180,9 @@ impl Pushdown<'_, '_> {
                     operand.node = self.narrow(operand.node, positions)?;
                 }
             }
+            NodeKind::Concat(concat) if concat.is_split_into(self.dim) => {
+                node.kind = NodeKind::Slice { whole: id, pushed_down: None };
+            }
             NodeKind::Concat(concat) => {
                 *concat = concat.narrowed(self.dim, positions, |id, kept| self.narrow(id, kept))?;
             }

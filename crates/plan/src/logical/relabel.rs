@@ -36,6 +36,20 @@ pub enum Change {
         /// The dimension's length.
         size: u64,
     },
+    /// Makes several dimensions of one, as NumPy's `reshape` does. The coordinates along it go.
+    Split {
+        /// The dimension.
+        dim: String,
+        /// The name and the length of each dimension that takes its place.
+        into: Vec<(String, u64)>,
+    },
+    /// Has operands compared along a dimension by several of its coordinates, as by a `MultiIndex`.
+    Index {
+        /// The dimension.
+        dim: String,
+        /// The coordinates.
+        levels: Vec<String>,
+    },
     /// Removes these coordinates.
     Drop(Vec<String>),
     /// Removes all coordinates but the indexes.

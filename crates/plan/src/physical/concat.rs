@@ -11,7 +11,7 @@ use gridshift_grid::{
 use super::boxes::{self, Edges};
 use crate::{
     bound::graph::Axis,
-    concatenation::{ConcatenatedPart, Concatenation},
+    concatenation::{ConcatenatedPart, Concatenation, SplitAxis},
 };
 
 /// How many of the parts' different grids are tried.
@@ -53,6 +53,28 @@ pub(super) fn choose_chunks(
     let once = total(parts.iter().map(|(part, boxes)| elements_read(part, boxes)));
     boxes::check_amplification("parts of a concatenation", elements, once)?;
     Ok(cheapest.iter().map(from_zero).collect())
+}
+
+/// Replaces the axis `along` of `grid` by axes of this `shape`. A chunk is then a part of one row, or
+/// some whole rows, and as long as before if that is not too large.
+pub(super) fn split(grid: &mut Vec<AxisChunks>, along: usize, shape: Vec<u64>) -> SplitAxis {
+    let (wanted, volume) = (grid[along].longest(), product(grid.iter().map(AxisChunks::longest)));
+    let max_length = boxes::max_elements(0).max(volume) / (volume / wanted);
+    let (mut steps, mut cut, mut row) = (shape.clone(), shape.len() - 1, 1);
+    while cut > 0 && row * shape[cut] <= max_length {
+        (row, cut) = (row * shape[cut], cut - 1);
+    }
+    steps[..cut].fill(1);
+    steps[cut] = wanted.div_ceil(row).min(max_length / row);
+    let lengths =
+        |len: u64, step: u64| (0..len).step_by(step as usize).map(move |at| step.min(len - at));
+    let of_axes =
+        shape.iter().zip(&steps).map(|(&len, &step)| AxisChunks::from_lengths(lengths(len, step)));
+    grid.splice(along..=along, of_axes);
+    let repeats = 0..product(shape[..cut].iter().copied());
+    let chunks =
+        AxisChunks::from_lengths(repeats.flat_map(|_| lengths(shape[cut] * row, steps[cut] * row)));
+    SplitAxis { shape, chunks }
 }
 
 /// The chunks with these `edges`, after others that are never read. Those are no longer than these,

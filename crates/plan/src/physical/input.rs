@@ -1,6 +1,6 @@
 //! Finds where each input of a stage is stored, and in which chunks the stage reads it.
 
-use gridshift_grid::{AxisChunks, InvalidRequest, Region};
+use gridshift_grid::{AxisChunks, InvalidRequest, Region, index::product};
 
 use super::{build::StageBuilder, concat, regroup::regroup};
 use crate::{
@@ -73,9 +73,16 @@ impl StageBuilder<'_> {
         node: &ConcatNode,
         input: &LoweredInput,
     ) -> Result<(Concatenation, Vec<AxisChunks>), InvalidRequest> {
-        let whole = &self.graph.nodes[input.stored].axes;
+        let mut whole = self.graph.nodes[input.stored].axes.clone();
+        let first = node.split_into.first().map_or(&node.dim, |(dim, _)| dim);
         let along =
-            whole.iter().position(|axis| axis.dim == node.dim).expect("the node has its axis");
+            whole.iter().position(|axis| axis.dim == *first).expect("the node has its axis");
+        let shape: Vec<_> = node.split_into.iter().map(|(_, len)| *len).collect();
+        if !shape.is_empty() {
+            let range = 0..product(shape.iter().copied());
+            let flat = Axis { dim: node.dim.clone(), range, ..whole[along].clone() };
+            whole.splice(along..along + shape.len(), [flat]);
+        }
         let (mut axes, mut parts) = (whole.clone(), Vec::new());
         for ((part, indices), inputs) in
             node.placed_parts(whole[along].range.start).zip(&input.parts)
@@ -85,7 +92,9 @@ impl StageBuilder<'_> {
             let inputs = inputs.collect::<Result<_, InvalidRequest>>()?;
             parts.push(ConcatenatedPart { indices, inputs, map: part.expr.clone() });
         }
-        let mut concatenation = Concatenation { axis: along, parts };
-        concat::choose_chunks(whole, &mut concatenation).map(|grid| (concatenation, grid))
+        let mut concatenation = Concatenation { axis: along, parts, split: None };
+        let mut grid = concat::choose_chunks(&whole, &mut concatenation)?;
+        concatenation.split = (!shape.is_empty()).then(|| concat::split(&mut grid, along, shape));
+        Ok((concatenation, grid))
     }
 }

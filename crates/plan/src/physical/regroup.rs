@@ -69,7 +69,7 @@ pub(super) fn regroup(input: &PipelineInput, region: &Region) -> Option<(Origin,
     }
     let inputs = vec![PipelineInput { axes, view: Some(inner), ..input.clone() }];
     let parts = vec![ConcatenatedPart { indices: start..end, inputs, map: None }];
-    Some((Origin::Concat(Concatenation { axis: along, parts }), View(outer)))
+    Some((Origin::Concat(Concatenation { axis: along, parts, split: None }), View(outer)))
 }
 
 /// The visits along `axis` of the `region` of `view`, in consecutive groups that are each sorted by
