@@ -23,6 +23,7 @@ import obstore.store
 from zarr.abc.store import Store
 from zarr.storage import LocalStore, ObjectStore
 
+from gridshift import aws_profile
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
 
@@ -209,6 +210,11 @@ def _open(location: str) -> Any:
     options: dict[str, Any] = {key: it for key, it in (own or {}).items() if key != "redirects"}
     if f"://{_ANONYMOUS}" in location:
         options["skip_signature"] = True
+    if "profile" in options:
+        options |= aws_profile.options_of(options.pop("profile"), options)
+    elif own is None and bucket.startswith("s3://"):
+        variables = {name: text for name, text in os.environ.items() if name.startswith("AWS_")}
+        options |= aws_profile.options_of(variables.get("AWS_PROFILE"), variables | options)
     account = os.environ.get("AZURE_STORAGE_ACCOUNT_NAME")
     if own is None and account and bucket.startswith("az://") and "@" not in bucket:
         options["account_name"] = account  # Without it obstore panics when zarr prints the store.

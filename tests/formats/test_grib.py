@@ -24,7 +24,6 @@ from support.multi_user import MultiUserCluster
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.recent]
 
-PARAMETERS = Path(__file__).parents[2] / "crates/formats/src/grib/parameters.txt"
 PACKINGS = ["grid_simple", "grid_ccsds", "grid_complex", "grid_complex_spatial_differencing"]
 FIELD = weather(1)["t2m"].values[0]
 WHOLE = np.nan_to_num(FIELD, nan=250)
@@ -236,42 +235,6 @@ def test_real_files(tmp_path, cluster):
     xr.testing.assert_equal(found.drop_vars("latitude"), expected.drop_vars("latitude"))
 
 
-def test_every_parameter_has_the_name_and_the_units_of_eccodes(tmp_path):
-    for row in PARAMETERS.read_text().splitlines():
-        if row.startswith("#"):
-            continue
-        name, units, *_, keys = (field.strip() for field in row.split("|"))
-        for key, centre in itertools.product(keys.split(), (98, 7)):
-            path = write(tmp_path / "in.grib", [with_parameter(key, centre)])
-            handle = eccodes.codes_new_from_message(path.read_bytes())
-            assert [eccodes.codes_get(handle, it) for it in ("cfVarName", "units")] == [name, units]
-        described = gridshift("describe", path)["variables"]
-        assert {name: it["units"] for name, it in described.items()} == {name: units}
-
-
-def with_parameter(key: str, centre: int) -> bytes:
-    numbers, level, step = (key if "/" in key else f"{key}/surface/instant").split("/")
-    numbers, (level, _, value) = numbers.split("."), level.partition("=")
-    if numbers[0].startswith("centre"):
-        centre = int(numbers.pop(0).removeprefix("centre"))
-    keys = {
-        "centre": centre,
-        "typeOfLevel": level.replace("aloft", "hybrid"),
-        "level": int(value or 0),
-    }
-    keys |= {"stepType": step, "stepRange": "0-7"} if step != "instant" else {}
-    if len(numbers) == 2:
-        keys |= {"table2Version": int(numbers[0].replace("wmo", "2"))}
-        return message(
-            WHOLE, 1, deleteLocalDefinition=1, **keys, indicatorOfParameter=int(numbers[1])
-        )
-    names = ("discipline", "parameterCategory", "parameterNumber")
-    keys |= {"localTablesVersion": 1} if key.startswith("centre") else {}
-    return message(
-        WHOLE, tablesVersion=30, **keys, **dict(zip(names, map(int, numbers), strict=True))
-    )
-
-
 def test_variables_that_cfgrib_needs_filters_for_from_python(tmp_path, cluster):
     wind = {"typeOfLevel": "heightAboveGround", "level": 10, "paramId": 165}
     kinds = [T2M[2], wind, {"level": 500}, {"level": 850}, {"typeOfLevel": "hybrid", "level": 3}]
@@ -301,8 +264,6 @@ def sample(name: str) -> bytes:
 
 
 REFUSED = {
-    "reduced_gg": lambda: sample("reduced_gg_pl_32_grib1"),
-    "grid, reduced_gg": lambda: sample("reduced_gg_pl_32_grib2"),
     "spherical harmonics": lambda: sample("sh_pl_grib1"),
     "rotated_ll": lambda: sample("rotated_ll_pl_grib2"),
     "grid_ieee": lambda: message(WHOLE, packing="grid_ieee"),
@@ -453,7 +414,7 @@ def test_a_mean_of_analyses_has_no_step(tmp_path, cluster):
     months = {20200101: 31 * 24, 20200201: 29 * 24}
     each = [message(WHOLE, **keys, dataDate=at, lengthOfTimeRange=n) for at, n in months.items()]
     cluster.run(path := write(tmp_path / "in.grib", each), tmp_path / "out", "--chunks=time=all")
-    xr.testing.assert_equal(open_zarr(tmp_path / "out")["param_0_0_0"], open_grib(path)["avg_t"])
+    xr.testing.assert_equal(open_zarr(tmp_path / "out")["avg_t"], open_grib(path)["avg_t"])
 
 
 def sharing_a_bitmap(field: np.ndarray, count: int) -> bytes:

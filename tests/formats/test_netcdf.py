@@ -206,7 +206,7 @@ MISFITS = {
     "with 14 and 13 of lon": LATER.isel(lon=slice(13)),
     "their dimensions are": LATER.transpose("time", "lon", "lat"),
     "calendars differ": weather(10, start="2019-02-01", calendar="noleap"),
-    "their times overlap": weather(10, start="2019-01-05 12:00"),
+    "their times overlap": weather(10, start="2019-01-05 12:00").isel(time=slice(0, None, 3)),
     "its attribute units": LATER.assign(t2m=LATER["t2m"].assign_attrs(units="degC")),
     "and absent": LATER.assign(t2m=LATER["t2m"].drop_attrs(deep=False)),
     "calendar is absent": LATER.assign(t2m=LATER["t2m"].assign_attrs(calendar="360_day")),

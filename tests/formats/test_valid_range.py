@@ -19,6 +19,7 @@ PACKINGS = {
     "negative": ("i2", {"scale_factor": np.float32(-0.5), "valid_min": np.int16(-100)}),
     "range in floats": ("i2", {"scale_factor": 0.5, "add_offset": 8.0, "valid_range": [0.9, 50.0]}),
     "whole floats, as NCEP": ("i2", {"add_offset": 512.0, "valid_range": [1.0, 50.0]}),
+    "whole floats, as ROMS": ("i2", {"scale_factor": 2**-8, "valid_range": [-90.0, 50.0]}),
     "stored numbers in floats": ("i2", {"scale_factor": 0.5, "valid_range": [1.0, 100.0]}),
     "too large as values": ("i2", {"scale_factor": 2**-8, "valid_range": [256.0, 12800.0]}),
 }

@@ -69,6 +69,7 @@ impl Error {
                         | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
+                        | SourceError::Compressed { .. }
                         | SourceError::ExtraBytes { .. }
                         | SourceError::OldResult(_)
                 )
@@ -169,6 +170,19 @@ pub enum SourceError {
         /// The file's address.
         file: Location,
         /// What is wrong with the file.
+        problem: String,
+    },
+
+    /// A file that is compressed as a whole, so that no part of it can be read alone.
+    #[error(
+        "cannot read {file}: {problem}\n  \
+         Unpack it, and name what it holds. A zip file is read in place only if it was made without \
+         compression, as by `zip -0`."
+    )]
+    Compressed {
+        /// The file's address.
+        file: Location,
+        /// What is compressed.
         problem: String,
     },
 
@@ -377,6 +391,7 @@ impl From<&SourceError> for Failure {
             SourceError::UnknownFormat(location)
             | SourceError::Unlisted(location)
             | SourceError::UnknownField { object: location, .. }
+            | SourceError::Compressed { file: location, .. }
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
                 plain(CorruptInput).about(file)

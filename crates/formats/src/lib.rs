@@ -6,7 +6,7 @@
 //!                 ▲                                                  ▲
 //!                 └─────────────── registry.rs chooses ──────────────┘
 //!      zarr/, synthetic/, netcdf/ (on references/), and grib/, kerchunk/, icechunk.rs (on virtual_zarr/),
-//!      which share cf/, codec/ and files/
+//!      which share cf/, codec/, files/ and join/
 //! ```
 //!
 //! Other crates use only the traits, and name no format. `docs/extending.md` shows how to add one.
@@ -28,12 +28,14 @@ mod fuzz;
 mod grib;
 mod icechunk;
 mod inputs;
+mod join;
 mod json;
 mod kerchunk;
 mod literal;
 mod lru;
 mod mapped;
 mod netcdf;
+mod open;
 mod open_input;
 mod pieces;
 mod range_check;
@@ -46,6 +48,7 @@ mod synthetic;
 mod view;
 mod virtual_zarr;
 mod zarr;
+mod zipped_zarr;
 
 pub use baselines::{computed_baselines, stored_baselines};
 pub use cf::attributes::OWN_LABEL;
@@ -55,9 +58,10 @@ pub use files::local_files;
 pub use inputs::{AlsoRead, InputSearch};
 pub use literal::{attachment_name, attachments_of, pack_literal};
 pub use mapped::MappedSource;
+pub use open::open_catalog;
 pub use open_input::open_input;
 pub use pieces::Pieces;
-pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
+pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
 pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{

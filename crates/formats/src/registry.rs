@@ -1,4 +1,4 @@
-//! The list of formats. This is the only file that chooses between them.
+//! The list of formats. Only this file and `open.rs` choose between them.
 //!
 //! Descriptors and encoders travel between nodes, so each has an enum here with a variant for every
 //! format. Add variants at the end: postcard numbers them by position.
@@ -8,144 +8,23 @@ use std::ops::Deref;
 use gridshift_grid::{Region, Shared};
 use gridshift_plan::{AbsentChunks, PhysicalPlan, PipelineInput, SubShuffle};
 use gridshift_reduce::OutputArray;
-use gridshift_storage::{Location, MetadataFormat, ObjectReader, StoreProvider};
+use gridshift_storage::{Location, MetadataFormat, StoreProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArrayDescriptor, Catalog, CatalogQuery, Error, Result, ResultSink, SourceError, Synthetic,
-    TileEncoder, ZarrSink,
-    files::{self, FileFormat, FileList},
-    grib, icechunk,
+    ArrayDescriptor, Result, ResultSink, TileEncoder, ZarrSink,
     inputs::InputNames,
-    kerchunk,
-    literal::{self, AttachedArray, LiteralArray, LiteralCatalog},
-    netcdf::{NetCdfArray, NetCdfCatalog},
+    literal::{AttachedArray, LiteralArray},
+    netcdf::NetCdfArray,
     sink::cache_encoder::CacheEncoder,
-    source::JoinedCatalog,
-    synthetic::{SyntheticArray, SyntheticCatalog},
-    virtual_zarr::{VirtualArray, VirtualCatalog, VirtualStore},
-    zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
+    synthetic::SyntheticArray,
+    virtual_zarr::VirtualArray,
+    zarr::{IntermediateArray, ZarrArray, ZarrDocuments, ZarrEncoder},
 };
 
 /// The key with which a node tests whether it may read a source or a result. Most have an object
 /// there, which matters: without the right to list, S3 answers "access denied" for a missing one.
 pub const ACCESS_PROBE_KEY: &str = "zarr.json";
-
-/// How many folders above a source a repository is looked for in.
-const MAX_GROUP_DEPTH: usize = 4;
-
-/// Reads the metadata of the source at `location`, and the labels that `query` asks for.
-///
-/// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess. The
-/// caller must have checked the access to the query's other sources too.
-pub async fn open_catalog(
-    stores: &dyn StoreProvider,
-    location: &Location,
-    query: &CatalogQuery,
-) -> Result<Box<dyn Catalog>> {
-    let mut joined = JoinedCatalog::new(location);
-    joined.add(None, Box::pin(open_one(stores, location, query)).await?);
-    for (source, variables) in &query.other_sources {
-        let other: Location = source.parse()?;
-        let other = if location.is_confined() { other.confined() } else { other };
-        let query = CatalogQuery {
-            variables: Some(variables.clone()),
-            source: Some(source.clone()),
-            ..query.clone()
-        };
-        joined.add(Some(source), Box::pin(open_one(stores, &other, &query)).await?);
-    }
-    for literal in &query.literals {
-        joined.add(Some(&literal.source()), Box::new(LiteralCatalog::new(literal, location)?));
-    }
-    for labels in &query.label_operands {
-        let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
-        joined.add(Some(&labels.source()), Box::new(LiteralCatalog::new(&literal, location)?));
-    }
-    joined.read_new_indexes(query).await?;
-    joined.schema().check_units(query)?;
-    Ok(Box::new(joined))
-}
-
-async fn open_one(
-    stores: &dyn StoreProvider,
-    location: &Location,
-    query: &CatalogQuery,
-) -> Result<Box<dyn Catalog>> {
-    if let Some(spec) = Synthetic::at(location)? {
-        return Ok(Box::new(SyntheticCatalog::new(location, spec, query)?));
-    }
-    if let Some(store) = kerchunk::json::open_group(stores, location, &query.access).await? {
-        return Ok(Box::new(Box::pin(VirtualCatalog::open(stores, location, store, query)).await?));
-    }
-    let found = match files::named_files(stores, location).await? {
-        Some(files) => Found::Files(files),
-        None => match ZarrCatalog::open(stores, location, query).await {
-            Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
-                Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
-            }
-            catalog => return Ok(Box::new(catalog?)),
-        },
-    };
-    let store = match found {
-        Found::Store(store) => store,
-        Found::Files(files) => {
-            let objects = files.source.reader(stores)?;
-            match files.format(&objects).await? {
-                FileFormat::NetCdf => {
-                    return Ok(Box::new(NetCdfCatalog::open(stores, files, query).await?));
-                }
-                FileFormat::Grib => grib::open(stores, files, query).await?,
-                FileFormat::Json => kerchunk::json::open(&objects, &files.keys[0], "").await?,
-            }
-        }
-    };
-    Ok(Box::new(Box::pin(VirtualCatalog::open(stores, location, store, query)).await?))
-}
-
-/// A source that is not a Zarr store.
-enum Found {
-    Files(FileList),
-    Store(VirtualStore),
-}
-
-/// The source at `location`, where there is no Zarr store. It may be a group of a repository or of
-/// references, whose own address is then the start of `location`.
-async fn find_other(
-    stores: &dyn StoreProvider,
-    location: &Location,
-    query: &CatalogQuery,
-) -> Result<Option<Found>> {
-    if let Some(store) = virtual_store(&stores.reader(location)?, "").await? {
-        return Ok(Some(Found::Store(store)));
-    }
-    if let Some(file) = files::one_file(stores, location).await? {
-        return Ok(Some(Found::Files(file)));
-    }
-    if let Some(files) = files::files_in_folder(stores, location).await? {
-        return Ok(Some(Found::Files(files)));
-    }
-    let (parent, whole) = (|it: &Location| Some(it.split_name()?.0), location.to_string());
-    for folder in std::iter::successors(parent(location), parent).take(MAX_GROUP_DEPTH) {
-        let Ok(folder) = query.access.permit(&folder) else { break };
-        let group = whole.strip_prefix(&folder.to_string()).unwrap_or_default().trim_matches('/');
-        match virtual_store(&stores.reader(&folder)?, group).await {
-            Ok(Some(store)) => return Ok(Some(Found::Store(store))),
-            // A folder further up need not be readable.
-            Ok(None) | Err(Error::Storage(_)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(None)
-}
-
-/// The `group` of the Icechunk repository or of the Parquet references that `objects` holds, if any.
-async fn virtual_store(objects: &ObjectReader, group: &str) -> Result<Option<VirtualStore>> {
-    match icechunk::open(objects, group).await? {
-        None => kerchunk::parquet::open(objects, group).await,
-        store => Ok(store),
-    }
-}
 
 /// The [`ArrayDescriptor`] of one variable in any format, as it is sent to nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

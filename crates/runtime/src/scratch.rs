@@ -125,7 +125,10 @@ impl LockedFolder {
                     return Ok(Self { path: folder, _lock: lock });
                 }
                 Ok(()) | Err(TryLockError::WouldBlock) => {}
-                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::Error(error)) => {
+                    remove_locked(&folder).ok();
+                    return Err(gridshift_storage::cannot_lock(&error));
+                }
             }
         }
         Err(io::Error::other("something keeps removing new folders"))

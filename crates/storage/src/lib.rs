@@ -51,6 +51,7 @@ pub use commit::{ChunkFile, Head, RepositoryFiles};
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},
+    cannot_lock,
     nfs::check_nfs_options,
 };
 pub use location::{Location, key_in, without_secrets};

@@ -20,6 +20,7 @@ from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.regions import cells_of
 from gridshift.api.relabel import Relabelling
+from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
@@ -47,8 +48,21 @@ class Groupable(Relabelling, Reductions):
             case [(dim, frequency)]:
                 options = {"closed": closed, "label": label, "offset": offset, "origin": origin}
                 grouping = Grouping(dim, resampling(frequency, **options))
-                return Resample(self, dim, grouping)
+                if dim in self.dims or dim not in self.coords:
+                    return Resample(self, dim, grouping)
+                along = self._dimension_of(dim)
+                return Resample(self.swap_dims({along: dim}), dim, grouping, _swapped={along: dim})
         raise RequestRefused('resample takes one dimension, as in resample(time="YS")')
+
+    def _dimension_of(self, name: str) -> str:
+        """The one dimension of the auxiliary coordinate `name`, which is resampled."""
+        match self._coordinate(name).dims:
+            case [dim]:
+                return str(dim)
+        raise RequestRefused(
+            f"cannot resample {name!r}, which does not lie along one dimension\n"
+            f'  Group by it, as in groupby(array.{name}.dt.floor("D").rename("day")).'
+        )
 
     def groupby(self, group: Any = None, **groupers: Any) -> GroupBy:
         """Groups one dimension by a key, or by each of a list of keys.
@@ -67,8 +81,13 @@ class Groupable(Relabelling, Reductions):
         if isinstance(group, xr.DataArray) and group.ndim > 1:
             grouped = self._by_region(group, is_ordered=False)
             in_order = functools.partial(self._by_region, group, is_ordered=True)
-            return Regions(grouped._array, grouped._dim, grouped._grouping, _in_order=in_order)
-        keys = [self._key(own) for own in (group if isinstance(group, list | tuple) else [group])]
+            return Regions(**vars(grouped), _in_order=in_order)
+        groups, dates = list(group) if isinstance(group, list | tuple) else [group], {}
+        for at, own in enumerate(groups):
+            if isinstance(own, xr.DataArray) and has_dates(own) and own.notnull().all():
+                dates[str(own.name)], numbers = np.unique(own, return_inverse=True)
+                groups[at] = xr.DataArray(numbers, own.coords, own.dims, own.name)
+        keys = [self._key(own) for own in groups]
         dims = {dim for dim, _ in keys}
         if len(dims) != 1:
             raise RequestRefused("the keys of a groupby must lie along one dimension")
@@ -77,7 +96,8 @@ class Groupable(Relabelling, Reductions):
             self = self._pinned([dim])
         grouping = Grouping(dim, {"keys": [key for _, key in keys]})
         # A coordinate's name has become its labels, so this is a dimension that has none.
-        return GroupBy(self, dim, grouping, _has_labels=not isinstance(group, str) or group != dim)
+        has_labels = not isinstance(group, str) or group != dim
+        return GroupBy(self, dim, grouping, _has_labels=has_labels, _dates=dates)
 
     def reduce(
         self,
@@ -173,6 +193,10 @@ class Resample(Reductions):
     _grouping: Grouping
     _has_labels: bool = field(default=True, kw_only=True)
     """False if the key is a dimension without labels, and so gives the groups none."""
+    _dates: Mapping[str, np.ndarray] = field(default_factory=dict, repr=False, kw_only=True)
+    """The labels of each key that holds dates. The plan has their positions in their place."""
+    _swapped: Mapping[str, str] = field(default_factory=dict, repr=False, kw_only=True)
+    """The dimension of an auxiliary coordinate that is resampled, and that coordinate."""
 
     def reduce(
         self,
@@ -195,7 +219,13 @@ class Resample(Reductions):
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         array, how = self._array, replace(how, grouped=self._grouping)
+        if self._swapped and dim is not None and dim is not ...:
+            dim = [self._swapped.get(name, name) for name in as_names(dim)]
         reduced = array._reduce(how, self._dim if dim is None else dim)
+        for name, dates in self._dates.items():
+            if not isinstance(reduced, Groupable):
+                raise RequestRefused("groups of dates take one reduction at a time")
+            reduced = reduced._with_coordinates({name: xr.Variable(name, dates)})
         if not isinstance(reduced, Groupable) or self._grouping.keys != [self._dim]:
             return reduced
         # If each element is a group, and they stay in order, xarray keeps their coordinates.
@@ -225,6 +255,8 @@ class GroupBy(Resample, Elementwise):
         """`operands` with the array in place of this, and the other arrays looked up by its key."""
         if self._grouping.keys[1:] or sum(isinstance(own, GroupBy) for own in operands) > 1:
             raise RequestRefused("arithmetic takes one grouped operand, which has one key")
+        if self._dates:
+            raise RequestRefused("arithmetic takes no groups of dates\n  Group by numbers or text.")
 
         def aligned(operand: Any) -> Any:
             if isinstance(operand, Groupable):

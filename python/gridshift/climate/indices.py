@@ -14,16 +14,16 @@ import xarray as xr
 
 from gridshift.api.dataset import DataArray
 from gridshift.api.functions import where
+from gridshift.climate.daily import along_days, days_of
 from gridshift.climate.percentiles import (
     Convention,
     base_days,
     bootstrapped,
-    days_of,
     exceeds,
     percentile_doy,
 )
 from gridshift.climate.periods import Periods
-from gridshift.climate.units import from_celsius, millimetres, weak
+from gridshift.climate.units import from_celsius, kelvins_in_a_degree, millimetres, weak
 from gridshift.errors import RequestRefused
 
 _SPELL_DAYS = 6
@@ -67,26 +67,31 @@ def _extreme(name: str, daily: DataArray, which: str, options: Options) -> DataA
     return _named(_periods(daily, options).reduce(daily, which), name, daily.attrs.get("units"))
 
 
+@along_days
 def fd(tasmin: DataArray, thresh: float = 0, **options: Unpack[Options]) -> DataArray:
     """Frost days: the days whose minimum is below 0 °C."""
     return _count("fd", tasmin, tasmin < from_celsius(thresh, tasmin), options)
 
 
+@along_days
 def su(tasmax: DataArray, thresh: float = 25, **options: Unpack[Options]) -> DataArray:
     """Summer days: the days whose maximum is above 25 °C."""
     return _count("su", tasmax, tasmax > from_celsius(thresh, tasmax), options)
 
 
+@along_days
 def id(tasmax: DataArray, thresh: float = 0, **options: Unpack[Options]) -> DataArray:
     """Icing days: the days whose maximum is below 0 °C."""
     return _count("id", tasmax, tasmax < from_celsius(thresh, tasmax), options)
 
 
+@along_days
 def tr(tasmin: DataArray, thresh: float = 20, **options: Unpack[Options]) -> DataArray:
     """Tropical nights: the days whose minimum is above 20 °C."""
     return _count("tr", tasmin, tasmin > from_celsius(thresh, tasmin), options)
 
 
+@along_days
 def gsl(
     tas: DataArray, thresh: float = 5, mid_date: str = "07-01", **options: Unpack[Options]
 ) -> DataArray:
@@ -124,32 +129,38 @@ def _day_of_every_year(date: str, time: xr.DataArray) -> str:
     return padded
 
 
+@along_days
 def txx(tasmax: DataArray, **options: Unpack[Options]) -> DataArray:
     """The highest daily maximum."""
     return _extreme("txx", tasmax, "max", options)
 
 
+@along_days
 def tnx(tasmin: DataArray, **options: Unpack[Options]) -> DataArray:
     """The highest daily minimum."""
     return _extreme("tnx", tasmin, "max", options)
 
 
+@along_days
 def txn(tasmax: DataArray, **options: Unpack[Options]) -> DataArray:
     """The lowest daily maximum."""
     return _extreme("txn", tasmax, "min", options)
 
 
+@along_days
 def tnn(tasmin: DataArray, **options: Unpack[Options]) -> DataArray:
     """The lowest daily minimum."""
     return _extreme("tnn", tasmin, "min", options)
 
 
+@along_days
 def dtr(tasmin: DataArray, tasmax: DataArray, **options: Unpack[Options]) -> DataArray:
     """Daily temperature range: the mean of the maximum minus the minimum."""
     if from_celsius(0, tasmin) != from_celsius(0, tasmax):
         raise RequestRefused("tasmin and tasmax have different units\n  Convert one of them.")
     spread = tasmax - tasmin
-    return _named(_periods(spread, options).reduce(spread, "mean"), "dtr", "K")
+    mean, kelvins = _periods(spread, options).reduce(spread, "mean"), kelvins_in_a_degree(tasmax)
+    return _named(mean if kelvins == 1 else mean * kelvins, "dtr", "K")
 
 
 def _beyond(
@@ -187,6 +198,7 @@ def _days_in_spells(
     return _named(days, name, "days")
 
 
+@along_days
 def tn10p(
     tasmin: DataArray, base: slice, bootstrap: bool = False, **options: Unpack[PercentileOptions]
 ) -> DataArray:
@@ -194,6 +206,7 @@ def tn10p(
     return _days_beyond("tn10p", tasmin, 10, base, bootstrap, options)
 
 
+@along_days
 def tx10p(
     tasmax: DataArray, base: slice, bootstrap: bool = False, **options: Unpack[PercentileOptions]
 ) -> DataArray:
@@ -201,6 +214,7 @@ def tx10p(
     return _days_beyond("tx10p", tasmax, 10, base, bootstrap, options)
 
 
+@along_days
 def tn90p(
     tasmin: DataArray, base: slice, bootstrap: bool = False, **options: Unpack[PercentileOptions]
 ) -> DataArray:
@@ -208,6 +222,7 @@ def tn90p(
     return _days_beyond("tn90p", tasmin, 90, base, bootstrap, options)
 
 
+@along_days
 def tx90p(
     tasmax: DataArray, base: slice, bootstrap: bool = False, **options: Unpack[PercentileOptions]
 ) -> DataArray:
@@ -220,11 +235,13 @@ def tx90p(
     return _days_beyond("tx90p", tasmax, 90, base, bootstrap, options)
 
 
+@along_days
 def wsdi(tasmax: DataArray, base: slice, **options: Unpack[PercentileOptions]) -> DataArray:
     """Warm spell duration: the days in runs of at least six above the 90th percentile."""
     return _days_in_spells("wsdi", tasmax, 90, base, options)
 
 
+@along_days
 def csdi(tasmin: DataArray, base: slice, **options: Unpack[PercentileOptions]) -> DataArray:
     """Cold spell duration: the days in runs of at least six below the 10th percentile."""
     return _days_in_spells("csdi", tasmin, 10, base, options)
@@ -239,11 +256,13 @@ def _total(name: str, pr: DataArray, counts: DataArray, options: Options) -> Dat
     return _named(total * millimetres(pr), name, "mm")
 
 
+@along_days
 def rx1day(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The most precipitation in one day."""
     return _named(_periods(pr, options).reduce(pr, "max") * millimetres(pr), "rx1day", "mm")
 
 
+@along_days
 def rx5day(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The most precipitation in five days, which count in the period of their last."""
     periods = _periods(pr, options)
@@ -251,6 +270,7 @@ def rx5day(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     return _named(periods.mask(most * millimetres(pr)), "rx5day", "mm")
 
 
+@along_days
 def sdii(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """Simple daily intensity: the mean precipitation of the days with at least 1 mm."""
     periods = _periods(pr, options)
@@ -258,6 +278,7 @@ def sdii(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     return _named(periods.mask(mean * millimetres(pr)), "sdii", "mm d-1")
 
 
+@along_days
 def rnnmm(pr: DataArray, thresh: float, **options: Unpack[Options]) -> DataArray:
     """The days with at least `thresh` millimetres."""
     return _count(f"r{thresh:g}mm", pr, _is_wet(pr, thresh), options)
@@ -273,12 +294,14 @@ def r20mm(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     return rnnmm(pr, 20, **options)
 
 
+@along_days
 def cdd(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The longest run of days with less than 1 mm. A run ends with its period."""
     is_dry = pr < _WET_MM / millimetres(pr)
     return _named(_periods(pr, options).reduce(is_dry, "longest_run"), "cdd", "days")
 
 
+@along_days
 def cwd(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The longest run of days with at least 1 mm. A run ends with its period."""
     return _named(_periods(pr, options).reduce(_is_wet(pr), "longest_run"), "cwd", "days")
@@ -294,16 +317,19 @@ def _above_wet_percentile(pr: DataArray, per: int, base: slice, options: Options
     return _total(f"r{per}ptot", pr, pr > limit, options)
 
 
+@along_days
 def r95ptot(pr: DataArray, base: slice, **options: Unpack[Options]) -> DataArray:
     """The precipitation of the days above the 95th percentile of the wet days in `base`."""
     return _above_wet_percentile(pr, 95, base, options)
 
 
+@along_days
 def r99ptot(pr: DataArray, base: slice, **options: Unpack[Options]) -> DataArray:
     """The precipitation of the days above the 99th percentile of the wet days in `base`."""
     return _above_wet_percentile(pr, 99, base, options)
 
 
+@along_days
 def prcptot(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The precipitation of the days with at least 1 mm."""
     return _total("prcptot", pr, _is_wet(pr), options)

@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.dataset import DataArray
+from gridshift.climate.daily import along_days, days_of
 from gridshift.errors import RequestRefused
 
 Convention = Literal["xclim", "climdex", "hobday", "cdo"]
@@ -25,6 +26,7 @@ _HOBDAY_SMOOTHING_DAYS = 31
 _MAX_BOOTSTRAP_YEARS = 64
 
 
+@along_days
 def percentile_doy(
     daily: DataArray,
     window: int | None = None,
@@ -121,22 +123,6 @@ def bootstrapped(
     return base._along(
         "time", {"bootstrap": options | {"year_days": year_days, "leap_years": leap_years}}
     )
-
-
-def days_of(daily: DataArray) -> xr.DataArray:
-    """The times of `daily`, which must be one day apart."""
-    if not isinstance(daily, DataArray) or "time" not in daily.dims:
-        raise RequestRefused("give a lazy DataArray that has the dimension time")
-    time = daily["time"].reset_coords(drop=True)
-    if time.dtype.kind not in "MO" or (time.dt.floor("D").diff("time") != _DAY).any():
-        raise RequestRefused(
-            "the input must have one time step for each day\n"
-            '  Make it so first, as in resample(time="D").max().'
-        )
-    return time
-
-
-_DAY = np.timedelta64(1, "D")
 
 
 def _window(window: int | None, convention: str) -> int:

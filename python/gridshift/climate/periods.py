@@ -11,7 +11,7 @@ import xarray as xr
 
 from gridshift.api.dataset import DataArray
 from gridshift.api.grouping import Resample
-from gridshift.climate.percentiles import days_of
+from gridshift.climate.daily import days_of
 from gridshift.errors import RequestRefused
 
 

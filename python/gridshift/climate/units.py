@@ -1,7 +1,8 @@
-"""The units in which archives hold temperature and precipitation."""
+"""The units in which archives hold temperature and precipitation, which Pint converts."""
 
 from __future__ import annotations
 
+import functools
 import re
 from typing import Any
 
@@ -10,26 +11,30 @@ import numpy as np
 from gridshift.api.dataset import DataArray
 from gridshift.errors import RequestRefused
 
-_ZERO_CELSIUS = {
-    **dict.fromkeys(["K", "kelvin", "degK"], 273.15),
-    **dict.fromkeys(["degC", "°C", "C", "celsius", "Celsius", "degrees_C", "degree_Celsius"], 0.0),
-}
-_MILLIMETRES_A_DAY = {
-    **dict.fromkeys(["mm", "mm/d", "mm/day", "mmd-1", "mmday-1", "kgm-2", "kgm-2d-1"], 1.0),
-    **dict.fromkeys(["kgm-2s-1", "kg/m2/s", "mm/s", "mms-1"], 86400.0),
-    "m": 1000.0,
-}
+_PRECIPITATION = ("mm", "mm/day", "kg/m**2", "kg/m**2/day")
+"""A millimetre of water in a day, as a depth, a mass or a rate of either."""
+_SCALES = {"c": "degC", "f": "degF", "k": "K"}
 
 
 def from_celsius(degrees: float, temperature: DataArray) -> float:
     """`degrees` Celsius, in the units of `temperature`."""
-    converted: float = weak(degrees) + _look_up(temperature, _ZERO_CELSIUS, "K")
+    zero, step = _celsius_in(temperature.attrs.get("units"))
+    converted: float = (weak(degrees) if step == 1 else weak(degrees) * step) + zero
     return converted
+
+
+def kelvins_in_a_degree(temperature: DataArray) -> float:
+    """A difference of 1 in `temperature`, in kelvins."""
+    return 1 / _celsius_in(temperature.attrs.get("units"))[1]
 
 
 def millimetres(precipitation: DataArray) -> float:
     """How many millimetres fall in a day on which `precipitation` is 1."""
-    return _look_up(precipitation, _MILLIMETRES_A_DAY, "mm/d")
+    units = precipitation.attrs.get("units")
+    for wanted in _PRECIPITATION:
+        if (factor := _converted(1, _spelled_for_pint(units), wanted)) is not None:
+            return factor
+    raise _unsuitable(units, "mm/d")
 
 
 def weak(threshold: Any) -> Any:
@@ -38,11 +43,46 @@ def weak(threshold: Any) -> Any:
     return float(threshold) if is_numpy and threshold.ndim == 0 else threshold
 
 
-def _look_up(array: DataArray, table: dict[str, float], example: str) -> float:
-    units = array.attrs.get("units")
-    if (factor := table.get(re.sub(r"[\s*^]", "", str(units)))) is None:
-        raise RequestRefused(
-            f"cannot compute this index in the units {units!r}\n"
-            f'  Convert the values, and state their units, as in assign_attrs(units="{example}").'
-        )
-    return factor
+def _celsius_in(units: object) -> tuple[float, float]:
+    """0 °C in `units`, and what each further degree adds."""
+    zero, hundred = (_converted(degrees, "degC", _spelled_for_pint(units)) for degrees in (0, 100))
+    if zero is None or hundred is None:
+        raise _unsuitable(units, "K")
+    return zero, _rounded((hundred - zero) / 100)
+
+
+def _spelled_for_pint(units: object) -> str:
+    """`units` as UDUNITS and archives spell them, such as `kg m-2 s-1` or `degrees C`."""
+    text = str(units).strip().removesuffix(" of water equivalent")
+    scale = r"(?:deg(?:ree)?s?|°|º)?[ _.]*(c|f|k)(?:elsius|ahrenheit|elvins?)?"
+    if found := re.fullmatch(scale, text.lower()):
+        return _SCALES[found[1]]
+    text = re.sub(r"^(kg(?=m)|mm(?=[sdh]))", r"\1 ", text)
+    text = re.sub(r"(?<=[A-Za-z])(?:\*\*|\^)?([-+]?\d+)", r"**\1 ", text)
+    return re.sub(r"\.(?=[A-Za-z])", " ", text)
+
+
+@functools.cache
+def _converted(number: float, units: str, wanted: str) -> float | None:
+    """`number` of `units` in the `wanted` ones, unless those are unknown or of another kind."""
+    import pint  # Its import takes longer than that of this whole package.
+
+    # Pint evaluates arithmetic, and a file's attribute could ask for a power of any size.
+    if re.search(r"\d", re.sub(r"(?<=[A-Za-z])\*\*[-+]?\d", "", f"{units} {wanted}")):
+        return None
+    try:
+        return _rounded(pint.Quantity(float(number), units).m_as(wanted))
+    except Exception:  # Pint's parser raises errors of many types.
+        return None
+
+
+def _rounded(factor: float) -> float:
+    """`factor` without the error of its conversion, which would move a threshold."""
+    return float(f"{factor:.12g}")
+
+
+def _unsuitable(units: object, example: str) -> RequestRefused:
+    return RequestRefused(
+        f"cannot compute this index in the units {units!r}\n"
+        f'  Convert the values, and state their units, as in assign_attrs(units="{example}").'
+    )

@@ -27,6 +27,13 @@ def write_file(data: xr.Dataset, path: Path, format="NETCDF4", records=True, tim
     return path
 
 
+def write_files(folder: Path, files, **options) -> Path:
+    """`folder`, with a numbered file for each of the datasets `files`."""
+    for number, data in enumerate(files):
+        write_file(data, folder / f"{number}.nc", records=False, **options)
+    return folder
+
+
 def packed(data: xr.Dataset, dtype=np.float64) -> dict:
     """A scale and an offset of these values' own, as ERA5's files have."""
     low, high = (float(end) for end in (data.to_array().min(), data.to_array().max()))

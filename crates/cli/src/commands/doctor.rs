@@ -92,7 +92,7 @@ impl DoctorCommand {
             checks.push(Check::of("nodes", nodes(cluster)).await);
         }
         for dest in &self.dest {
-            checks.push(Check::of("dest", store(dest)).await);
+            checks.push(Check::of("dest", destination(dest)).await);
         }
         if let Some(location) = &self.source {
             checks.push(Check::of("source", source(location, &node, output)).await);
@@ -120,6 +120,7 @@ async fn scratch(node: NodeOptions) -> Result<String> {
         rand::fill(&mut block[..]);
         std::fs::create_dir_all(&node.scratch_dir)?;
         let (mut file, start) = (tempfile::tempfile_in(&node.scratch_dir)?, Instant::now());
+        check_can_lock(&file)?;
         let (mut written, wanted) = (0, MAX_SCRATCH_BYTES.min(node.scratch_bytes / 2));
         while written == 0 || (written < wanted && start.elapsed() < MEASURING_TIME) {
             file.write_all(&block)?;
@@ -182,12 +183,30 @@ async fn store(location: &Location) -> Result<String> {
     ))
 }
 
+/// Overwriting and NetCDF results lock a file beside DEST.
+async fn destination(location: &Location) -> Result<String> {
+    let finding = store(location).await?;
+    if let Some(path) = location.as_path().map(ToOwned::to_owned) {
+        let lock = move || {
+            let folder = path.ancestors().find(|folder| folder.exists()).unwrap_or(&path);
+            check_can_lock(&tempfile::tempfile_in(folder)?)
+        };
+        let failure = || format!("--overwrite and NetCDF results would fail in {location}");
+        spawn_blocking(lock).await?.with_context(failure)?;
+    }
+    Ok(finding)
+}
+
+fn check_can_lock(file: &std::fs::File) -> std::io::Result<()> {
+    file.try_lock().map_err(|error| gridshift_storage::cannot_lock(&error.into()))
+}
+
 /// Reads and decodes chunks of the largest variable on all of the node's threads.
 async fn source(location: &Location, node: &NodeOptions, output: Output) -> Result<String> {
     let query = CatalogQuery::schema_only();
     let catalog =
         metadata_limit::within(location, output, open_catalog(&OsStores, location, &query)).await?;
-    let variables = catalog.dataset().variables.iter();
+    let variables = catalog.schema().stored_variables();
     let largest = variables.max_by_key(|(_, it)| {
         it.shape.iter().map(|&len| u128::from(len)).fold(1, u128::saturating_mul)
     });

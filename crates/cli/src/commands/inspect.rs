@@ -210,8 +210,8 @@ impl DescribeCommand {
         }
         let left_out = &catalog.schema().left_out;
         let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
-        let of_variable = |name: &String| catalog.array(name).warnings().to_vec();
-        let warnings: Vec<_> = catalog.dataset().variables.keys().flat_map(of_variable).collect();
+        let of_variable = |(name, _): (&String, _)| catalog.array(name).warnings().to_vec();
+        let warnings: Vec<_> = catalog.schema().stored_variables().flat_map(of_variable).collect();
         let notes = reasons.chain(warnings.iter().map(|warning| format!("warning: {warning}")));
         let lines: Vec<_> =
             [self.source.to_string(), table(rows)].into_iter().chain(ranges).chain(notes).collect();
@@ -234,7 +234,13 @@ impl DescribeCommand {
 
     /// The labels of the variables in `outline`. If those disagree, only the first one's are read.
     async fn labels(&self, outline: &dyn Catalog) -> Result<BTreeMap<String, Labels>> {
-        let names: Vec<_> = outline.dataset().variables.keys().map(String::as_str).collect();
+        let names: Vec<_> = outline
+            .dataset()
+            .variables
+            .keys()
+            .map(String::as_str)
+            .filter(|name| !name.contains('/'))
+            .collect();
         let catalog = match self.open(&names).await {
             Err(error) if error.is_refusal() && names.len() > 1 => self.open(&names[..1]).await,
             catalog => catalog,

@@ -8,5 +8,6 @@ pub(crate) mod labels;
 pub(crate) mod mask;
 pub(crate) mod packing;
 pub(crate) mod scalar;
+pub(crate) mod time_axis;
 pub(crate) mod units;
 pub(crate) mod valid_range;

@@ -143,7 +143,8 @@ fn given_bounds(attributes: &Attributes) -> Result<[Option<StoredNumber>; 2], St
 /// Whether a range in floats on packed integers is read as CF and netCDF4 read it (journal 1202).
 ///
 /// NCEP and ROMS mean unpacked values by it. That reading is taken only where a mistake would not pass
-/// in silence: netCDF4 ignores the range, or no stored number is valid in both readings.
+/// in silence: netCDF4 ignores the range, or no stored number is valid in both readings. Or the
+/// packing [was made for the range](fills_the_type).
 fn may_be_stored_numbers(encoding: &Encoding, bounds: Bounds) -> bool {
     let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
     let are_storable = |bounds: Bounds| {
@@ -154,7 +155,27 @@ fn may_be_stored_numbers(encoding: &Encoding, bounds: Bounds) -> bool {
     let is_below =
         |[_, end]: Bounds, [start, _]: Bounds| end.zip(start).is_some_and(|(a, b)| a < b);
     let are_disjoint = is_below(bounds, other) || is_below(other, bounds);
-    are_storable(bounds) && !(are_disjoint && are_storable(other))
+    are_storable(bounds)
+        && !(are_disjoint && are_storable(other))
+        && !fills_the_type(encoding, bounds)
+}
+
+/// Whether the values `bounds` take up most of a type of 16 bits or more, of which they would leave a
+/// byte's worth as stored numbers. MODIS has such stored ranges, but from zero up and with no offset.
+fn fills_the_type(encoding: &Encoding, bounds: Bounds) -> bool {
+    let ([Some(least), Some(greatest)], [Some(low), Some(high)]) =
+        (bounds, packed(encoding, bounds))
+    else {
+        return false;
+    };
+    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
+    let count = 256_f64.powi(viewed.bytes() as i32);
+    let minus_one = StoredNumber::Float(-1.0);
+    let start = if minus_one.cast(viewed).equals(minus_one) { -count / 2.0 } else { 0.0 };
+    count > 256.0
+        && greatest - least < 256.0
+        && high.min(start + count) - low.max(start) >= count / 2.0
+        && (least < 0.0 || encoding.offset.is_some_and(|offset| offset != 0.0))
 }
 
 /// The integers to which a writer would pack the values `bounds`.

@@ -6,17 +6,21 @@ use std::{ffi::OsStr, path::Path};
 
 use glob::{MatchOptions, Pattern};
 use gridshift_storage::{
-    ByteSpan, EntryKind, Location, ObjectReader, StoreProvider, Version, key_in, with_retries,
+    EntryKind, Location, ObjectReader, ReadAccess, StoreProvider, Version, key_in, with_retries,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, SourceError, kerchunk};
+use super::{
+    blocks::FileBlocks,
+    format::{FileFormat, has_extension},
+    zip,
+};
+use crate::{Result, SourceError, kerchunk};
 
-/// The files of a folder that are read, and the objects that are taken for files of a set.
-const EXTENSIONS: [(FileFormat, &[&str]); 2] = [
-    (FileFormat::NetCdf, &["nc", "nc4", "nc3", "cdf", "netcdf"]),
-    (FileFormat::Grib, &["grib", "grib1", "grib2", "grb", "grb1", "grb2"]),
-];
+/// The files of a folder that are read if it has no NetCDF or GRIB files by name.
+const CONTAINER_EXTENSIONS: [&str; 4] = ["zip", "h5", "hdf5", "he5"];
+/// How many names at the end of a source may be the path of a group.
+const MAX_GROUP_DEPTH: usize = 4;
 /// What else lies among the folders of an archive, and is no folder.
 const OTHER_EXTENSIONS: [&str; 16] = [
     "txt", "md", "rst", "pdf", "html", "log", "csv", "json", "yml", "yaml", "xml", "png", "py",
@@ -25,20 +29,13 @@ const OTHER_EXTENSIONS: [&str; 16] = [
 /// A glob whose braces expand to more patterns is refused.
 const MAX_ALTERNATIVES: usize = 100_000;
 
-/// What the files of a source hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FileFormat {
-    NetCdf,
-    Grib,
-    /// One file of Kerchunk's references.
-    Json,
-}
-
 /// A source of files, as the user named it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileSource {
     pub location: Location,
     naming: Naming,
+    /// The path of the group that is read of each file, with which `location` ends.
+    pub group: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,36 +54,124 @@ pub(crate) struct FileList {
 impl FileSource {
     /// A reader of the folder that the files' keys start from.
     pub fn reader(&self, stores: &dyn StoreProvider) -> Result<ObjectReader> {
+        let mut files = self.location.clone();
+        for _ in self.group.split_terminator('/') {
+            files = files.split_name().map_or(files.clone(), |(parent, _)| parent);
+        }
         let split = match self.naming {
-            Naming::File => self.location.split_name(),
+            Naming::File => files.split_name(),
             Naming::Folder => None,
-            Naming::Glob => self.location.split_glob(),
+            Naming::Glob => files.split_glob(),
         };
-        Ok(stores.reader(split.as_ref().map_or(&self.location, |(folder, _)| folder))?)
+        Ok(stores.reader(split.as_ref().map_or(&files, |(folder, _)| folder))?)
     }
 }
 
 impl FileList {
-    /// The format of the first file, by its extension or else by its first bytes.
-    pub async fn format(&self, objects: &ObjectReader) -> Result<FileFormat> {
-        let key = &self.keys[0];
-        if let Some(format) = format_by_extension(key) {
-            return Ok(format);
-        }
-        let read = || async {
-            let len = super::stat(objects, key).await?.1.min(64);
-            let body =
-                if len > 0 { objects.get(key, ByteSpan::Range(0..len)).await? } else { None };
-            Ok::<_, Error>(if let Some(body) = body { body.read().await? } else { Vec::new() })
-        };
-        Ok(match with_retries(read).await? {
-            start if start.starts_with(b"GRIB") => FileFormat::Grib,
-            start if self.keys.len() == 1 && kerchunk::json::has_signature(&start) => {
-                FileFormat::Json
-            }
-            _ => FileFormat::NetCdf,
-        })
+    /// The files `keys` that `location` names in this way, if there are any.
+    fn new(location: &Location, naming: Naming, keys: Vec<String>) -> Option<Self> {
+        let source = FileSource { location: location.clone(), naming, group: String::new() };
+        (!keys.is_empty()).then_some(Self { source, keys })
     }
+
+    /// The format of the first file, by its extension or else by its first bytes. That of a zip file is
+    /// that of its members.
+    pub async fn format(&self, objects: &ObjectReader) -> Result<FileFormat> {
+        match FileFormat::by_extension(&self.keys[0]) {
+            Some(format) => Ok(format),
+            None => with_retries(|| self.format_by_contents(objects)).await,
+        }
+    }
+
+    async fn format_by_contents(&self, objects: &ObjectReader) -> Result<FileFormat> {
+        let file = FileBlocks::open(objects, &self.keys[0]).await?;
+        let mut start = file.start().await?;
+        if let Some(members) = zip::members(&file).await? {
+            if members.iter().any(|member| kerchunk::is_document(&member.name)) {
+                return Ok(FileFormat::ZippedZarr);
+            }
+            let first = zip::data_files(&file.address(), &members)?[0].bytes(&file).await?;
+            start = file.read(first.start..first.start + 4).await?;
+        } else if self.keys.len() == 1 && kerchunk::json::has_signature(&start) {
+            return Ok(FileFormat::Json);
+        }
+        Ok(if start.starts_with(b"GRIB") { FileFormat::Grib } else { FileFormat::NetCdf })
+    }
+}
+
+/// The files that `location` starts with, if it ends with the path of a group in them.
+///
+/// Unless the search `is_thorough`, it passes over a folder of files, and an object that is not named
+/// as a file is. It then asks a store nothing about what may be a Zarr store.
+pub(crate) async fn files_with_group(
+    stores: &dyn StoreProvider,
+    (location, access): (&Location, &ReadAccess),
+    is_thorough: bool,
+) -> Result<Option<FileList>> {
+    let (mut files, mut group) = (location.clone(), String::new());
+    for _ in (0..MAX_GROUP_DEPTH).take_while(|_| location.file_metadata().is_none()) {
+        let is_group = |name: &str| {
+            !name.contains(['*', '?', '[', '}']) && FileFormat::by_extension(name).is_none()
+        };
+        let Some((parent, name)) = files.split_name().filter(|(_, name)| is_group(name)) else {
+            break;
+        };
+        (group, files) = (key_in(name, &group).trim_end_matches('/').to_owned(), parent);
+        if access.permit(&files).is_err() {
+            break;
+        }
+        let found = match named_files(stores, &files).await? {
+            None if is_thorough
+                && (files.as_path().is_none() || files.file_metadata().is_some()) =>
+            {
+                match one_file(stores, &files).await? {
+                    None => files_in_folder(stores, &files).await?,
+                    found => found,
+                }
+            }
+            found => found,
+        };
+        if let Some(mut list) = found {
+            let objects = list.source.reader(stores)?;
+            if one_file(stores, &objects.address(&list.keys[0])).await?.is_none() {
+                continue;
+            }
+            let start = || async { FileBlocks::open(&objects, &list.keys[0]).await?.start().await };
+            let start = with_retries(start).await?;
+            (list.source.location, list.source.group) = (location.clone(), group);
+            // Only HDF5 and zip files have groups.
+            return Ok((start.starts_with(b"\x89HDF") || start.starts_with(zip::SIGNATURE))
+                .then_some(list));
+        }
+        if files.file_metadata().is_some() {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+/// The folders that `location` names, if it is a glob or a list that names folders and no files.
+pub(crate) async fn named_stores(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    files: Option<&FileList>,
+) -> Result<Vec<Location>> {
+    let Some((folder, glob)) = location.split_glob().filter(|_| location.file_metadata().is_none())
+    else {
+        return Ok(Vec::new());
+    };
+    let objects = stores.reader(&folder)?;
+    // The names in a list are taken for files until one is opened.
+    if let Some(FileList { keys, .. }) = files {
+        let is_file = FileFormat::by_extension(&keys[0]).is_some()
+            || one_file(stores, &objects.address(&keys[0])).await?.is_some();
+        if is_file {
+            return Ok(Vec::new());
+        }
+    }
+    let glob = with_literal_folders(&folder, glob);
+    let keys = matches(&objects, location, &glob, EntryKind::Folder).await?;
+    Ok(keys.iter().map(|key| objects.address(key)).collect())
 }
 
 /// The files, if `location` is that of one file, or is a glob that matches some.
@@ -94,16 +179,16 @@ pub(crate) async fn named_files(
     stores: &dyn StoreProvider,
     location: &Location,
 ) -> Result<Option<FileList>> {
-    let source = |naming| FileSource { location: location.clone(), naming };
     // A path that exists is taken as it is, whatever characters it has.
     let exists = location.file_metadata().is_some();
     if let Some((folder, glob)) = location.split_glob().filter(|_| !exists) {
         let glob = with_literal_folders(&folder, glob);
-        let keys = matches(&stores.reader(&folder)?, location, &glob).await?;
-        return Ok((!keys.is_empty()).then(|| FileList { source: source(Naming::Glob), keys }));
+        let keys = matches(&stores.reader(&folder)?, location, &glob, EntryKind::File).await?;
+        return Ok(FileList::new(location, Naming::Glob, keys));
     }
     // Any other object is looked for only once it has turned out not to be a Zarr store.
-    let is_named_as_file = location.split_name().and_then(|(_, name)| format_by_extension(name));
+    let is_named_as_file =
+        location.split_name().and_then(|(_, name)| FileFormat::by_extension(name));
     if exists || is_named_as_file.is_some() { one_file(stores, location).await } else { Ok(None) }
 }
 
@@ -131,8 +216,7 @@ pub(crate) async fn one_file(
         }
         None => stores.reader(&folder)?.versions(vec![name.into()]).await? != [Version::ABSENT],
     };
-    let source = FileSource { location: location.clone(), naming: Naming::File };
-    Ok(is_file.then(|| FileList { source, keys: vec![name.into()] }))
+    Ok(FileList::new(location, Naming::File, vec![name.into()]).filter(|_| is_file))
 }
 
 /// The NetCDF or GRIB files directly in the folder `location`, if it has any.
@@ -144,26 +228,29 @@ pub(crate) async fn files_in_folder(
         return Ok(None);
     }
     let mut keys = stores.reader(location)?.list("", EntryKind::File).await?;
-    keys.retain(|name| format_by_extension(name).is_some() && !name.starts_with('.'));
+    keys.retain(|name| !name.starts_with('.'));
+    if keys.iter().any(|name| FileFormat::by_extension(name).is_some()) {
+        keys.retain(|name| FileFormat::by_extension(name).is_some());
+    } else {
+        keys.retain(|name| has_extension(name, &CONTAINER_EXTENSIONS));
+    }
     if let Some(other) =
-        keys.iter().find(|it| format_by_extension(it) != format_by_extension(&keys[0]))
+        keys.iter().find(|it| FileFormat::by_extension(it) != FileFormat::by_extension(&keys[0]))
     {
         let problem = format!("{location} has files of two formats, {} and {other}", keys[0]);
         return Err(SourceError::file_set(location, problem));
     }
-    let source = FileSource { location: location.clone(), naming: Naming::Folder };
-    Ok((!keys.is_empty()).then_some(FileList { source, keys }))
+    Ok(FileList::new(location, Naming::Folder, keys))
 }
 
-fn format_by_extension(name: &str) -> Option<FileFormat> {
-    let extension = Path::new(name).extension()?;
-    let is_known = |known: &&str| extension.eq_ignore_ascii_case(known);
-    EXTENSIONS.iter().find(|(_, known)| known.iter().any(is_known)).map(|(format, _)| *format)
-}
-
-/// The keys that match `glob`. If any do, each alternative in braces must match some, so that a
+/// The keys of this `kind` that match `glob`. If any do, each alternative in braces must match some, so that a
 /// list never loses a file unnoticed.
-async fn matches(objects: &ObjectReader, location: &Location, glob: &str) -> Result<Vec<String>> {
+async fn matches(
+    objects: &ObjectReader,
+    location: &Location,
+    glob: &str,
+    kind: EntryKind,
+) -> Result<Vec<String>> {
     let invalid =
         |problem| SourceError::file_set(location, format!("the glob {location} {problem}"));
     let (mut keys, mut unmatched) = (Vec::new(), None);
@@ -175,7 +262,7 @@ async fn matches(objects: &ObjectReader, location: &Location, glob: &str) -> Res
         };
         let parts = alternative.split('/').map(parse).collect::<Result<Vec<_>>>()?;
         let found = if alternative.contains(['*', '?', '[']) {
-            walk(objects, &parts).await?
+            walk(objects, &parts, kind).await?
         } else {
             // A file that is missing is reported when it is opened.
             vec![alternative.clone()]
@@ -205,10 +292,8 @@ fn is_unrelated(link: &Location, target: &Path, part: Option<&Pattern>) -> bool 
     let Some((link, name)) = link.as_path().zip(target.file_name().and_then(OsStr::to_str)) else {
         return false;
     };
-    let is_known =
-        |own: &OsStr| OTHER_EXTENSIONS.iter().any(|known| own.eq_ignore_ascii_case(known));
     let is_a_files = |name: &str| {
-        format_by_extension(name).is_some() || Path::new(name).extension().is_some_and(is_known)
+        FileFormat::by_extension(name).is_some() || has_extension(name, &OTHER_EXTENSIONS)
     };
     // A link such as `2001` stands for a period, whatever it names (journal 776).
     let own_name = link.file_name().unwrap_or_default().to_string_lossy();
@@ -220,11 +305,11 @@ fn is_unrelated(link: &Location, target: &Path, part: Option<&Pattern>) -> bool 
     is_a_files(name) || was_another_name_for_a_match
 }
 
-/// The keys whose folders and name match these `parts`.
-async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> {
+/// The keys of this `kind` whose folders and name match these `parts`.
+async fn walk(objects: &ObjectReader, parts: &[Pattern], kind: EntryKind) -> Result<Vec<String>> {
     let mut keys = vec![String::new()];
     for (depth, part) in (1..).zip(parts) {
-        let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
+        let kind = if depth == parts.len() { kind } else { EntryKind::Folder };
         for folder in std::mem::take(&mut keys) {
             let names = objects.list(&folder, kind).await?;
             // A link to a disk that is not mounted would pass for an empty folder.

@@ -1,15 +1,25 @@
 //! Sets of files, of any format: which files a source names, and the cached index of each.
 
+mod blocks;
+mod format;
 mod index;
 mod index_cache;
 mod listing;
 mod missing_steps;
+pub(crate) mod zip;
 
-use gridshift_storage::{ByteSpan, Location, ObjectReader, StoreProvider, Version, with_retries};
+use gridshift_storage::{
+    ByteSpan, Location, ObjectReader, ReadAccess, StoreProvider, Version, with_retries,
+};
 
 pub(crate) use self::{
+    blocks::FileBlocks,
+    format::FileFormat,
     index::{FileIndex, Indexer, Part, index_files},
-    listing::{FileFormat, FileList, FileSource, files_in_folder, named_files, one_file},
+    listing::{
+        FileList, FileSource, files_in_folder, files_with_group, named_files, named_stores,
+        one_file,
+    },
     missing_steps::{Step, Steps},
 };
 use crate::{Result, SourceError};
@@ -22,7 +32,11 @@ pub async fn local_files(stores: &dyn StoreProvider, source: &Location) -> Resul
     if source.as_path().is_none() {
         return Ok(Vec::new());
     }
-    let Some(files) = named_files(stores, source).await? else { return Ok(Vec::new()) };
+    let files = match files_with_group(stores, (source, &ReadAccess::Anywhere), true).await? {
+        None => named_files(stores, source).await?,
+        files => files,
+    };
+    let Some(files) = files else { return Ok(Vec::new()) };
     let objects = files.source.reader(stores)?;
     Ok(files.keys.iter().map(|key| objects.address(key).to_string()).collect())
 }

@@ -82,7 +82,7 @@ async fn plan_source(input: &[u8], name: &str) -> Result<()> {
     let copy = RequestFlags::default().to_plan()?;
     let catalog = open_catalog(&stores, &source, &(&copy).into()).await?;
     check_plan(&*catalog, &copy).await?;
-    for (name, variable) in &catalog.dataset().variables {
+    for (name, variable) in catalog.schema().stored_variables() {
         if product(variable.shape.iter().copied()) <= MAX_TABLE_ELEMENTS {
             let mut array = catalog.array(name);
             array.write_table(&stores, &tables).await?;

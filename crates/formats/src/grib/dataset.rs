@@ -8,13 +8,14 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::index::{product, ravel};
+use gridshift_grid::index::ravel;
 use gridshift_storage::{
     ByteSpan, Error as StorageError, ObjectReader, StoreProvider, with_retries,
 };
 use serde_json::{Value, json};
 
 use super::{
+    coordinates::{Coordinate, Geography, Shared, coordinates_of, dimensions, share},
     scan::GribIndexer,
     series,
     variable::{self, Cell, Identity, Variable},
@@ -31,19 +32,20 @@ const DATE_UNITS: &str = "seconds since 1970-01-01T00:00:00";
 /// How many repeated fields are compared at once.
 const CONCURRENT_COMPARISONS: usize = 4;
 
-/// A coordinate with all its values.
-#[derive(Clone, PartialEq)]
-struct Coordinate {
-    /// The name and the length of each axis.
-    axes: Vec<(String, u64)>,
-    values: Vec<f64>,
+/// The fields of one variable.
+struct Fields {
+    /// The lengths of the variable's axes before its grid.
+    shape: Vec<u64>,
+    cells: Vec<Cell>,
+    points: u64,
+    /// See [`Variable::cells_outside_period`].
+    is_outside_period: Box<dyn Fn(u64) -> bool + Send + Sync>,
 }
 
 #[derive(Default)]
 struct GribReferences {
     files: Vec<Arc<Target>>,
-    /// The lengths of each variable's axes before its grid, and its fields.
-    variables: BTreeMap<String, (Vec<u64>, Vec<Cell>)>,
+    variables: BTreeMap<String, Fields>,
     /// The one chunk of each coordinate.
     coordinates: BTreeMap<String, Bytes>,
 }
@@ -75,10 +77,13 @@ pub(crate) async fn open(
     series::check_are_whole(&files, &variables, |name| query.includes(name))?;
     let mut order: Vec<_> = variables.keys().cloned().collect();
     order.sort_by_key(|name| variables[name].1[0]);
-    let mut readable = Vec::new();
+    let (mut readable, mut geography) = (Vec::new(), Geography::new());
     for (name, (identity, members)) in variables {
-        let described = Variable::new(&identity, &files, &members).and_then(|variable| {
-            let own = coordinates_of(&identity, &variable)?;
+        let described = Variable::new(&identity, &files, &members).and_then(|mut variable| {
+            if query.needs_dimension("valid_time") {
+                variable = variable.by_valid_time()?;
+            }
+            let own = coordinates_of(&identity, &variable, &mut geography)?;
             if query.includes(&name) {
                 share(&mut shared, &name, &own)?;
             }
@@ -100,7 +105,11 @@ pub(crate) async fn open(
         let dims = if query.includes(&name) { &needed_dims } else { &all_dims };
         let (shape, document) = variable_document(&identity, &variable, &own, dims);
         documents.push((format!("{name}/zarr.json"), document));
-        references.variables.insert(name, (shape, variable.cells));
+        let (points, is_outside_period) =
+            (variable.grid.points(), Box::new(variable.cells_outside_period()));
+        references
+            .variables
+            .insert(name, Fields { shape, cells: variable.cells, points, is_outside_period });
     }
     for (name, coordinate) in shared.into_iter().filter_map(|(name, it)| Some((name, it.1?))) {
         let (document, chunk) = coordinate_document(&name, &coordinate);
@@ -124,7 +133,7 @@ async fn check_repeats(
     name: &str,
     variable: &Variable,
 ) -> Result<()> {
-    let (repeats, points) = (&variable.repeats, product(variable.grid.shape) as usize);
+    let (repeats, points) = (&variable.repeats, variable.grid.points() as usize);
     let are_same = move |a: &[u8], b: &[u8]| a == b || have_same_values(a, b, points);
     let read = |Cell { file, bytes, .. }: Cell| {
         let key = &keys[file as usize];
@@ -159,74 +168,6 @@ async fn check_repeats(
     stream::iter(repeats.clone()).map(compare).buffered(CONCURRENT_COMPARISONS).try_collect().await
 }
 
-/// The coordinates of `variable`. Those of its dimensions come in the order of its axes.
-fn coordinates_of(
-    identity: &Identity,
-    variable: &Variable,
-) -> Result<Vec<(String, Coordinate)>, String> {
-    let along = |name: &str, values: &[f64], is_squeezed: bool| {
-        let axis = (!is_squeezed || values.len() > 1).then(|| (name.into(), values.len() as u64));
-        (name.to_owned(), Coordinate { axes: axis.into_iter().collect(), values: values.to_vec() })
-    };
-    let [numbers, times, steps, levels] = &variable.axes;
-    let (time, step) = (along("time", times, true), along("step", steps, true));
-    let valid_time = Coordinate {
-        axes: [&time.1.axes[..], &step.1.axes].concat(),
-        values: times
-            .iter()
-            .flat_map(|time| steps.iter().map(move |step| time + step * 3600.0))
-            .collect(),
-    };
-    let number = (!numbers.is_empty()).then(|| along("number", numbers, true));
-    let others = [
-        time,
-        step,
-        along(&identity.level_type, levels, true),
-        along("latitude", &variable.grid.latitudes()?, false),
-        along("longitude", &variable.grid.longitudes(), false),
-        ("valid_time".into(), valid_time),
-    ];
-    Ok(number.into_iter().chain(others).collect())
-}
-
-/// The dataset's coordinates, each with the variable that gave it. One that labels no dimension is
-/// `None` once variables disagree about it, as the heights of `t2m` and `u10` do.
-type Shared = BTreeMap<String, (String, Option<Coordinate>)>;
-
-/// Whether the `coordinate` called `name` labels a dimension.
-fn is_index(name: &str, coordinate: &Coordinate) -> bool {
-    matches!(&coordinate.axes[..], [(dim, _)] if dim == name)
-}
-
-/// The dimensions that any of `coordinates` labels.
-fn dimensions<'a>(
-    coordinates: impl Iterator<Item = (&'a String, &'a Coordinate)>,
-) -> BTreeSet<String> {
-    coordinates.filter(|(name, own)| is_index(name, own)).map(|(name, _)| name.clone()).collect()
-}
-
-/// Adds the coordinates of `variable`. Fails if it labels a dimension otherwise than another does.
-fn share(shared: &mut Shared, variable: &str, own: &[(String, Coordinate)]) -> Result<(), String> {
-    for (name, ours) in own.iter().filter(|(name, ours)| is_index(name, ours)) {
-        if let Some((other, Some(theirs))) = shared.get(name)
-            && is_index(name, theirs)
-            && theirs != ours
-        {
-            return Err(format!("its coordinate {name} differs from that of {other}"));
-        }
-    }
-    for (name, ours) in own {
-        let new = || (variable.to_owned(), Some(ours.clone()));
-        let known = shared.entry(name.clone()).or_insert_with(new);
-        if is_index(name, ours) {
-            *known = new();
-        } else {
-            known.1.take_if(|theirs| theirs != ours && !is_index(name, theirs));
-        }
-    }
-    Ok(())
-}
-
 /// The lengths of the axes before the grid, and the variable's Zarr metadata.
 fn variable_document(
     Identity { parameter, level_type, step_type }: &Identity,
@@ -234,9 +175,13 @@ fn variable_document(
     coordinates: &[(String, Coordinate)],
     dimensions: &BTreeSet<String>,
 ) -> (Vec<u64>, Value) {
-    let indexes = coordinates.iter().filter(|(name, _)| name != "valid_time");
-    let axes: Vec<_> = indexes.flat_map(|(_, coordinate)| coordinate.axes.clone()).collect();
-    let leading: Vec<_> = axes[..axes.len() - 2].iter().map(|axis| axis.1).collect();
+    let in_field = variable.grid.axes();
+    let indexes = coordinates
+        .iter()
+        .filter_map(|(name, own)| own.axes.first().filter(|axis| axis.0 == *name));
+    let before: Vec<_> = indexes.filter(|axis| !in_field.contains(axis)).cloned().collect();
+    let (axes, leading) =
+        ([&before[..], &in_field].concat(), before.iter().map(|axis| axis.1).collect());
     // A scalar cannot be a coordinate beside another variable's dimension of its name.
     let (displaced, kept): (Vec<_>, Vec<_>) = coordinates
         .iter()
@@ -251,14 +196,15 @@ fn variable_document(
         ("GRIB_gridType", variable.grid.name()),
         ("coordinates", &names.join(" ")),
     ];
-    let chunk = [&vec![1; leading.len()][..], &variable.grid.shape].concat();
+    let chunk: Vec<_> =
+        before.iter().map(|_| 1).chain(in_field.iter().map(|axis| axis.1)).collect();
     let mut document = array_document("float32", &axes, &chunk, &attributes);
     for (name, own) in displaced {
         document["attributes"][format!("{OWN_LABEL}{name}")] = own.values[0].into();
     }
     let mut grib = json!({ "name": "grib", "configuration": { "dtype": "float32" } });
     let longest = variable.cells.iter().map(|cell| cell.bytes.end - cell.bytes.start).max();
-    if longest > Some(max_field_bytes(4 * product(variable.grid.shape))) {
+    if longest > Some(max_field_bytes(4 * variable.grid.points())) {
         grib["configuration"]["longest_bytes"] = longest.into();
     }
     document["codecs"] = json!([document["codecs"][0], grib]);
@@ -320,14 +266,26 @@ fn array_document(
     })
 }
 
+/// The last two sections of a GRIB 2 field with so many `points`, whose constant value is NaN.
+fn missing_field(points: u64) -> Bytes {
+    let (count, value) = ((points as u32).to_be_bytes(), f32::NAN.to_be_bytes());
+    let packing = [&[0, 0, 0, 21, 5][..], &count, &[0; 2], &value, &[0; 6]].concat();
+    [&packing[..], &[0, 0, 0, 5, 7]].concat().into()
+}
+
 #[async_trait]
 impl References for GribReferences {
     async fn find(&self, chunk: ChunkName<'_>) -> Result<Option<Reference>> {
-        let Some((shape, cells)) = self.variables.get(chunk.array) else {
+        let Some(Fields { shape, cells, points, is_outside_period }) =
+            self.variables.get(chunk.array)
+        else {
             return Ok(self.coordinates.get(chunk.array).cloned().map(Reference::Inline));
         };
         let number = ravel(chunk.index.iter().copied().zip(shape.iter().copied()));
         let cell = cells.binary_search_by_key(&number, |cell| cell.number.into()).ok();
+        if cell.is_none() && is_outside_period(number) {
+            return Ok(Some(Reference::Inline(missing_field(*points))));
+        }
         Ok(cell.map(|at| &cells[at]).map(|Cell { file, bytes, .. }| {
             Reference::Object(Arc::clone(&self.files[*file as usize]), Some(bytes.clone()))
         }))

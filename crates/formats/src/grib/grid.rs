@@ -1,189 +1,77 @@
-//! The grids that can be read: regular latitude-longitude and regular Gaussian ones.
+//! The grids that can be read: rows of points along parallels, and HEALPix.
 
+use gridshift_grid::index::product;
 use serde::{Deserialize, Serialize};
 
+use super::{
+    healpix,
+    rows::{Rows, unsupported},
+};
 use crate::codec::Octets;
 
-/// A larger Gaussian grid is refused: its latitudes take a time that grows with the square of this.
-const MAX_GAUSSIAN_PARALLELS: u64 = 4000;
+/// A finer HEALPix grid is refused: the planner holds the coordinates of all its points.
+const MAX_HEALPIX_SIDE: u64 = 2048;
 
-/// A regular grid. Its angles are in millionths of a degree.
+/// Where the values of a field lie.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Grid {
-    /// The numbers of latitudes and of longitudes.
-    pub shape: [u64; 2],
-    /// The first and the last latitude.
-    latitudes: [i64; 2],
-    /// The first and the last longitude, such that those between them do not jump.
-    longitudes: [i64; 2],
-    /// The distance between latitudes, if it is stated.
-    latitude_step: Option<i64>,
-    /// For a Gaussian grid, the number of parallels between a pole and the equator.
-    gaussian: Option<u64>,
+pub(super) enum Grid {
+    Rows(Rows),
+    Healpix { side: u64, is_nested: bool },
 }
 
 impl Grid {
     /// The grid of a GRIB 1 message, or why it is not supported.
     pub fn of_edition_1(section: Octets) -> Result<Self, String> {
-        let is_gaussian = match section.byte(6)? {
-            0 => false,
-            4 => true,
-            1 => return Err(unsupported("mercator")),
-            3 => return Err(unsupported("lambert")),
-            5 => return Err(unsupported("polar_stereographic")),
-            10 => return Err(unsupported("rotated_ll")),
-            50 => return Err(unsupported("sh (spherical harmonics)")),
-            other => return Err(unsupported(&format!("of type {other}"))),
-        };
-        let angle = |first| section.signed(first, first + 2).map(|angle| angle * 1000);
-        let last = section.unsigned(26, 27)?;
-        let has_step = section.byte(17)? & 0x80 != 0 && last != 0xffff;
-        let grid = Self {
-            shape: [section.unsigned(9, 10)?, section.unsigned(7, 8)?],
-            latitudes: [angle(11)?, angle(18)?],
-            longitudes: [angle(14)?, angle(21)?],
-            latitude_step: (has_step && !is_gaussian).then_some(last as i64 * 1000),
-            gaussian: is_gaussian.then_some(last),
-        };
-        grid.checked(0xffff, section.byte(28)? & 0xe0)
+        Rows::of_edition_1(section).map(Self::Rows)
     }
 
     /// The grid of a GRIB 2 field, or why it is not supported.
     pub fn of_edition_2(section: Octets) -> Result<Self, String> {
-        const MISSING: u64 = 0xffff_ffff;
-        let is_gaussian = match section.unsigned(13, 14)? {
-            0 => false,
-            40 => true,
-            1 => return Err(unsupported("rotated_ll")),
-            10 => return Err(unsupported("mercator")),
-            20 => return Err(unsupported("polar_stereographic")),
-            30 => return Err(unsupported("lambert")),
-            50 => return Err(unsupported("sh (spherical harmonics)")),
-            101 => return Err(unsupported("unstructured_grid")),
-            150 => return Err(unsupported("healpix")),
-            other => return Err(unsupported(&format!("of template 3.{other}"))),
-        };
-        let parts = Some(section.unsigned(43, 46)?).filter(|parts| !matches!(*parts, 0 | MISSING));
-        let parts = parts.unwrap_or(1_000_000) as i64;
-        if !matches!(section.unsigned(39, 42)?, 0 | MISSING) || 1_000_000 % parts != 0 {
-            return Err(unsupported("with a basic angle of its own"));
+        if section.unsigned(13, 14)? != 150 {
+            return Rows::of_edition_2(section).map(Self::Rows);
         }
-        let millionths = 1_000_000 / parts;
-        let angle = |first| section.signed(first, first + 3).map(|angle| angle * millionths);
-        let last = section.unsigned(68, 71)?;
-        let has_step = section.byte(55)? & 0x10 != 0 && last != MISSING;
-        let grid = Self {
-            shape: [section.unsigned(35, 38)?, section.unsigned(31, 34)?],
-            latitudes: [angle(47)?, angle(56)?],
-            longitudes: [angle(51)?, angle(60)?],
-            latitude_step: (has_step && !is_gaussian).then_some(last as i64 * millionths),
-            gaussian: is_gaussian.then_some(last),
-        };
-        grid.checked(MISSING, section.byte(72)?)
-    }
-
-    /// Applies the `scanning` mode, and refuses what is not regular. A length may be `missing`.
-    fn checked(mut self, missing: u64, scanning: u8) -> Result<Self, String> {
-        if self.shape[1] > 1 {
-            self.longitudes = unwrapped(self.longitudes, scanning & 0x80 != 0);
+        let (side, order) = (section.unsigned(32, 35)?, section.byte(41)?);
+        // Values lie at the pixels' centres, of which the first is at 45 degrees east.
+        let is_usual =
+            (section.unsigned(36, 39)?, section.byte(40)?, section.byte(42)?) == (45_000_000, 4, 0);
+        if !is_usual || order > 1 {
+            return Err(unsupported("healpix that is shifted, or in an order of its own"));
         }
-        let ([first, last], runs_north) = (self.latitudes, scanning & 0x40 != 0);
-        if self.shape.contains(&missing) {
-            Err(unsupported(if self.gaussian.is_some() { "reduced_gg" } else { "reduced_ll" }))
-        } else if scanning & 0x3f != 0 {
-            Err(unsupported("stored by columns, in alternating rows or with offsets"))
-        } else if self.shape.contains(&0)
-            || self.shape.iter().any(|&len| len > 1 << 20)
-            || self.shape[0] > 1 && (first == last || (first < last) != runs_north)
-            || self.gaussian.is_some_and(|half| !(1..=MAX_GAUSSIAN_PARALLELS).contains(&half))
-        {
-            Err("its GRIB grid contradicts itself, or is too large".into())
-        } else {
-            Ok(self)
+        if !(1..=MAX_HEALPIX_SIDE).contains(&side) || order == 1 && !side.is_power_of_two() {
+            return Err("its GRIB grid contradicts itself, or is too large".into());
         }
+        Ok(Self::Healpix { side, is_nested: order == 1 })
     }
 
     /// What ecCodes calls the grid.
     pub fn name(&self) -> &'static str {
-        if self.gaussian.is_some() { "regular_gg" } else { "regular_ll" }
-    }
-
-    /// The latitudes in degrees, or why there are none.
-    pub fn latitudes(&self) -> Result<Vec<f64>, String> {
-        let ([first, last], count) = (self.latitudes.map(degrees), self.shape[0] as usize);
-        let Some(half) = self.gaussian else {
-            let even = (last - first) / (count - 1).max(1) as f64;
-            let stated = self.latitude_step.map(|step| degrees(step).copysign(even));
-            // A stated step is rounded, as 0.28125 is to 0.281, and the error would add up.
-            let is_exact = |step: &f64| ((step - even) * count as f64).abs() < 1e-5;
-            return Ok(steps(first, stated.filter(is_exact).unwrap_or(even), last, count));
-        };
-        let mut all = gaussian_latitudes(half);
-        if first < last {
-            all.reverse();
-        }
-        let is_near = |ours: f64, stated: f64| (ours - stated).abs() < 2e-3;
-        let start = all.iter().position(|&latitude| is_near(latitude, first));
-        let found = start.and_then(|start| all.get(start..start + count));
-        let found = found.filter(|found| is_near(found[count - 1], last));
-        Ok(found.ok_or("its latitudes are not those of a Gaussian grid")?.to_vec())
-    }
-
-    /// The longitudes in degrees.
-    pub fn longitudes(&self) -> Vec<f64> {
-        let ([first, last], count) = (self.longitudes.map(degrees), self.shape[1] as usize);
-        if count == 1 {
-            return vec![first];
-        }
-        steps(first, (last - first) / (count - 1) as f64, last, count)
-    }
-}
-
-/// The `first` and the `last` longitude of a row, with the eastern one the greater (journal 1140).
-///
-/// As in ecCodes, the western end keeps its stated value unless the row would then pass 360. So 160
-/// to -170 becomes 160 to 190, and 350 to 10 becomes -10 to 10.
-fn unwrapped([first, last]: [i64; 2], runs_west: bool) -> [i64; 2] {
-    const TURN: i64 = 360_000_000;
-    let [mut west, mut east] = if runs_west { [last, first] } else { [first, last] };
-    if east <= west {
-        east = west + TURN - (west - east) % TURN;
-        if west > 0 && east >= TURN {
-            [west, east] = [west - TURN, east - TURN];
+        match self {
+            Self::Rows(rows) => rows.name(),
+            Self::Healpix { .. } => "healpix",
         }
     }
-    if runs_west { [east, west] } else { [west, east] }
-}
 
-fn unsupported(name: &str) -> String {
-    format!("its GRIB grid, {name}, is not supported: only regular_ll and regular_gg are")
-}
-
-fn degrees(millionths: i64) -> f64 {
-    millionths as f64 / 1e6
-}
-
-/// Adds up the steps one by one, as ecCodes does, so that labels are equal to cfgrib's.
-fn steps(first: f64, step: f64, last: f64, count: usize) -> Vec<f64> {
-    let all = std::iter::successors(Some(first), |before| Some(before + step));
-    all.take(count - 1).chain([last]).collect()
-}
-
-/// The roots of the Legendre polynomial of degree `2 * half` by Newton's method, as latitudes from
-/// north to south.
-fn gaussian_latitudes(half: u64) -> Vec<f64> {
-    let degree = 2.0 * half as f64;
-    let latitude = |number: u64| {
-        let mut root = libm::cos(std::f64::consts::PI * (number as f64 + 0.75) / (degree + 0.5));
-        for _ in 0..6 {
-            let (before, value) = (1..=2 * half).fold((0.0, 1.0), |(before, value), order| {
-                let order = order as f64;
-                (value, ((2.0 * order - 1.0) * root * value - (order - 1.0) * before) / order)
-            });
-            root -= value * (1.0 - root * root) / (degree * (before - root * value));
+    /// The name and the length of each of the grid's axes, as in cfgrib.
+    pub fn axes(&self) -> Vec<(String, u64)> {
+        match self {
+            Self::Rows(rows) if rows.lengths.is_empty() => {
+                vec![("latitude".into(), rows.shape[0]), ("longitude".into(), rows.shape[1])]
+            }
+            Self::Rows(rows) => vec![("values".into(), rows.lengths.iter().sum())],
+            Self::Healpix { side, .. } => vec![("values".into(), 12 * side * side)],
         }
-        libm::asin(root).to_degrees()
-    };
-    let north: Vec<_> = (0..half).map(latitude).collect();
-    north.iter().copied().chain(north.iter().rev().map(|latitude| -latitude)).collect()
+    }
+
+    /// The number of values in a field.
+    pub fn points(&self) -> u64 {
+        product(self.axes().into_iter().map(|(_, len)| len))
+    }
+
+    /// The latitudes along the first axis and the longitudes along the last, or why there are none.
+    pub fn coordinates(&self) -> Result<(Vec<f64>, Vec<f64>), String> {
+        match self {
+            Self::Rows(rows) => rows.coordinates(),
+            &Self::Healpix { side, is_nested } => Ok(healpix::centres(side, is_nested)),
+        }
+    }
 }

@@ -3,10 +3,9 @@
 use chrono::{DateTime, NaiveDate};
 use serde::{Deserialize, Serialize};
 
+use super::keys::{ECMWF, Keys};
 use crate::codec::Octets;
 
-/// The WMO's number for the European Centre for Medium-Range Weather Forecasts.
-const ECMWF: u64 = 98;
 /// The numbers from this on are each centre's own.
 const FIRST_LOCAL_NUMBER: u8 = 192;
 
@@ -41,8 +40,9 @@ const LEVEL_TYPES: [(&str, Option<u8>, Option<u8>); 24] = [
 /// What all messages of one variable at one level have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Product {
-    /// The parameter's numbers, as `parameters.txt` spells them.
+    /// The parameter's numbers, with its centre's if they are local.
     pub parameter: String,
+    pub keys: Keys,
     pub level_type: String,
     pub level: f64,
     /// How values were processed over time, in ecCodes' words: `instant`, `accum` and so on.
@@ -56,9 +56,9 @@ pub(super) type Timing = (i64, i64);
 
 impl Product {
     /// A product that stands for a field which is not supported, under its `parameter`'s name.
-    pub fn unknown(parameter: String) -> Self {
+    pub fn unknown(parameter: String, keys: Keys) -> Self {
         let (level_type, step_type) = ("unknown".into(), "instant".into());
-        Self { parameter, level_type, level: 0.0, step_type, number: None }
+        Self { parameter, keys, level_type, level: 0.0, step_type, number: None }
     }
 
     /// The parameter in the product definition `section` of a GRIB 1 message.
@@ -90,6 +90,7 @@ impl Product {
         };
         let product = Self {
             parameter: Self::parameter_of_edition_1(section)?,
+            keys: Keys::of_edition_1(section),
             level_type,
             level,
             step_type: step_type.into(),
@@ -114,7 +115,7 @@ impl Product {
     }
 
     pub fn of_edition_2(
-        parameter: String,
+        (parameter, keys): (String, Keys),
         identification: Octets,
         section: Octets,
     ) -> Result<(Self, Timing), String> {
@@ -145,7 +146,7 @@ impl Product {
         let (level_type, level) = level_of_edition_2(section)?;
         let number = member.map(|at| section.byte(at).map(u16::from)).transpose()?;
         Ok((
-            Self { parameter, level_type, level, step_type: step_type.into(), number },
+            Self { parameter, keys, level_type, level, step_type: step_type.into(), number },
             (time, step),
         ))
     }

@@ -8,12 +8,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     grid::Grid,
+    keys::Keys,
     product::{Outline, Product, Timing},
 };
 use crate::{
     Error, Result, SourceError,
     codec::{Octets, edition_1_bytes},
-    files::{FileIndex, Indexer, Part, stat},
+    files::{FileBlocks, FileFormat, FileIndex, Indexer, Part, stat, zip},
 };
 
 /// A read covers the end of one message and the headers of the next.
@@ -30,6 +31,7 @@ const PADDED_TO_BYTES: u64 = 120;
 /// The fields of one file.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Contents {
+    pub grids: Vec<Grid>,
     pub kinds: Vec<Kind>,
     pub fields: Vec<Field>,
     /// The first run of zeros that could have been a message.
@@ -41,8 +43,8 @@ pub(super) struct Contents {
 pub(super) struct Kind {
     pub edition: u8,
     pub product: Product,
-    /// The fields' grid, or why they cannot be read.
-    pub grid: Result<Grid, String>,
+    /// The index of the fields' grid in [`Contents::grids`], or why they cannot be read.
+    pub grid: Result<usize, String>,
     /// What is known of the fields, if their product cannot be read.
     pub outline: Option<Outline>,
 }
@@ -66,7 +68,7 @@ impl Indexer for GribIndexer {
     type File = (Version, Contents);
 
     fn format(&self) -> String {
-        "GRIB 4".into()
+        "GRIB 5".into()
     }
 
     async fn index(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {
@@ -85,7 +87,14 @@ impl Indexer for GribIndexer {
                 contents,
                 kinds,
             };
-            scan.all_messages().await?;
+            if matches!(scan.bytes(0, 4).await, Ok(b"GRIB")) {
+                scan.all_messages(0..file_bytes).await?;
+            } else {
+                let file = FileBlocks::open(objects, key).await?;
+                for (_, bytes) in zip::pieces(&file, FileFormat::Grib).await? {
+                    scan.all_messages(bytes).await?;
+                }
+            }
             Ok(FileIndex { version, parts: vec![Part::of(&scan.contents)] })
         })
         .await
@@ -101,6 +110,7 @@ struct Scan<'a> {
     objects: &'a ObjectReader,
     key: &'a str,
     version: Version,
+    /// Where the file ends, or the member of a zip file that is being read.
     file_bytes: u64,
     /// The bytes that were read last.
     block: Vec<u8>,
@@ -133,10 +143,12 @@ impl From<StorageError> for Fault {
 }
 
 impl Scan<'_> {
-    /// Only zeros may lie between messages. To search for the next one would hide a damaged one.
-    async fn all_messages(&mut self) -> Result<()> {
-        let (mut at, mut previous) = (0, 0..0);
-        while at < self.file_bytes || self.contents.fields.is_empty() {
+    /// Adds the messages in these `bytes`, of which there must be one. Only zeros may lie between them:
+    /// to search for the next one would hide a damaged one.
+    async fn all_messages(&mut self, bytes: Range<u64>) -> Result<()> {
+        let (mut at, mut previous) = (bytes.start, bytes.start..bytes.start);
+        self.file_bytes = bytes.end;
+        while at < self.file_bytes || previous.is_empty() {
             let next = match self.bytes(at, 1).await {
                 Ok([0]) => Ok(at + 1),
                 Ok(_) => {
@@ -206,7 +218,8 @@ impl Scan<'_> {
         }
         let described = Product::of_edition_1(product)
             .map_err(|problem| (problem, Outline::of_edition_1(product)));
-        let described = (Product::parameter_of_edition_1(product)?, described);
+        let described =
+            (Product::parameter_of_edition_1(product)?, Keys::of_edition_1(product), described);
         self.add(1, described, grid, xxh3_64(product.0), start..start + length);
         Ok(start + length)
     }
@@ -258,26 +271,34 @@ impl Scan<'_> {
         };
         let grid = Grid::of_edition_2(grid).and_then(|grid| packing.map(|()| grid));
         let parameter = Product::parameter_of_edition_2(discipline, identification, product)?;
-        let described = Product::of_edition_2(parameter.clone(), identification, product)
+        let keys = Keys::of_edition_2(discipline, [identification, local, product]);
+        let described = Product::of_edition_2((parameter.clone(), keys), identification, product)
             .map_err(|problem| (problem, Outline::of_edition_2(identification, product)));
         let hash = |seed, section: Octets| xxh3_64_with_seed(section.0, seed);
         let hash = [identification, local, product].into_iter().fold(0, hash);
-        self.add(2, (parameter, described), grid, hash, bytes);
+        self.add(2, (parameter, keys, described), grid, hash, bytes);
         Ok(())
     }
 
     fn add(
         &mut self,
         edition: u8,
-        (parameter, described): (String, Described),
+        (parameter, keys, described): (String, Keys, Described),
         grid: Result<Grid, String>,
         header_hash: u64,
         bytes: Range<u64>,
     ) {
+        let grids = &mut self.contents.grids;
+        let grid = grid.map(|grid| {
+            grids.iter().rposition(|known| *known == grid).unwrap_or_else(|| {
+                grids.push(grid);
+                grids.len() - 1
+            })
+        });
         let (kind, timing) = match described {
             Ok((product, timing)) => (Kind { edition, product, grid, outline: None }, timing),
             Err((problem, outline)) => {
-                let product = Product::unknown(parameter);
+                let product = Product::unknown(parameter, keys);
                 (Kind { edition, product, grid: Err(problem), outline: Some(outline) }, (0, 0))
             }
         };

@@ -94,7 +94,10 @@ impl<'a> Series<'a> {
     /// edition. The editions number parameters and describe levels differently.
     fn continued_in_another_edition(&self, other: &Self) -> Option<(i64, usize)> {
         let (ours, theirs) = (self.identity, other.identity);
+        let overlaps = || other.dates.keys().any(|time| self.dates.contains_key(time));
+        // ecCodes has two names for some parameters, such as `mx2t` and `mx2t3`.
         let may_be_one_parameter = ours.parameter.name == theirs.parameter.name
+            || !overlaps()
             || !ours.parameter.is_named()
             || !theirs.parameter.is_named();
         let may_be_one_level = ours.level_type == theirs.level_type
@@ -104,7 +107,6 @@ impl<'a> Series<'a> {
             return None;
         }
         // Analyses and accumulations of one period have different reference times.
-        let overlaps = || other.dates.keys().any(|time| self.dates.contains_key(time));
         if ours.step_type != theirs.step_type && overlaps() {
             return None;
         }

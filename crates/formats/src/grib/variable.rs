@@ -34,6 +34,8 @@ pub(super) struct Variable {
     pub grid: Grid,
     /// The labels of the members, times, steps and levels. There may be no members.
     pub axes: [Vec<f64>; 4],
+    /// Whether the times are valid times, so that the steps mean nothing.
+    pub is_by_valid_time: bool,
     /// The variable's fields, in the order of their cells.
     pub cells: Vec<Cell>,
     /// The repeated fields whose bytes must be those of the field that is kept, each after that.
@@ -111,12 +113,20 @@ impl Variable {
             [number, Some(time as f64), Some(step as f64 / 3600.0), Some(kind.product.level + 0.0)]
         };
         let mut sets = <[BTreeSet<Ordered>; 4]>::default();
-        for (file, kind, field) in members.iter().map(parts) {
-            kind.grid.as_ref().map_err(|problem| format!("in {file}, {problem}"))?;
-            if kind.grid != first.grid
+        let grid_of = |member: &(u32, u32)| match parts(member) {
+            (_, Kind { grid: Ok(grid), .. }, _) => Ok(&files[member.0 as usize].1.grids[*grid]),
+            (file, Kind { grid: Err(problem), .. }, _) => Err(format!("in {file}, {problem}")),
+        };
+        let (grid, mut last) = (grid_of(&members[0])?, None);
+        for member in members {
+            let ((file, kind, field), own) = (parts(member), grid_of(member)?);
+            // A reduced grid is long, so each file's is compared once.
+            let has_same_grid =
+                last.replace(own).is_some_and(|last| std::ptr::eq(last, own)) || own == grid;
+            if !has_same_grid
                 || !is_lone && kind.product.number.is_some() != first.product.number.is_some()
             {
-                let what = if kind.grid == first.grid { "ensembles" } else { "grids" };
+                let what = if has_same_grid { "ensembles" } else { "grids" };
                 return Err(format!("its {what} differ in {first_file} and {file}"));
             }
             sets.iter_mut()
@@ -145,7 +155,8 @@ impl Variable {
             axes[3].reverse();
         }
         let (cells, repeats) = Default::default();
-        let mut variable = Self { grid: first.grid.clone()?, axes, cells, repeats };
+        let mut variable =
+            Self { grid: grid.clone(), axes, is_by_valid_time: false, cells, repeats };
         variable.check_none_is_unreadable(identity, &first.product, files)?;
         variable.place(files, &numbered)?;
         Ok(variable)
@@ -159,6 +170,51 @@ impl Variable {
         format!("{}, step {step} h", date(time as i64))
     }
 
+    /// The same variable along its valid times, as with cfgrib's `time_dims=["valid_time"]`. A field that
+    /// is lost keeps its place, and so is still missed.
+    pub fn by_valid_time(mut self) -> Result<Self, String> {
+        let (is_outside, [_, times, steps, levels]) = (self.cells_outside_period(), &self.axes);
+        let all: Vec<_> = times
+            .iter()
+            .flat_map(|time| steps.iter().map(move |step| time + step * 3600.0))
+            .collect();
+        let inside =
+            (0..).zip(&all).filter(|(forecast, _)| !is_outside(forecast * levels.len() as u64));
+        let mut valid: Vec<_> = inside.map(|(_, &time)| time).collect();
+        valid.sort_by(f64::total_cmp);
+        if let Some(pair) = valid.windows(2).find(|pair| pair[0] >= pair[1]) {
+            let date = date(pair[0] as i64);
+            return Err(format!(
+                "two of its forecasts have one valid_time, {date}: use time and step"
+            ));
+        }
+        for cell in self.cells.iter_mut().chain(self.repeats.as_flattened_mut()) {
+            let (outer, level) =
+                (cell.number as usize / levels.len(), cell.number as usize % levels.len());
+            let at = valid.partition_point(|&time| time < all[outer % all.len()]);
+            cell.number = ((outer / all.len() * valid.len() + at) * levels.len() + level) as u32;
+        }
+        self.cells.sort_by_key(|cell| cell.number);
+        (self.axes[1], self.axes[2], self.is_by_valid_time) = (valid, vec![0.0], true);
+        Ok(self)
+    }
+
+    /// The cells without a field that lie before the first valid time or after the last, if forecasts
+    /// follow each other without overlapping. ERA5's first and last forecasts are cut like that, and
+    /// nothing is lost there (journal 1644).
+    pub fn cells_outside_period(&self) -> impl Fn(u64) -> bool + Send + Sync + use<> {
+        let [_, times, steps, levels] = self.axes.clone();
+        let span_s = (steps[steps.len() - 1] - steps[0]) * 3600.0;
+        let are_consecutive = times.windows(2).all(|pair| pair[0] + span_s < pair[1]);
+        let valid_time = move |cell: u64| {
+            let forecast = cell as usize / levels.len();
+            times[forecast / steps.len() % times.len()] + steps[forecast % steps.len()] * 3600.0
+        };
+        let all = || self.cells.iter().map(|cell| valid_time(cell.number.into()));
+        let period = all().fold(f64::INFINITY, f64::min)..=all().fold(f64::NEG_INFINITY, f64::max);
+        move |cell| are_consecutive && !period.contains(&valid_time(cell))
+    }
+
     /// Fails if a field whose product cannot be read may be one of this variable's, as `own` is.
     fn check_none_is_unreadable(
         &self,
@@ -166,10 +222,10 @@ impl Variable {
         own: &Product,
         files: &[File],
     ) -> Result<(), String> {
-        let may_be_own = |Outline { level, step_type, other_kind_at }: &Outline| {
-            let is_own_level = |(level_type, level): &(String, f64)| {
+        let may_be_own = |Outline { level, step_type, other_kind_at }: &Outline, keys| {
+            let is_own_level = |(level_type, _): &(String, f64)| {
                 *level_type == own.level_type
-                    && parameters::of(&Product { level: *level, ..own.clone() })
+                    && parameters::of(&Product { keys: own.keys.at_level_of(keys), ..own.clone() })
                         == identity.parameter
             };
             let is_own_time =
@@ -180,7 +236,9 @@ impl Variable {
         };
         for (file, Contents { kinds, .. }) in files {
             for Kind { product, grid, outline, .. } in kinds {
-                if product.parameter == own.parameter && outline.as_ref().is_some_and(may_be_own) {
+                if product.parameter == own.parameter
+                    && outline.as_ref().is_some_and(|outline| may_be_own(outline, &product.keys))
+                {
                     grid.as_ref()
                         .map_err(|problem| format!("as to a field in {file}, {problem}"))?;
                 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde_json::value::RawValue;
 
 /// Whether `key` is that of a metadata document, and not of a chunk.
-fn is_document(key: &str) -> bool {
+pub(crate) fn is_document(key: &str) -> bool {
     let name = key.rsplit('/').next().unwrap_or_default();
     matches!(name, ".zarray" | ".zattrs" | ".zgroup" | "zarr.json")
 }

@@ -4,10 +4,11 @@ use gridshift_grid::{Dtype, Encoding};
 use netcdf_reader::{NcAttrValue, NcAttribute, NcVariable};
 use serde_json::Value;
 
-use super::{file::Values, header::default_fill};
+use super::header::default_fill;
 use crate::{
     Attributes,
     cf::{decode, scalar::StoredNumber, valid_range},
+    join::Values,
     json,
 };
 

@@ -10,7 +10,7 @@ use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::index::NetCdfIndexer;
+use super::index::{NetCdfFile, NetCdfIndexer};
 use crate::{
     ArrayDescriptor, Error, Result, Source, SourceError,
     files::{FileSource, Indexer},
@@ -24,6 +24,8 @@ use crate::{
 pub struct NetCdfArray {
     pub(crate) source: FileSource,
     pub(super) variable: String,
+    /// Tells the array from the others that its variable is joined from. It is 0 if there are none.
+    pub(super) number: usize,
     pub(crate) array: ReferencedArray,
     pub(super) warnings: Vec<String>,
 }
@@ -68,7 +70,8 @@ impl ArrayDescriptor for NetCdfArray {
     }
 
     fn identity(&self) -> String {
-        json!(["netcdf", self.source.location, self.variable, self.storage()]).to_string()
+        let whole = json!(["netcdf", self.source.location, self.variable, self.storage()]);
+        if self.number == 0 { whole } else { json!([whole, self.number]) }.to_string()
     }
 
     fn open(&self, stores: &dyn StoreProvider, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
@@ -92,19 +95,19 @@ impl ArrayDescriptor for NetCdfArray {
     async fn check_unchanged(&self, stores: &dyn StoreProvider) -> Result<()> {
         let objects = self.source.reader(stores)?;
         for Segment { key, digest, .. } in self.touched(&objects).await? {
-            let now = match NetCdfIndexer::default().index(&objects, key).await {
-                Ok(index) => {
-                    NetCdfIndexer::default().load(&objects, key, &index).and_then(|file| {
-                        Some(file.digest(file.variables.get(&self.variable)?.as_ref().ok()?))
-                    })
-                }
+            let indexer = NetCdfIndexer::new("", &self.source.group);
+            let now = match indexer.index(&objects, key).await {
+                Ok(index) => indexer.load(&objects, key, &index),
                 // A file that cannot be read may mean anything, so it counts as changed.
                 Err(Error::Source(_) | Error::Storage(gridshift_storage::Error::Changing(_))) => {
                     None
                 }
                 Err(error) => return Err(error),
             };
-            if now != Some(*digest) {
+            let mut digests = now.iter().flatten().filter_map(|NetCdfFile { contents, .. }| {
+                Some(contents.digest(contents.variables.get(&self.variable)?.as_ref().ok()?))
+            });
+            if !digests.any(|now| now == *digest) {
                 return Err(SourceError::Redefined(objects.address(key)).into());
             }
         }

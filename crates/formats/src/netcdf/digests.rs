@@ -8,56 +8,54 @@ use std::{collections::BTreeMap, sync::Arc};
 use gridshift_storage::{ObjectReader, Version, with_retries};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{file::NetCdfFile, index::NetCdfIndexer};
+use super::{index::NetCdfIndexer, segments::stored};
 use crate::{
     CatalogQuery, Result,
     files::{FileIndex, Indexer, Part, index_files},
+    join::{DataFile, Digests, SLAB_BYTES},
     references::read_region,
 };
 
-/// Values are read in slabs of about this size.
-pub(super) const SLAB_BYTES: u64 = 4 << 20;
-
-/// The hashes of one variable's stored values and encoding, by the file's key and the time step.
-/// A variable without dates has one hash of all its values, as step 0.
-pub(super) struct Digests(BTreeMap<String, (Version, BTreeMap<u64, u128>)>);
-
-impl Digests {
-    /// Hashes `variable` in the files `keys`: its first and last step, if it has a `time_axis`.
-    pub async fn read(
-        objects: &ObjectReader,
-        keys: Vec<String>,
-        (variable, time_axis): (&str, Option<usize>),
-        query: &CatalogQuery,
-    ) -> Result<Self> {
-        let indexer = DigestIndexer { variable: variable.into(), time_axis };
-        let digests = index_files(objects, &keys, indexer, query).await?;
-        Ok(Self(keys.into_iter().zip(digests).collect()))
+/// Hashes `variable` in a `group` of `files`: its first and last step, if it has a `time_axis`.
+pub(super) async fn read(
+    (objects, group): (&ObjectReader, &str),
+    files: &[&DataFile],
+    (variable, time_axis): (&str, Option<usize>),
+    query: &CatalogQuery,
+) -> Result<Digests> {
+    let indexer = DigestIndexer { group: group.into(), variable: variable.into(), time_axis };
+    // The members of a zip file have one key.
+    let mut keys: Vec<_> = files.iter().map(|file| file.key.clone()).collect();
+    keys.dedup();
+    let found = index_files(objects, &keys, indexer, query).await?;
+    let (found, mut all) = (keys.iter().zip(found).collect::<BTreeMap<_, _>>(), Digests::new());
+    for file in files {
+        let (version, digests) = &found[&file.key];
+        if let Some(Ok(own)) = file.variables.get(variable).filter(|_| *version == file.version) {
+            let steps = digests.range((stored(own).base, 0)..=(stored(own).base, u64::MAX));
+            all.extend(steps.map(|(&(_, step), &digest)| ((file.number, step), digest)));
+        }
     }
-
-    /// The hash of `step` in this version of `file`, if there is one.
-    pub fn get(&self, file: &NetCdfFile, step: u64) -> Option<u128> {
-        let (version, digests) = self.0.get(&file.key)?;
-        digests.get(&step).copied().filter(|_| *version == file.version)
-    }
+    Ok(all)
 }
 
 #[derive(Clone)]
 struct DigestIndexer {
+    group: Arc<str>,
     variable: Arc<str>,
     time_axis: Option<usize>,
 }
 
 impl DigestIndexer {
     async fn hash(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {
-        let headers = NetCdfIndexer::default();
+        let headers = NetCdfIndexer::new("", &self.group);
         let index = headers.index(objects, key).await?;
-        let file = headers.load(objects, key, &index).expect("an indexer loads its own index");
+        let files = headers.load(objects, key, &index).expect("an indexer loads its own index");
         let (axis, mut digests) = (self.time_axis.unwrap_or(0), BTreeMap::new());
-        if let Some(Ok(variable)) = file.variables.get(&*self.variable)
-            && let Some(&len @ 1..) = variable.stored.shape.get(axis)
-        {
-            let stored = &variable.stored;
+        for file in &files {
+            let Some(Ok(variable)) = file.contents.variables.get(&*self.variable) else { continue };
+            let Some(&len @ 1..) = variable.shape.get(axis) else { continue };
+            let stored = stored(variable);
             let slab = (SLAB_BYTES / variable.step_bytes(axis)).max(stored.chunk_shape[axis]);
             let ends = self.time_axis.map(|_| vec![0..1, len - 1..len]);
             for steps in ends.unwrap_or_else(|| std::iter::once(0..len).collect()) {
@@ -68,7 +66,7 @@ impl DigestIndexer {
                     let read = read_region(objects, key, &self.variable, stored, &region).await?;
                     hash.update(&read.values);
                 }
-                digests.insert(steps.start, hash.digest128());
+                digests.insert((stored.base, steps.start), hash.digest128());
             }
         }
         // If the file has changed meanwhile, the hashes are never used: they have the old version.
@@ -77,10 +75,11 @@ impl DigestIndexer {
 }
 
 impl Indexer for DigestIndexer {
-    type File = (Version, BTreeMap<u64, u128>);
+    /// The hashes go by where a file starts in its zip file, and by the step.
+    type File = (Version, BTreeMap<(u64, u64), u128>);
 
     fn format(&self) -> String {
-        let headers = NetCdfIndexer::default().format();
+        let headers = NetCdfIndexer::new("", &self.group).format();
         format!("digests 1 of {headers} {:?} {:?}", self.variable, self.time_axis)
     }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use hdf5_reader::{Attribute, Dataset, Datatype, Hdf5File, group::Group, storage::Storage};
 use netcdf_reader::{
-    NcAttrValue, NcAttribute, NcGroup, NcMetadataMode,
-    nc4::{attributes::is_internal_attribute, groups::build_root_group_metadata},
+    NcAttrValue, NcAttribute, NcGroup, NcMetadataMode, NcVariable,
+    nc4::{attributes::is_internal_attribute, groups::build_group_at_path},
 };
 
 use super::header::damaged;
@@ -26,18 +26,55 @@ const MAX_HEADER_BLOCKS: usize = 4096;
 /// The most groups of one file that are searched. Their links too may be a loop.
 const MAX_GROUPS: usize = 64;
 
-/// The root group of `file`, which has these `datasets`.
-pub(super) fn root_group(file: &Hdf5File, datasets: &[Dataset]) -> Result<NcGroup, String> {
-    let mut group = match build_root_group_metadata(file, NcMetadataMode::Strict) {
+/// The group at `path` in `file`, the datasets of its variables, and the groups below it.
+///
+/// A dimension of a group further up brings its coordinate along, as the CF conventions say (section 2.7).
+pub(super) fn group(
+    file: &Hdf5File,
+    path: &str,
+) -> Result<(NcGroup, Vec<Dataset>, Vec<Group>), String> {
+    let (mut below, mut datasets) =
+        file.root_group().and_then(|root| root.members()).map_err(damaged)?;
+    let (mut group, mut reached) = (metadata(file, "", &datasets, 0)?, String::new());
+    let mut inherited = Vec::new();
+    for name in path.split('/').filter(|name| !name.is_empty()) {
+        let Some(inner) = below.iter().find(|inner| own_name(inner.name()) == name) else {
+            let names: Vec<_> = below.iter().map(|inner| own_name(inner.name())).collect();
+            return Err(format!(
+                "it has no group {path}, and the groups in {reached}/ are {names:?}"
+            ));
+        };
+        let (first_own, own);
+        (first_own, (below, own)) = (datasets.len(), inner.members().map_err(damaged)?);
+        inherited.extend(group.variables.into_iter().filter(NcVariable::is_coordinate_variable));
+        inherited.retain(|outer| own.iter().all(|own| own_name(own.name()) != outer.name));
+        datasets.extend(own);
+        reached = format!("{reached}/{name}");
+        group = metadata(file, &reached, &datasets, first_own)?;
+    }
+    let dims = || group.variables.iter().flat_map(|variable| &variable.dimensions);
+    inherited.retain(|outer| dims().any(|dim| dim.name == outer.name));
+    group.variables.extend(inherited);
+    Ok((group, datasets, below))
+}
+
+/// The group at `path`. `datasets` has those of the groups above it, and from `first_own` on its own.
+fn metadata(
+    file: &Hdf5File,
+    path: &str,
+    datasets: &[Dataset],
+    first_own: usize,
+) -> Result<NcGroup, String> {
+    let mut group = match build_group_at_path(file, path, NcMetadataMode::Strict, false) {
         Err(error) if error.to_string().to_lowercase().contains("utf-8") => {
-            with_any_text(file, datasets).ok_or_else(|| damaged(error))?
+            with_any_text(file, path, &datasets[first_own..]).ok_or_else(|| damaged(error))?
         }
         group => group.map_err(damaged)?,
     };
     // The parser names a dimension by its scale's label, and NetCDF by its dataset.
-    let scales: Vec<_> = (datasets.iter().filter(|dataset| is_scale(dataset)))
+    let scales: BTreeSet<_> = (datasets.iter().filter(|dataset| is_scale(dataset)))
         .map(|scale| {
-            let name = own_name(scale);
+            let name = own_name(scale.name());
             let label = text(scale, "NAME").filter(|label| !label.starts_with(DIMENSION_ONLY));
             (label.unwrap_or_else(|| name.into()), name)
         })
@@ -69,14 +106,15 @@ pub(super) fn names_in(mut groups: Vec<Group>) -> BTreeSet<(String, usize)> {
         let (inner, datasets) = group.members().unwrap_or_default();
         groups.extend(inner);
         names.extend(
-            datasets.iter().map(|dataset| (own_name(dataset).into(), dataset.shape().len())),
+            datasets.iter().map(|dataset| (own_name(dataset.name()).into(), dataset.shape().len())),
         );
     }
     names
 }
 
-fn own_name(dataset: &Dataset) -> &str {
-    dataset.name().rsplit('/').next().unwrap_or_default()
+/// The last name in the `path` of a dataset or a group.
+pub(super) fn own_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or_default()
 }
 
 fn text(dataset: &Dataset, attribute: &str) -> Option<String> {
@@ -87,11 +125,11 @@ fn is_scale(dataset: &Dataset) -> bool {
     text(dataset, "CLASS").is_some_and(|class| class == "DIMENSION_SCALE")
 }
 
-/// The root group, with the attributes whose text is not UTF-8: NetCDF's characters have no encoding.
+/// The group at `path`, with the attributes whose text is not UTF-8: NetCDF's characters have no encoding.
 /// The parser's lenient mode passes over more than those, so this is `None` if anything else is amiss.
-fn with_any_text(file: &Hdf5File, datasets: &[Dataset]) -> Option<NcGroup> {
-    let mut group = build_root_group_metadata(file, NcMetadataMode::Lossy).ok()?;
-    add_other_text(&mut group.attributes, &file.root_group().ok()?.attributes().ok()?)?;
+fn with_any_text(file: &Hdf5File, path: &str, datasets: &[Dataset]) -> Option<NcGroup> {
+    let mut group = build_group_at_path(file, path, NcMetadataMode::Lossy, false).ok()?;
+    add_other_text(&mut group.attributes, &file.group(path).ok()?.attributes().ok()?)?;
     for dataset in datasets {
         if text(dataset, "NAME").is_some_and(|label| label.starts_with(DIMENSION_ONLY)) {
             continue;

@@ -16,6 +16,7 @@ use netcdf_reader::{
     NcAttribute, NcFormat, NcType, NcVariable,
     classic::{ClassicFile, data::compute_record_stride},
 };
+use serde::{Deserialize, Serialize};
 
 use super::hdf5;
 use crate::{
@@ -36,13 +37,21 @@ const RESULT_TRAILER_BYTES: u64 = 52;
 /// What follows [`RESULT_MAGIC`] since Gridshift 0.7.0.
 const RESULT_HAS_ORIGIN: &[u8] = b"gridshift origin as JSON";
 
-/// The root group of a file.
+/// One group of a file.
 pub(super) struct Header {
     pub attributes: Vec<NcAttribute>,
     /// Each variable with its values, or with the reason why they cannot be read.
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
     /// The name and the number of dimensions of each variable in the groups below it.
     pub in_groups: BTreeSet<(String, usize)>,
+    pub notes: Notes,
+}
+
+/// What is known of a file apart from its arrays.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Notes {
+    /// The names of the groups directly below the one that is read.
+    pub groups: Vec<String>,
     /// How many bytes follow all that the header describes, if they could hold a record or are a part of one.
     pub extra_bytes: Option<u64>,
     /// Whether a release of Gridshift with known wrong answers wrote the file.
@@ -50,6 +59,7 @@ pub(super) struct Header {
 }
 
 /// The values of a variable, or where they lie.
+#[derive(Clone)]
 pub(super) enum Contents {
     /// Numbers, or characters as `uint8`. A scalar has one axis of length 1.
     Stored(StoredArray),
@@ -58,15 +68,15 @@ pub(super) enum Contents {
     Strings(Vec<String>),
 }
 
-/// Parses the header of a file of any NetCDF format.
-#[expect(clippy::needless_pass_by_value, reason = "it is passed to `blocks::parse`")]
-pub(super) fn parse(file: DynStorage) -> Result<Header, String> {
+/// Parses a `group` of a file of any NetCDF format.
+pub(super) fn parse(file: &DynStorage, group: &str) -> Result<Header, String> {
     let signature = file.read_range(0, file.len().min(8) as usize).map_err(damaged)?;
     match &*signature {
-        [b'C', b'D', b'F', 1, ..] => classic(&file, NcFormat::Classic),
-        [b'C', b'D', b'F', 2, ..] => classic(&file, NcFormat::Offset64),
-        [b'C', b'D', b'F', 5, ..] => classic(&file, NcFormat::Cdf5),
-        HDF5_SIGNATURE => hdf5(&file),
+        HDF5_SIGNATURE => hdf5(file, group),
+        [b'C', b'D', b'F', ..] if !group.is_empty() => Err(format!("it has no group {group}")),
+        [b'C', b'D', b'F', 1, ..] => classic(file, NcFormat::Classic),
+        [b'C', b'D', b'F', 2, ..] => classic(file, NcFormat::Offset64),
+        [b'C', b'D', b'F', 5, ..] => classic(file, NcFormat::Cdf5),
         [b'G', b'R', b'I', b'B', ..] => {
             Err("it is a GRIB file, among NetCDF files or named like one".into())
         }
@@ -130,6 +140,8 @@ fn contiguous(
         index: ChunkIndex::Contiguous { offset, record_bytes },
         fill: default_fill(dtype),
         file_bytes,
+        base: 0,
+        added_axes: 0,
     }
 }
 
@@ -150,8 +162,7 @@ fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
         attributes: group.attributes,
         variables,
         in_groups: BTreeSet::new(),
-        extra_bytes,
-        is_old_result: false,
+        notes: Notes { extra_bytes, ..Notes::default() },
     })
 }
 
@@ -192,7 +203,7 @@ fn result_trailer(file: &DynStorage, end: u64) -> Option<Vec<u8>> {
     trailer.strip_prefix(RESULT_MAGIC).map(Vec::from)
 }
 
-fn hdf5(storage: &DynStorage) -> Result<Header, String> {
+fn hdf5(storage: &DynStorage, path: &str) -> Result<Header, String> {
     let file_bytes = storage.len();
     let file = Hdf5File::from_storage(storage.clone()).map_err(damaged)?;
     let superblock = file.superblock();
@@ -202,8 +213,7 @@ fn hdf5(storage: &DynStorage) -> Result<Header, String> {
     if superblock.offset_size != 8 || superblock.base_address != 0 {
         return Err("its HDF5 addresses are not those that the NetCDF library writes".into());
     }
-    let (groups, datasets) = file.root_group().and_then(|root| root.members()).map_err(damaged)?;
-    let group = hdf5::root_group(&file, &datasets)?;
+    let (group, datasets, groups) = hdf5::group(&file, path)?;
     let mut dims = group.variables.iter().flat_map(|variable| &variable.dimensions);
     let has_records = dims.any(|dim| dim.is_unlimited);
     let trailer = result_trailer(storage, superblock.eof_address);
@@ -229,13 +239,13 @@ fn hdf5(storage: &DynStorage) -> Result<Header, String> {
         Ok((variable, contents))
     };
     let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
-    checked(Header {
-        attributes: group.attributes,
-        variables,
-        in_groups: hdf5::names_in(groups),
+    let notes = Notes {
+        groups: groups.iter().map(|group| hdf5::own_name(group.name()).into()).collect(),
         extra_bytes,
         is_old_result: trailer.is_some_and(|rest| !rest.starts_with(RESULT_HAS_ORIGIN)),
-    })
+    };
+    let in_groups = hdf5::names_in(groups);
+    checked(Header { attributes: group.attributes, variables, in_groups, notes })
 }
 
 /// Fails if the file is truncated, and marks the variables whose layout makes no sense.

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use gridshift_grid::{Dtype, Encoding, Region, index::product};
@@ -15,25 +15,38 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    attributes, blocks,
-    file::{FileCoordinate, FileVariable, NetCdfFile, Unreadable, Values, has_date_units},
-    header::{self, Contents, element_type},
+    attributes,
+    header::{self, Contents, Header, Notes, element_type},
 };
 use crate::{
     Attributes, Result,
-    cf::{decode, labels},
-    files::{FileIndex, Indexer, Part},
+    cf::{
+        decode, labels,
+        time_axis::{self, has_absolute_units, has_date_units},
+    },
+    files::{FileBlocks, FileFormat, FileIndex, Indexer, Part, zip},
+    join::{DataFile, FileCoordinate, FileVariable, Unreadable, Values},
     references::{self, ChunkIndex, StoredArray},
 };
 
 /// A coordinate is read whole, so a larger one is not read.
 const MAX_COORDINATE_ELEMENTS: u64 = 1 << 27;
+/// The length of each of WRF's `Times`.
+const DATE_TEXT_BYTES: u64 = "2020-01-31_12:00:00".len() as u64;
 
-/// The [`Indexer`] of NetCDF files. An index has the global attributes, the names in other groups
-/// with the number of extra bytes, and then two parts for each array: its name with its
+/// One group of a NetCDF file.
+pub(super) struct NetCdfFile {
+    pub contents: DataFile,
+    pub notes: Notes,
+}
+
+/// The [`Indexer`] of NetCDF files. For the file, or for each member of a zip file, an index has its
+/// [`Heading`], the group's attributes, and then two parts for each array: its name with its
 /// [`Member`], and its attributes.
 #[derive(Clone, Default)]
 pub(super) struct NetCdfIndexer {
+    /// The path of the group that is read.
+    group: Arc<str>,
     /// As in xarray, the dataset has the attributes of its first file.
     first_key: Arc<str>,
     /// What has been decoded, by the hashes of its parts.
@@ -43,11 +56,16 @@ pub(super) struct NetCdfIndexer {
 
 type Pool<K, T> = Arc<Mutex<BTreeMap<K, Arc<T>>>>;
 
+/// A file's name in its zip file, its number of arrays, its notes, and the variables in other groups.
+type Heading<'a> = (&'a str, usize, Notes, BTreeSet<(String, usize)>);
+
 /// An array of a file, without its attributes.
 #[derive(Serialize, Deserialize)]
 enum Member {
     Variable(Result<Box<StoredVariable>, Unreadable>),
     Coordinate(Result<StoredCoordinate, String>),
+    /// See [`DataFile::unlisted_dates`].
+    UnlistedDates(StoredCoordinate),
 }
 
 /// The dimensions, layout and encoding of a data variable.
@@ -56,71 +74,72 @@ type StoredVariable = (Vec<String>, StoredArray, Encoding);
 type StoredCoordinate = (Vec<String>, Vec<u64>, Values);
 
 impl Indexer for NetCdfIndexer {
-    type File = NetCdfFile;
+    type File = Vec<NetCdfFile>;
 
     fn format(&self) -> String {
-        "NetCDF 9".into()
+        format!("NetCDF 10 {:?}", self.group)
     }
 
     /// Starts again if the file changes meanwhile.
     async fn index(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {
-        with_retries(|| read_index(objects, key)).await
+        with_retries(|| read_index(objects, key, &self.group)).await
     }
 
-    fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<NetCdfFile> {
-        let ([attributes, unread], members) = index.parts.split_first_chunk()?;
-        let (in_groups, extra_bytes, is_old_result) = unread.decode()?;
-        let mut file = NetCdfFile {
-            key: key.into(),
-            address: objects.address(key),
-            version: index.version,
-            attributes: if *self.first_key == *key {
-                decode_attributes(attributes)?
-            } else {
-                Attributes::new()
-            },
-            variables: BTreeMap::new(),
-            variable_order: Vec::new(),
-            coordinates: BTreeMap::new(),
-            in_groups,
-            extra_bytes,
-            is_old_result,
-        };
-        for [member, attributes] in members.as_chunks().0 {
-            let hashes = (member.hash, attributes.hash);
-            let known = self.coordinates.lock().get(&hashes).cloned();
-            if let Some(known) = known {
-                file.coordinates.insert(member.decode()?, Ok(known));
-                continue;
+    fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<Self::File> {
+        let (mut files, mut parts) = (Vec::with_capacity(1), &index.parts[..]);
+        while let Some(([heading, attributes], rest)) = parts.split_first_chunk() {
+            let (name, count, notes, in_groups): Heading = heading.decode()?;
+            let mut contents = DataFile::new(key, objects.address(key).join(name), index.version);
+            if *self.first_key == *key {
+                contents.attributes = decode_attributes(attributes)?;
             }
-            let attributes = self.attributes_in(attributes)?;
-            match member.decode()? {
-                (name, Member::Variable(stored)) => {
-                    let variable = stored.map(|stored| {
-                        let (dims, stored, encoding) = *stored;
-                        Box::new(FileVariable { dims, stored, encoding, attributes })
-                    });
-                    file.variable_order.push(String::clone(&name));
-                    file.variables.insert(name, variable);
-                }
-                (name, Member::Coordinate(stored)) => {
-                    let coordinate = stored.and_then(|(dims, shape, values)| {
-                        let attributes = Attributes::clone(&attributes);
-                        let new =
-                            FileCoordinate::new(dims, shape, values, attributes, &file.address)?;
-                        Ok(Arc::clone(self.coordinates.lock().entry(hashes).or_insert(new.into())))
-                    });
-                    file.coordinates.insert(name, coordinate);
-                }
+            let members;
+            (members, parts) = rest.split_at_checked(count.checked_mul(2)?)?;
+            for member in members.as_chunks().0 {
+                self.load_member(member, &mut contents)?;
             }
+            files.push(NetCdfFile { contents: DataFile { in_groups, ..contents }, notes });
         }
-        Some(file)
+        (!files.is_empty()).then_some(files)
     }
 }
 
 impl NetCdfIndexer {
-    pub fn new(first_key: &str) -> Self {
-        Self { first_key: first_key.into(), ..Self::default() }
+    pub fn new(first_key: &str, group: &str) -> Self {
+        Self { first_key: first_key.into(), group: group.into(), ..Self::default() }
+    }
+
+    fn load_member(&self, [member, attributes]: &[Part; 2], file: &mut DataFile) -> Option<()> {
+        let hashes = (member.hash, attributes.hash);
+        let known = self.coordinates.lock().get(&hashes).cloned();
+        if let Some(known) = known {
+            file.coordinates.insert(member.decode()?, Ok(known));
+            return Some(());
+        }
+        let attributes = self.attributes_in(attributes)?;
+        let coordinate = |(dims, shape, values): StoredCoordinate| {
+            FileCoordinate::new(dims, shape, values, Attributes::clone(&attributes)).map(Arc::new)
+        };
+        match member.decode()? {
+            (name, Member::Variable(stored)) => {
+                let variable = stored.map(|stored| {
+                    let (dims, stored, encoding) = *stored;
+                    let (shape, chunk_shape) = (stored.shape.clone(), stored.chunk_shape.clone());
+                    let (stored, digest) = (Some(stored), OnceLock::new());
+                    FileVariable { dims, shape, chunk_shape, stored, encoding, attributes, digest }
+                });
+                file.variable_order.push(String::clone(&name));
+                file.variables.insert(name, variable.map(Box::new));
+            }
+            (name, Member::Coordinate(stored)) => {
+                let pooled = |new| Arc::clone(self.coordinates.lock().entry(hashes).or_insert(new));
+                file.coordinates.insert(name, stored.and_then(coordinate).map(pooled));
+            }
+            (name, Member::UnlistedDates(stored)) => {
+                file.unlisted_dates = Some(name).zip(coordinate(stored).ok());
+            }
+        }
+        Some(())
     }
 
     fn attributes_in(&self, part: &Part) -> Option<Arc<Attributes>> {
@@ -140,38 +159,94 @@ fn decode_attributes(part: &Part) -> Option<Attributes> {
     serde_json::from_str(part.decode()?).ok()
 }
 
-async fn read_index(objects: &ObjectReader, key: &str) -> Result<FileIndex> {
-    let (version, header) = blocks::parse(objects, key, header::parse).await?;
+async fn read_index(objects: &ObjectReader, key: &str, group: &str) -> Result<FileIndex> {
+    let (file, mut parts) = (FileBlocks::open(objects, key).await?, Vec::new());
+    for piece in &zip::pieces(&file, FileFormat::NetCdf).await? {
+        let mut header = file.parse(piece, |file| header::parse(&file, group)).await?;
+        for (_, contents) in &mut header.variables {
+            if let Ok(Contents::Stored(stored)) = contents {
+                stored.base = piece.1.start;
+            }
+        }
+        parts.extend(parts_of(objects, key, &piece.0, header).await?);
+    }
+    if objects.version(key).await? != file.version() {
+        return Err(StorageError::Changing(objects.address(key)).into());
+    }
+    Ok(FileIndex { version: file.version(), parts })
+}
+
+/// The index of the file with this `header`, which has this `name` if `key` is a zip file.
+async fn parts_of(
+    objects: &ObjectReader,
+    key: &str,
+    name: &str,
+    header: Header,
+) -> Result<Vec<Part>> {
     let global = attributes::to_json(&header.attributes);
     let own = |(variable, _): &(NcVariable, _)| attributes::to_json(&variable.attributes);
     let mut all: Vec<_> = header.variables.iter().map(own).collect();
     let referenced: BTreeSet<String> =
         all.iter().chain([&global]).flat_map(decode::coordinate_names).map(String::from).collect();
-    inherit_date_units(&header, &mut all);
-    let mut parts = vec![
-        encode_attributes(&global),
-        Part::of(&(&header.in_groups, header.extra_bytes, header.is_old_result)),
-    ];
+    let names: Vec<_> = header.variables.iter().map(|(variable, _)| &*variable.name).collect();
+    time_axis::inherit_date_units(&names, &mut all);
+    let (mut parts, mut unlisted, mut has_dates) = (Vec::new(), Vec::new(), false);
     for ((variable, contents), mut attributes) in header.variables.into_iter().zip(all) {
         let name = &variable.name;
         let is_text_of_dimension = variable.dtype == NcType::Char
             && variable.ndim() == 2
             && variable.dimensions[0].name == *name;
+        let is_dated = has_date_units(&attributes) || has_absolute_units(&attributes);
         let member = if referenced.contains(name)
             || variable.is_coordinate_variable()
             || is_text_of_dimension
         {
+            has_dates |= is_dated && !is_relative_to_start(&attributes);
             let read = read_coordinate(objects, key, &variable, contents, &mut attributes);
             Member::Coordinate(read.await?)
         } else {
+            let may_be_dates = variable.dtype == NcType::Char
+                && matches!(variable.shape()[..], [_, DATE_TEXT_BYTES]);
+            if is_dated && !is_relative_to_start(&attributes) && variable.ndim() <= 1
+                || may_be_dates
+            {
+                unlisted.push((variable.clone(), contents.clone(), attributes.clone()));
+            }
             Member::Variable(describe_variable(&variable, contents, &mut attributes))
         };
         parts.extend([Part::of(&(name, member)), encode_attributes(&attributes)]);
     }
-    if objects.version(key).await? != version {
-        return Err(StorageError::Changing(objects.address(key)).into());
+    // Numbers come before text, which says nothing of its calendar.
+    let is_text = |variable: &NcVariable| variable.dtype == NcType::Char;
+    let has_numbers = unlisted.iter().any(|(variable, ..)| !is_text(variable));
+    unlisted.retain(|(variable, ..)| !has_dates && is_text(variable) != has_numbers);
+    if let Ok([(variable, contents, mut attributes)]) = <[_; 1]>::try_from(unlisted)
+        && let Ok(stored) =
+            read_coordinate(objects, key, &variable, contents, &mut attributes).await?
+        && let Some(dates) = as_numbers(stored, &mut attributes)
+    {
+        let member = (&variable.name, Member::UnlistedDates(dates));
+        parts.extend([Part::of(&member), encode_attributes(&attributes)]);
     }
-    Ok(FileIndex { version, parts })
+    let heading: Heading = (name, parts.len() / 2, header.notes, header.in_groups);
+    Ok([Part::of(&heading), encode_attributes(&global)].into_iter().chain(parts).collect())
+}
+
+/// Whether the units name no date, as WRF's `minutes since simulation start` do.
+fn is_relative_to_start(attributes: &Attributes) -> bool {
+    let units = attributes.get("units").and_then(|units| units.as_str()?.split_once(" since "));
+    units.is_some_and(|(_, date)| !date.contains(|letter: char| letter.is_ascii_digit()))
+}
+
+/// Dates as numbers, if they are numbers or are spelled as WRF's `Times`.
+fn as_numbers(
+    (dims, shape, values): StoredCoordinate,
+    attributes: &mut Attributes,
+) -> Option<StoredCoordinate> {
+    let Values::Strings(texts) = &values else { return Some((dims, shape, values)) };
+    let seconds: Option<Vec<_>> = texts.iter().map(|text| time_axis::of_text(text)).collect();
+    *attributes = Attributes::from_iter([("units".into(), time_axis::RESTATED_UNITS.into())]);
+    Some((dims, shape, Values::of_integers(&seconds?)))
 }
 
 /// Rewrites the variable's `attributes` for Zarr.
@@ -243,23 +318,6 @@ fn has_unwritten_date(dtype: Dtype, values: &[u8], attributes: &Attributes) -> b
         && has_date_units(attributes)
         && !attributes.contains_key("_FillValue")
         && values.chunks_exact(dtype.bytes()).any(is_default)
-}
-
-/// Gives bounds the units and the calendar of the dates that they bound (CF conventions, section 7.1).
-fn inherit_date_units(header: &header::Header, all: &mut [Attributes]) {
-    for parent in 0..all.len() {
-        let name = all[parent].get("bounds").or(all[parent].get("climatology"));
-        let bounds = header
-            .variables
-            .iter()
-            .position(|(variable, _)| name.is_some_and(|name| *name == variable.name));
-        let Some(bounds) = bounds.filter(|_| has_date_units(&all[parent])) else { continue };
-        for key in ["units", "calendar"] {
-            if let Some(value) = all[parent].get(key).cloned() {
-                all[bounds].entry(key).or_insert(value);
-            }
-        }
-    }
 }
 
 fn dims_of(variable: &NcVariable) -> Vec<String> {

@@ -7,7 +7,7 @@
 
 use gridshift_storage::{ByteSpan, Error as StorageError, ObjectReader, Version};
 
-use super::stored::{ChunkReference, MAX_AXES};
+use super::stored::{ChunkReference, MAX_AXES, StoredArray};
 use crate::{Result, SourceError, lru::SingleFlightLru};
 
 /// The signature, and the type of a node that indexes chunks.
@@ -44,7 +44,7 @@ pub(super) struct IndexedFile<'a> {
     pub key: &'a str,
     /// Tells the file from the others that the cache serves.
     pub number: usize,
-    pub bytes: u64,
+    pub stored: &'a StoredArray,
 }
 
 struct Node {
@@ -122,10 +122,11 @@ impl IndexedFile<'_> {
 
 impl Node {
     async fn read(file: IndexedFile<'_>, offset: u64, axes: usize) -> Result<Self> {
-        if offset >= file.bytes {
+        if offset >= file.stored.file_bytes {
             return Err(file.corrupt("points outside the file"));
         }
-        let span = ByteSpan::Range(offset..offset + node_bytes(axes));
+        let start = file.stored.base + offset;
+        let span = ByteSpan::Range(start..start + node_bytes(axes));
         let body = file.objects.get(file.key, span).await?.ok_or_else(|| file.missing())?;
         let version = body.version;
         Self::parse(&body.read().await?, axes, version).map_err(|problem| file.corrupt(problem))

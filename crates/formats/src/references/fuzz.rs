@@ -67,6 +67,8 @@ fn read(runtime: &Handle, file: &[u8]) -> Result<Vec<f64>> {
         index: ChunkIndex::BTree { offset: 0 },
         fill: 0,
         file_bytes: file.len() as u64,
+        base: 0,
+        added_axes: 0,
     };
     let packing = Encoding { scale: Some(0.5), decoded: Dtype::F64, ..Encoding::plain(Dtype::I16) };
     let (key, packing) = ("a.nc".into(), Some(packing.into()));

@@ -130,11 +130,10 @@ impl ChunkReader for ReferenceReader {
     ) -> Result<FetchedChunk> {
         let (number, region) = self.array.locate(&input.region);
         let segment = &self.array.segments[number];
-        let file =
-            IndexedFile { objects, key: &segment.key, number, bytes: segment.stored.file_bytes };
+        let file = IndexedFile { objects, key: &segment.key, number, stored: &segment.stored };
         let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
         for chunk in segment.stored.chunks_in(&region) {
-            let (version, body) = open(&self.index, file, &segment.stored, &chunk).await?;
+            let (version, body) = open(&self.index, file, &chunk).await?;
             if *listed.get_or_insert(version) != version {
                 return Err(StorageError::Changing(objects.address(&segment.key)).into());
             }
@@ -165,9 +164,9 @@ impl ChunkReader for ReferenceReader {
     async fn is_present(&self, objects: &ObjectReader, input: &Input) -> Result<bool> {
         let (number, region) = self.array.locate(&input.region);
         let Segment { key, stored, doubtful, .. } = &self.array.segments[number];
-        let file = IndexedFile { objects, key, number, bytes: stored.file_bytes };
+        let file = IndexedFile { objects, key, number, stored };
         for chunk in stored.chunks_in(&region) {
-            if open(&self.index, file, stored, &chunk).await?.1.is_none() {
+            if open(&self.index, file, &chunk).await?.1.is_none() {
                 return Ok(self.absent == AbsentChunks::Fill);
             }
         }
@@ -247,15 +246,16 @@ fn holds<const N: usize>(elements: &[u8], element: &[u8]) -> bool {
 async fn open<'a>(
     index: &BTreeCache,
     file: IndexedFile<'a>,
-    stored: &StoredArray,
     chunk: &Region,
 ) -> Result<(Version, Option<(ObjectBody<'a>, u32)>)> {
+    let stored = file.stored;
     let (indexed, reference) = match stored.index {
         ChunkIndex::Contiguous { offset, record_bytes } => {
             (None, Some(stored.range_of(chunk, offset, record_bytes)))
         }
         ChunkIndex::BTree { offset } => {
-            let first: Vec<_> = chunk.0.iter().map(|range| range.start).collect();
+            let first: Vec<_> =
+                chunk.0[stored.added_axes..].iter().map(|range| range.start).collect();
             let (version, reference) = index.look_up(file, offset, &first).await?;
             (Some(version), reference)
         }
@@ -275,9 +275,10 @@ async fn open<'a>(
     let (len, codecs) = (length(&bytes), stored.codecs(skipped_filters));
     let fits =
         codecs.and_then(|codecs| codecs.check_stored_len(len, stored.bytes_of(chunk.shape())));
-    if len == 0 || len > u32::MAX.into() || bytes.end > file.bytes || fits.is_err() {
+    if len == 0 || len > u32::MAX.into() || bytes.end > stored.file_bytes || fits.is_err() {
         return Err(file.corrupt("gives a chunk a place, a length or filters that it cannot have"));
     }
+    let bytes = stored.base + bytes.start..stored.base + bytes.end;
     let body =
         file.objects.get(file.key, ByteSpan::Range(bytes)).await?.ok_or_else(|| file.missing())?;
     let version = check(body.version)?;
@@ -390,10 +391,9 @@ pub(crate) async fn read_region(
     let corrupt =
         |problem| SourceError::file(objects.address(key), format!("as to {name}, {problem}"));
     let (codecs, chunk_bytes) = (stored.codecs(0).map_err(corrupt)?, stored.chunk_bytes());
-    let (index, file) =
-        (&BTreeCache::default(), IndexedFile { objects, key, number: 0, bytes: stored.file_bytes });
+    let (index, file) = (&BTreeCache::default(), IndexedFile { objects, key, number: 0, stored });
     let fetch = |chunk| async move {
-        let fetched = match open(index, file, stored, &chunk).await?.1 {
+        let fetched = match open(index, file, &chunk).await?.1 {
             Some((body, skipped_filters)) => (body.read().await?, skipped_filters),
             None => (Vec::new(), 0),
         };

@@ -34,6 +34,10 @@ pub(crate) struct StoredArray {
     pub fill: u64,
     /// The size of the file. A reference beyond it is corrupt.
     pub file_bytes: u64,
+    /// Where the file starts in the zip file that holds it. All offsets count from there.
+    pub base: u64,
+    /// How many of the first axes the file does not have, such as that of a scalar time.
+    pub added_axes: usize,
 }
 
 /// The [HDF5 filters](https://github.com/HDFGroup/hdf5_plugins/blob/master/docs/RegisteredFilterPlugins.md)
@@ -83,6 +87,20 @@ impl StoredArray {
             bytes *= len;
         }
         chunk_shape
+    }
+
+    /// The same array with at least so many `axes`. The new ones come first, and have the length 1.
+    pub fn with_axes(&self, axes: usize) -> Self {
+        let added_axes = axes.saturating_sub(self.shape.len());
+        let [shape, chunk_shape] =
+            [&self.shape, &self.chunk_shape].map(|own| [&vec![1; added_axes][..], own].concat());
+        Self { shape, chunk_shape, filters: self.filters.clone(), added_axes, ..*self }
+    }
+
+    /// All that the file itself says of how the array is stored.
+    pub fn layout(&self) -> impl Serialize {
+        let Self { dtype, is_big_endian, shape, chunk_shape, filters, index, fill, .. } = self;
+        (dtype, is_big_endian, shape, chunk_shape, filters, index, fill, self.file_bytes)
     }
 
     /// Refuses what a reader could not compute with. The other methods rely on this check.
@@ -177,8 +195,9 @@ impl StoredArray {
         record_bytes: u64,
     ) -> ChunkReference {
         let starts = chunk.0.iter().map(|range| range.start);
-        let in_record = ravel(starts.zip(self.shape.iter().copied()).skip(1));
-        let start = offset + chunk.0[0].start * record_bytes + self.bytes_of([in_record]);
+        let in_record = ravel(starts.zip(self.shape.iter().copied()).skip(self.added_axes + 1));
+        let start =
+            offset + chunk.0[self.added_axes].start * record_bytes + self.bytes_of([in_record]);
         ChunkReference { bytes: start..start + self.bytes_of(chunk.shape()), skipped_filters: 0 }
     }
 }

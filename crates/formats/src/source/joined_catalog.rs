@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
-use gridshift_grid::{AxisChunks, Region};
+use gridshift_grid::{AxisChunks, InvalidRequest, Region, SourceCoordinate};
 use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
 use gridshift_storage::{Location, without_secrets};
 
 use crate::{
     Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceSchema,
-    cf::{coordinates::coordinates_by_variable, labels},
+    cf::{coordinates::coordinates_by_variable, labels, time_axis},
 };
 
 /// The sources of a plan, whose variables, labels and coordinates each have a [`qualified_name`].
@@ -18,6 +18,9 @@ use crate::{
 pub(crate) struct JoinedCatalog {
     /// Each source, by the name that its scans give it.
     sources: BTreeMap<Option<String>, Box<dyn Catalog>>,
+    /// The source and the own name of each part of a concatenated variable, and of each auxiliary
+    /// coordinate that stands in for a dimension's labels.
+    aliases: BTreeMap<String, (Option<String>, String)>,
     schema: SourceSchema,
     /// The location of the job's own source, without what may be secret.
     name: String,
@@ -48,6 +51,15 @@ impl JoinedCatalog {
             scalar.chunks = vec![AxisChunks::regular(1, 1)];
         }
         extend(&mut all.dataset.coordinates, source, &coordinates_by_variable(added));
+        for (name, concatenated) in &added.dataset.concatenations {
+            let mut concatenated = concatenated.clone();
+            for part in &mut concatenated.parts {
+                let own = std::mem::replace(part, qualified_name(source, part));
+                all.dataset.coordinates.remove(part);
+                self.aliases.insert(part.clone(), (source.map(String::from), own));
+            }
+            all.dataset.concatenations.insert(qualified_name(source, name), concatenated);
+        }
         extend(&mut all.dataset.labels, source, &added.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
         extend(&mut all.dataset.units, source, &added.dataset.units);
@@ -60,6 +72,73 @@ impl JoinedCatalog {
             (all.left_out, all.places) = (added.left_out.clone(), added.places.clone());
         }
         self.sources.insert(source.map(String::from), catalog);
+    }
+
+    /// Labels each dimension of the job's own source that `query` takes for time, and whose dates are an
+    /// auxiliary coordinate, with those dates. Any other request sees it as xarray does (journal 1640).
+    pub async fn label_times(&mut self, query: &CatalogQuery) -> Result<()> {
+        let (schema, mut wanted) = (self.sources[&None].schema(), BTreeMap::new());
+        for (name, variable) in
+            schema.dataset.variables.iter().filter(|(name, _)| query.includes(name))
+        {
+            let all = schema.coordinates.iter().map(|(name, found)| (name.as_str(), found));
+            let dated = all.filter(|(_, found)| time_axis::has_date_units(&found.attributes));
+            let described = (&variable.dims[..], &schema.variable_attributes[name]);
+            let axes = time_axis::find(described, dated, |dim| schema.coordinates.get(dim));
+            let Some(time) = axes.first() else { continue };
+            let Some(dim) = time.dim.filter(|dim| *dim != time.coordinate) else { continue };
+            let is_time = [None, Some(dim.into())].iter().any(|dim| query.time_dims.contains(dim));
+            // Labels of its own keep their meaning.
+            let is_selected = query.selected_dims.contains(dim);
+            if if is_selected { !schema.coordinates.contains_key(dim) } else { is_time } {
+                wanted
+                    .entry(dim.to_owned())
+                    .or_insert_with(BTreeSet::new)
+                    .insert(time.coordinate.to_owned());
+            }
+        }
+        for (dim, mut names) in wanted {
+            let name = names.pop_first().expect("a name has been added");
+            if let Some(other) = names.first() {
+                let problem = format!("and {other} are two times along {dim}");
+                let advice = "ask for the variables of one at a time";
+                return Err(InvalidRequest::variable(&name, problem, advice).into());
+            }
+            self.label_with(&dim, name).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a copy of the coordinate `name` that of the dimension `dim`.
+    async fn label_with(&mut self, dim: &str, name: String) -> Result<()> {
+        let mut coordinate = self.schema.coordinates[&name].clone();
+        coordinate.attributes.remove("bounds");
+        let Coordinate { dims, shape, attributes, encoding } = coordinate.clone();
+        let all = Region(shape.iter().map(|&len| 0..len).collect());
+        let values = self.read_coordinate(&name, &all).await?;
+        let labels = match labels::of_values(values, encoding.as_ref(), &attributes) {
+            Ok(Some(labels)) => labels,
+            Err(labels::Undecodable::Dates(invalid)) => return Err(invalid.into()),
+            _ => return Ok(()),
+        };
+        let own = SourceCoordinate {
+            name: dim.into(),
+            dims,
+            shape,
+            is_attached: true,
+            ..Default::default()
+        };
+        let dataset = &mut self.schema.dataset;
+        for (variable, coordinates) in &mut dataset.coordinates {
+            if dataset.variables[variable].dims.iter().any(|own| own == dim) {
+                coordinates.retain(|coordinate| coordinate.name != dim);
+                coordinates.push(own.clone());
+            }
+        }
+        dataset.labels.insert(dim.into(), labels);
+        self.schema.coordinates.insert(dim.into(), coordinate);
+        self.aliases.insert(dim.into(), (None, name));
+        Ok(())
     }
 
     /// Reads the labels of the auxiliary and scalar coordinates that `query` may make an index.
@@ -97,7 +176,10 @@ impl JoinedCatalog {
     }
 
     /// The catalog that has `name`, and what it calls that.
-    fn find<'a>(&self, name: &'a str) -> (&dyn Catalog, &'a str) {
+    fn find<'a>(&'a self, name: &'a str) -> (&'a dyn Catalog, &'a str) {
+        if let Some((source, own)) = self.aliases.get(name) {
+            return (&*self.sources[source], own);
+        }
         let (source, name) = split_qualified_name(name);
         (&*self.sources[&source.map(String::from)], name)
     }

@@ -6,8 +6,11 @@ use std::{
 };
 
 use gridshift_plan::{
-    AbsentChunks, Literal, LogicalPlan,
-    operator::{Change, CoordinateLabels, ExtraBytes, OldResult, Operator, Relabel, Scan},
+    AbsentChunks, ChunkSize, GroupKey, Literal, LogicalPlan,
+    operator::{
+        Aggregate, Change, CoordinateLabels, ExtraBytes, OldResult, Operator, Relabel, Scan,
+        Selector,
+    },
 };
 use gridshift_storage::ReadAccess;
 
@@ -22,6 +25,10 @@ pub struct CatalogQuery {
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
     /// groups by time without naming one.
     pub needs_all_dates: bool,
+    /// The dimensions that the request takes for time. `None` stands for each variable's own time.
+    pub time_dims: BTreeSet<Option<String>>,
+    /// The dimensions whose labels the request selects by, or computes with.
+    pub selected_dims: BTreeSet<String>,
     /// The coordinates whose labels are needed because `swap_dims` or `expand_dims` may make them an index.
     pub new_indexes: BTreeSet<String>,
     /// The scans whose values the request computes with. The others' are only copied.
@@ -91,6 +98,11 @@ impl CatalogQuery {
         self.unchecked_sources.contains(&self.source)
     }
 
+    /// Whether the request groups or selects along `dim`, and expects the source to have that dimension.
+    pub(crate) fn needs_dimension(&self, dim: &str) -> bool {
+        self.time_dims.contains(&Some(dim.into())) || self.selected_dims.contains(dim)
+    }
+
     /// Whether it is an error if the labels of `dim` are dates that cannot be decoded.
     pub fn needs_dates(&self, dim: &str) -> bool {
         self.needs_all_dates || self.date_dims.contains(dim)
@@ -127,9 +139,23 @@ impl From<&LogicalPlan> for CatalogQuery {
                 literals.iter().flat_map(|literal| literal.coordinates.keys().map(String::as_str)),
             );
         }
+        let is_of_source =
+            |dim: &String| !plan.operators().iter().any(|operator| makes(operator, dim));
         let (needs_all_dates, date_dims) = (date_dims.is_none(), date_dims.map(owned));
         Self {
             computed_scans: computed_scans(plan),
+            time_dims: plan
+                .operators()
+                .iter()
+                .flat_map(time_dims)
+                .filter(|dim| dim.as_ref().is_none_or(is_of_source))
+                .collect(),
+            selected_dims: plan
+                .operators()
+                .iter()
+                .filter_map(selected_dim)
+                .filter(is_of_source)
+                .collect(),
             new_indexes: new_indexes(plan),
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
@@ -146,6 +172,48 @@ impl From<&LogicalPlan> for CatalogQuery {
             indexes_in_rounds: None,
             settle_time: Duration::ZERO,
         }
+    }
+}
+
+/// The dimensions that `operator` needs to be time. See [`CatalogQuery::time_dims`].
+fn time_dims(operator: &Operator) -> Vec<Option<String>> {
+    match operator {
+        Operator::Aggregate(Aggregate { grouping: Some(grouping), .. })
+            if grouping.keys.iter().all(|key| matches!(key, GroupKey::Date(_))) =>
+        {
+            vec![grouping.dim.clone()]
+        }
+        Operator::Aggregate(Aggregate { grouping: None, over: None, .. }) => vec![None],
+        Operator::Rechunk(rechunk) => (rechunk.chunks.iter())
+            .filter(|(_, size)| matches!(size, ChunkSize::Period(_)))
+            .map(|(dim, _)| Some(dim.clone()))
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Whether `operator` may make a dimension that is called `dim`.
+fn makes(operator: &Operator, dim: &String) -> bool {
+    match operator {
+        Operator::Relabel(Relabel { change: Change::Rename(new) | Change::Swap(new), .. }) => {
+            new.values().any(|new| new == dim)
+        }
+        Operator::Relabel(Relabel { change: Change::Expand { dim: new, .. }, .. }) => new == dim,
+        Operator::Take(take) => take.dim == *dim && !take.positions.contains_key(dim),
+        _ => false,
+    }
+}
+
+/// The dimension whose labels `operator` selects by or computes with, if any.
+fn selected_dim(operator: &Operator) -> Option<String> {
+    match operator {
+        Operator::Select(select)
+            if !matches!(select.by, Selector::Indices(..) | Selector::Digest { .. }) =>
+        {
+            Some(select.dim.clone())
+        }
+        Operator::Labels(labels) => Some(labels.dim.clone()),
+        _ => None,
     }
 }
 

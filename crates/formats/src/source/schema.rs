@@ -46,8 +46,18 @@ impl SourceSchema {
     /// is sorted by name whatever the case.
     pub fn variables_in_order(&self) -> Vec<&String> {
         let mut names: Vec<_> = self.dataset.variables.keys().collect();
+        // The parts of a concatenated variable.
+        names.retain(|name| !name.contains('/'));
         names.sort_by_cached_key(|name| (self.places.get(*name), name.to_lowercase()));
         names
+    }
+
+    /// The variables that have an [array](crate::Catalog::array): all but those made of others.
+    pub fn stored_variables(&self) -> impl Iterator<Item = (&String, &Variable)> {
+        self.dataset
+            .variables
+            .iter()
+            .filter(|(name, _)| !self.dataset.concatenations.contains_key(*name))
     }
 
     /// Leaves out an array that no request needs, and that has this `fault`.

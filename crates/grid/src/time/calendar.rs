@@ -49,6 +49,11 @@ impl Calendar {
         matches!(self, Self::Standard | Self::Gregorian)
     }
 
+    /// Whether the standard and the proleptic Gregorian calendar agree from the `day` with this number on.
+    pub fn is_after_reform(day: i64) -> bool {
+        day >= Self::Gregorian.count(REFORM)
+    }
+
     /// The number of `date`, if this calendar has such a day.
     pub fn day_number(self, date: Date) -> Option<i64> {
         if !(1..=12).contains(&date.month) {

@@ -188,9 +188,21 @@ impl Times {
                 .eq(others.clone().map(|index| other.nanos_since_1970(index)))
     }
 
-    /// Whether `other` has the same calendar, by whichever name.
+    /// Whether `other` has the same calendar, by whichever name. The standard calendar is the proleptic
+    /// Gregorian one from 15 October 1582 on.
     pub fn has_calendar_of(&self, other: &Self) -> bool {
-        self.calendar == other.calendar
+        let is_gregorian = |times: &Self| {
+            let mut days = (0..times.count()).map(|index| day_of(times.instant(index)));
+            times.calendar.is_pandas_calendar() && days.all(Calendar::is_after_reform)
+        };
+        self.calendar == other.calendar || is_gregorian(self) && is_gregorian(other)
+    }
+
+    /// The days from 1970-01-01 to this year, month and day, if `calendar` has such a day.
+    pub fn days_since_1970([year, month, day]: [i64; 3], calendar: &str) -> Option<i64> {
+        let calendar = Calendar::named(calendar)?;
+        let number = calendar.day_number(Date { year, month, day })?;
+        Some(number - calendar.first_day(Period::Year, 1970))
     }
 
     /// The time at `index`, in nanoseconds since 1970-01-01 of its calendar.

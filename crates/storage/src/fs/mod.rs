@@ -70,19 +70,34 @@ pub(crate) struct SyncBeforeRead;
 pub(crate) struct NoSync;
 
 /// Opens `path` for reading, through any links. A pipe is refused, since it may never be written.
-#[expect(clippy::disallowed_methods, reason = "it only reads")]
 pub(crate) fn open_unless_pipe(path: &std::path::Path) -> io::Result<File> {
+    Ok(open_with_metadata(path)?.0)
+}
+
+/// Like [`open_unless_pipe`], with the attributes that it has looked at.
+#[expect(clippy::disallowed_methods, reason = "it only reads")]
+pub(crate) fn open_with_metadata(path: &std::path::Path) -> io::Result<(File, Metadata)> {
     let no_wait = OFlags::NONBLOCK.bits().cast_signed();
     let file = match File::options().read(true).custom_flags(no_wait).open(path) {
         // Another process has a lease, which only a plain file can have, and is about to give it up.
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return File::open(path),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => File::open(path)?,
         opened => opened?,
     };
-    if file.metadata()?.file_type().is_fifo() {
+    let metadata = file.metadata()?;
+    if metadata.file_type().is_fifo() {
         let problem = format!("{} is not a plain file", path.display());
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
     }
-    Ok(file)
+    Ok((file, metadata))
+}
+
+/// Explains the `error` of a `flock` that failed for another reason than that the lock is held.
+pub fn cannot_lock(error: &io::Error) -> io::Error {
+    let message = format!(
+        "its file system cannot lock files (flock: {error})\n  Use another file system, or have \
+         this one mounted with locks, as Lustre is by the option `flock`."
+    );
+    io::Error::new(error.kind(), message)
 }
 
 /// Whether this process may not write in `folder`, or in the nearest one above it that exists.

@@ -7,20 +7,21 @@ pub(crate) mod bulk_stat;
 pub(crate) mod download;
 pub(crate) mod list;
 pub(crate) mod recent;
+mod stamp;
 pub(crate) mod start;
 pub(crate) mod version;
 
 use std::{
     collections::BTreeSet,
-    fs::{File, Metadata},
+    fs::File,
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
@@ -28,16 +29,21 @@ use self::{
     bulk_stat::bulk_stat,
     download::{Download, DownloadError, RemoteReader, version_of_tag},
     recent::UnsettledDevices,
+    stamp::Stamp,
 };
 use crate::{
     Error, FetchLimits, Location, RecentSince, Result, Version, WatchedRequest,
-    fs::{PathHandle, open_unless_pipe},
+    fs::{PathHandle, open_with_metadata},
     remote::BucketTraffic,
     watch, with_retries,
 };
 
 /// How many HEAD requests one lookup of versions has in flight.
 const CONCURRENT_HEADS: usize = 64;
+/// On how many threads one lookup of versions calls `stat`, which on Lustre or NFS is a round trip.
+const CONCURRENT_STATS: usize = 16;
+/// A thread is not worth waking for fewer files (journal 1646).
+const MIN_STATS_PER_THREAD: usize = 64;
 /// A file is read in steps of this size, so that a slow read is not taken for a silent one. Reads
 /// that share a link end their steps together, so the link must carry a step of each in half a minute.
 const FILE_STEP_BYTES: usize = 256 << 10;
@@ -66,36 +72,37 @@ struct FileReader {
 }
 
 impl FileReader {
-    fn open(&self, key: &str) -> io::Result<File> {
-        if self.confined {
-            PathHandle::find(&self.root, key)?.open()
+    fn open(&self, key: &str) -> io::Result<(File, Stamp)> {
+        let (file, metadata) = if self.confined {
+            let file = PathHandle::find(&self.root, key)?.open()?;
+            file.metadata().map(|metadata| (file, metadata))?
         } else {
-            open_unless_pipe(&self.root.join(key))
-        }
+            open_with_metadata(&self.root.join(key))?
+        };
+        Ok((file, metadata.into()))
     }
 
     /// The attributes that a file has now. A network file system answers a plain `stat` from a cache,
     /// NFS for up to a minute, and asks its server only at `open` or when told to (journal 1162).
-    fn metadata(&self, key: &str) -> io::Result<Metadata> {
+    fn stamp(&self, key: &str) -> io::Result<Stamp> {
         let path = self.root.join(key);
         let refresh = || statx(CWD, &path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
         // Opening gives the error of a file that is absent, and serves where there is no `statx`.
-        if self.confined || refresh().is_err() {
-            self.open(key)?.metadata()
-        } else {
-            path.metadata()
+        match (!self.confined).then(refresh) {
+            Some(Ok(file)) => Ok(file.into()),
+            _ => Ok(self.open(key)?.1),
         }
     }
 
     /// A file's version, without its contents. The device number is left out, because a shared file
     /// system has a different one on each machine.
-    fn version(&self, key: &str, file: &Metadata) -> io::Result<Version> {
-        let (size, inode) = (file.size() as i64, file.ino() as i64);
-        let stamp = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
-        let version = Version::of(stamp.map(i64::to_le_bytes).as_flattened());
+    fn version(&self, key: &str, file: &Stamp) -> io::Result<Version> {
+        let pairs = [[file.len as i64, file.inode as i64], file.modified, file.changed];
+        let version =
+            Version::of(pairs.map(|pair| pair.map(i64::to_le_bytes)).as_flattened().as_flattened());
         let is_recent = self.recent_since.includes(file)
             || self.recent_since.includes_time(i64::MAX)
-                && self.unsettled.hold(file, || self.open(key))?;
+                && self.unsettled.hold(file, || Ok(self.open(key)?.0))?;
         Ok(if is_recent { version.recent() } else { version })
     }
 }
@@ -270,7 +277,7 @@ impl ObjectReader {
         let request = WatchedRequest::begin(self.address(key));
         let version = match &self.backend {
             ReadBackend::FileReader(files) => {
-                files.metadata(key).and_then(|file| files.version(key, &file)).map_err(from_io)
+                files.stamp(key).and_then(|file| files.version(key, &file)).map_err(from_io)
             }
             ReadBackend::Store(remote) => {
                 async { Ok(remote.version_of(&remote.store.head(&Key::parse(key)?).await?)) }.await
@@ -284,11 +291,15 @@ impl ObjectReader {
         if self.are_remote() {
             return self.look_up(keys, CONCURRENT_HEADS).await;
         }
-        let files = self.clone();
-        let look_up = move || futures::executor::block_on(files.look_up(keys, 1));
-        crate::panics::spawn_blocking(look_up)
-            .await
-            .map_err(|error| self.failed("", error.into()))?
+        let share = keys.len().div_ceil(CONCURRENT_STATS).max(MIN_STATS_PER_THREAD);
+        let each = keys.chunks(share).map(|keys| {
+            let (files, keys) = (self.clone(), keys.to_vec());
+            crate::panics::spawn_blocking(move || {
+                futures::executor::block_on(files.look_up(keys, 1))
+            })
+        });
+        let each = try_join_all(each).await.map_err(|error| self.failed("", error.into()))?;
+        Ok(each.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Fails if an object store denies reading one of `keys`. It asks for one byte of each, `at_once`
@@ -346,15 +357,14 @@ impl ObjectReader {
 type OpenedSpan<'a> = (Version, u64, Range<u64>, BodyReader<'a>);
 
 fn open_file<'a>(files: &'a FileReader, key: &str, span: ByteSpan) -> io::Result<OpenedSpan<'a>> {
-    let file = files.open(key)?;
-    let metadata = file.metadata()?;
-    if files.recent_since.has_just_settled(&metadata) {
+    let (file, stamp) = files.open(key)?;
+    if files.recent_since.has_just_settled(&stamp) {
         recent::write_back(&file);
     }
-    let size = metadata.len();
+    let size = stamp.len;
     let span = span.within(size);
     let content = BodyReader::File { files, file, offset: span.start };
-    Ok((files.version(key, &metadata)?, size, span, content))
+    Ok((files.version(key, &stamp)?, size, span, content))
 }
 
 async fn open_object<'a>(
@@ -404,7 +414,7 @@ impl ObjectBody<'_> {
                     let content = recent::content_hash(&file, hashed, offset, into)?;
                     Ok(self.version.with_content(content))
                 });
-                let now = file.metadata().and_then(|file| files.version(self.key, &file));
+                let now = file.metadata().and_then(|file| files.version(self.key, &file.into()));
                 request.end(outcome.is_ok());
                 if now.map_err(failed_io)? != self.version {
                     return Err(changing());

@@ -7,16 +7,17 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{File, Metadata},
+    fs::File,
     io,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     sync::{Arc, Mutex, PoisonError},
     time::{Duration, SystemTime},
 };
 
 use serde::{Deserialize, Serialize};
 
+use super::stamp::Stamp;
 use crate::Sha256;
 
 /// How long a kernel is taken to leave a page dirty at most. Linux's default is 35 s, but machines
@@ -60,7 +61,7 @@ impl RecentSince {
         Self { settled_ns: later.settled_ns, ..self }
     }
 
-    pub(super) fn includes(self, file: &Metadata) -> bool {
+    pub(super) fn includes(self, file: &Stamp) -> bool {
         self.includes_time(write_end_ns(file))
     }
 
@@ -70,7 +71,7 @@ impl RecentSince {
     }
 
     /// Whether `file` is at rest, but may still have dirty pages.
-    pub(super) fn has_just_settled(self, file: &Metadata) -> bool {
+    pub(super) fn has_just_settled(self, file: &Stamp) -> bool {
         let earliest = self.settled_ns.saturating_sub(MAX_DIRTY_TIME.as_nanos() as i64);
         (earliest..self.settled_ns).contains(&write_end_ns(file))
     }
@@ -83,31 +84,26 @@ pub(super) struct UnsettledDevices(Arc<Mutex<BTreeMap<u64, bool>>>);
 
 impl UnsettledDevices {
     /// Whether `file` lies on one. `open` opens it, if it is the first file of its device.
-    pub fn hold(
-        &self,
-        file: &Metadata,
-        open: impl FnOnce() -> io::Result<File>,
-    ) -> io::Result<bool> {
+    pub fn hold(&self, file: &Stamp, open: impl FnOnce() -> io::Result<File>) -> io::Result<bool> {
         let devices = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
         // Linux gives a file system without a disk of its own the major number 0.
-        if !cfg!(target_os = "linux") || rustix::fs::major(file.dev() as _) != 0 || !file.is_file()
-        {
+        if !cfg!(target_os = "linux") || rustix::fs::major(file.device as _) != 0 || !file.is_file {
             return Ok(false);
         }
-        if let Some(&known) = devices().get(&file.dev()) {
+        if let Some(&known) = devices().get(&file.device) {
             return Ok(known);
         }
         let kind = rustix::fs::fstatfs(open()?)?.f_type;
         let is_unsettled = [TMPFS_MAGIC, OVERLAYFS_MAGIC].contains(&i128::from(kind));
-        devices().insert(file.dev(), is_unsettled);
+        devices().insert(file.device, is_unsettled);
         Ok(is_unsettled)
     }
 }
 
 /// When a `write` of the whole `file` would have ended, had it begun at the file's change time.
-fn write_end_ns(file: &Metadata) -> i64 {
-    let end_s = file.ctime().saturating_add_unsigned(file.len() / MIN_WRITE_BYTES_PER_S);
-    end_s.saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec())
+fn write_end_ns(file: &Stamp) -> i64 {
+    let end_s = file.changed[0].saturating_add_unsigned(file.len / MIN_WRITE_BYTES_PER_S);
+    end_s.saturating_mul(1_000_000_000).saturating_add(file.changed[1])
 }
 
 /// Writes back this machine's dirty pages of `file`. The kernel then write-protects them in every
@@ -168,8 +164,8 @@ mod tests {
         let in_a_minute = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_mins(1);
         let since_ns = in_a_minute.as_nanos() as i64;
         let since = RecentSince { since_ns, settled_ns: since_ns };
-        assert!(!since.includes(&file.metadata().unwrap()));
+        assert!(!since.includes(&file.metadata().unwrap().into()));
         file.set_len(1 << 30).unwrap();
-        assert!(since.includes(&file.metadata().unwrap()));
+        assert!(since.includes(&file.metadata().unwrap().into()));
     }
 }

@@ -13,7 +13,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use super::{
-    Bucket, BucketTraffic, ConditionalWrites, Service,
+    Bucket, BucketTraffic, ConditionalWrites, Service, aws_profile,
     client::HedgingClient,
     conditional::{AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
     guard::{GuardedClient, Rules},
@@ -51,32 +51,39 @@ impl Bucket<'_> {
     /// The bucket's client. It is kept while its options stay the same, so that its connections and
     /// tokens are reused.
     pub fn client(&self, confined: bool) -> Result<Client, String> {
-        type Made = (BTreeMap<String, Options>, Client);
+        type Made = (BTreeMap<String, Options>, Options, Client);
         static CLIENTS: Mutex<BTreeMap<ClientKey, Made>> = Mutex::new(BTreeMap::new());
         let (key, options) = ((self.to_string(), self.anonymous, confined), options_of(*self)?);
+        let own = self.builder_options(options.values().next())?;
         let mut clients = CLIENTS.lock();
-        if let Some((_, client)) = clients.get(&key).filter(|(known, _)| *known == options) {
+        if let Some((.., client)) =
+            clients.get(&key).filter(|made| made.0 == options && made.1 == own)
+        {
             return Ok(client.clone());
         }
         let rules = Arc::new(Rules::new(self.service, &options, confined)?);
         let connector = Connector(rules, self.traffic());
-        let own = self.builder_options(options.values().next());
         let client = self.build(&own, connector).map_err(|error| {
             let secrets = own.values().filter(|value| value.len() >= MIN_SECRET_BYTES);
             secrets.fold(error.to_string(), |text, secret| text.replace(secret, "***"))
         })?;
-        clients.insert(key, (options, client.clone()));
+        clients.insert(key, (options, own, client.clone()));
         Ok(client)
     }
 
     /// The bucket's own options if it has any, and otherwise the environment's. The two are never
     /// mixed, so credentials go only to the endpoint that they were given with.
-    fn builder_options(&self, own: Option<&Options>) -> Options {
+    fn builder_options(&self, own: Option<&Options>) -> Result<Options, String> {
         let mut options = match own {
             Some(own) => own.clone(),
             None => self.environment(),
         };
         options.remove(Rules::REDIRECTS);
+        let profile =
+            if own.is_some() { options.remove("profile") } else { aws_profile::of_environment() };
+        if self.service == Service::S3 && !self.anonymous && (own.is_none() || profile.is_some()) {
+            aws_profile::add(&mut options, profile.as_deref())?;
+        }
         let is_endpoint = |name: &str| name.contains("endpoint") || name.ends_with("base_url");
         let endpoints = options.iter().filter(|(name, _)| is_endpoint(name));
         let endpoints: Vec<_> = endpoints.map(|(_, url)| url.to_lowercase()).collect();
@@ -98,7 +105,7 @@ impl Bucket<'_> {
                 options.insert("virtual_hosted_style_request".into(), "true".into());
             }
         }
-        options
+        Ok(options)
     }
 
     /// The environment variables that configure this service, under the names of options.
@@ -197,7 +204,7 @@ mod tests {
         let allows_http = |endpoint: &str| {
             let own = [("endpoint", endpoint), ("aws_allow_http", "true")];
             let own = own.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
-            let options = Bucket::of("s3://era").unwrap().0.builder_options(Some(&own));
+            let options = Bucket::of("s3://era").unwrap().0.builder_options(Some(&own)).unwrap();
             options.iter().any(|(name, value)| name.ends_with("allow_http") && value == "true")
         };
         assert!(!allows_http("https://s3.example"));

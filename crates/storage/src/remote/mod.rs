@@ -12,6 +12,7 @@
 //!
 //! The measurements are in journal 053, and the rules for credentials in journal 125.
 
+mod aws_profile;
 mod bucket;
 mod client;
 mod conditional;

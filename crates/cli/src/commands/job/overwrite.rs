@@ -207,7 +207,13 @@ fn lock(dest: &Path) -> Result<File> {
     let file = File::options().append(true).create(true).open(&path).map_err(cannot)?;
     let is_taken = match file.try_lock() {
         Err(TryLockError::WouldBlock) => true,
-        Err(TryLockError::Error(error)) => bail!(cannot(error)),
+        Err(TryLockError::Error(error)) => {
+            // After any other error, another machine may hold the lock.
+            if error.kind() == std::io::ErrorKind::Unsupported {
+                fs::remove_file(&path).ok();
+            }
+            bail!(cannot(gridshift_storage::cannot_lock(&error)));
+        }
         // The last holder may have removed the file after it was opened here.
         Ok(()) => fs::metadata(&path).ok().map(|named| named.ino()) != Some(file.metadata()?.ino()),
     };

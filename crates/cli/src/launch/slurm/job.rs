@@ -62,6 +62,9 @@ async fn batch_state(id: &str) -> SlurmJobState {
     .await
     {
         Ok(line) => match line.trim().split_once(' ') {
+            Some(("PENDING", "PartitionNodeLimit")) if fits_partition(id).await == Some(true) => {
+                SlurmJobState::Pending("nodes of its partition are down".into())
+            }
             Some(("PENDING" | "CONFIGURING", reason)) => SlurmJobState::Pending(reason.to_owned()),
             Some(("RUNNING", _)) => SlurmJobState::Running,
             Some(("CANCELLED", _)) => SlurmJobState::Cancelled,
@@ -70,6 +73,22 @@ async fn batch_state(id: &str) -> SlurmJobState {
         Err(UsageError(message)) if message.contains("Invalid job id") => SlurmJobState::Ended,
         Err(_) => SlurmJobState::Pending("its controller does not answer".into()),
     }
+}
+
+/// Whether the job `id` would fit its partition if all of that were up. Slurm gives one reason for both.
+async fn fits_partition(id: &str) -> Option<bool> {
+    let job =
+        run_slurm_command("squeue", &["--noheader", "--format=%P %D", "--jobs", id]).await.ok()?;
+    let (partition, wanted) = job.trim().split_once(' ')?;
+    let wanted: u64 = wanted.parse().ok()?;
+    // The number of a partition's nodes, and the least and the most of one job: `4 1-infinite`.
+    let format = ["--noheader", "--format=%D %s", "--partition", partition];
+    let fits = |line: &str| {
+        let numbers: Vec<_> =
+            line.split([' ', '-']).map(|text| text.parse().unwrap_or(u64::MAX)).collect();
+        matches!(numbers[..], [all, least, ..] if (least..=all.min(numbers[numbers.len() - 1])).contains(&wanted))
+    };
+    Some(run_slurm_command("sinfo", &format).await.ok()?.lines().any(fits))
 }
 
 /// Ends the launch's job or step, whether it runs or is still in the queue.

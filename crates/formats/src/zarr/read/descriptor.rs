@@ -10,9 +10,11 @@ use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zarrs::array::Array;
+use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     chunks::{ChunkLayout, ZarrChunks},
+    coordinate_digests::{LabelArray, read_region},
     fingerprint::SourceFingerprint,
 };
 use crate::{
@@ -79,6 +81,24 @@ impl ZarrArray {
         let keys = (0..numbers.elements())
             .map(move |at| chunks.stored_key(&ZarrChunks::index_at(&numbers, at)));
         Ok(stream::iter(keys).map(|key| Ok(self.location.join(&key))).boxed())
+    }
+
+    /// The elements in `region`, in native byte order. Absent chunks are filled. This allocates by what
+    /// the store claims, so it is only for planning.
+    pub(crate) async fn read_region(
+        &self,
+        stores: &dyn StoreProvider,
+        region: &Region,
+    ) -> Result<Vec<u8>> {
+        let address = self.location.join(&self.folder);
+        let metadata = serde_json::from_str(&self.metadata)
+            .map_err(|error| SourceError::malformed(&address, error))?;
+        let storage = Arc::new(AsyncObjectStore::new(stores.store(&self.location)?));
+        let array = LabelArray::new_with_metadata(storage, &format!("/{}", self.folder), metadata)
+            .map_err(|error| SourceError::malformed(&address, error))?;
+        let read = read_region(&array, region).await;
+        let bytes = read.map_err(|error| SourceError::reading(&address, error))?.into_fixed();
+        Ok(bytes.map_err(|error| SourceError::corrupt(&address, error))?.into_owned())
     }
 
     /// How the array's chunks are stored, and its fill value.

@@ -1,72 +1,86 @@
 //! Values that lie in two files: repeated time steps, and variables without dates. One copy is left
 //! out, so both must be the same (journal 303 and 1143).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{Dtype, Encoding, index::product};
-use gridshift_storage::{ObjectReader, with_retries};
+use gridshift_storage::with_retries;
 
 use super::{
-    digests::{Digests, SLAB_BYTES},
-    file::FileVariable,
-    join::{Joined, Part, conflict},
+    axes::Joined,
+    file::{FileVariable, Part, conflict},
+    format::{FileFormat, SLAB_BYTES},
+    timeline::Overlap,
 };
 use crate::{
     Attributes, CatalogQuery, Error, Result, cf::decode::masked_value, files::MAX_REPEATED_BYTES,
-    references::read_region,
 };
 
-/// Consecutive time steps that two files have. Without dates, all of a variable's first axis.
-pub(super) struct Overlap<'a> {
-    /// The file whose steps are kept and the other, each with the index of the first such step.
-    pub sides: [(Part<'a>, u64); 2],
-    pub steps: u64,
-}
+/// How to join files whose labels do not say where each goes.
+const IN_GIVEN_ORDER: &str = "gridshift.open_mfdataset(files, combine=\"nested\", concat_dim=...)";
 
 impl Joined<'_> {
+    /// The axis of time in the file of `part`, if it has one there.
+    fn time_axis(&self, part: Part) -> Option<usize> {
+        part.variable.axis_of(self.time()?.dim)
+    }
+
     /// Fails unless all repeated values are those that are kept.
     pub(super) async fn check_repeats(
         &self,
-        objects: &ObjectReader,
+        format: &dyn FileFormat,
+        overlaps: &[Overlap<'_>],
         query: &CatalogQuery,
     ) -> Result<()> {
-        if self.overlaps.is_empty() {
-            return Ok(());
-        }
-        let may_have_digest = |overlap: &&Overlap| self.time_axis.is_none() || overlap.steps == 1;
-        let sides = self.overlaps.iter().filter(may_have_digest).flat_map(|overlap| overlap.sides);
-        let keys: BTreeSet<_> = sides.map(|(part, _)| part.file.key.clone()).collect();
-        let (keys, variable) = (keys.into_iter().collect(), (self.name, self.time_axis));
-        let digests = Digests::read(objects, keys, variable, query).await?;
+        let Some(first) = overlaps.first() else { return Ok(()) };
+        let time_axis = self.time_axis(first.sides[0].0);
+        let may_have_digest = |overlap: &&Overlap| {
+            (time_axis.is_none() || overlap.steps == 1)
+                && overlap.sides.iter().all(|&(part, _)| self.time_axis(part) == time_axis)
+        };
+        let sides = overlaps.iter().filter(may_have_digest).flat_map(|overlap| overlap.sides);
+        let files: BTreeMap<_, _> = sides.map(|(part, _)| (part.file.number, part.file)).collect();
+        let files: Vec<_> = files.into_values().collect();
+        let digests = format.digests(&files, (self.name, time_axis), query).await?;
         let (mut compared, mut compared_bytes) = (BTreeSet::new(), 0_u64);
-        for overlap in &self.overlaps {
+        for overlap in overlaps {
             if let [Some(ours), Some(theirs)] =
-                overlap.sides.map(|(part, step)| digests.get(part.file, step))
+                overlap.sides.map(|(part, step)| digests.get(&(part.file.number, step)))
                 && may_have_digest(&overlap)
                 && (ours == theirs || !compared.insert([ours, theirs]))
             {
                 continue;
             }
-            let step_bytes = overlap.sides[0].0.variable.step_bytes(self.time_axis.unwrap_or(0));
+            let kept = overlap.sides[0].0;
+            let step_bytes = match self.time_axis(kept) {
+                None if self.time().is_some() => {
+                    kept.variable.step_bytes(0) * kept.variable.shape[0]
+                }
+                axis => kept.variable.step_bytes(axis.unwrap_or(0)),
+            };
             compared_bytes =
                 compared_bytes.saturating_add(overlap.steps.saturating_mul(step_bytes));
-            with_retries(|| self.compare(objects, overlap, compared_bytes)).await?;
+            with_retries(|| self.compare(format, overlap, [step_bytes, compared_bytes])).await?;
         }
         Ok(())
     }
 
-    /// Reads both sides of `overlap`, with which `compared_bytes` have been compared in all.
+    /// Reads both sides of `overlap`, whose steps have `step_bytes` each, and with which
+    /// `compared_bytes` have been compared in all.
     async fn compare(
         &self,
-        objects: &ObjectReader,
+        format: &dyn FileFormat,
         overlap: &Overlap<'_>,
-        compared_bytes: u64,
+        [step_bytes, compared_bytes]: [u64; 2],
     ) -> Result<()> {
-        let (Overlap { sides, steps }, axis) = (overlap, self.time_axis.unwrap_or(0));
-        let [ours, theirs] = sides.map(|(part, _)| part.variable);
-        let step_bytes = ours.step_bytes(axis);
-        let slab = (SLAB_BYTES / step_bytes)
-            .max(ours.stored.chunk_shape[axis].min(theirs.stored.chunk_shape[axis]));
+        let Overlap { sides, steps } = overlap;
+        // A file with a scalar time is one step, and has no axis of steps.
+        let step_axes =
+            sides.map(|(part, _)| self.time_axis(part).or(self.time().is_none().then_some(0)));
+        let chunk_len = |side: usize| {
+            step_axes[side].map_or(1, |axis| sides[side].0.variable.chunk_shape[axis])
+        };
+        let slab = (SLAB_BYTES / step_bytes).max(chunk_len(0).min(chunk_len(1))).max(1);
         for start in (0..*steps).step_by(slab as usize) {
             let len = slab.min(steps - start);
             let later_bytes = (steps - start - len).saturating_mul(step_bytes);
@@ -75,13 +89,16 @@ impl Joined<'_> {
                 return Err(conflict(self.name, sides[0].0.file, sides[1].0.file, difference));
             }
             let mut values = Vec::new();
-            for (Part { file, variable, .. }, first) in sides {
-                let region = variable.steps(axis, first + start..first + start + len);
-                let read = read_region(objects, &file.key, self.name, &variable.stored, &region);
-                values.push((*variable, read.await?.values));
+            for (&(part, first), axis) in sides.iter().zip(step_axes) {
+                let region = match axis {
+                    Some(axis) => part.variable.steps(axis, first + start..first + start + len),
+                    None => part.variable.steps(0, 0..part.variable.shape[0]),
+                };
+                values.push((part.variable, format.read(part, self.name, &region).await?));
             }
             if let Some(element) = first_difference(&values[0], &values[1]) {
-                let inner = product(ours.stored.shape[axis + 1..].iter().copied());
+                let inner = &values[0].0.shape[step_axes[0].map_or(0, |axis| axis + 1)..];
+                let inner = product(inner.iter().copied());
                 return Err(self.disagreement(overlap, start + element as u64 / inner % len));
             }
         }
@@ -91,17 +108,21 @@ impl Joined<'_> {
     /// The refusal of two files that have other values at this `step` of their `overlap`.
     fn disagreement(&self, overlap: &Overlap, step: u64) -> Error {
         let [(kept, first), (other, _)] = overlap.sides;
-        let dates =
-            self.time_axis.and_then(|axis| kept.file.dates_along(&kept.variable.dims[axis]));
-        let difference = match dates {
-            Some((_, times)) => format!(
-                "they have different values for {}, as two ensemble members, scenarios or runs do. \
-                 If they belong together, remove the repeated steps from one, as with cdo or ncks",
+        let difference = match self
+            .time()
+            .and_then(|time| kept.file.coordinate(time.coordinate)?.times())
+        {
+            Some(times) => format!(
+                "they have different values for {}, as two ensemble members, scenarios or runs do, \
+                 and no coordinate tells them apart. To keep both, use {IN_GIVEN_ORDER}. If they \
+                 are one series, remove the repeated steps from one, as with cdo or ncks",
                 times.label(first + step)
             ),
-            None => "they have different values, and no dimension of dates to be joined along. To \
-                     leave it out, name the other variables"
-                .into(),
+            None => format!(
+                "they have different values, and no dates or other labels to be joined by. To join \
+                 them in your own order, use {IN_GIVEN_ORDER}. To leave it out, name the other \
+                 variables"
+            ),
         };
         conflict(self.name, kept.file, other.file, &difference)
     }

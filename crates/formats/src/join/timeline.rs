@@ -1,0 +1,124 @@
+//! Ordering files that differ only in time (journals 105 and 1642).
+
+use super::{
+    axes::{Joined, JoinedAxis},
+    file::Part,
+};
+use crate::Result;
+
+/// Consecutive time steps that two files have. Without dates, all of a variable's first axis.
+pub(super) struct Overlap<'a> {
+    /// The file whose steps are kept and the other, each with the index of the first such step.
+    pub sides: [(Part<'a>, u64); 2],
+    pub steps: u64,
+}
+
+/// Parts that follow each other, each as its number and the number of its first steps that are left out.
+pub(super) type Chain = Vec<(usize, u64)>;
+
+/// Files that differ only in time, in as few chains as they allow.
+pub(super) struct Timeline {
+    /// There are several if the files' times alternate, or if each file is an array of its own.
+    pub chains: Vec<Chain>,
+    /// The steps that the files have, as ascending indices on the axis of time.
+    pub steps: Vec<u64>,
+    /// Where each of those steps lies once the chains are put end to end.
+    pub order: Vec<u64>,
+}
+
+impl<'a> Joined<'a> {
+    /// Takes each step from the first of `parts` that has it, and adds the others' to `overlaps`.
+    /// Unless files `may_be_chained`, each is a chain by itself, and whole.
+    pub(super) fn timeline(
+        &self,
+        time: &JoinedAxis,
+        parts: &[usize],
+        may_be_chained: bool,
+        overlaps: &mut Vec<Overlap<'a>>,
+    ) -> Result<Timeline> {
+        let mut steps: Vec<_> =
+            parts.iter().flat_map(|&part| &*time.places[part]).copied().collect();
+        steps.sort_unstable();
+        steps.dedup();
+        // For each step: its part and its index there, and its chain and its index there.
+        let mut kept = vec![None::<[(usize, u64); 2]>; steps.len()];
+        let (mut chains, mut lengths) = (Vec::<Chain>::new(), Vec::new());
+        for &part in parts {
+            let own = time.places[part].iter().map(|own| steps.partition_point(|step| step < own));
+            let own: Vec<_> = own.collect();
+            for (index, &step) in (0..).zip(&own) {
+                if let Some([(earlier, at), _]) = kept[step] {
+                    add_overlap(overlaps, [(self.parts[earlier], at), (self.parts[part], index)]);
+                }
+            }
+            let Some(first) = own.iter().position(|&step| kept[step].is_none()) else { continue };
+            let mut free = None;
+            for (number, chain) in chains.iter().enumerate() {
+                let last = chain[chain.len() - 1].0;
+                if time.places[last].last() < time.places[part].get(first) {
+                    free = free.or(may_be_chained.then_some(number));
+                } else {
+                    self.check_may_alternate(time, [last, part], first as u64)?;
+                }
+            }
+            let chain = free.unwrap_or_else(|| {
+                chains.push(Chain::new());
+                lengths.push(0);
+                chains.len() - 1
+            });
+            let skipped = if may_be_chained { first } else { 0 };
+            chains[chain].push((part, skipped as u64));
+            for (index, &step) in (0..).zip(&own).skip(skipped) {
+                kept[step].get_or_insert([(part, index), (chain, lengths[chain])]);
+                lengths[chain] += 1;
+            }
+        }
+        let mut end = 0;
+        let starts: Vec<_> = lengths.iter().map(|len| (end, end += len).0).collect();
+        let order = kept.into_iter().flatten().map(|[_, (chain, at)]| starts[chain] + at).collect();
+        Ok(Timeline { chains, steps, order })
+    }
+
+    /// Fails unless two parts whose times alternate are of one series: they are as frequent, as the
+    /// files of two hours of the day are, or one fills gaps of the other. Daily and monthly means are
+    /// neither. Only the second part has its step `first`.
+    fn check_may_alternate(&self, time: &JoinedAxis, pair: [usize; 2], first: u64) -> Result<()> {
+        let files = pair.map(|part| self.parts[part].file);
+        let dates =
+            files.map(|file| file.coordinate(time.coordinate).expect("its dates were read"));
+        let shortest = |all: &[i128]| all.windows(2).map(|pair| pair[1] - pair[0]).min();
+        let [ours, theirs] = dates.map(|dates| dates.instants());
+        let mut both = [&ours[..], &theirs].concat();
+        both.sort_unstable();
+        both.dedup();
+        let [ours, theirs, both] = [ours, theirs, both].map(|all| shortest(&all));
+        // Two means of a day are not 12 hours apart.
+        let is_too_long = |side: usize| {
+            let name = dates[side].coordinate.attributes.get("bounds");
+            let bounds = name.and_then(|name| files[side].coordinate(name.as_str()?));
+            bounds.and_then(|bounds| shortest(bounds.instants().get(..2)?)) > both
+        };
+        if (ours == theirs || both == ours || both == theirs) && !is_too_long(0) && !is_too_long(1)
+        {
+            return Ok(());
+        }
+        let date = dates[1].times().expect("its dates were read").label(first);
+        let difference = format!(
+            "their times overlap, but only the second has {date}, and they are not of one frequency"
+        );
+        Err(self.conflict(pair, &difference))
+    }
+}
+
+/// Notes a time step that two files have, each at its own index.
+fn add_overlap<'a>(overlaps: &mut Vec<Overlap<'a>>, sides: [(Part<'a>, u64); 2]) {
+    let is_continued = |last: &&mut Overlap| {
+        last.sides.iter().zip(&sides).all(|((known, first), (part, index))| {
+            known.file.number == part.file.number && first + last.steps == *index
+        })
+    };
+    match overlaps.last_mut().filter(is_continued) {
+        Some(last) => last.steps += 1,
+        None => overlaps.push(Overlap { sides, steps: 1 }),
+    }
+}

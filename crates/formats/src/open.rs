@@ -1,0 +1,208 @@
+//! Opening a source: this is the only file that finds out which format it has.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_storage::{Location, ObjectReader, StoreProvider};
+
+use crate::{
+    Catalog, CatalogQuery, Error, Result, SourceError, Synthetic,
+    files::{self, FileFormat, FileList},
+    grib, icechunk,
+    join::Stores,
+    kerchunk,
+    literal::{self, LiteralCatalog},
+    netcdf,
+    source::JoinedCatalog,
+    synthetic::SyntheticCatalog,
+    virtual_zarr::{VirtualCatalog, VirtualStore},
+    zarr::ZarrCatalog,
+    zipped_zarr,
+};
+
+/// How many stores of a list are opened at once.
+const CONCURRENT_STORES: usize = 8;
+/// How many folders above a source a repository is looked for in.
+const MAX_GROUP_DEPTH: usize = 4;
+
+/// Reads the metadata of the source at `location`, and the labels that `query` asks for.
+///
+/// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess. The
+/// caller must have checked the access to the query's other sources too.
+pub async fn open_catalog(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Box<dyn Catalog>> {
+    let mut joined = JoinedCatalog::new(location);
+    joined.add(None, Box::pin(open_one(stores, location, query)).await?);
+    for (source, variables) in &query.other_sources {
+        let other: Location = source.parse()?;
+        let other = if location.is_confined() { other.confined() } else { other };
+        let query = CatalogQuery {
+            variables: Some(variables.clone()),
+            source: Some(source.clone()),
+            ..query.clone()
+        };
+        joined.add(Some(source), Box::pin(open_one(stores, &other, &query)).await?);
+    }
+    for literal in &query.literals {
+        joined.add(Some(&literal.source()), Box::new(LiteralCatalog::new(literal, location)?));
+    }
+    for labels in &query.label_operands {
+        let literal = literal::of_labels(&labels.dim, &joined.schema().dataset)?;
+        joined.add(Some(&labels.source()), Box::new(LiteralCatalog::new(&literal, location)?));
+    }
+    joined.label_times(query).await?;
+    joined.read_new_indexes(query).await?;
+    joined.schema().check_units(query)?;
+    Ok(Box::new(joined))
+}
+
+/// The one source at `location`, which may be a set of files or of stores.
+async fn open_one(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Box<dyn Catalog>> {
+    let addresses = match Box::pin(open_unless_set(stores, location, query)).await? {
+        Opened::Catalog(catalog) => return Ok(catalog),
+        Opened::Store(catalog) if !Stores::restates_dates(&*catalog) => return Ok(catalog),
+        Opened::Store(_) => vec![location.clone()],
+        Opened::Set(addresses) => addresses,
+    };
+    let open = |address: Location| async move {
+        let variables = CatalogQuery::schema_only().variables;
+        let outline =
+            open_store(stores, &address, &CatalogQuery { variables, ..query.clone() }).await?;
+        let catalog = open_store(stores, &address, &Stores::query(&*outline, query)).await?;
+        Result::<_>::Ok((address, catalog))
+    };
+    let catalogs =
+        stream::iter(addresses).map(open).buffered(CONCURRENT_STORES).try_collect().await?;
+    Ok(Box::new(Stores { provider: stores, catalogs }.join(query).await?))
+}
+
+/// One store of a set.
+async fn open_store(
+    stores: &dyn StoreProvider,
+    address: &Location,
+    query: &CatalogQuery,
+) -> Result<Box<dyn Catalog>> {
+    if let Opened::Store(catalog) = Box::pin(open_unless_set(stores, address, query)).await? {
+        return Ok(catalog);
+    }
+    let problem = format!("{address} is no Zarr store: a source is either stores or files");
+    Err(SourceError::file_set(address, problem))
+}
+
+/// What a location holds.
+enum Opened {
+    /// One group of Zarr, be it plain, zipped, in a repository or made of references.
+    Store(Box<dyn Catalog>),
+    /// Several of those, which have not been opened yet.
+    Set(Vec<Location>),
+    /// Any other source.
+    Catalog(Box<dyn Catalog>),
+}
+
+async fn open_unless_set(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Opened> {
+    if let Some(spec) = Synthetic::at(location)? {
+        return Ok(Opened::Catalog(Box::new(SyntheticCatalog::new(location, spec, query)?)));
+    }
+    let catalog_of = |store| Box::pin(VirtualCatalog::open(stores, location, store, query));
+    if let Some(store) = kerchunk::json::open_group(stores, location, &query.access).await? {
+        return Ok(Opened::Store(Box::new(catalog_of(store).await?)));
+    }
+    let mut named = files::files_with_group(stores, (location, &query.access), false).await?;
+    if named.is_none() {
+        named = files::named_files(stores, location).await?;
+        let addresses = files::named_stores(stores, location, named.as_ref()).await?;
+        if !addresses.is_empty() {
+            return Ok(Opened::Set(addresses));
+        }
+    }
+    let found = match named {
+        Some(files) => Found::Files(files),
+        None => match ZarrCatalog::open(stores, location, query).await {
+            Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
+                Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
+            }
+            catalog => return Ok(Opened::Store(Box::new(catalog?))),
+        },
+    };
+    let store = match found {
+        Found::Store(store) => store,
+        Found::Files(files) => {
+            let (objects, group) = (files.source.reader(stores)?, &files.source.group);
+            match (files.format(&objects).await?, &files.keys[..]) {
+                (FileFormat::NetCdf, _) => {
+                    return Ok(Opened::Catalog(Box::new(
+                        netcdf::open(stores, files, query).await?,
+                    )));
+                }
+                (FileFormat::Grib, _) => {
+                    let store = grib::open(stores, files, query).await?;
+                    return Ok(Opened::Catalog(Box::new(catalog_of(store).await?)));
+                }
+                (FileFormat::Json, keys) => kerchunk::json::open(&objects, &keys[0], "").await?,
+                (FileFormat::ZippedZarr, [key]) => zipped_zarr::open(&objects, key, group).await?,
+                (FileFormat::ZippedZarr, keys) => {
+                    return Ok(Opened::Set(
+                        keys.iter().map(|key| objects.address(key).join(group)).collect(),
+                    ));
+                }
+            }
+        }
+    };
+    Ok(Opened::Store(Box::new(catalog_of(store).await?)))
+}
+
+/// A source that is not a Zarr store.
+enum Found {
+    Files(FileList),
+    Store(VirtualStore),
+}
+
+/// The source at `location`, where there is no Zarr store. It may be a group of a repository or of
+/// references, whose own address is then the start of `location`.
+async fn find_other(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Option<Found>> {
+    if let Some(store) = virtual_store(&stores.reader(location)?, "").await? {
+        return Ok(Some(Found::Store(store)));
+    }
+    if let Some(file) = files::one_file(stores, location).await? {
+        return Ok(Some(Found::Files(file)));
+    }
+    if let Some(files) = files::files_in_folder(stores, location).await? {
+        return Ok(Some(Found::Files(files)));
+    }
+    let (parent, whole) = (|it: &Location| Some(it.split_name()?.0), location.to_string());
+    for folder in std::iter::successors(parent(location), parent).take(MAX_GROUP_DEPTH) {
+        let Ok(folder) = query.access.permit(&folder) else { break };
+        let group = whole.strip_prefix(&folder.to_string()).unwrap_or_default().trim_matches('/');
+        match virtual_store(&stores.reader(&folder)?, group).await {
+            Ok(Some(store)) => return Ok(Some(Found::Store(store))),
+            // A folder further up need not be readable.
+            Ok(None) | Err(Error::Storage(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    match files::files_with_group(stores, (location, &query.access), true).await {
+        Err(Error::Storage(_)) => Ok(None),
+        files => Ok(files?.map(Found::Files)),
+    }
+}
+
+/// The `group` of the Icechunk repository or of the Parquet references that `objects` holds, if any.
+async fn virtual_store(objects: &ObjectReader, group: &str) -> Result<Option<VirtualStore>> {
+    match icechunk::open(objects, group).await? {
+        None => kerchunk::parquet::open(objects, group).await,
+        store => Ok(store),
+    }
+}

@@ -1,0 +1,99 @@
+//! The keys, region and endpoint of a profile in AWS's [shared
+//! files](https://docs.aws.amazon.com/sdkref/latest/guide/file-format.html), which `object_store` does
+//! not read (journal 1646). `python/gridshift/aws_profile.py` does the same for Python's own requests.
+
+use std::{io::ErrorKind, path::PathBuf};
+
+use super::options::Options;
+
+/// The settings of a profile that are used, each with the name of its option.
+const SETTINGS: [(&str, &str); 5] = [
+    ("aws_access_key_id", "aws_access_key_id"),
+    ("aws_secret_access_key", "aws_secret_access_key"),
+    ("aws_session_token", "aws_session_token"),
+    ("region", "aws_region"),
+    ("endpoint_url", "aws_endpoint_url"),
+];
+/// The settings by which a profile gets its credentials or its endpoint from elsewhere.
+const UNSUPPORTED: [&str; 6] =
+    ["role_arn", "sso_session", "sso_start_url", "login_session", "credential_process", "services"];
+/// Parts of the names of the options that give credentials. As in AWS's tools, those come first.
+const CREDENTIALS: [&str; 3] = ["access_key_id", "web_identity_token_file", "skip_signature"];
+
+/// The profile that the environment names. `None` stands for the default one, which need not exist.
+pub(super) fn of_environment() -> Option<String> {
+    std::env::var("AWS_PROFILE").ok().filter(|name| !name.is_empty())
+}
+
+/// Adds to `options` what they lack and the profile `name` has, unless they have credentials.
+pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<(), String> {
+    let has = |options: &Options, part: &str| {
+        options.iter().any(|(name, value)| {
+            name.contains(part) && !name.contains("metadata") && value != "false"
+        })
+    };
+    if CREDENTIALS.iter().any(|part| has(options, part)) {
+        return Ok(());
+    }
+    let own = name.unwrap_or("default");
+    let (config, credentials) =
+        (read("AWS_CONFIG_FILE", "config")?, read("AWS_SHARED_CREDENTIALS_FILE", "credentials")?);
+    let sections = [
+        section(&config, &["default"]).filter(|_| own == "default"),
+        section(&config, &["profile", own]),
+        section(&credentials, &[own]),
+    ];
+    if name.is_some() && sections.iter().all(Option::is_none) {
+        return Err(format!(
+            "the AWS profile `{own}` is in neither ~/.aws/config nor ~/.aws/credentials"
+        ));
+    }
+    let mut profile: Options = sections.into_iter().flatten().flatten().collect();
+    if let Some(setting) = UNSUPPORTED.iter().find(|setting| profile.contains_key(**setting)) {
+        return Err(format!(
+            "the AWS profile `{own}` has {setting}, which is not supported\n  Put its credentials \
+             in the environment, as `aws configure export-credentials --format env` prints them."
+        ));
+    }
+    for (setting, option) in SETTINGS {
+        if !has(options, setting.trim_end_matches("_url")) {
+            options.extend(profile.remove(setting).map(|value| (option.into(), value)));
+        }
+    }
+    Ok(())
+}
+
+/// The file that `variable` names, or else the one with this `name` in `~/.aws`. It may be absent.
+fn read(variable: &str, name: &str) -> Result<String, String> {
+    let usual = || Some(std::env::home_dir()?.join(".aws").join(name));
+    let Some(path) = std::env::var_os(variable).map(PathBuf::from).or_else(usual) else {
+        return Ok(String::new());
+    };
+    match std::fs::read_to_string(&path) {
+        // A service's home may be closed to it.
+        Err(error) if error.kind() == ErrorKind::NotFound || !path.exists() => Ok(String::new()),
+        text => text.map_err(|error| format!("cannot read {}: {error}", path.display())),
+    }
+}
+
+/// The settings of the section of `text` whose title has these `words`, if there is one.
+fn section(text: &str, words: &[&str]) -> Option<Options> {
+    let (mut found, mut is_inside, mut is_nested) = (None, false, false);
+    for line in text.lines().filter(|line| !line.trim_start().starts_with(['#', ';'])) {
+        if let Some((title, _)) =
+            line.trim().strip_prefix('[').and_then(|rest| rest.split_once(']'))
+        {
+            (is_inside, is_nested) = (title.split_whitespace().eq(words.iter().copied()), false);
+            found = found.or(is_inside.then(Options::new));
+        } else if let Some((name, value)) = line.split_once('=').filter(|_| is_inside) {
+            // A setting without a value has indented ones of its own.
+            if !(is_nested && line.starts_with([' ', '\t'])) {
+                is_nested = value.trim().is_empty();
+                found
+                    .get_or_insert_default()
+                    .insert(name.trim().to_lowercase(), value.trim().into());
+            }
+        }
+    }
+    found
+}

@@ -1,0 +1,38 @@
+"""The time of a lazy array, whatever it is called."""
+
+from __future__ import annotations
+
+import xarray as xr
+
+from gridshift.api.schema import Schema
+from gridshift.errors import RequestRefused
+
+
+def has_dates(labels: xr.DataArray) -> bool:
+    """Whether `labels` are dates, of NumPy or of cftime."""
+    return labels.dtype.kind in "MO" and hasattr(labels, "dt")
+
+
+def time_coordinate(array: Schema) -> str:
+    """The coordinate that has the dates of one of the dimensions of `array`.
+
+    As in the CF conventions and in `crates/formats/src/cf/time_axis.rs`, its name does not matter.
+    """
+    ranks = {
+        str(name): (
+            name in array.sizes,
+            name == "time" or own.attrs.get("axis") == "T",
+            own.attrs.get("standard_name") == "time",
+        )
+        for name, own in array.coords.items()
+        if own.ndim == 1 and has_dates(own)
+    }
+    dated = [name for name, rank in ranks.items() if rank == max(ranks.values())]
+    if not dated:
+        raise RequestRefused(f"none of the dimensions {list(array.sizes)} has dates")
+    if len(dated) > 1:
+        raise RequestRefused(
+            f"each of {list(dated)} could be the time\n"
+            f'  Say which, as in rename({min(dated)}="time").'
+        )
+    return next(iter(dated))

@@ -1,0 +1,62 @@
+"""Sites that keep credentials in AWS's shared files, or whose file system has no locks."""
+
+import pytest
+
+import gridshift as python_api
+from support import gridshift
+
+SOURCE = "synth://?years=2019&grid=2x3"
+PROFILES = """
+[default]
+endpoint_url = {AWS_ENDPOINT_URL}
+[profile lab]
+s3 =
+  endpoint_url = {AWS_ENDPOINT_URL}/elsewhere
+endpoint_url = {AWS_ENDPOINT_URL}
+[profile single-sign-on]
+sso_session = lab
+"""
+KEYS = "aws_access_key_id = {AWS_ACCESS_KEY_ID}\naws_secret_access_key={AWS_SECRET_ACCESS_KEY}\n"
+
+
+@pytest.fixture
+def aws(tmp_path, s3, monkeypatch):
+    """`~/.aws`, in an environment without credentials whose every request would go to `s3`."""
+    for name in [*s3.env, "AWS_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"]:
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("AWS_METADATA_ENDPOINT", s3.endpoint)
+    monkeypatch.setenv("AWS_PROXY_URL", s3.endpoint)
+    monkeypatch.setenv("AWS_PROXY_EXCLUDES", s3.host)
+    (folder := tmp_path / ".aws").mkdir()
+    (folder / "config").write_text(PROFILES.format(**s3.env))
+    return folder
+
+
+@pytest.mark.parametrize("profile", ["default", "lab"])
+def test_the_engine_and_python_use_an_aws_profile(aws, s3, monkeypatch, profile):
+    wrong = "[other]\naws_access_key_id = a\naws_secret_access_key = b\n"
+    (aws / "credentials").write_text(f"# Keys\n[{profile}]\n{KEYS.format(**s3.env)}{wrong}")
+    dest = f"{s3.bucket()}/out"
+    if profile != "default":
+        monkeypatch.setenv("AWS_PROFILE", profile)
+    assert python_api.source(SOURCE)["t2m"].count("time").to_zarr(dest)["t2m"].max() > 8000
+
+
+@pytest.mark.parametrize(
+    ("profile", "words"), [("absent", "is in neither"), ("single-sign-on", "export-credentials")]
+)
+def test_a_profile_that_cannot_be_used_is_named(aws, s3, profile, words):
+    request = ("run", SOURCE, f"{s3.bucket()}/out", "--reduce=max")
+    assert words in gridshift(*request, env={"AWS_PROFILE": profile}, status=2)["error"]
+    gridshift(*request, env={"AWS_PROFILE": profile} | s3.env)
+
+
+def test_a_file_system_without_locks_is_named(tmp_path, cluster):
+    without_locks = ["strace", "-f", "-o/dev/null", "--inject=flock:error=ENOSYS"]
+    cluster.run(SOURCE, dest := tmp_path / "out", "--reduce=max")
+    again = ("run", SOURCE, dest, "--reduce=min", "--overwrite", f"--cluster={cluster.location}")
+    assert "cannot lock files" in gridshift(*again, wrapper=without_locks, status=2)["error"]
+    checks = gridshift("doctor", f"--dest={tmp_path}", wrapper=without_locks, status=1)["checks"]
+    failed = {check["name"] for check in checks if "cannot lock files" in check["finding"]}
+    assert (failed, list(tmp_path.iterdir())) == ({"scratch", "dest"}, [dest])
