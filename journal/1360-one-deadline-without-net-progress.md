@@ -26,7 +26,7 @@ Those two numbers are what is left of counting. Nodes that go within 2 s are one
 - A store that answers with errors is now tried for longer than four times. Three jobs took turns at such a DEST, and the first failed after 258 s (seed 51000162 with a lasting fault).
   Giving up now schedules the check for an outage, as silence did. And no try begins in the last 15 s, since the test of a lost DEST on real nodes took 165 s.
 - I took that for a job which keeps nothing, and narrowed the test. But it failed on 16 nodes too, with a progress of exactly 0: that was counted by whole rounds, and on this store no round ends in two minutes.
-  Now the source's replies count too, for the members that are left, and the test has its old cases again. Replies from DEST do not count, since they would hide a silent source.
+  Now the source's replies count too, for the members that are left, and the test has its case of three nodes again. On two nodes the job really keeps nothing, and may fail. Replies from DEST do not count, since they would hide a silent source.
 - **Left open.** A hopeless round that happens to get further than all before it clears the waste. So where rounds differ by chance, a job can take more than three minutes to fail.
 - A job that kills nodes in some way that [a child process](1361-decoding-in-a-child-process.md) does not catch now does so for 110 s, and no longer 13 times.
 

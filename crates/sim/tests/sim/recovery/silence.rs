@@ -315,10 +315,19 @@ fn a_job_whose_nodes_all_restart_before_anything_is_kept_fails_within_three_minu
     }
 }
 
+/// Each node is lost within 15 s, with all that it had fetched, for nearly four minutes.
+#[test]
+fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() {
+    let report = lose_thirty_coordinators(2, 12, 400);
+    let failed_s = report.times_s(&job_error("makes no net progress"));
+    assert_eq!(failed_s, report.times_s(&job_error("")));
+    assert!(failed_s.iter().all(|&failed_s| failed_s > 113.0), "{failed_s:?}");
+}
+
 /// On 16 nodes, no batch is fetched whole while the kills last.
 #[test]
 fn a_healthy_job_outlives_thirty_coordinators() {
-    let cases = [(3, 6, 400), (2, 12, 400), (5, 2, 400), (16, 8, 100)];
+    let cases = [(3, 6, 400), (5, 2, 400), (16, 8, 100)];
     cases.into_par_iter().for_each(|(nodes, renewals, chunk_ms)| {
         let report = lose_thirty_coordinators(nodes, renewals, chunk_ms);
         assert!(never_fails(&report), "killed coordinators failed a healthy job on {nodes} nodes");
