@@ -71,5 +71,9 @@ def _is_editable(name: str, value: Any, is_public: bool) -> bool:
 
 @functools.cache
 def _is_users_own(file: str) -> bool:
-    """Code without a file counts too, since a notebook's has none."""
-    return not (Path(file).is_file() and is_installed_at(Path(file)))
+    """Code without a file counts too, since a notebook's has none.
+
+    Gridshift's own does not. It wraps xarray's operators, which changes none of their numbers.
+    """
+    is_gridshifts = Path(file).is_relative_to(Path(__file__).parents[1])
+    return not (is_gridshifts or (Path(file).is_file() and is_installed_at(Path(file))))
