@@ -23,8 +23,12 @@ use crate::{
     weighting::{MatrixAxes, SourceAxis, Weighting},
 };
 
-/// The most input behind a box that joins several chunks, all of which is fetched at once.
-const MAX_BOX_INPUT_BYTES: u64 = 256 << 20;
+/// The input that may always lie behind a box that joins several chunks. All is fetched at once.
+const SMALL_BOX_INPUT_BYTES: u64 = 256 << 20;
+/// The most input behind such a box. A week of ERA5's hours in 4 x 4 chunks, as files often have it, fits.
+const MAX_BOX_INPUT_BYTES: u64 = 1 << 30;
+/// Larger boxes than small ones must be this many. Fewer would leave readers idle, and are cheap to rechunk.
+const MIN_LARGE_BOXES: u64 = 16;
 /// The elements in a tile of fields, and in a box that is larger than its input, unless one field has more.
 const WANTED_ELEMENTS: u64 = 1 << 22;
 
@@ -128,11 +132,15 @@ impl StageBuilder<'_> {
             let lengths = input.axes.iter().enumerate().map(along);
             product(lengths.chain([input.encoding.dtype.bytes() as u64]))
         };
-        let is_one_box = (0..grid.len()).all(|at| {
-            !is_whole(at) || length(&grid[at].chunks_in(fields.axes[at].range.clone())) == 1
-        });
+        let count = |of_whole_axes: bool| {
+            let axes = (0..grid.len()).filter(|&at| is_whole(at) == of_whole_axes);
+            product(axes.map(|at| length(&grid[at].chunks_in(fields.axes[at].range.clone()))))
+        };
         let bytes = total(inputs.iter().filter(|input| !input.is_held).map(box_bytes));
-        Ok((inputs, grid, !joins && (is_one_box || bytes <= MAX_BOX_INPUT_BYTES)))
+        let are_many = count(false) >= MIN_LARGE_BOXES;
+        let max_bytes = if are_many { MAX_BOX_INPUT_BYTES } else { SMALL_BOX_INPUT_BYTES };
+        let fits = !joins && (count(true) == 1 || bytes <= max_bytes);
+        Ok((inputs, grid, fits))
     }
 }
 
