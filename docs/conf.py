@@ -15,6 +15,7 @@ CONTENTS = {
     "Using it": [
         *("docs/tutorial", "docs/command-line", "docs/recipes", "docs/climatologies"),
         "docs/updating",
+        "docs/regridding",
         *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),
         *("docs/coming-from-dask", "docs/limits"),
     ],

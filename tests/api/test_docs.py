@@ -19,7 +19,15 @@ def help_of(*command) -> str:
 
 @pytest.mark.parametrize(
     "page",
-    ["command-line", "climatologies", "climate", "coming-from-dask", "functions", "reference"],
+    [
+        "command-line",
+        "climatologies",
+        "climate",
+        "coming-from-dask",
+        "functions",
+        "regridding",
+        "reference",
+    ],
 )
 def test_a_page_can_be_followed(tmp_path, page):
     check_page((ROOT / f"docs/{page}.md").read_text(), tmp_path)

@@ -1,5 +1,6 @@
 """`regrid` agrees with CDO, reads its input once, and does not depend on chunks or nodes."""
 
+import dask.array
 import numpy as np
 import pytest
 import scipy.sparse
@@ -146,6 +147,29 @@ def test_weights_of_another_grid_are_refused(stored, tmp_path):
     ]:
         with pytest.raises(gridshift.RequestRefused, match=reason):
             array.regrid(weights=tmp_path / "weights.nc")
+
+
+def test_a_result_has_the_files_grid_and_no_trace_of_the_old_one(stored, compute, tmp_path):
+    cdo("gencon,global_20", stored(field("Europe")), tmp_path / "weights.nc")
+    data = field("Europe").drop_vars(["lat", "lon"]).rename(lat="rlat", lon="rlon").to_dataset()
+    data["pole"] = (), 0, {"grid_mapping_name": "rotated_latitude_longitude"}
+    data.tas.attrs |= {"grid_mapping": "pole", "cell_measures": "area: areacella"}
+    lazy = gridshift.source(stored(data, "rotated.nc")).regrid(weights=tmp_path / "weights.nc")
+    found = compute(lazy)
+    assert (list(found), found.tas.attrs) == (["tas"], {"units": "K"})
+    xr.testing.assert_allclose(found.tas, by_cdo("remapcon,global_20", tmp_path / "in.nc"))
+
+
+@pytest.mark.parametrize(("chunks", "stages"), [((186, 181, 360), 1), ((8760, 75, 75), 2)])
+def test_only_long_series_are_rechunked_first(chunks, stages, tmp_path):
+    coords = gridshift.source(ERA).t2m.sel(time="2001").coords
+    zeros = xr.DataArray(
+        dask.array.zeros((8760, 721, 1440), dtype="f4", chunks=chunks),
+        coords,
+        ["time", "lat", "lon"],
+    )
+    zeros.to_dataset(name="x").drop_encoding().to_zarr(tmp_path, compute=False)
+    assert len(gridshift.source(tmp_path).x.regrid(1.5).plan().stages) == stages
 
 
 def test_the_bits_depend_on_neither_chunks_nor_nodes(tmp_path):

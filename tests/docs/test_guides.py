@@ -21,6 +21,8 @@ xr.testing.assert_allclose(index.reset_coords(drop=True), theirs_nino)
 drawn = below.collections[0].get_array().filled(float("nan"))
 expected = xr.corr(theirs, theirs_nino, "time")
 xr.testing.assert_allclose(expected.copy(data=drawn), expected)
+assert 0.5 < bias.mean() < 1.5
+assert bias.count() > 0.7 * bias.size
 ```
 """
 
@@ -38,7 +40,7 @@ same(once_in_50, speed.max().reduce(return_level, "valid_time", years=50), 1e-6)
 hottest = heat_index(raw.t2m, raw.d2m).resample(valid_time="D").max()
 same(dangerous_days, (hottest >= 103).resample(valid_time="YS").sum())
 europe = raw.t2m.sel(latitude=slice(72, 35), longitude=[0, 30]).resample(valid_time="MS").mean()
-same(regions.europe, europe.weighted(np.cos(np.deg2rad(europe.latitude))).mean(space))
+same(regions.sel(region="europe"), europe.weighted(np.cos(np.deg2rad(europe.latitude))).mean(space))
 same(stations.sel(station="Nairobi"), raw.t2m.sel(latitude=0, longitude=30))
 # The Weather Service's chart has 121 for 96 F at 65%, where the dew point is 27.9 C.
 assert round(float(heat_index(xr.DataArray(308.7), 301.05))) == 121
@@ -57,10 +59,9 @@ def test_the_readme(tmp_path):
 def test_the_tutorial_ends_in_the_map_that_it_shows(tmp_path):
     check_page((ROOT / "docs/tutorial.md").read_text() + TUTORIAL_IN_XARRAY, tmp_path)
 
-    drawn, shown = (
-        matplotlib.image.imread(own / "el-nino.png") for own in (tmp_path, ROOT / "docs")
-    )
-    assert abs(drawn - shown).mean() < 0.02
+    for name in ("el-nino.png", "model-bias.png"):
+        drawn, shown = (matplotlib.image.imread(own / name) for own in (tmp_path, ROOT / "docs"))
+        assert abs(drawn - shown).mean() < 0.02
 
 
 def write_stand_ins(folder):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
 from numbers import Real
@@ -70,7 +71,8 @@ class Regridding(Selections):
         share = min(max(1 - float(na_thres), _SHARE_TOLERANCE), 1 - _SHARE_TOLERANCE)
 
         def regridded(variable: Variable) -> Variable:
-            return sparse.weighted(variable, matrices, statistic, share if skipna else None, True)
+            result = sparse.weighted(variable, matrices, statistic, share if skipna else None, True)
+            return variable if result is variable else _off_its_grid(result, self)
 
         old = [dim for matrix in matrices for dim in matrix.old]
         return self._pinned(old)._each(regridded)._with_coordinates(grid.coordinates())
@@ -84,10 +86,11 @@ class Regridding(Selections):
         if grid is None:
             raise RequestRefused("these weights do not describe their target\n  Pass that too.")
         source: Grid | dict[str, int] | None = Grid.find(grid_variables(self))
-        if source is None:  # An unstructured grid often lies in a file of its own.
+        if source is None:  # Unstructured and rotated grids often have no latitudes.
             columns = given.shape and given.shape[1]
             source = {str(dim): size for dim, size in self.sizes.items() if size == columns}
-            if len(source) != 1:
+            source = source or {str(dim): self.sizes[dim] for dim in self.dims[-2:]}
+            if math.prod(source.values()) != columns:
                 source = Grid.of(grid_variables(self), "the array")
         return grid, [given.between(source, grid)]
 
@@ -115,6 +118,14 @@ def grid_variables(lazy: Computation) -> xr.Dataset:
     companions = lazy._describe().companions
     variables = {name: array.variable for name, array in companions.items()}
     return xr.Dataset(variables, lazy._template().coords)
+
+
+def _off_its_grid(variable: Variable, lazy: Computation) -> Variable:
+    """`variable` without the grid mapping and the cell measures that it had in `lazy`."""
+    described = grid_variables(lazy).variables.items()
+    mappings = [str(name) for name, array in described if "grid_mapping_name" in array.attrs]
+    removed = {"grid_mapping": None, "cell_measures": None}
+    return variable.relabel({"attributes": removed}).without_coordinates(mappings)
 
 
 def _target_grid(target: Any) -> Grid:
@@ -174,6 +185,7 @@ class Regions(Generic[LazyT]):
             result = sparse.weighted(variable, [self._matrix], statistic, share, is_extreme)
             if result is variable:
                 return variable
+            result = _off_its_grid(result, self._array)
             attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
             described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
             if statistic != "var":

@@ -113,7 +113,9 @@ class GivenWeights:
 
 def _grid_of(lat: np.ndarray, lon: np.ndarray) -> Grid:
     if lat.ndim == 2 and (lat == lat[:, :1]).all() and (lon == lon[:1]).all():
-        return Grid.of_centres(xr.Variable("lat", lat[:, 0]), xr.Variable("lon", lon[0]))
+        row = np.unwrap(lon[0], period=360)  # CDO stores -179 as 181.
+        row = (row - 360 * (row.max() > 360)).round(10)
+        return Grid.of_centres(xr.Variable("lat", lat[:, 0]), xr.Variable("lon", row))
     dims = ["y", "x"] if lat.ndim == 2 else ["cell"]
     return Grid.of_centres(xr.Variable(dims, lat), xr.Variable(dims, lon))
 

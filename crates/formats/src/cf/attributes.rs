@@ -237,6 +237,9 @@ pub(crate) fn edited(source: &Attributes, added: Option<&str>) -> Attributes {
         Some(added) => {
             let added: Attributes = serde_json::from_str(added).unwrap_or_default();
             attributes.extend(added.into_iter().filter(|(key, _)| !is_for_decoding(key)));
+            // Null names no array, so it removes what described another grid.
+            let names_grid = |key: &str| ["grid_mapping", "cell_measures"].contains(&key);
+            attributes.retain(|key, value| !(value.is_null() && names_grid(key)));
             if attributes.get("units") != source.get("units") {
                 make_missing_durations_visible(&mut attributes);
             }
