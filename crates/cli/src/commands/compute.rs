@@ -33,7 +33,7 @@ pub struct ComputeCommand {
 
 impl ComputeCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let (request, node) = (self.request.into_plan()?, self.node.resolve(1));
+        let (request, node) = (self.request.into_plan(&self.source)?, self.node.resolve(1));
         let budget = Budget {
             memory_bytes: node.memory_bytes,
             threads: node.threads,

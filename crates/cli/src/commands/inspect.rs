@@ -61,7 +61,7 @@ impl PlanCommand {
     }
 
     async fn plan(self, output: Output) -> Result<ExitState> {
-        let logical_plan = self.request.into_plan()?;
+        let logical_plan = self.request.into_plan(&self.source)?;
         let nodes = self.nodes.map_or(1, usize::from);
         let options = self.node.resolve(nodes);
         let limited = self.nodes.is_some() || self.node != NodeArgs::default();

@@ -40,7 +40,7 @@ impl SchemaCommand {
     }
 
     async fn answer(self, output: Output) -> Result<ExitState> {
-        let request = self.request.into_plan()?;
+        let request = self.request.into_plan(&self.source)?;
         if self.files {
             let mut files = local_files(&OsStores, &self.source).await?;
             for other in request.other_sources() {

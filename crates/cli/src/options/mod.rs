@@ -1,6 +1,7 @@
 //! The groups of options that several commands share.
 
 mod client;
+mod grids;
 mod node;
 mod request;
 

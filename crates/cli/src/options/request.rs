@@ -18,6 +18,7 @@ use gridshift_plan::{
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
 
+use super::grids::GridArgs;
 use crate::output::UsageError;
 
 #[derive(Args)]
@@ -25,6 +26,8 @@ use crate::output::UsageError;
 pub struct RequestArgs {
     #[command(flatten)]
     flags: FlagArgs,
+    #[command(flatten)]
+    grids: GridArgs,
     /// Take the request from a logical plan, such as `gridshift plan --save` writes, in place of
     /// the options above
     #[arg(long = "plan", value_name = "FILE", conflicts_with = "FlagArgs")]
@@ -35,8 +38,8 @@ pub struct RequestArgs {
 }
 
 impl RequestArgs {
-    /// The logical plan that the flags build, or that the file holds.
-    pub fn into_plan(self) -> Result<LogicalPlan> {
+    /// The logical plan that the flags build for `source`, or that the file holds.
+    pub fn into_plan(self, source: &Location) -> Result<LogicalPlan> {
         let in_file = self.plan_file.as_deref().map(read_plan).transpose()?;
         if let Some(json) = in_file.or(self.plan_json) {
             let mut plan = LogicalPlan::from_file_json(&json)?;
@@ -48,7 +51,8 @@ impl RequestArgs {
             return Ok(plan);
         }
         self.flags.check_parameters_are_given_once()?;
-        Ok(RequestFlags::from(self.flags).to_plan()?)
+        let flags = RequestFlags::from(self.flags);
+        self.grids.add_to(flags.to_plan()?, source, flags.absent_chunks)
     }
 }
 

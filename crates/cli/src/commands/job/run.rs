@@ -134,9 +134,9 @@ impl RunCommand {
             )));
         }
         let submission = Submission {
+            request: request.into_plan(&source)?,
             source,
             dest,
-            request: request.into_plan()?,
             mode: if args.update { WriteMode::Update } else { WriteMode::Resume },
             user: args.user.clone(),
             sink: args.sink,

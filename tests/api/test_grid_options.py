@@ -1,0 +1,72 @@
+"""`--regrid` and `--regions` give what Python's `regrid` and `regions` do."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from support import gridshift as command
+from support.clients.cdo import cdo
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder, random = tmp_path_factory.mktemp("grids"), np.random.default_rng(1)
+    coords = {
+        "time": xr.date_range("2000", periods=90),
+        "lat": ("lat", np.arange(85.0, -90, -10), {"units": "degrees_north"}),
+        "lon": ("lon", np.arange(0.0, 360, 10), {"units": "degrees_east"}),
+    }
+    data = xr.Dataset({name: ([*coords], random.random((90, 18, 36))) for name in "uv"}, coords)
+    data["land"] = data.u[0].drop_vars("time")
+    data.to_netcdf(folder / "in.nc")
+    xr.Dataset({"zone": (data.land * 3).round(), "area": data.land}).to_netcdf(folder / "masks.nc")
+    xr.Dataset(coords={"lat": [-20.0, 5, 30], "lon": [-9.0, 11]}).to_netcdf(folder / "grid.nc")
+    cdo("gencon,global_30", folder / "in.nc", folder / "weights.nc")
+    return folder
+
+
+@pytest.mark.parametrize(
+    ("flags", "code"),
+    [
+        ("--regrid=30", "ds.regrid(30)"),
+        (
+            "--regrid-weights=weights.nc --var=u --sel=time=2000-02",
+            "ds[['u']].sel(time='2000-02').regrid(30)",
+        ),
+        (
+            "--expr=u=u*v --regrid=grid.nc --regrid-method=bilinear --by=month --reduce=max",
+            "(ds[['u']] * ds.v).regrid(grid, 'bilinear').resample(time='MS').max()",
+        ),
+        ("--regions=zone=masks.nc", "ds.regions(masks.zone, np.cos(np.deg2rad(ds.lat))).mean()"),
+        (
+            "--var=v --regions=zone=masks.nc --region-weights=area=masks.nc --reduce=median",
+            "ds[['v']].regions(masks.zone, masks.area).mean().median('time')",
+        ),
+    ],
+)
+def test_the_options_are_pythons_methods(flags, code, folder, cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(folder)
+    command("run", "in.nc", tmp_path / "out", *flags.split(), f"--cluster={cluster.location}")
+    names = {name: xr.load_dataset(f"{name}.nc") for name in ("grid", "masks")}
+    expected = eval(code, names | {"np": np, "ds": gridshift.source("in.nc")}).compute()
+    xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out")[list(expected)], expected, rtol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("flags", "reason"),
+    [
+        ("--regrid=7", "divides 180"),
+        ("--regrid=absent.nc", "absent.nc"),
+        ("--regions=masks.nc", "Name one"),
+        ("--regrid-weights=masks.nc", "no weights"),
+        ("--regrid=1 --var=w", "`w`"),
+        ("--regrid=1 --regions=masks.nc", "cannot be used with"),
+    ],
+)
+def test_bad_options_are_refused(flags, reason, folder, tmp_path, monkeypatch):
+    monkeypatch.chdir(folder)
+    assert reason in command("run", "in.nc", tmp_path / "out", *flags.split(), status=2).stderr
+    assert not (tmp_path / "out").exists()
