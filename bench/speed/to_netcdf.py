@@ -1,4 +1,4 @@
-"""`t2m - 273.15` of 560 MB into a NetCDF file, alternately with xarray on Dask's threads.
+"""`t2m - 273.15` of 560 MB into NetCDF, alternately with xarray on Dask's threads and zarrs.
 
     python -m bench.speed.to_netcdf FOLDER [HOURS]
 
@@ -13,6 +13,7 @@ from pathlib import Path
 import numcodecs
 import numpy as np
 import xarray as xr
+import zarr
 
 import gridshift
 from bench.common.fields import MIDDLE_K, STEP_K, levels
@@ -44,10 +45,11 @@ def main(folder: str, hours: str = "2160") -> None:
             marks = [time.perf_counter()]
             (gridshift.source(source).t2m - 273.15).to_netcdf(ours, encoding={"t2m": encoding})
             marks.append(time.perf_counter())
-            celsius = xr.open_zarr(source, chunks={"time": 240}).t2m - 273.15
-            celsius.to_netcdf(
-                theirs, engine="netcdf4", encoding={"t2m": encoding | chunked(encoding)}
-            )
+            with zarr.config.set({"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"}):
+                celsius = xr.open_zarr(source, chunks={"time": 240}).t2m - 273.15
+                celsius.to_netcdf(
+                    theirs, engine="netcdf4", encoding={"t2m": encoding | chunked(encoding)}
+                )
             marks.append(time.perf_counter())
             with theirs.open("rb") as file:
                 os.fsync(file)

@@ -10,7 +10,8 @@ import itertools
 import math
 import os
 import zlib
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -19,13 +20,15 @@ import numpy as np
 import xarray as xr
 
 Point = tuple[int, ...]
-Task = Callable[[], list[tuple[Point, bytes]]]
-"""Returns some chunks, each with the index of its first element."""
+Task = Callable[[Executor], Iterable[tuple[Point, bytes]]]
+"""Gives some chunks, each with the index of its first element. It may start work in the pool."""
 
 _MAX_STORED_BYTES = 16 << 20
 """The largest chunk that a file gets unasked. The NetCDF library caches no larger one."""
 _TASK_BYTES = 4 << 20
-"""The size of a chunk that is cut here, and of all stored ones that one task reads."""
+"""The size of the stored chunks that one task reads."""
+_MAX_CUT_BYTES = 1 << 20
+"""The largest chunk that is cut here."""
 _ABSENT = 2**64 - 1
 """The offset in a shard's index of a chunk beyond the array's edge."""
 
@@ -137,7 +140,9 @@ def _spans(name: str, per_shard: np.ndarray | None) -> np.ndarray:
     return np.fromfile(name, "<u8", count, offset=offset).reshape(-1, 2)
 
 
-def _read(name: str, corners: np.ndarray, spans: np.ndarray) -> list[tuple[Point, bytes]]:
+def _read(
+    name: str, corners: np.ndarray, spans: np.ndarray, _: Executor
+) -> list[tuple[Point, bytes]]:
     with open(name, "rb", buffering=0) as file:
         chunks = [os.pread(file.fileno(), length, offset) for offset, length in spans.tolist()]
     if sum(map(len, chunks)) != spans[:, 1].sum():
@@ -148,7 +153,7 @@ def _read(name: str, corners: np.ndarray, spans: np.ndarray) -> list[tuple[Point
 def shape_within(block: Sequence[int], element_bytes: int) -> list[int]:
     """The shape of a chunk that divides `block`, and is small enough."""
     shape = list(block)
-    while math.prod(shape) * element_bytes > _TASK_BYTES:
+    while math.prod(shape) * element_bytes > _MAX_CUT_BYTES:
         longest = max(shape)
         shape[shape.index(longest)] //= next(n for n in itertools.count(2) if longest % n == 0)
     return shape
@@ -160,17 +165,17 @@ def encoding_tasks(values: Any, chunk: Sequence[int], filters: Filters) -> Itera
         -(-own // length) * length for own, length in zip(values.chunksize, chunk, strict=True)
     ]
 
-    def encode(origin: Point, box: tuple[slice, ...]) -> list[tuple[Point, bytes]]:
+    def encoded(corner: Point, part: np.ndarray) -> tuple[Point, bytes]:
+        if (lacking := np.subtract(chunk, part.shape)).any():
+            part = np.pad(part, [(0, count) for count in lacking])
+        return corner, filters.apply(part)
+
+    def encode(
+        origin: Point, box: tuple[slice, ...], pool: Executor
+    ) -> Iterable[tuple[Point, bytes]]:
         held = values[box].compute(scheduler="synchronous")
-
-        def padded(part: np.ndarray) -> np.ndarray:
-            lacking = np.subtract(chunk, part.shape)
-            return np.pad(part, [(0, count) for count in lacking]) if lacking.any() else part
-
-        return [
-            (tuple(np.add(origin, corner)), filters.apply(padded(held[part])))
-            for corner, part in _boxes(held.shape, chunk)
-        ]
+        corners, parts = zip(*_boxes(held.shape, chunk), strict=True)
+        return pool.map(encoded, map(tuple, np.add(origin, corners)), map(held.__getitem__, parts))
 
     return (partial(encode, *box) for box in _boxes(values.shape, block))
 

@@ -126,7 +126,7 @@ class NetCdfExport:
         except (OSError, RuntimeError) as error:
             raise GridshiftError(f"cannot write {self._path}: {error}\n  {kept}") from error
         finally:
-            shutil.rmtree(folder, ignore_errors=True)
+            files.remove_folder(folder)
         return list(map(str, parts))
 
     def _copy(self, part: xr.Dataset, new: Path) -> Path:

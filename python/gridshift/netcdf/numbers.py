@@ -54,6 +54,21 @@ def keeps_bits(variable: xr.Variable, has_nan: bool) -> bool:
     return len(numbers.masks) <= may_have_mask
 
 
+def one_mask(variable: xr.Variable) -> dict[str, str]:
+    """The encoding by which nodes do to floats what `of_values` would, and nothing else."""
+    numbers, attrs = _Numbers(variable), variable.attrs
+    is_plain = not (attrs.keys() & {*_PACKING, "actual_range"} or _holds_times(attrs))
+    if not (numbers.is_float and numbers.masks and is_plain):
+        return {}
+    key = "missing_value" if "missing_value" in attrs else "_FillValue"
+    return {key: repr(float(numbers.masks[0]))}
+
+
+def has_ranges(dataset: xr.Dataset) -> bool:
+    """Whether a data variable has a valid range, which a job that stores other numbers checks."""
+    return any(array.attrs.keys() & _RANGES for array in dataset.values())
+
+
 def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]]:
     """Renames each valid range by which netCDF4 and CDO would hide a value, and warns of it."""
     dataset, warnings = dataset.copy(), []

@@ -16,6 +16,7 @@ from gridshift.result.store import STORED_ARRAYS
 FIRST_STEP = "gridshift_first_step"
 """The key in the encoding of one file's Dataset that says where along time it begins in the result.
 The place is None if the file's steps are not consecutive there."""
+_MASKS = ("_FillValue", "missing_value")
 
 
 class Staging:
@@ -39,8 +40,14 @@ class Staging:
 
         Other variables are decoded again, so they get the engine's default, which is far faster.
         """
-        staged, encoded_here = {}, set()
+        staged: dict[Hashable, dict[str, str]] = {}
+        encoded_here = set()
         for part in parts:
+            for name, variable in (
+                () if staged or numbers.has_ranges(part) else in_file_order(part).items()
+            ):
+                if not (asked := self._settings(name, part)).keys() & _MASKS:
+                    self._asked[name] = asked | numbers.one_mask(variable)
             for name, (filters, _, _, stored) in self.storage(part).items():
                 if not stored:
                     encoded_here.add(name)
@@ -61,7 +68,7 @@ class Staging:
             if lengths := asked.get("chunks"):
                 chunk = dict(zip(part[name].dims, map(int, lengths.split("x")), strict=True))
             # The engine stores no NaN beside a mask that was asked for.
-            has_nan = not asked.keys() & {"_FillValue", "missing_value"}
+            has_nan = not asked.keys() & _MASKS
             may_place = variable.dims and (self._placed is None or name in self._placed)
             if may_place and numbers.keeps_bits(variable, has_nan):
                 first = part.encoding.get(FIRST_STEP, {}).get(variable.dims[0], 0)

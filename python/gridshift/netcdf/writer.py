@@ -118,7 +118,7 @@ def write(
             for encoded in _in_order(pool, own, threads):
                 for corner, chunk in encoded:
                     target.id.write_direct_chunk(corner, chunk)
-                encoded.clear()
+                del encoded
                 if syncing.done():  # The disk works meanwhile.
                     syncing.result()
                     syncing = pool.submit(os.fdatasync, hdf5.id.get_vfd_handle())
@@ -129,7 +129,7 @@ def _in_order(pool: ThreadPoolExecutor, tasks: Iterable[chunks.Task], ahead: int
     """The results of `tasks`, of which at most `ahead` are being made or held at a time."""
     started: deque[Future[Any]] = deque()
     for task in tasks:
-        started.append(pool.submit(task))
+        started.append(pool.submit(task, pool))
         if len(started) == ahead:
             yield started.popleft().result()
     while started:
