@@ -44,7 +44,7 @@ def chunks() -> dict[str, np.ndarray]:
         "booleans": kelvin[:4] > 290,
         "mostly zeros": np.maximum(kelvin[0] - 297, 0),
         "CMIP6 ta": sample(max(cmip, key=lambda file: file.stat().st_size), "ta"),
-        "HadCM3 tas": sample(iris / "A1B_north_america.nc", "air_temperature"),
+        "A1B air temperature": sample(iris / "A1B_north_america.nc", "air_temperature"),
         "OSTIA with land": sample(iris / "ostia_monthly.nc", "surface_temperature"),
     }
 

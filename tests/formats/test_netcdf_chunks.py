@@ -41,7 +41,7 @@ def test_random_chunks_in_a_file_for_each_period(cluster, tmp_path, seed):
 @pytest.mark.parametrize(("name", "time"), [("a.nc", 50), ("a{year}.nc", "year")])
 def test_the_nodes_compress_the_chunks(cluster, tmp_path, monkeypatch, request_, name, time):
     source = write(weather(731), tmp_path / "in.zarr", {"time": 73})
-    lazy = request_(package.source(source).t2m)
+    lazy = request_(package.source(source).t2m).transpose(..., "lat", "lon")
     monkeypatch.delattr(chunks, "encoding_tasks")
 
     lazy = lazy.chunk(time=1 if "quantile" in lazy.dims else time, lat=4)

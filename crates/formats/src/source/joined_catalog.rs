@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use async_trait::async_trait;
 use gridshift_grid::{AxisChunks, InvalidRequest, Region, SourceCoordinate};
 use gridshift_plan::{SCALAR_AXIS, qualified_name, split_qualified_name};
-use gridshift_storage::{Location, without_secrets};
+use gridshift_storage::Location;
 
 use crate::{
     Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceSchema,
@@ -22,16 +22,13 @@ pub(crate) struct JoinedCatalog {
     /// coordinate that stands in for a dimension's labels.
     aliases: BTreeMap<String, (Option<String>, String)>,
     schema: SourceSchema,
-    /// The location of the job's own source, without what may be secret.
+    /// The location of the job's own source. A URL with credentials is no [`Location`].
     name: String,
 }
 
 impl JoinedCatalog {
     pub fn new(location: &Location) -> Self {
-        let text = location.to_string();
-        // The query of synthetic data says what they are.
-        let name = if text.starts_with("synth://") { text } else { without_secrets(&text) };
-        Self { name, ..Self::default() }
+        Self { name: location.to_string(), ..Self::default() }
     }
 
     pub fn add(&mut self, source: Option<&str>, catalog: Box<dyn Catalog>) {
