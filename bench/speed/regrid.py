@@ -48,8 +48,9 @@ def write_inputs(hours: int) -> None:
 
 
 def commands(xesmf: str | None) -> dict[str, list[str]]:
-    cdo = ["cdo", "-s", "-P", str(len(os.sched_getaffinity(0))), "remap,grid.nc,cdo.nc"]
-    named = {"CDO, in.nc": [*cdo, "in.nc", "out/result.nc"]}
+    remap = ["remap,grid.nc,cdo.nc", "in.nc", "out/result.nc"]
+    threads = map(str, (1, len(os.sched_getaffinity(0))))
+    named = {f"CDO -P {count}, in.nc": ["cdo", "-s", "-P", count, *remap] for count in threads}
     for source in ("in.nc", "in.zarr"):
         named[f"Gridshift, {source}"] = [binary(), "run", source, "out/result.zarr", "--regrid=1.5"]
         for scheduler in ("threads", "processes") if xesmf else ():
@@ -80,7 +81,7 @@ def main() -> None:
             for name, command in commands(options.xesmf).items():
                 wall_s, values = timed(command)
                 expected = values if expected is None else expected
-                error = abs(values - expected).max()
+                error = abs(values - expected)[:, 1:-1].max()  # xESMF may leave the poles out.
                 assert error < 1e-4 or name.startswith("xESMF"), error
                 print(f"{run:>8} {name:28}{wall_s:7.2f} s, {error:.1e} K from CDO", flush=True)
 

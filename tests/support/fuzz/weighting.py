@@ -28,8 +28,8 @@ def between(r, v, dim, count):
     """
     if v.x.sizes[dim] < 2:
         raise ValueError("nothing lies between the labels")
-    if dim not in v.x.coords and not is_array(v):
-        raise ValueError("xarray would make a data variable of the labels")
+    if dim not in v.x.coords:
+        raise ValueError("without labels, xarray makes a mess of the other coordinates")
     places = [r.randrange(-1, v.x.sizes[dim]) + r.choice([0.25, 0.75]) for _ in range(count)]
     return f"labels_at({v}, {dim!r}, {places})"
 
