@@ -194,8 +194,10 @@ def test_a_source_that_is_rolled_back_while_its_labels_are_checked(tmp_path, clu
         (tmp_path / "restored").replace(chunk)
         exchange(latest, other)
 
-    assert "has changed" in cluster.wait(job, status=1)["error"]
-    assert not chunk_hashes(tmp_path / "out")
+    # What was read beside the other labels is not committed, but read again.
+    once = cluster.run(planned, tmp_path / "fresh", *MEDIAN, YEAR_2028, "--no-reuse")
+    assert cluster.wait(job)["bytes_read"] == 2 * once["bytes_read"]
+    assert chunk_hashes(tmp_path / "out") == chunk_hashes(tmp_path / "fresh")
 
 
 def test_what_was_computed_halfway_through_a_repacking_is_not_reused(tmp_path, new_cluster):

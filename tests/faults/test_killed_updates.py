@@ -1,13 +1,15 @@
 """A failed or killed update leaves old or new chunks, says so, and finishes when run again."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import gridshift as api
 from gridshift.errors import IncompleteResult
-from support import gridshift
+from support import gridshift, wait_until
 from support.data.archives import chunk_path, weather
 from support.data.growing import GrowingArchive, visible
-from support.faults import Gate, completion_of
+from support.faults import Gate, Held, completion_of
 
 YEARLY = ("--by=year", "--reduce=max")
 UPDATE = (*YEARLY, "--update")
@@ -82,3 +84,18 @@ def test_a_half_published_update_can_be_deleted(request, archive, kind):
     with Gate(store, completion_of("t2m/c/"), letting=2) as gate:
         gate.kill_sender("run", archive.path, url, *UPDATE)
         assert gridshift("delete", url, env=store.env)["other_files_kept"] is False
+
+
+@pytest.mark.parametrize(("day", "flags"), [(1100, YEARLY), (0, UPDATE)], ids=["read", "committed"])
+def test_a_chunk_that_is_corrected_under_a_job_is_read_again(
+    cluster, archive, tmp_path, day, flags
+):
+    dest = tmp_path / "out"
+    with ThreadPoolExecutor() as pool:
+        with Held(chunk_path(archive.path, 119)) as held:
+            running = pool.submit(cluster.run, archive.path, dest, *flags)
+            held.wait_for_reader()
+            wait_until((dest / "t2m/c/0").exists, "the first year")
+            archive.correct(day, day + 1, by=100)
+        running.result()
+    assert visible(dest) == fresh(archive, tmp_path)

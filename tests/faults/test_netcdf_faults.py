@@ -122,8 +122,9 @@ def test_values_that_change_after_they_were_read(tmp_path, new_cluster):
         for path in paths[12:JUNE_2020] + paths[JUNE_2020 + 1 :]:
             with netCDF4.Dataset(path, "a") as file:
                 file["t2m"][0] = 1000
-    assert "changed" in cluster.wait(job, status=1)["error"]
-    assert np.isnan(open_zarr(tmp_path / "out")["t2m"]).all()
+    cluster.wait(job)
+    cluster.run(tmp_path / "in", tmp_path / "fresh", *in_2020, "--no-reuse")
+    assert open_zarr(tmp_path / "out").equals(open_zarr(tmp_path / "fresh"))
 
 
 def test_caches_follow_edits_and_files_that_shift_the_others(tmp_path, new_cluster):

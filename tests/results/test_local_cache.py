@@ -396,11 +396,6 @@ def test_a_file_that_changed_while_it_was_read_is_not_cached(new_cluster, tmp_pa
         held.wait_for_reader()
         wait_until(lambda: cluster.status(first)["wall_s"] > 2, "the versions to have been listed")
         chunk.touch()
-    assert "has changed" in cluster.wait(first, status=1)["error"]
-    settle(cluster)
-
-    with Held(chunk) as held:
-        second = cluster.submit(source, tmp_path / "second", *job)
-        held.wait_for_reader()
-    assert cluster.wait(second)["local_cache_hits"] > 0
-    job.check(source, tmp_path / "second")
+    # The year is read a second time, and that chunk must not come from the cache.
+    assert 0 < cluster.wait(first)["local_cache_hits"] < 365
+    job.check(source, tmp_path / "first")

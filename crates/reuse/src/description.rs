@@ -92,6 +92,7 @@ impl ResultDescription {
         if !encoder.can_decode()
             || encoding.extreme_type.bytes() < 8
             || sub_shuffle.keyed_axis().is_some()
+            || reduce.iter().any(|reduction| reduction.spec().has_terms())
             || sub_shuffle.max_groups() > MAX_GROUPS_PER_AXIS
             || product(sub_shuffle.largest_tile().chunk_shape) > u32::MAX.into()
         {

@@ -55,7 +55,7 @@ _MAX_INPUT_BYTES_BESIDE_CLUSTER = 64 << 20
 _OF_WRITE = ("layout", "codec", "compact", "encoding", "zarr_format", "consolidated")
 """The options that are fields of a plan's `write`."""
 
-Mode = Literal["w", "w-"]
+Mode = Literal["w", "w-", "update"]
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
 """Makes one Dataset of some, which each hold one variable and are given by its path."""
 
@@ -337,6 +337,7 @@ class Computation(Schema):
             Where the result goes: a path, or a URL in a bucket.
         mode
             "w" replaces an earlier result of Gridshift, once the new one is complete.
+            "update" brings it up to date with its source, and computes only what has changed.
         cluster
             A `gridshift.Client` or its folder, or a Dask `Client`, whose workers each get a node.
             None uses the latest `gridshift.Client`, or else starts nodes here for this job.
@@ -349,7 +350,7 @@ class Computation(Schema):
         ------
         RequestRefused, JobFailed, JobCancelled
         """
-        job = self._start(store, cluster, options, trace, overwrite=_overwrites(mode))
+        job = self._start(store, cluster, options, trace, **_switches(mode))
         return job.result(progress)
 
     def submit(
@@ -366,7 +367,7 @@ class Computation(Schema):
         On a cluster the job goes on when Python ends. With `cluster=None` it ends with Python.
         So does one with a `trace` or with `mode="w"`, since this process has work to do at its end.
         """
-        return self._start(store, cluster, options, trace, detach=True, overwrite=_overwrites(mode))
+        return self._start(store, cluster, options, trace, detach=True, **_switches(mode))
 
     def _start(
         self,
@@ -385,7 +386,8 @@ class Computation(Schema):
         if dest.lower().endswith((".nc", ".nc4")):
             raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
         nodes = logical_plan.with_all_inputs(own.node for own in self._written.values())
-        check_are_not_origins([dest] if switches.get("overwrite") else replaces, nodes)
+        changes_dest = switches.get("overwrite") or switches.get("update")
+        check_are_not_origins([dest] if changes_dest else replaces, nodes)
         check_have_their_units(nodes)
         plan, node_flags = plan or self._split(options)[0], _node_flags(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
@@ -401,7 +403,8 @@ class Computation(Schema):
             stores.remember(dest)
             return opened_for(job, dest, shaped)
 
-        if detach and folder is not None and trace is None and not any(switches.values()):
+        has_work_at_the_end = any(on for name, on in switches.items() if name != "update")
+        if detach and folder is not None and trace is None and not has_work_at_the_end:
             recorded = engine.call(*run, "--detach", plan=plan)
             keep_sources(self._source + plan, folder, recorded["id"])
             return DetachedJob(folder, recorded["id"], recorded["submission"], open_result)
@@ -542,11 +545,15 @@ def corner_of(variable: Variable, whole: str | None = None) -> xr.DataArray:
     return template_of(variable)
 
 
+def _switches(mode: str) -> dict[str, Any]:
+    return {"update": True} if mode == "update" else {"overwrite": _overwrites(mode)}
+
+
 def _overwrites(mode: str) -> bool:
     if mode not in ("w", "w-"):
         raise RequestRefused(
-            f"there is no mode {mode!r}: a result cannot be appended to or edited\n"
-            '  Use "w" to replace a result, or "w-" to make or resume one.'
+            f"there is no mode {mode!r} here\n"
+            '  Use "w" to replace a result, "w-" to make or resume one, or for Zarr "update".'
         )
     return mode == "w"
 

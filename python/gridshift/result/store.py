@@ -33,6 +33,7 @@ from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.documents import nodes_of
 from gridshift.result.documents import read as _read
 from gridshift.result.gaps import WithGaps, attrs_with_gaps
+from gridshift.result.revisions import Revisions
 from gridshift.result.snapshot import SnapshotStore, pinned
 from gridshift.stores import zarr_store
 
@@ -123,6 +124,7 @@ class StoredResult(AbstractDataStore):
         claim = _Claim(root, claim_of(root))
         if claim.is_deleted():
             raise ResultReplaced(f"{location} is being deleted")
+        claim = claim.at_its_revision()
         nodes, withheld = nodes_of(root, claim.withheld)
         if "" not in nodes:
             raise IncompleteResult(f"{location} holds no result yet")
@@ -214,9 +216,18 @@ class _Claim:
 
     root: StorePath
     record: bytes | None
+    revisions: Revisions | None = None
+
+    def at_its_revision(self) -> _Claim:
+        """The same, but `check` also notices an update. Raises if one is being published."""
+        if self.record is None:
+            return self
+        return _Claim(self.root, self.record, Revisions(self.root, _content(self.record)["id"]))
 
     def withheld(self) -> dict[str, str]:
         """The documents that wait for their chunks, by key (journal 660)."""
+        if self.revisions and self.revisions.current:
+            return {}
         return {own["key"]: own["text"] for own in self._own_record("withheld.json") or ()}
 
     def is_deleted(self) -> bool:
@@ -242,6 +253,8 @@ class _Claim:
             raise ResultReplaced(
                 f"{self.root} was overwritten or removed after it was opened\n  Open it again."
             )
+        if self.revisions:
+            self.revisions.check()
 
 
 def is_written_by_job(array: Mapping[str, Any]) -> bool:

@@ -6,7 +6,7 @@ use gridshift_failure::{Flag, Message, message};
 use gridshift_grid::{
     Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
 };
-use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
+use gridshift_reduce::{Expr, MinCount, OutputArray, REDUCTIONS, Reduction, ResultType};
 
 use super::{
     array::{Array, check_dim},
@@ -15,7 +15,7 @@ use super::{
         AggregateNode, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
         Periods, Role, TileLengths, repeated,
     },
-    keys, map,
+    keys, map, partial_sums,
     reduced::{Reducing, label_origin},
     runs,
 };
@@ -96,18 +96,23 @@ fn reduce(
         return reduce(graph, id, aggregate, &[Reduction::of("sum")], &valid);
     }
     let reduced = reducing.reduced(graph, &counting.roles)?;
-    let count = Some(add_reduction(graph, input, counting.clone())?);
-    let of_reduction = |reduction: &Reduction| {
+    let with_count = [reductions, &[Reduction::of("count")]].concat();
+    let merged =
+        partial_sums::merged(graph, input.node, &counting, &with_count)?.unwrap_or_default();
+    let (count, derivation) = add_reduction(graph, input, counting.clone())?;
+    let count = Some((merged.last().copied().unwrap_or(count), derivation));
+    let of_reduction = |(number, reduction): (usize, &Reduction)| {
         let has_layers = has_layers(reduction);
         let labelled = bind_labels(graph, reduction.clone(), input, &counting)?;
         let node = AggregateNode { reduction: labelled, has_layers, ..counting.clone() };
         let (node, derivation) = add_reduction(graph, input, node)?;
+        let node = merged.get(number).copied().unwrap_or(node);
         let result =
             reduced.of_function(reduction.quantile_levels(), has_layers, aggregate.like)?;
         let (function, has_siblings) = (Some(reduction.name()), reductions.len() > 1);
         Ok(Array { function, has_siblings, count, ..result.computed_as(node, derivation) })
     };
-    reductions.iter().map(of_reduction).collect()
+    reductions.iter().enumerate().map(of_reduction).collect()
 }
 
 /// `aggregate` along only those of its dimensions that `array` has. `None` if it has none of them, as
@@ -168,6 +173,10 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
     let refuse = |name, problem: &str, advice: &str| {
         Err(InvalidRequest::option(Flag::Reduce.with(name), problem, advice))
     };
+    let is_registered = |name: &&str| REDUCTIONS.iter().any(|spec| spec.name == *name);
+    if let Some(name) = reductions.iter().map(Reduction::name).find(|name| !is_registered(name)) {
+        return refuse(name, "only the planner uses it", "choose another reduction");
+    }
     if let Some(name) = repeated(reductions.iter().map(Reduction::name)) {
         let has_levels = |reduction: &Reduction| {
             reduction.name() == name && reduction.quantile_levels().is_some()
@@ -309,7 +318,11 @@ pub(super) fn count_of(
     })
 }
 
-fn split(graph: &Graph, axis: &Axis, resampling: Resampling) -> Result<Periods, InvalidRequest> {
+pub(super) fn split(
+    graph: &Graph,
+    axis: &Axis,
+    resampling: Resampling,
+) -> Result<Periods, InvalidRequest> {
     let option = Flag::By.with(resampling.frequency);
     let times = ascending_times(&option, &axis.dim, graph.times(axis), &axis.range)?;
     let refuse = |problem| {

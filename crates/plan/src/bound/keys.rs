@@ -80,6 +80,26 @@ pub(super) fn bind(
     Ok(add_with_sections(graph, known, keyed))
 }
 
+/// The groups `id` as groups of periods with these `extents`, if no period lies in two of them.
+pub(super) fn of_periods(graph: &mut Graph, id: usize, extents: &AxisChunks) -> Option<usize> {
+    let (known, whole) = (key(&("periods", id, extents)), &graph.keyed[id]);
+    if let Some(&id) = graph.group_ids.get(&known) {
+        return Some(id);
+    }
+    let of_elements: Vec<_> = whole.groups.iter().collect();
+    let of_period = |period| {
+        let Range { start, end } = extents.range(period);
+        let own = &of_elements[start as usize..(end as usize).min(of_elements.len())];
+        // An empty period adds nothing to any group.
+        own.iter().all(|group| *group == own[0]).then(|| own.first().copied().unwrap_or(0))
+    };
+    let groups = (0..extents.count()).map(of_period).collect::<Option<_>>()?;
+    let (axes, (sections, positions)) = (whole.axes.clone(), Default::default());
+    let keyed =
+        KeyedGroups { per_section: axes[0].len(), axes, sections, positions, groups, ..*whole };
+    Some(add_with_sections(graph, known, keyed))
+}
+
 /// Gives `keyed` its sections, and adds it to the graph under the key `known`.
 fn add_with_sections(graph: &mut Graph, known: String, mut keyed: KeyedGroups) -> usize {
     let (labels, per_section) = (keyed.axes[0].len(), keyed.per_section);

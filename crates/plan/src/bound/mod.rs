@@ -18,6 +18,7 @@ pub(crate) mod keys;
 mod links;
 mod lookup;
 mod map;
+mod partial_sums;
 pub(crate) mod parts;
 mod picks;
 pub(crate) mod recipe;
@@ -53,8 +54,9 @@ use crate::{
 pub(crate) fn bind<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
+    is_for_updates: bool,
 ) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
-    let (graph, yielded) = bind_operators(dataset, plan)?;
+    let (graph, yielded) = bind_operators(dataset, plan, is_for_updates)?;
     let outputs = plan.write().outputs.iter();
     let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();
     write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
@@ -64,8 +66,10 @@ pub(crate) fn bind<'a>(
 fn bind_operators<'a>(
     dataset: &'a Dataset,
     plan: &LogicalPlan,
+    is_for_updates: bool,
 ) -> Result<(Graph<'a>, Vec<Vec<Array>>), InvalidRequest> {
     let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
+    graph.is_for_updates = is_for_updates;
     graph.has_narrow_extremes = plan.has_narrow_extremes();
     for (id, operator) in plan.operators().iter().enumerate() {
         let inputs: Vec<_> =

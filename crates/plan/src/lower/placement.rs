@@ -227,7 +227,9 @@ impl<'a> Placements<'a> {
             && let Some(OnTile { shuffle, groupings }) = self.readable(*input)
         {
             let axis = &self.graph.nodes[*input].axes[at];
+            // For updates, all of time is reduced in a later stage, so that each year is kept by itself.
             if shuffle.series_axis.is_none()
+                && (periods.is_some() || !self.graph.is_for_updates)
                 && shuffle.roles.iter().all(|role| role.intervals().is_none())
                 && groupings.last().is_some_and(|inner| inner.as_ref() == Some(axis))
                 && self.joins(periods.as_ref(), axis)

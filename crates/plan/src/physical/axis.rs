@@ -9,7 +9,7 @@ use gridshift_grid::{
 use gridshift_reduce::Window;
 use serde::{Deserialize, Serialize};
 
-use super::tiling::Tiling;
+use super::tiling::{Tiling, fractional_count};
 use crate::sub_shuffle::{AxisGroups, AxisSlice, TimeGrouping, received};
 
 /// The selection, input chunks, tiles and slices of one axis of a stage.
@@ -35,18 +35,17 @@ impl AxisPlan {
     /// the same chunks. It does so if those are no longer than `max_reread_share` of the slice that it
     /// ends. Otherwise chunks of 31 hours would join all years into one sub-shuffle (journal 002).
     ///
-    /// It passes over boundaries so as to make at most `max_slices`, unless each tile is a Zarr group.
+    /// It passes over boundaries until a slice has `min_length`, unless each tile is a Zarr group.
     pub fn cut(
         selection: Range<u64>,
         inputs: AxisChunks,
         tiling: Tiling,
         halo: Window,
         max_reread_share: f64,
-        max_slices: u64,
+        min_length: u64,
     ) -> Self {
         let mut bounds = vec![0];
         let mut slice_start = selection.start;
-        let min_length = length(&selection).div_ceil(max_slices);
         for tile in 1..tiling.tiles.count() {
             // An empty tile stays with the one before it, so that every slice has something to
             // read.
@@ -127,6 +126,12 @@ impl AxisPlan {
 
     pub fn slices(&self) -> u64 {
         self.bounds.len() as u64 - 1
+    }
+
+    /// The [`fractional_count`] of its slices.
+    pub fn fractional_slices(&self) -> f64 {
+        let last_start = self.indices_of(self.slices() - 1).start - self.selection.start;
+        fractional_count(self.slices(), last_start, length(&self.selection))
     }
 
     pub fn slice(&self, slice: u64) -> AxisSlice {

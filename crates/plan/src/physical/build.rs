@@ -287,6 +287,7 @@ impl<'a> StageBuilder<'a> {
                 size,
                 is_asked: lowered.chunks.contains_key(&axis.dim),
                 groups_per_tile,
+                is_for_updates: self.graph.is_for_updates,
                 halo,
                 times: self.graph.times(axis).filter(|_| is_time),
                 has_dates: self.graph.times(axis).is_some(),
@@ -415,16 +416,20 @@ impl<'a> StageBuilder<'a> {
         let linked =
             (bytes / MIN_LINKED_BYTES).clamp(FEW_LINKED_SUB_SHUFFLES, MAX_LINKED_SUB_SHUFFLES);
         let mut slices_left = if is_linked { linked } else { u64::MAX };
+        let yearly_length =
+            requests[order[0]].whole_years(MAX_LINKED_SUB_SHUFFLES).filter(|_| is_linked);
         let mut amplification_left = MAX_READ_AMPLIFICATION;
         let cut = |&at: &usize| {
-            let may_cut = lowered.outer == Some(at) || reads_source;
+            let may_cut = lowered.outer == Some(at) || reads_source && yearly_length.is_none();
+            let max_slices = if may_cut { slices_left.max(1) } else { 1 };
+            let min_length = yearly_length.filter(|_| at == order[0]);
             let axis = AxisPlan::cut(
                 lowered.axes[at].range.clone(),
                 grid[at].clone(),
                 tilings[at].clone(),
                 requests[at].halo.unwrap_or_default(),
                 amplification_left - 1.0,
-                if may_cut { slices_left.max(1) } else { 1 },
+                min_length.unwrap_or(lowered.axes[at].len().div_ceil(max_slices)),
             );
             amplification_left /= axis.read_amplification();
             slices_left /= axis.slices();

@@ -39,15 +39,16 @@ pub(super) fn merge_slices(
     let mut min_slices_in_space = FEW_PARTS;
     let along_time = &mut axes[time];
     if request.steps() > FEW_PARTS && !request.is_asked {
-        let tiles = along_time.tiling.tiles.count();
+        let tiles = along_time.tiling.fractional_tiles();
         if !request.has_long_periods(&along_time.tiling) {
             let wanted_bytes = if bytes.is_reduced { REDUCED_COMMIT_BYTES } else { COMMIT_BYTES };
-            let wanted = wanted_bytes.div_ceil(bytes.written.div_ceil(tiles));
+            let wanted =
+                wanted_bytes.div_ceil(((bytes.written as f64 / tiles).round() as u64).max(1));
             let wanted = wanted.min(request.max_in_commit(tiles, bytes.read));
             // A shard's length must divide a slice's, so that gets a large power of two as a factor.
             along_time.merge_slices(wanted.next_multiple_of((wanted / 8).next_power_of_two()));
             min_slices_in_space = 1;
-        } else if bytes.read / tiles < MIN_PERIOD_BYTES {
+        } else if bytes.read as f64 / tiles < MIN_PERIOD_BYTES as f64 {
             along_time.merge_slices(request.per_year(tiles));
         }
     }

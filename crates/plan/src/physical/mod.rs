@@ -123,7 +123,26 @@ fn stages_of(
 impl PhysicalPlan {
     /// Binds `logical` to the source's metadata and lowers it, or says what to change about it.
     pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
-        let (mut graph, result) = bound::bind(dataset, logical)?;
+        Self::planned(dataset, logical, false)
+    }
+
+    /// A plan for the same values, of which an append changes few sub-shuffles. It commits every year by
+    /// itself, and stores the partial sums of a reduction over all years (journal 1561).
+    pub fn for_updates(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
+        let plain = Self::new(dataset, logical)?;
+        Ok(match Self::planned(dataset, logical, true) {
+            Ok(by_year) => Self { history: plain.history, ..by_year },
+            // Its further stages may pass a limit.
+            Err(_) => plain,
+        })
+    }
+
+    fn planned(
+        dataset: &Dataset,
+        logical: &LogicalPlan,
+        is_for_updates: bool,
+    ) -> Result<Self, InvalidRequest> {
+        let (mut graph, result) = bound::bind(dataset, logical, is_for_updates)?;
         bound::parts::find(&mut graph, result.arrays.iter().map(|written| written.node));
         let (stages, firsts) = match stages_of(&graph, logical, &result) {
             // A part has other chunks than its whole, and so may pass a limit that the whole does not.

@@ -72,11 +72,12 @@ pub(super) fn choose_shards(
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let element_bytes = rules.element_bytes;
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
-    let slices = requests.map_or(1, |requests| requests[time].per_year(axes[time].slices()));
+    let slices =
+        requests.map_or(1, |requests| requests[time].per_year(axes[time].fractional_slices()));
     let (tiles, per_year) =
         (shard.volume(ShardSide::shards), MAX_FILES_PER_YEAR / arrays.len() as u64);
     let is_free = requests.is_some_and(|requests| {
-        let steps = requests[time].per_year(requests[time].steps());
+        let steps = requests[time].per_year(requests[time].steps() as f64);
         tiles.saturating_mul(slices).max(steps) > FEW_PARTS
             && requests.iter().all(|request| !request.is_asked)
     });

@@ -185,7 +185,8 @@ fn lengthen_series(
     }
     let tile_bytes = tilings.iter().map(|tiling| tiling.tiles.longest());
     let mut by_input = MAX_AUTO_TILE_BYTES / product(tile_bytes.chain([rules.element_bytes]));
-    let in_commit = requests[time].max_in_commit(count, rules.read_bytes);
+    let in_commit =
+        requests[time].max_in_commit(tilings[time].fractional_tiles(), rules.read_bytes);
     if rules.computes && !rules.keeps_values {
         by_input = by_input.max(in_commit / MIN_COMMIT_TILES);
     }

@@ -63,6 +63,8 @@ pub(super) struct AxisRequest<'a> {
     pub is_asked: bool,
     /// The length of a tile in those periods or blocks, if it is asked for in place of `size`.
     pub groups_per_tile: Option<u64>,
+    /// Whether the plan is [for updates](crate::PhysicalPlan::for_updates).
+    pub is_for_updates: bool,
     /// The dates of the axis, if it is the time axis and has them.
     pub times: Option<&'a Times>,
     /// Whether the labels are dates. They may be though the stage groups another axis, as it does regions.
@@ -129,17 +131,50 @@ impl AxisRequest<'_> {
             >= Frequency::from(Period::Month).mean_seconds()
     }
 
+    /// The length of the selection's second calendar year, if that is over and is a usual one. Sizes that
+    /// follow from it stay the same after an append, which those from the mean year would not.
+    fn year_length(&self) -> Option<u64> {
+        let times =
+            self.times.filter(|_| matches!(self.groups, None | Some(Groups::Periods(..))))?;
+        let years = times.periods(Period::Year, &self.selection);
+        let count = u64::try_from(years.end - years.start).ok().filter(|count| *count > 2)?;
+        let first_two = times.split(Period::Year, years.start..years.start + 2, &self.selection);
+        first_two.lengths().nth(1).filter(|len| 2 * len > length(&self.selection) / count)
+    }
+
+    /// In a plan for updates: a little less than the length of one year, or of as many years as keep the
+    /// selection within `max_parts`.
+    pub fn whole_years(&self, max_parts: u64) -> Option<u64> {
+        let year = self
+            .year_length()
+            .filter(|_| self.is_for_updates && self.role != AxisRole::Collapsed)?;
+        let short_year = year - year / 64;
+        Some(
+            short_year
+                * length(&self.selection).div_ceil(short_year * max_parts).next_power_of_two(),
+        )
+    }
+
     /// How many of so many equal `parts` of the selection lie in one year. Without dates, all do.
-    pub fn per_year(&self, parts: u64) -> u64 {
+    pub fn per_year(&self, parts: f64) -> u64 {
+        if let Some(year) = self.year_length() {
+            let share = year as f64 / length(&self.selection) as f64;
+            return ((parts * share).round() as u64).max(1);
+        }
         let years = self.times.map(|times| times.periods(Period::Year, &self.selection));
         let years = years.map_or(1, |years| years.start.abs_diff(years.end - 1) + 1);
-        ((parts + (years - 1) / 2) / years).max(1)
+        ((parts.ceil() as u64 + (years - 1) / 2) / years).max(1)
     }
 
     /// The most of so many equal `parts` that are merged into one commit: those of a year, or more if
     /// the stage, which reads `read_bytes`, is so small that little is lost with them.
-    pub fn max_in_commit(&self, parts: u64, read_bytes: u64) -> u64 {
-        self.per_year(parts).max(COMMIT_BYTES / read_bytes.div_ceil(parts)).min(parts)
+    pub fn max_in_commit(&self, parts: f64, read_bytes: u64) -> u64 {
+        // A power of two is seldom changed by an append.
+        let fitting = (COMMIT_BYTES as f64 * parts / read_bytes as f64) as u64;
+        let by_bytes = fitting.checked_ilog2().map_or(0, |bits| 1 << bits);
+        self.per_year(parts)
+            .max(if self.is_for_updates { 0 } else { by_bytes })
+            .min(parts.ceil() as u64)
     }
 
     /// The same request in blocks, if the axis has any.
@@ -174,7 +209,11 @@ impl AxisRequest<'_> {
         let Some(Groups::Periods(by, extents)) = &self.groups else {
             return Tiling::kept(AxisChunks::regular(len, step));
         };
-        let mut per_tile = extents.count().div_ceil(len / step);
+        let mut per_tile = if self.is_for_updates {
+            step.div_ceil(extents.longest()).min(extents.count())
+        } else {
+            extents.count().div_ceil(len / step)
+        };
         loop {
             let tiling = Tiling::reduced(AxisGroups { extents: extents.clone(), per_tile });
             // The series itself has no chunk in a tile whose periods hold no times.
@@ -257,6 +296,15 @@ impl AxisRequest<'_> {
     }
 }
 
+/// How many parts an axis of this `len` has, if it is cut into `count` and the last begins at `last_start`.
+/// A short last part counts as a fraction, so that a figure per part does not change as that one fills.
+pub(super) fn fractional_count(count: u64, last_start: u64, len: u64) -> f64 {
+    if last_start == 0 {
+        return count as f64;
+    }
+    ((count - 1) as f64 * len as f64 / last_start as f64).min(count as f64)
+}
+
 /// `chunks` as a regular grid if only the last is shorter, as a selection's last day may be.
 pub(super) fn regular_if_possible(chunks: AxisChunks) -> AxisChunks {
     let regular = AxisChunks::regular(chunks.extent(), chunks.longest());
@@ -336,6 +384,12 @@ impl Tiling {
         } else {
             self.tiles = AxisChunks::regular(self.tiles.extent(), self.tiles.longest() * tiles);
         }
+    }
+
+    /// The [`fractional_count`] of its tiles.
+    pub fn fractional_tiles(&self) -> f64 {
+        let count = self.tiles.count();
+        fractional_count(count, self.tiles.range(count - 1).start, self.tiles.extent())
     }
 
     /// The result's cells in each tile.

@@ -3,7 +3,7 @@
 use gridshift_grid::{AxisChunks, Dataset};
 use gridshift_plan::PhysicalPlan;
 
-use crate::sources::{archive, labelled, plan, source, times};
+use crate::sources::{archive, labelled, plan, request, source, times};
 
 const FILE_BYTES: u64 = 64_000_000;
 
@@ -78,4 +78,41 @@ fn a_source_of_many_series_is_not_committed_series_by_series() {
     let plan = plan(&series, "--reduce mean").unwrap();
     assert!(plan.sub_shuffles() <= 1024 && plan.result_files() <= 2000);
     assert_eq!(plan.input_chunks(), 1125 * 2250);
+}
+
+#[test]
+fn an_append_moves_only_the_last_sub_shuffles() {
+    let requests = [
+        "--by day --reduce mean",
+        "--by month --reduce max",
+        "--by year --reduce quantile:0.9",
+        "--isel lat=3:4 --isel lon=5:6",
+        "--over lat,lon --reduce mean",
+        "--over time --reduce mean",
+        "",
+    ];
+    for (hours_a_chunk, lat, lon) in [(1, 721, 1440), (24, 90, 180), (31, 20, 30)] {
+        for (options, is_for_updates) in requests.iter().flat_map(|own| [(own, true), (own, false)])
+        {
+            if !is_for_updates && (options.contains("over time") || lat < 90) {
+                continue;
+            }
+            let logical = request(options).unwrap().to_plan().unwrap();
+            let early_geometries = |days: u64| {
+                let dataset = hourly([(24 * days, hours_a_chunk), (lat, lat), (lon, lon)]);
+                let make =
+                    if is_for_updates { PhysicalPlan::for_updates } else { PhysicalPlan::new };
+                let plan = make(&dataset, &logical).unwrap();
+                let all = (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index));
+                let early = all.take_while(|own| own.region().0[0].end < 24 * 3000);
+                early.map(|own| own.geometry_hash()).collect::<Vec<_>>()
+            };
+            let first = early_geometries(3600);
+            assert!(!first.is_empty(), "{options} of {lat} x {lon} is one commit");
+            for days in [3601, 3653, 3654, 3700, 3900, 4400] {
+                let is_kept = early_geometries(days) == first;
+                assert!(is_kept, "{options} of {lat} x {lon} at {days} days, {is_for_updates}");
+            }
+        }
+    }
 }

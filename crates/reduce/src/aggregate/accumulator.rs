@@ -61,6 +61,9 @@ pub(crate) trait Accumulator: Send {
         false
     }
 
+    /// If the result has several layers, calls `set` with each layer of `cell`.
+    fn finish_layers(&self, _cell: usize, _set: &mut dyn FnMut(usize, f64)) {}
+
     /// The result of a cell whose elements are all missing.
     fn finish_without_values(&self) -> Scalar {
         Scalar::NONE

@@ -247,6 +247,11 @@ impl Accumulators {
                 }
                 for (cell, &count) in (first..).zip(counts) {
                     let result = match count {
+                        _ if reduction.spec().has_terms() => {
+                            let mut set = |layer, term| output.set(*array, layer, cell, term);
+                            accumulator.finish_layers(cell - self.range.start, &mut set);
+                            continue;
+                        }
                         // As in xarray's resample, a period without any element has no sum, not even 0.
                         0 if cells.has_empty_groups && cells.rows_of(cell) == 0 => Scalar::NONE,
                         0 => accumulator.finish_without_values(),

@@ -32,6 +32,9 @@ impl OutputArray {
 
     /// The array that `reduction` writes for a variable of this `encoding`.
     pub fn of(reduction: &Reduction, encoding: &Encoding) -> Self {
+        if let Some(array) = reduction.merged_array() {
+            return array;
+        }
         let is_sum = reduction.name() == "sum";
         // The sum of a source's own booleans is `float64`, like that of its integers.
         let is_stored_mask = encoding.dtype == Dtype::I8 && encoding.missing.is_empty();
@@ -108,6 +111,6 @@ pub fn output_arrays(reductions: &[Reduction], encoding: &Encoding) -> Vec<Outpu
     if reductions.is_empty() {
         return vec![OutputArray::holding(encoding)];
     }
-    let arrays = reductions.iter().map(|reduction| OutputArray::of(reduction, encoding));
-    arrays.filter(|array| *array != OutputArray::COUNT).chain([OutputArray::COUNT]).collect()
+    let others = reductions.iter().filter(|own| own.spec().result != ResultType::ValidCount);
+    others.map(|own| OutputArray::of(own, encoding)).chain([OutputArray::COUNT]).collect()
 }

@@ -14,6 +14,7 @@ mod example;
 mod general_form;
 mod key;
 mod parameter;
+mod partial_sums;
 mod reduction;
 mod spec;
 

@@ -180,6 +180,9 @@ impl Reduction {
 
     /// The number of values that its result has for each cell.
     pub fn layers(&self) -> u64 {
+        if self.spec.has_terms() {
+            return self.get("terms");
+        }
         let others = if self.is_neighbours() { crate::quantile::Neighbours::LAYERS } else { 1 };
         self.quantile_levels().map_or(others, <[f64]>::len) as u64
     }

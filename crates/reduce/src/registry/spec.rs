@@ -3,7 +3,10 @@
 use gridshift_grid::InvalidRequest;
 use serde::Serialize;
 
-use super::{ParameterSpec, QuantileMethod, REDUCTIONS, Reduction};
+use super::{
+    ParameterSpec, QuantileMethod, REDUCTIONS, Reduction,
+    partial_sums::{MERGED_SUMS, PARTIAL_SUM},
+};
 use crate::aggregate::{Accumulator, AccumulatorArgs};
 
 /// The declaration of a reduction. Every reduction skips NaNs and masked values.
@@ -91,9 +94,10 @@ pub(crate) enum Estimator {
 }
 
 impl ReductionSpec {
-    /// The registered reduction of this name.
+    /// The reduction of this name: a registered one, or one that only the planner may use.
     pub fn find(name: &str) -> Result<&'static Self, InvalidRequest> {
-        REDUCTIONS.iter().copied().find(|spec| spec.name == name).ok_or_else(|| {
+        let mut all = REDUCTIONS.iter().copied().chain([&PARTIAL_SUM, &MERGED_SUMS]);
+        all.find(|spec| spec.name == name).ok_or_else(|| {
             InvalidRequest::unknown("reduction", name, Self::available().map(Self::usage))
         })
     }
@@ -119,6 +123,11 @@ impl ReductionSpec {
     /// The parameter that has no default, if there is one.
     pub fn required_parameter(&self) -> Option<&'static ParameterSpec> {
         self.parameters.first().filter(|parameter| parameter.default.is_none())
+    }
+
+    /// Whether its result is an exact sum, with a layer for each term.
+    pub fn has_terms(&self) -> bool {
+        std::ptr::eq(self, &raw const PARTIAL_SUM)
     }
 
     /// Whether a tile's owner selects it from the values, so that readers cannot aggregate it.

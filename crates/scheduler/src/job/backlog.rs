@@ -10,6 +10,9 @@ use super::Job;
 /// the time of one call under the scheduler's lock.
 const MAX_BLOCKED: usize = 1024;
 
+/// How often one sub-shuffle is computed again because its inputs were replaced meanwhile.
+const MAX_STALE_ATTEMPTS: u32 = 3;
+
 /// The sub-shuffles that a job has yet to start, kept as a cursor into the plan and the exceptions
 /// to it. So a queued job takes no space for each of its sub-shuffles.
 #[derive(Clone, Default)]
@@ -24,6 +27,8 @@ pub(super) struct Backlog {
     listed: BTreeSet<u64>,
     /// Sub-shuffles for which a leader has looked in DEST in vain.
     missed: BTreeSet<u64>,
+    /// How many attempts at each sub-shuffle have been stale.
+    stale: BTreeMap<u64, u32>,
     /// Sub-shuffles that read an earlier stage's output, each with one of that stage that it waits for.
     blocked: BTreeMap<u64, u64>,
 }
@@ -77,6 +82,7 @@ impl Backlog {
     pub fn on_committed(&mut self, index: u64) {
         self.listed.remove(&index);
         self.missed.remove(&index);
+        self.stale.remove(&index);
         let unblocked = self.blocked.extract_if(.., |_, needed| *needed == index);
         self.requeued.extend(unblocked.map(|(waiting, _)| waiting));
     }
@@ -107,6 +113,13 @@ impl Backlog {
 }
 
 impl Job {
+    /// Counts a stale attempt at sub-shuffle `index`, and returns whether it may have another.
+    pub(crate) fn on_stale(&mut self, index: u64) -> bool {
+        let count = self.backlog.stale.entry(index).or_default();
+        *count += 1;
+        *count <= MAX_STALE_ATTEMPTS
+    }
+
     /// Whether a leader should look in DEST before sub-shuffle `index` gets a gang. An update may keep any.
     pub(crate) fn may_have_manifest(&self, index: u64) -> bool {
         let is_update = self.record.claim.is_some_and(Claim::is_update);

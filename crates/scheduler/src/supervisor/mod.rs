@@ -196,6 +196,14 @@ impl<'a> Supervisor<'a> {
             Outcome::Resigned(error) | Outcome::Denied(error) => {
                 self.retry(id, Self::replace_leader, Setback::GaveUp, &error);
             }
+            Outcome::Stalled(error) if error.kind == FailureKind::SourceChanged => {
+                if !jobs.get_mut(job_id).is_some_and(|job| job.on_stale(index)) {
+                    return self.on_outcome(id, Outcome::Failed(error));
+                }
+                precompute::give_up(self.state, id, &error);
+                self.report(job_id, index, None, &error.to_string());
+                self.requeue(id);
+            }
             Outcome::Stalled(error) => {
                 precompute::give_up(self.state, id, &error);
                 self.retry(id, Self::requeue, Setback::GaveUp, &error);

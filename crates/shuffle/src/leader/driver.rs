@@ -318,7 +318,7 @@ impl LeaderDriver {
         };
         match (computing.await, first_look.get()) {
             (Err(outcome), Some(listed)) => {
-                Err(Box::pin(inputs.retry_after_append(outcome, listed)).await)
+                Err(Box::pin(inputs.retry_if_replaced(outcome, listed)).await)
             }
             (computed, _) => computed,
         }

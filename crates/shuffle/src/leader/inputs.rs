@@ -175,7 +175,7 @@ impl<'a> Inputs<'a> {
     /// changed, the error names it.
     pub(super) async fn check_committed(&self, manifest: &ManifestSummary) -> Result<(), Outcome> {
         let (versions, label) = (manifest.versions, &self.task.sub_shuffle.label);
-        let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
+        let advice = "Run it again with --update, or write to a new DEST.";
         let inputs = self.task.pipeline.leaves().into_iter().zip(&self.task.arrays);
         let mut stored = inputs.filter(|(input, array)| {
             matches!(input.origin, Origin::Source { .. }) && !array.is_constant()

@@ -120,20 +120,6 @@ impl Inputs<'_> {
             .await
     }
 
-    /// What becomes of an attempt that has failed with `outcome`, and that first saw its inputs as
-    /// `listed`. After what looks like an append it starts again, and so reads the present values.
-    pub(super) async fn retry_after_append(&self, outcome: Outcome, listed: &[Version]) -> Outcome {
-        match outcome {
-            Outcome::Failed(why)
-                if why.kind == FailureKind::SourceChanged
-                    && matches!(self.check(listed).await, Ok(Some(_))) =>
-            {
-                Outcome::Stalled(why)
-            }
-            outcome => outcome,
-        }
-    }
-
     /// Whether only partly filled inputs differ `now` from how they were `listed`, with new metadata.
     pub(super) async fn look_appended_to(
         &self,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use gridshift_failure::FailureKind;
 use gridshift_storage::Version;
 
 use super::{Inputs, Outcome};
@@ -28,6 +29,26 @@ impl Inputs<'_> {
         }
         checked?;
         self.check(listed).await
+    }
+
+    /// What becomes of an attempt that has ended with `outcome`, and that first saw its inputs as `listed`.
+    /// It starts again if one of them was replaced, and they all still mean the same. A source that loses
+    /// chunks may be being deleted, so it is not read again.
+    pub(super) async fn retry_if_replaced(&self, outcome: Outcome, listed: &[Version]) -> Outcome {
+        let was_replaced = |now: Vec<Version>| {
+            let is_lost = |(now, then)| now == &Version::ABSENT && now != then;
+            now != listed && !now.iter().zip(listed).any(is_lost)
+        };
+        match outcome {
+            Outcome::Failed(why)
+                if why.kind == FailureKind::SourceChanged
+                    && self.listed().await.is_ok_and(was_replaced)
+                    && self.check_metadata().await.is_ok() =>
+            {
+                Outcome::Stalled(why)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Fails if a chunk that an earlier stage read has changed since. This runs between the two looks

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_storage::{BOOKKEEPING, Manifest, Staged};
+use gridshift_storage::{BOOKKEEPING, Claim, Manifest, Staged};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -284,10 +284,9 @@ impl AuditedDest {
 
     /// Where `file` is published. An intermediate file lies in its claim's folder.
     fn key_of(&self, file: &Staged) -> String {
-        match (file.key.strip_prefix(&format!("{BOOKKEEPING}/")), &self.claim) {
-            (Some(rest), Some((folder, _))) => format!("{folder}{rest}"),
-            _ => file.key.clone(),
-        }
+        let home = self.claim.as_ref().and_then(|(folder, _)| folder.split('/').nth(1));
+        let id = home.and_then(|hex| u64::from_str_radix(hex, 16).ok()).unwrap_or_default();
+        Claim { id, ..Claim::default() }.key_of(&file.key)
     }
 
     fn holds(&self, key: &str, checksum: u64) -> bool {

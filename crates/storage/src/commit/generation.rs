@@ -32,6 +32,13 @@ impl Destination {
         Ok(None)
     }
 
+    /// The hash of the request of the result's current revision, if DEST holds a result.
+    pub async fn request_hash(&self) -> Result<Option<u128>> {
+        let Some(claim) = self.claim_record().await? else { return Ok(None) };
+        let current = self.history(claim.id).await?.current;
+        Ok(Some(self.request_of(&claim, current).await?.0))
+    }
+
     /// The generation that `job` already has, or else the first free one.
     pub(super) async fn take_generation<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
         &self,

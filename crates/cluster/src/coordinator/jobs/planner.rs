@@ -26,7 +26,10 @@ use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider, Wri
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Quota, estimate_on, reference_tables, until_gone, update_estimate::recipes};
+use super::{
+    Quota, estimate_on, reference_tables, until_gone,
+    update_estimate::{plan_update, recipes},
+};
 use crate::{
     Caller, Error, JobId, NodeOptions, Submission, coordinator::context::CoordinatorContext,
 };
@@ -45,6 +48,8 @@ pub(crate) struct PlanRequest {
     pub source: Location,
     pub request: LogicalPlan,
     pub mode: WriteMode,
+    /// For an update, the hash of the request whose result DEST holds.
+    pub current_hash: Option<u128>,
     pub quota: Quota,
     /// What the source may refer to.
     pub access: ReadAccess,
@@ -157,11 +162,16 @@ impl Planner {
         let access = if is_for_users { ReadAccess::AnywhereConfined } else { access };
         let (host, tables) = (context.scope.host(), reference_tables::folder(context, job));
         let (request, replaced) = (request.clone(), replaced.to_vec());
+        let current_hash = match submission.mode {
+            WriteMode::Update => context.destination(&submission.dest)?.request_hash().await?,
+            _ => None,
+        };
         let call = PlanRequest {
             job,
             source: source.clone(),
             request,
             mode: submission.mode,
+            current_hash,
             quota,
             access,
             tables,
@@ -249,7 +259,12 @@ impl PlanRequest {
             ..request.into()
         };
         let catalog = open_catalog(stores, source, &query).await?;
-        let plan = JobPlan::new(&*catalog, request, stores)?;
+        let plan = match self.mode {
+            WriteMode::Update => {
+                plan_update(&*catalog, source, request, self.current_hash, stores)?
+            }
+            _ => JobPlan::new(&*catalog, request, stores)?,
+        };
         quota.check(plan.memory_bytes)?;
         if source.is_confined() {
             // The coordinator will size this plan too. If that can kill a process, it should be

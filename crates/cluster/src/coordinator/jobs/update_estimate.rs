@@ -1,8 +1,8 @@
 //! What an update of a result would compute, and why.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_formats::open_catalog;
-use gridshift_plan::LogicalPlan;
+use gridshift_formats::{Catalog, open_catalog, request_hash};
+use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TaskPlan};
 use gridshift_storage::{
@@ -52,8 +52,9 @@ pub async fn estimate_update(
     tables: &Location,
 ) -> Result<Vec<StaleSubShuffle>, Error> {
     let catalog = open_catalog(stores, source, &request.into()).await?;
-    let plan = &JobPlan::new(&*catalog, request, stores)?.with_tables(stores, tables).await?;
     let result = &stores.destination(dest)?;
+    let plan = plan_update(&*catalog, source, request, result.request_hash().await?, stores)?;
+    let plan = &plan.with_tables(stores, tables).await?;
     let slots = &result.find_earlier(&recipes(plan)).await?;
     let check = |index| async move {
         let claimed = slots.claim_of(index).map(|claim| (dest, claim));
@@ -83,6 +84,22 @@ pub async fn estimate_update(
         }));
     }
     Ok(stale)
+}
+
+/// The plan with which `request` updates a result, whose request has the hash `current`. That is the plain
+/// plan for as long as it would only be resumed, so that a result which is up to date is not computed again.
+pub(super) fn plan_update(
+    catalog: &dyn Catalog,
+    source: &Location,
+    request: &LogicalPlan,
+    current: Option<u128>,
+    stores: &dyn StoreProvider,
+) -> gridshift_formats::Result<JobPlan> {
+    let mut plan = PhysicalPlan::new(catalog.dataset(), request)?;
+    if plan.has_intermediates() || current != Some(request_hash(catalog, &plan, source)) {
+        plan = PhysicalPlan::for_updates(catalog.dataset(), request)?;
+    }
+    JobPlan::bind(catalog, plan, stores)
 }
 
 /// The recipe of each sub-shuffle of `plan`, or 0 for one that has none.

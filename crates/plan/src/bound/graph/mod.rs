@@ -169,6 +169,8 @@ pub(crate) struct Graph<'a> {
     pub dataset: &'a Dataset,
     /// Whether the extremes of a `float32` variable have that type.
     pub has_narrow_extremes: bool,
+    /// Whether the plan is [for updates](crate::PhysicalPlan::for_updates).
+    pub is_for_updates: bool,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
     pub blocks: Vec<BlockedAxis>,
@@ -194,6 +196,7 @@ impl<'a> Graph<'a> {
         Self {
             dataset,
             has_narrow_extremes: false,
+            is_for_updates: false,
             nodes: Vec::new(),
             periods: Vec::new(),
             blocks: Vec::new(),

@@ -46,6 +46,29 @@ impl ExactSum {
         (self.infinities == 0).then(|| BigInt::from_slice(sign, &self.digits))
     }
 
+    /// Floats that add up to the number exactly, and then zeros. Each takes its next 53 bits.
+    pub fn into_terms(mut self) -> impl Iterator<Item = f64> {
+        let infinities =
+            [(POSITIVE_INFINITY, f64::INFINITY), (NEGATIVE_INFINITY, f64::NEG_INFINITY)];
+        let added = infinities.map(|(flag, term)| (self.infinities & flag != 0).then_some(term));
+        let next_term = move || {
+            let len = self.digits.iter().rposition(|&digit| digit != 0).map_or(0, |top| top + 1);
+            let first = len.saturating_sub(3);
+            let high = &mut self.digits[first..len];
+            let top = high.iter().rev().fold(0, |top, &digit| top << 32 | u128::from(digit));
+            let Some(highest_bit) = top.checked_ilog2() else { return 0.0 };
+            let rest = top & ((1 << (highest_bit + 1).saturating_sub(f64::MANTISSA_DIGITS)) - 1);
+            for (place, digit) in high.iter_mut().enumerate() {
+                *digit = (rest >> (32 * place)) as u32;
+            }
+            let shift = top.leading_zeros();
+            let magnitude =
+                round((top - rest) << shift, self.exponent + 32 * first as i32 - shift as i32);
+            if self.is_negative { -magnitude } else { magnitude }
+        };
+        added.into_iter().flatten().chain(std::iter::repeat_with(next_term))
+    }
+
     /// The quotient, rounded once: the nearest float for a divisor of 1, and within an ulp for any
     /// other. The divisor must not be 0.
     pub fn divided_by(&self, divisor: u64) -> f64 {

@@ -410,10 +410,9 @@ fn coordinator_killed_while_it_fences_a_cancelled_job() {
 
 #[test]
 fn coordinator_killed_while_it_fences_a_failed_job() {
-    let rewritten =
-        Workload { chunk_fault: Some(ChunkFault::Rewritten(Duration::from_millis(1500))), ..p90() };
+    let corrupt = Workload { chunk_fault: Some(ChunkFault::Panics), ..p90() };
     let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Closing, 1), 60);
-    check(&scenario(rewritten, &[killed]), |report| !never_fails(report));
+    check(&scenario(corrupt, &[killed]), |report| !never_fails(report));
 }
 
 #[test]

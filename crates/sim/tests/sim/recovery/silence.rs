@@ -252,10 +252,11 @@ fn long_read(chunk_ms: u64, fault: ChunkFault) -> RunReport {
 }
 
 #[test]
-fn a_chunk_that_changes_early_in_a_long_read_fails_the_job_within_three_minutes() {
+fn a_chunk_that_changes_early_in_a_long_read_restarts_it_within_three_minutes() {
     let report = long_read(120, ChunkFault::Rewritten(Duration::from_secs(5)));
-    let told_s = report.times_s(&job_error("changed"))[0];
-    assert!(told_s < 180.0, "the change was reported after {told_s} s");
+    let again_s = report.times_s(&pattern!(Engine(LeaderStarted { .. })))[1];
+    assert!(again_s < 180.0, "the change was noticed after {again_s} s");
+    assert!(report.violation.is_none() && !report.has(&job_error("changed")));
 }
 
 #[test]

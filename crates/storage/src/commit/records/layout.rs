@@ -71,7 +71,8 @@ pub fn is_bookkeeping(key: &std::path::Path) -> bool {
 /// The key in DEST of the file that the plan and the manifests of the claim `id` call `key`.
 pub(crate) fn published(id: u64, key: &str) -> String {
     match key.strip_prefix(INTERMEDIATES).filter(|rest| rest.starts_with('/')) {
-        Some(rest) => format!("{}{rest}", intermediates(id)),
+        // Keys are sorted by their depth, so that no revision needs a file where another has a folder.
+        Some(rest) => format!("{}/{}{rest}", intermediates(id), rest.matches('/').count()),
         None => key.to_owned(),
     }
 }
