@@ -13,7 +13,13 @@ from gridshift.api.registry import reductions
 ROOT = Path(__file__).parents[1]
 CONTENTS = {
     "Using it": [
-        *("docs/tutorial", "docs/command-line", "docs/recipes", "docs/climatologies"),
+        *(
+            "docs/tutorial",
+            "docs/command-line",
+            "docs/recipes",
+            "docs/climatologies",
+            "docs/combining",
+        ),
         "docs/updating",
         "docs/regridding",
         *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),

@@ -57,6 +57,7 @@ def assert_identical(both, code):
         "lib.concat([past, future[['tas']]], 'time')",
         "lib.concat([past, future], 'time', data_vars='minimal', coords='minimal', "
         "compat='override')",
+        "lib.concat([past.land[0] - past.land[1], past.land], 'k', coords='minimal')",
         "lib.concat([computed(later.tas), past.tas], 'time')",
         "lib.merge([past.tas, future.tas, past.land])",
         "lib.merge([past.tas, future.land, computed(later.land).rename('sea')], join='inner')",

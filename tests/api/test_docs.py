@@ -22,6 +22,7 @@ def help_of(*command) -> str:
     [
         "command-line",
         "climatologies",
+        "combining",
         "climate",
         "coming-from-dask",
         "functions",

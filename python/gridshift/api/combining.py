@@ -14,6 +14,7 @@ from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
+from gridshift.errors import RequestRefused
 
 
 class Combining(Stacking):
@@ -26,6 +27,8 @@ class Combining(Stacking):
 
     def combine_first(self, other: Any) -> Self:
         """The elements under the labels of both, with those of `other` where these are missing."""
+        if hasattr(type(other), "data_vars") and self._in_xarray is xr.DataArray:
+            raise RequestRefused("a DataArray cannot be combined with a Dataset\n  Use to_dataset.")
         ours, theirs = align(self, other, join="outer")
         like = self._templates_by_name()
         combined: Self = ours.fillna(theirs)._changed(

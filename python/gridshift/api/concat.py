@@ -64,6 +64,12 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         )
         for part, frame in zip(parts, frames, strict=True)
     ]
+    known: dict[Any, xr.Variable] = {}
+    for at, frame in enumerate(frames):  # Each coordinate comes from the first part that has it.
+        lazy[at] = lazy[at]._without_coordinates(
+            (known.keys() & frame.coords.keys()) - {*frame.dims}
+        )
+        known = {**frame.coords.variables, **known}
     joiner = _Joiner(name, lazy, templates, fill_value, options.get("compat") == "override")
     result: Lazy
     if isinstance(corner, xr.DataArray):
@@ -73,7 +79,6 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     else:
         result = Dataset._of({key: joiner.variable(key, it) for key, it in corner.items()})
         result._attributes, result._shares_coordinates = plain_attributes(corner.attrs), False
-    known = {key: it for frame in frames[::-1] for key, it in frame.coords.variables.items()}
     sent = {
         key: coordinate
         for key, coordinate in labels.coords.variables.items()

@@ -98,7 +98,7 @@ class DataTree(Computation):
             {
                 f"{group.strip('/')}/{name}": variable
                 for group, lazy in groups.items()
-                for name, variable in as_dataset(lazy)._written.items()
+                for name, variable in as_dataset(lazy)._variables.items()
             }
         )._made_of(*groups.values())
 

@@ -160,6 +160,8 @@ class Selections(InPlace, Elementwise):
             for name, holder in holders.items():
                 if set(holder.dims) <= set(variable.dims):
                     variable = variable.with_coordinates([name], of=holder)
+                elif name not in {*variable.dims, *holder.dims}:  # It may have an older one.
+                    variable = variable.without_coordinates([name])
             return variable
 
         return self._each(assign)

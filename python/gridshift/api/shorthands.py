@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import operator
 from collections.abc import Callable, Mapping
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 import numpy as np
 import xarray as xr
@@ -162,6 +162,8 @@ class Shorthands(Combining, Groupable):
 
         def relabelled(name: str, moved: Variable) -> Variable:
             along = [str(key) for key, it in templates[name].coords.items() if dim in it.dims]
+            # Without labels, the engine would take the moved elements for other ones.
+            moved = moved if dim in along else moved.without_coordinates({dim} & {*moved.dims})
             return moved.with_coordinates(along, of=self._operand(name))
 
         return self.isel({dim: positions})._changed(relabelled)
@@ -179,6 +181,8 @@ class ArrayShorthands(Shorthands):
         """The exact sum of the products along `dim`, by default the dimensions that both have."""
         common = [own for own in self.dims if own in other.dims]
         products, over = self * other, common if dim is None else dim
+        if not over:
+            return cast(Self, products)
         # NumPy's sum of booleans is here their logical or.
         is_boolean = products.dtype == bool
         result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)

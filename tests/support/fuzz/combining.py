@@ -68,7 +68,7 @@ def with_other_labels(r, v, values):
             f"{ours} - {theirs}",
             f"np.maximum({ours}, {theirs})",
             f"{ours}.fillna({theirs})",
-            f"{ours}.combine_first({theirs})",
+            f"{ours}.combine_first({theirs})" if is_array(other) == is_array(v) else None,
             f"{ours}.reindex_like({theirs})",
             f"{ours}.broadcast_like({theirs})" if is_array(other) else None,
             f"M.align({ours}, {theirs}, join={join!r})[{r.randrange(2)}]",

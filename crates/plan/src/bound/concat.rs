@@ -29,7 +29,7 @@ use crate::{
         check_name, invalid_operator,
         operator::{Concat, OperatorId},
     },
-    schema::attributes::Derivation,
+    schema::{attributes::Derivation, coordinate::Coordinate, view::CoordinateOrigin},
     view::hull,
 };
 
@@ -71,7 +71,14 @@ pub(super) fn bind(
         let schema = array.schema_mut();
         schema.drop_coordinates_along(dim);
         schema.drop_coordinate(dim);
-        schema.coordinates.retain(|coordinate| seen.insert(coordinate.name.clone()));
+        let key = |coordinate: &Coordinate| (coordinate.name.clone(), coordinate.is_index());
+        schema.coordinates.retain(|coordinate| !seen.contains(&key(coordinate)));
+        // Only the writer can tell whether what operands have in common is anything.
+        let is_certain = |coordinate: &&Coordinate| {
+            coordinate.is_attached
+                && !matches!(*coordinate.view.origin, CoordinateOrigin::Common(_))
+        };
+        seen.extend(schema.coordinates.iter().filter(is_certain).map(key));
     }
     let Broadcast { arrays, operands, mut axes, mut schema, mut links } =
         Broadcast::apart_from(graph, arrays, dim)?;

@@ -58,11 +58,12 @@ pub(super) async fn read(
     referenced: &BTreeSet<&str>,
 ) -> Result<Vec<StoredCoordinate>> {
     let (mut stored, mut found) = (Vec::new(), Vec::new());
-    for coordinate @ Coordinate { name, dims, view, .. } in &schema.coordinates {
+    for coordinate @ Coordinate { name, view, .. } in &schema.coordinates {
         if (coordinate.is_attached || referenced.contains(name.as_str()))
             && let Some(array) = views::read(catalog, name, view).await?
         {
-            stored.push(StoredCoordinate::new(name, dims, array));
+            let own_axes = views::own_axes(catalog, name, view).await?;
+            stored.push(along_only(&own_axes, coordinate, array).map_err(failed(name))?);
             found.push(coordinate);
         }
     }
@@ -99,6 +100,29 @@ pub(super) async fn read(
         }
     }
     Ok(stored)
+}
+
+/// `coordinate` with the values of `array`, without the axes that its view follows and that are not `own`.
+fn along_only(
+    own: &BTreeSet<usize>,
+    Coordinate { name, dims, view, .. }: &Coordinate,
+    array: CoordinateArray,
+) -> Result<StoredCoordinate, ArrayError> {
+    let stays =
+        |at: &usize| own.contains(at) || view.axes.iter().all(|axis| axis.along != Some(*at));
+    let kept: Vec<_> = (0..dims.len()).filter(stays).collect();
+    if kept.len() == dims.len() {
+        return Ok(StoredCoordinate::new(name, dims, array));
+    }
+    let axis = |(at, &len): (usize, &u64)| {
+        let along = kept.binary_search(&at).ok();
+        OriginAxis { along, indices: (0..along.map_or(1, |_| len)).into() }
+    };
+    let of_array: Vec<_> = view.shape.iter().enumerate().map(axis).collect();
+    let (dims, shape): (Vec<_>, Vec<_>) =
+        kept.iter().map(|&at| (dims[at].clone(), view.shape[at])).unzip();
+    let all = Region(view.shape.iter().map(|&len| 0..len).collect());
+    Ok(StoredCoordinate::new(name, &dims, views::gather(array, &all, &shape, &of_array)?))
 }
 
 /// The bounds of `coordinate`, which has these `labels` of some `periods`.

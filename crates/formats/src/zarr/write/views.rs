@@ -1,5 +1,7 @@
 //! Reads the values that the coordinates of a schema refer to.
 
+use std::collections::BTreeSet;
+
 use futures::{FutureExt, future::BoxFuture};
 use gridshift_grid::{
     Blocks, Dtype, Encoding, InvalidRequest, Labels, Region,
@@ -134,6 +136,31 @@ async fn common(
         }
     }
     Ok(first)
+}
+
+/// The axes of `view` along which it has values of its own. An operand that has lost its coordinate to a
+/// conflict must not give its dimensions to another's, but the planner cannot know of that.
+pub(super) fn own_axes<'a>(
+    catalog: &'a dyn Catalog,
+    name: &'a str,
+    view: &'a CoordinateView,
+) -> BoxFuture<'a, Result<BTreeSet<usize>>> {
+    let find = async move {
+        let mut of_origin: BTreeSet<_> = (0..view.axes.len()).collect();
+        if let CoordinateOrigin::Common(candidates) = &*view.origin {
+            let (mut claimed, mut held) = (BTreeSet::new(), BTreeSet::new());
+            for candidate in candidates {
+                claimed.extend(candidate.axes.iter().filter_map(|axis| axis.along));
+                let may_be_lost = matches!(*candidate.origin, CoordinateOrigin::Common(_));
+                if !may_be_lost || read(catalog, name, candidate).await?.is_some() {
+                    held.extend(own_axes(catalog, name, candidate).await?);
+                }
+            }
+            of_origin.retain(|at| held.contains(at) || !claimed.contains(at));
+        }
+        Ok(of_origin.into_iter().filter_map(|at| view.axes[at].along).collect())
+    };
+    find.boxed()
 }
 
 /// Whether two coordinates of one shape have equal values once they are decoded. NaN equals NaN.
