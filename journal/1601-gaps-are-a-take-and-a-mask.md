@@ -14,6 +14,9 @@
 
 The last needs nothing of the engine. `shift` already did it by hand. xarray works out positions and coordinates on a Dataset of positions, so each method is one line beside its arguments.
 
+That cost was larger than I guessed: `combine_first` of 1980 to 2018 with 2019 to 2024 planned 3.6 TB of reads for 1.6 TB. The long gaps are nearly always at the ends,
+so those are concatenated as constants once they are a tenth of the dimension.
+
 ## When to ask for labels
 
 An inner join needs both operands' labels, which takes a call of the engine for each. That would slow every `a - b`, most of which have equal labels.

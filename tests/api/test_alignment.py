@@ -7,6 +7,7 @@ import xarray as xr
 
 import gridshift
 from gridshift import RequestRefused
+from support import ROOT
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -62,6 +63,8 @@ def both(new_both):
         "era.t.stack(cell=['lat', 'lon']).rename(lat='y', cell='z') * 2",
         "era.assign(zonal=era.n.max('lon')).stack(cell=['lon', 'lat']).max('time').unstack()",
         "era.t.stack(z=era.t.dims).thin(z=5).unstack('z', fill_value=0).isel(lat=[2, 0])",
+        "era.rename_vars(t='x', area='cell').rename_dims(lon='column').drop_dims('time')",
+        "era[['t', 'n']].to_dataarray('what').to_dataset('what')",
         "era.head(time=3).tail(lon=2).reset_coords(drop=True)",
         "era.sel(time=forecast.init + forecast.lead)",
         "((forecast.t - era.t.sel(time=forecast.init + forecast.lead)) ** 2).mean(['init', 'lat'])",
@@ -114,6 +117,21 @@ def test_arrays_of_one_lineage_are_aligned_without_the_engine(both, monkeypatch)
 def test_doubtful_labels_are_refused(both, code, reason):
     with pytest.raises(RequestRefused, match=reason):
         both.ours(code)
+
+
+def test_the_method_that_the_manual_adds_works(both):
+    manual = (ROOT / "docs/extending.md").read_text()
+    exec(manual.partition("```python")[2].partition("```")[0], both.lazy)
+    closed = both.ours("CyclicPoint.add_cyclic_point(era).t")
+    assert closed.lon.values.tolist() == [0, 90, 180, 270, 360]
+    np.testing.assert_array_equal(closed, both.eager["era"].t[..., [0, 1, 2, 3, 0]])
+
+
+def test_a_long_gap_at_either_end_reads_nothing():
+    whole = gridshift.source("synth://?years=1980..2024&grid=300x600").t2m
+    month = whole.sel(time="2001-01")
+    padded = month.reindex_like(whole).resample(time="YS").mean().plan()
+    assert padded.bytes_read < 1.2 * month.plan().bytes_read
 
 
 def test_an_augmented_assignment_loses_no_label(both):

@@ -106,6 +106,9 @@ impl ChunkedRegion {
         if let Some(view) = input.view.as_ref().filter(|_| input.is_held) {
             return view.stored_size(&input.stored_region(&self.region));
         }
+        if let Some(size) = input.size_if_kept(&self.region) {
+            return size;
+        }
         let along = |(number, axis): (usize, &InputAxis)| {
             let Some(at) = axis.along else { return (1, axis.longest_chunk()) };
             let (start, chunks) = (self.region.0[at].start, &self.chunks[at]);
@@ -121,6 +124,22 @@ impl ChunkedRegion {
 }
 
 impl PipelineInput {
+    /// The largest input that a reader keeps in memory, where several boxes need the same chunks of it.
+    /// A global threshold at a quarter of a degree takes 8 MB. A larger input is read for each box.
+    pub const MAX_SHARED_BYTES: u64 = 32 << 20;
+
+    /// How many of the input's chunks the stage's `region` is made from, and how many elements they
+    /// store, if readers would keep them.
+    pub(crate) fn size_if_kept(&self, region: &Region) -> Option<(u64, u64)> {
+        let along = |(number, axis): (usize, &InputAxis)| {
+            let chunks = axis.chunks_in(axis.indices(region));
+            (length(&chunks), self.stored_length(number, &chunks))
+        };
+        let (counts, lengths): (Vec<_>, Vec<_>) = self.axes.iter().enumerate().map(along).unzip();
+        let (elements, width) = (product(lengths), self.encoding.dtype.bytes() as u64);
+        (elements <= Self::MAX_SHARED_BYTES / width).then(|| (product(counts), elements))
+    }
+
     /// The parts that hold the chunks which the stage's `region` is made from, each with those chunks.
     /// There are none unless the input is a concatenation.
     pub fn parts_in(&self, region: &Region) -> Vec<(&ConcatenatedPart, ChunkedRegion)> {

@@ -15,7 +15,7 @@ import xarray as xr
 from gridshift.api import alignment, logical_plan
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.operands import LITERAL_NAME, literal
-from gridshift.api.reindex import are_same
+from gridshift.api.reindex import are_same, fill_values, gap
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated, in_one_source
 from gridshift.errors import RequestRefused
@@ -194,9 +194,4 @@ class _Joiner:
         if variable:
             is_short = length > 1 and self._dim not in variable.dims
             return variable.expanded(self._dim, length) if is_short else variable
-        given = self._fill_value
-        value = given.get(name) if isinstance(given, Mapping) else given
-        # The smallest type leaves the result that of the other parts.
-        small = np.float32(np.nan) if value is None else np.min_scalar_type(value).type(value)
-        fill = small if value is None or small.item() == value else value
-        return literal(xr.DataArray(np.full(length, fill), dims=self._dim))
+        return gap(self._dim, length, fill_values([name], self._fill_value).get(name))

@@ -53,7 +53,7 @@ from gridshift.api.reductions import Dims, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
-from gridshift.api.shorthands import ArrayShorthands, Shorthands
+from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -240,9 +240,13 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
         given = user_functions.plain_attributes({**(attrs or {}), **by_name})
         return self._each(lambda variable: variable.relabel({"attributes": given}))
 
-    def to_dataset(self, *, name: str | None = None) -> Dataset:
-        """A Dataset that has only this array."""
-        return Dataset({name or self.name: self})
+    def to_dataset(self, dim: str | None = None, *, name: str | None = None) -> Dataset:
+        """A Dataset that has only this array, or a variable for each label of `dim`."""
+        if dim is None:
+            return Dataset({name or self.name: self})
+        labels = self._expected("make a Dataset", lambda x: x.to_dataset(dim, name=name))
+        each = (self._pinned([dim]).isel({dim: at}, drop=True) for at in range(self.sizes[dim]))
+        return Dataset(dict(zip(labels, each, strict=True)))
 
     @overload
     def __getitem__(self, key: str) -> xr.DataArray: ...
@@ -263,7 +267,7 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
         return array
 
 
-class Dataset(Lazy):
+class Dataset(Lazy, DatasetShorthands):
     """Several lazy variables, which one job computes together."""
 
     _in_xarray: ClassVar[type] = xr.Dataset

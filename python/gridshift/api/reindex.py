@@ -17,11 +17,13 @@ from gridshift.api.operands import literal
 from gridshift.api.relabel import Relabelling
 from gridshift.api.take import Take, numbered, position_name
 from gridshift.api.user_functions import plain_attributes
-from gridshift.api.variable import Variable
+from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
 
 _OF_QUANTITY = ("units", "long_name", "standard_name")
 """The attributes that the engine takes from the archive that it reads."""
+_LONG_GAPS_SHARE = 0.1
+"""Gaps at the ends of a dimension that are this share of it are concatenated, and not masked."""
 _PAD_MODES = ("constant", "edge", "reflect", "symmetric", "wrap")
 
 
@@ -55,7 +57,7 @@ class Reindexing(Relabelling):
         """`reindex` with the labels that `other`, lazy or of xarray, has along these dimensions."""
         shared = [dim for dim in self.dims if dim in other.dims]
         for dim in shared:
-            if dim not in other.indexes and other.sizes[dim] != self.sizes[dim]:
+            if dim not in {*other.indexes, *self.indexes} and other.sizes[dim] != self.sizes[dim]:
                 raise RequestRefused(f"cannot reindex: {dim} has no labels, and another length")
         labels = {dim: other[dim].variable for dim in shared if dim in other.indexes}
         return self.reindex(labels, **options)
@@ -118,9 +120,13 @@ class Reindexing(Relabelling):
                 raise RequestRefused(f"this selects nothing of {dim}")
             exists = ~np.isnan(positions)
             positions = with_neighbours_in_gaps(positions, exists)
-            taken, before = taken._each(Take(dim, {dim: positions}).of), before[{dim: positions}]
-            if not exists.all():
-                taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, templates)
+            before, kept = before[{dim: positions}], _without_long_gaps_at_the_ends(exists)
+            taken = taken._each(Take(dim, {dim: positions[kept]}).of)
+            if not exists[kept].all():
+                taken = taken._filled(xr.DataArray(exists[kept], dims=dim), fill_value, templates)
+            if any(widths := (kept.start, exists.size - kept.stop)):
+                taken = taken._between_gaps(dim, widths, fill_value, templates)
+                before = before.drop_vars([key for key in before.coords if dim in before[key].dims])
         changed = {
             name: labels
             for name, labels in moved.coords.variables.items()
@@ -132,6 +138,25 @@ class Reindexing(Relabelling):
         template = self._template()
         is_dataset = isinstance(template, xr.Dataset)
         return {name: template[name] if is_dataset else template for name in self._written}
+
+    def _between_gaps(
+        self,
+        dim: str,
+        widths: tuple[int, int],
+        fill_value: Any,
+        templates: Mapping[str, xr.DataArray],
+    ) -> Self:
+        """Each variable after and before so many `fill_value`s, without coordinates along `dim`."""
+        fills = fill_values(self._written, fill_value)
+
+        def padded(name: str, variable: Variable) -> Variable:
+            before, after = (
+                [gap(dim, width, fills.get(name))] if width else [] for width in widths
+            )
+            joined = concatenated([*before, variable, *after], dim).transposed(variable.dims)
+            return with_attributes_of(joined, variable, templates[name].attrs)
+
+        return self._changed(lambda name, it: padded(name, it) if dim in it.dims else it)
 
     def _filled(
         self, exists: xr.DataArray, fill_value: Any, templates: Mapping[str, xr.DataArray]
@@ -149,6 +174,22 @@ class Reindexing(Relabelling):
             return with_attributes_of(changed, variable, templates[name].attrs)
 
         return self._changed(filled)
+
+
+def gap(dim: str, length: int, fill_value: Any) -> Variable:
+    """So many `fill_value`s, or NaN. Their small type leaves a concatenation that of its others."""
+    if fill_value is None or np.isnan(fill_value):
+        fill_value = np.float32(np.nan)
+    elif (small := np.min_scalar_type(fill_value).type(fill_value)).item() == fill_value:
+        fill_value = small
+    return literal(xr.DataArray(np.full(length, fill_value), dims=dim))
+
+
+def _without_long_gaps_at_the_ends(exists: np.ndarray) -> slice:
+    """The positions to read. A masked gap takes as long to read as elements do."""
+    start, stop = int(exists.argmax()), exists.size - int(exists[::-1].argmax())
+    is_long = exists.size - (stop - start) >= _LONG_GAPS_SHARE * exists.size
+    return slice(start, stop) if is_long else slice(0, exists.size)
 
 
 def with_attributes_of(

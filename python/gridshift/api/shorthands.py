@@ -149,7 +149,8 @@ class Shorthands(Combining, Groupable):
             is_end, span = (behind == 0) | (ahead == 0), behind + ahead
             inner = before * (-ahead / (behind * span)) + after * (behind / (ahead * span))
             slope = slope.where(is_end, inner + self * ((ahead - behind) / (behind * ahead)))
-        return self._changed(lambda name, it: slope._operand(name) if coord in it.dims else it)
+        slopes = self._changed(lambda name, it: slope._operand(name) if coord in it.dims else it)
+        return slopes if coord in self.coords else slopes.assign_coords({coord: here})
 
     def _positions(self, dim: str) -> np.ndarray:
         if dim not in self.sizes:
@@ -187,3 +188,26 @@ class ArrayShorthands(Shorthands):
         is_boolean = products.dtype == bool
         result: Self = products.any(over) if is_boolean else products.sum(over, skipna=False)
         return result
+
+
+class DatasetShorthands(Shorthands):
+    """Those that only Datasets have."""
+
+    def rename_vars(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Self:
+        """The Dataset with other names for variables, and for coordinates that are no index."""
+        names = {**(name_dict or {}), **by_name}
+        if dims := names.keys() & self.dims:
+            raise RequestRefused(f"{min(dims)} is a dimension\n  Use rename or rename_dims.")
+        renamed: Self = self.rename(names)
+        return renamed
+
+    def rename_dims(self, dims_dict: Mapping[str, str] | None = None, **by_name: str) -> Self:
+        """The Dataset with other names for dimensions. Their coordinates keep theirs."""
+        self._expected("rename", lambda x: x.rename_dims(dims_dict, **by_name))
+        return self.swap_dims(dims_dict, **by_name)
+
+    def drop_dims(self, drop_dims: Any, *, errors: str = "raise") -> Self:
+        """The Dataset without the variables and the coordinates that have these dimensions."""
+        expected = self._expected("drop", lambda x: x.drop_dims(drop_dims, errors=errors))
+        kept: Self = self.drop_vars([name for name in self._written if name not in expected])
+        return kept

@@ -12,9 +12,6 @@ use tokio::{runtime::Handle, sync::OnceCell};
 use super::stored::{StoredChunks, combined};
 use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source, view::gather};
 
-/// The largest input that a reader keeps in memory, where several boxes need the same chunks of it.
-/// A global threshold at a quarter of a degree takes 8 MB. A larger input is read for each box.
-const MAX_HELD_BYTES: u64 = 32 << 20;
 /// An upper bound on the coordinates, key and version of one chunk.
 const CHUNK_ENTRY_BYTES: u64 = 512;
 /// The most that a source keeps of its index of chunks, such as the nodes of an HDF5 B-tree.
@@ -98,7 +95,7 @@ impl Operand {
             || is_of_matrix
             || boxes
                 .shared_chunks_of(input)
-                .is_some_and(|chunks| all_bytes(chunks) <= MAX_HELD_BYTES);
+                .is_some_and(|chunks| all_bytes(chunks) <= PipelineInput::MAX_SHARED_BYTES);
         let held = is_held.then(|| Held {
             region: if input.is_held { input.stored_region(whole) } else { input.region(whole) },
             chunks: input.held_chunks(whole).unwrap_or_else(|| input.chunks(whole)),

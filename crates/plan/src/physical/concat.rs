@@ -4,7 +4,7 @@
 //! alike: where the chunks of all end, or else as one of the parts is, whichever reads least.
 
 use gridshift_grid::{
-    AxisChunks, InvalidRequest,
+    AxisChunks, InvalidRequest, Region,
     index::{product, total},
 };
 
@@ -110,6 +110,13 @@ fn cut_parts(
     Some((elements, grid))
 }
 
+/// The stored elements that these `boxes` of `part` read, apart from small inputs that it repeats.
 fn elements_read(part: &ConcatenatedPart, boxes: &[Edges]) -> u64 {
-    boxes::elements_read(&boxes::large(&part.inputs), boxes)
+    let region = Region(boxes.iter().map(|edges| edges[0]..edges[edges.len() - 1]).collect());
+    let mut inputs = boxes::large(&part.inputs);
+    inputs.retain(|input| {
+        input.region(&region).elements() == region.elements()
+            || input.size_if_kept(&region).is_none()
+    });
+    boxes::elements_read(&inputs, boxes)
 }

@@ -1,13 +1,14 @@
 //! Binding the two changes of a `Relabel` that xarray's `stack` and `unstack` need (journal 1603).
 
 use gridshift_grid::{InvalidRequest, Labels, index::product};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::label_axis;
 use crate::{
     bound::{
         array::{Array, AxisLink},
         concat::{ConcatNode, ConcatPart},
-        graph::{Axis, Graph, Node, NodeId, NodeKind, Operand, repeated},
+        graph::{Axis, Graph, Node, NodeId, NodeKind, Operand, key, repeated},
         map,
     },
     logical::{check_name, invalid_operator, operator::OperatorId},
@@ -24,13 +25,17 @@ pub(super) fn index_by(
     let mut tuples = vec![String::new(); len as usize];
     for level in levels {
         let coordinate = array.schema.coordinate(level).filter(|level| level.dims == [dim]);
-        let axis = coordinate.and_then(|coordinate| label_axis(graph, coordinate));
-        let Some(labels) = axis.as_ref().and_then(|axis| graph.labels(axis)) else {
+        let Some(coordinate) = coordinate else {
             let problem = format!("has no labels of `{level}` to index `{dim}` by");
             return Err(InvalidRequest::variable(&array.name(), problem, "make no index"));
         };
+        let axis = label_axis(graph, coordinate);
+        let labels = axis.as_ref().and_then(|axis| graph.labels(axis));
+        // Labels that only the writer works out are equal if they are made in the same way.
+        let origin = xxh3_64(key(&coordinate.view).as_bytes());
         for (tuple, at) in tuples.iter_mut().zip(0..) {
-            tuple.extend(["(", &labels.show(at), ")"]);
+            let label = labels.map_or_else(|| format!("{origin} {at}"), |labels| labels.show(at));
+            tuple.extend(["(", &label, ")"]);
         }
     }
     let labels = graph.given_axis(dim, len, Some(Labels::Text(tuples)));
