@@ -158,7 +158,7 @@ def test_reductions_are_computed_in_float64(compare, code):
     [
         ("bool(ds.a > 0)", "neither true nor false"),
         ("ds.a.rolling_exp(time=3)", "rolling_exp is not supported"),
-        ("ds.a.rolling(time=3).median()", "median is not supported"),
+        ("ds.a.rolling(time=3).prod()", "prod is not supported"),
         ("ds.a.rolling(time=3, lat=2)", "one dimension"),
         ("ds.a.rolling(time=0)", "positive integer"),
         ("ds.a.rolling(time=3, min_periods=0)", "positive integer"),

@@ -10,6 +10,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.computation import Computation
+from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.variable import Aggregate, Variable
@@ -76,11 +77,19 @@ class Coarsen(Reductions):
                 'xarray takes the padding for true, so any() refuses boundary="pad"\n'
                 "  Use astype(bool) before coarsen, and max(), which skips the padding."
             )
-        return replace(self, _array=self._array.astype(bool)).max()
+        return self._as_booleans().max()
 
     def all(self) -> Any:
         """Whether all elements of each block are true."""
-        return replace(self, _array=self._array.astype(bool)).min()
+        return self._as_booleans().min()
+
+    def _as_booleans(self) -> Coarsen:
+        """As in xarray, a variable that has none of the dimensions stays as it is."""
+
+        def cast(variable: Variable) -> Variable:
+            return call("bool", [variable]) if self._blocks.keys() & variable.dims else variable
+
+        return replace(self, _array=self._array._each(cast))
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         if dim is not None or how.functions[1:]:

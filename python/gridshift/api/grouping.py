@@ -15,6 +15,7 @@ from xarray.core.resample import DataArrayResample
 from gridshift.api import expressions, static_variables, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
+from gridshift.api.group_numbers import group_runs
 from gridshift.api.indexers import as_names
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
@@ -209,6 +210,17 @@ class Resample(Reductions):
         """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
         return self._reduce(user_functions.reduction(func, kwargs, keep_attrs), dim)
 
+    def cumsum(self, dim: str | None = None) -> Any:
+        """The sum of each group up to each of its elements. A missing value counts as 0."""
+        along = self._dim
+        if dim not in (None, along) or not self._array._all_have([along]):
+            raise RequestRefused(f"cumsum of these groups needs {along!r} in every variable")
+        if "window" in self._grouping.fields:
+            raise RequestRefused("grouped windows can only be reduced")
+        array = self._array._pinned([along])
+        function = {"grouped_cumsum": group_runs(self._grouping, array._coordinate(along))}
+        return array._each(lambda variable: variable.along(along, function))
+
     def any(self, dim: Dims = None) -> Any:
         """Whether any element of each group is true."""
         return replace(self, _array=self._array.astype(bool)).max(dim)
@@ -226,10 +238,19 @@ class Resample(Reductions):
             if not isinstance(reduced, Groupable):
                 raise RequestRefused("groups of dates take one reduction at a time")
             reduced = reduced._with_coordinates({name: xr.Variable(name, dates)})
+        takes_an_end = how.names in (("first",), ("last",))
+        if takes_an_end and isinstance(reduced, Groupable) and not self._grouping.keys:
+            # Unlike other reductions of periods, these leave a Dataset's dimensions in their order.
+            dims = {name: variable.dims for name, variable in array._variables.items()}
+            return reduced._changed(
+                lambda name, it: it.transposed(dims[name]) if self._dim in dims[name] else it
+            )
         if not isinstance(reduced, Groupable) or self._grouping.keys != [self._dim]:
             return reduced
         # If each element is a group, and they stay in order, xarray keeps their coordinates.
         is_in_order = np.array_equal(array._coordinate(self._dim), reduced._coordinate(self._dim))
+        if is_in_order and takes_an_end:
+            return array.isel()
         if is_in_order and array._in_xarray is xr.DataArray and "quantile" not in how.names:
             (grouped,) = array._variables.values()
             reduced = reduced._each(lambda it: it.relabel("share", grouped))
@@ -295,11 +316,13 @@ class Regions(GroupBy):
         """Reduces each region with `func`, which gets its cells row by row, as in xarray."""
         return self._in_order().reduce(func, dim, **kwargs)
 
-    def _ungrouped(self, operands: Sequence[Any], is_operator: bool) -> NoReturn:
+    def _ungrouped(self, *_: Any, **__: Any) -> NoReturn:
         raise RequestRefused(
             "an array that is grouped by a raster can only be reduced\n"
             "  Compute the values of the regions, and select them by the raster in xarray."
         )
+
+    cumsum = _ungrouped
 
 
 @dataclass(frozen=True, eq=False)

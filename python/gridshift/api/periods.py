@@ -98,6 +98,11 @@ def given_key(group: xr.DataArray) -> dict[str, Any]:
             f"cannot group by the values of {group.name!r}\n"
             "  They must be finite numbers or strings. Select the elements that have one first."
         )
+    return {"name": str(group.name), "labels": {kind: labels.tolist()}, "codes": runs_of(codes)}
+
+
+def runs_of(codes: np.ndarray) -> list[list[int]]:
+    """The numbers of groups as progressions: a start, a step of 0 or 1, and a count for each."""
     starts = np.flatnonzero(np.diff(codes, prepend=-1))
     lengths = np.diff(starts, append=codes.size)
     runs: list[list[int]] = []
@@ -106,7 +111,7 @@ def given_key(group: xr.DataArray) -> dict[str, Any]:
             runs[-1][2] += 1
         else:
             runs.append([code, int(length == 1), length])
-    return {"name": str(group.name), "labels": {kind: labels.tolist()}, "codes": runs}
+    return runs
 
 
 def _in_seconds(length: Any) -> str:

@@ -1,33 +1,28 @@
-"""Functions of whole series: fills, running sums, and moving windows."""
+"""Functions of series: running sums, differences and moving windows."""
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Literal, NoReturn, Self, TypeVar
 
 import numpy as np
 import xarray as xr
 
 from gridshift.api import statistics
-from gridshift.api.grouping import Groupable, Windows
-from gridshift.api.reductions import missing_attribute
-from gridshift.api.variable import Variable
+from gridshift.api.computation import template_of
+from gridshift.api.filling import Filling, positive_integer
+from gridshift.api.grouping import Windows
+from gridshift.api.reductions import is_false, missing_attribute
+from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
 LazyT = TypeVar("LazyT")
 
 
-class AlongSeries(Groupable):
-    """The methods that need each series along a dimension whole."""
-
-    def ffill(self, dim: str) -> Self:
-        """Replaces each missing value by the last valid one before it along `dim`."""
-        return self._along(dim, "ffill")
-
-    def bfill(self, dim: str) -> Self:
-        """Replaces each missing value by the first valid one after it along `dim`."""
-        return self._along(dim, "bfill")
+class AlongSeries(Filling):
+    """The methods that take the elements along a dimension in order."""
 
     def cumsum(self, dim: str) -> Self:
         """The sum up to each element along `dim`. A missing value counts as 0."""
@@ -57,31 +52,39 @@ class AlongSeries(Groupable):
         self,
         dim: Mapping[str, int] | None = None,
         min_periods: int | None = None,
-        center: bool = False,
+        center: bool | Mapping[str, bool] = False,
         **by_name: int,
     ) -> Rolling[Self]:
-        """Windows of some elements along one dimension, as in `rolling(time=5).sum()`.
+        """Windows of some elements along some dimensions, as in `rolling(time=5).sum()`.
 
         Each element ends its window, or with `center` is in its middle. A window with fewer than
-        `min_periods` valid values, by default its length, gives NaN.
+        `min_periods` valid values, by default its size, gives NaN.
         """
-        windows = {**(dim or {}), **by_name}
-        if len(windows) != 1 or not isinstance(center, bool | np.bool_):
+        given = {**(dim or {}), **by_name}
+        centers = center if isinstance(center, Mapping) else dict.fromkeys(given, center)
+        if not given or not all(isinstance(own, bool | np.bool_) for own in centers.values()):
             raise RequestRefused(
-                "rolling takes one dimension, as in rolling(time=5, center=True, min_periods=1)"
+                "rolling takes dimensions, as in rolling(time=5, center=True, min_periods=1)"
             )
-        [(name, window)] = windows.items()
-        min_periods = window if min_periods is None else min_periods
-        for what, count in {"the window": window, "min_periods": min_periods}.items():
-            if not isinstance(count, int | np.integer) or count < 1:
-                raise RequestRefused(f"rolling: {what} must be a positive integer, not {count!r}")
-        return Rolling(self, name, int(window), bool(center), int(min_periods))
+        windows = {
+            name: _Window(positive_integer("rolling: the window", length), bool(centers.get(name)))
+            for name, length in given.items()
+        }
+        if min_periods is not None:
+            min_periods = positive_integer("rolling: min_periods", min_periods)
+        return Rolling(self, windows, min_periods)
 
-    def _along(self, dim: str, function: str | Mapping[str, Any]) -> Self:
-        """Applies one of the engine's functions of a whole series."""
-        if not isinstance(dim, str):
-            raise RequestRefused(f'this takes the name of one dimension, as "time", not {dim!r}')
-        return self._along_each(dim, lambda variable: variable.along(dim, function))
+
+@dataclass(frozen=True)
+class _Window:
+    """A window along one dimension."""
+
+    length: int
+    center: bool
+
+    def reach(self) -> dict[str, int]:
+        after = (self.length - 1) // 2 if self.center else 0
+        return {"before": self.length - 1 - after, "after": after}
 
 
 @dataclass(frozen=True)
@@ -89,10 +92,8 @@ class Rolling(Generic[LazyT]):
     """A window around each element of an array, which a reduction turns into one value each."""
 
     _array: Any = field(repr=False)
-    _dim: str
-    _window: int
-    _center: bool
-    _min_periods: int
+    _windows: Mapping[str, _Window]
+    _min_periods: int | None
 
     def sum(self) -> LazyT:
         """The exact sum of each window's valid values, rounded once."""
@@ -110,20 +111,89 @@ class Rolling(Generic[LazyT]):
         """The greatest valid value in each window."""
         return self._reduce("max")
 
-    def construct(self, window_dim: str) -> Windows:
+    def count(self) -> LazyT:
+        """The number of valid values in each window."""
+        return self._reduce("count")
+
+    def var(self, *, ddof: int = 0) -> LazyT:
+        """The variance of each window's valid values, from exact sums."""
+        return self._reduce("var", ddof=ddof)
+
+    def std(self, *, ddof: int = 0) -> LazyT:
+        """The standard deviation of each window's valid values."""
+        return self._reduce("std", ddof=ddof)
+
+    def median(self) -> LazyT:
+        """The median of each window's valid values."""
+        return self._reduce("median")
+
+    def quantile(self, q: float, method: str = "linear") -> LazyT:
+        """One quantile of each window's valid values, as pandas has it. `method` is NumPy's."""
+        if np.ndim(q):
+            raise RequestRefused("a rolling quantile takes one level")
+        return self._reduce("quantile", quantile=[float(q), method])
+
+    def construct(self, window_dim: str) -> Constructed:
         """The windows along a new dimension, which only `groupby` and a reduction can follow."""
         if not isinstance(window_dim, str) or window_dim in self._array.dims:
             raise RequestRefused("construct takes the name of a new dimension")
-        fields = {"window": self._window, "center": None if self._center else False}
-        return Windows(self._array, self._dim, window_dim, fields)
+        (dim, window), *others = self._windows.items()
+        if others:
+            raise RequestRefused("construct takes a window along one dimension")
+        fields = {"window": window.length, "center": None if window.center else False}
+        return Constructed(self._array, dim, window_dim, fields, self)
 
     def __getattr__(self, name: str) -> NoReturn:
         in_xarray = type(xr.DataArray([0], dims="time").rolling(time=1))
         raise missing_attribute(self, name, in_xarray)
 
-    def _reduce(self, reduction: str) -> LazyT:
-        window = {"window": self._window, "center": self._center, "min_periods": self._min_periods}
-        rolled: LazyT = self._array._along(
-            self._dim, {"rolling": {"reduction": reduction, **window}}
-        )
-        return rolled
+    def _reduce(self, reduction: str, **parameters: Any) -> LazyT:
+        # The engine names the dimension that may be meant by an unknown one.
+        unknown = self._windows.keys() - self._array.dims
+
+        def rolled(variable: Variable) -> Variable:
+            dims = [dim for dim in self._windows if dim in variable.dims or dim in unknown]
+            if not dims:
+                return variable
+            # The time grows with the window's length along all dimensions but the first.
+            along, *others = sorted(dims, key=lambda dim: -self._windows[dim].length)
+            window, size = self._windows[along], math.prod(self._windows[d].length for d in dims)
+            how = {"reduction": reduction, "window": window.length, "center": window.center}
+            how |= {"min_periods": self._min_periods or size, **parameters}
+            across = {dim: self._windows[dim].reach() for dim in others}
+            result = variable.along(along, {"rolling": how}, across=across or None)
+            if reduction not in ("var", "count") or unknown:
+                return result
+            like = template_of(variable.aggregate(Aggregate([{"name": reduction}], (along,)))).attrs
+            changed = {key: like[key] for key in ("units", "standard_name") if key in like}
+            return result.relabel({"attributes": changed}) if changed else result
+
+        result: LazyT = self._array._each(rolled)
+        return result
+
+
+@dataclass(frozen=True, eq=False)
+class Constructed(Windows):
+    """Windows along a dimension of their own. To reduce only that is to roll."""
+
+    _rolling: Rolling[Any]
+
+    def quantile(
+        self, q: float, dim: str, *, method: str = "linear", skipna: bool | None = None
+    ) -> Any:
+        """One quantile of each window."""
+        rolled = self._along(dim, skipna).quantile(q, method)
+        scalars = [name for name, labels in rolled.coords.items() if not labels.ndim]
+        return rolled.drop_vars(scalars).assign_coords(quantile=float(q))
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:  # type: ignore[override]
+        if name not in ("mean", "min", "max", "median", "std", "var"):
+            raise missing_attribute(self, name, xr.DataArray)
+        return lambda dim, skipna=None, **rest: getattr(self._along(dim, skipna), name)(**rest)
+
+    def _along(self, dim: str, skipna: bool | None) -> Rolling[Any]:
+        if dim != self._window_dim or not self._array._all_have([self._dim]):
+            raise RequestRefused(
+                f"without groupby, only {self._window_dim!r} can be reduced, in every variable"
+            )
+        return replace(self._rolling, _min_periods=None if is_false(skipna) else 1)

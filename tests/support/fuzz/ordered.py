@@ -10,11 +10,19 @@ from support.fuzz.grammar import (
     arrays,
     dim_of,
     is_array,
+    key,
     literal,
     reduction,
+    resampled,
     some_dims,
     step,
 )
+
+
+def tiled(r, v, dims):
+    """Short tiles make windows reach into their neighbours."""
+    lengths = {dim: max(2, v.x.sizes[dim] // r.randint(2, 6)) for dim in dims}
+    return r.choice([f"{v}", f"chunk({v}, {lengths})"])
 
 
 def has_only(v, kinds):
@@ -23,6 +31,48 @@ def has_only(v, kinds):
 
 def is_finite(v):
     return not any(np.isinf(own.astype(float)).any() for own in arrays(v.x).values())
+
+
+@step(4)
+def windows(r, v, _):
+    dims = r.sample(list(v.x.dims), r.choice([1, 1, 2, 2, 3]))
+    lengths = {dim: r.choice([1, 2, 3, 3, 4, 7]) for dim in dims}
+    center = r.choice([True, False, {dims[0]: True}])
+    rolling = f"{tiled(r, v, dims)}.rolling({lengths}, {r.choice([None, 1, 2, 5])}, {center})"
+    call, kind = r.choice(
+        [
+            (r.choice(["min()", "max()", "count()"]), KEEPS),
+            (r.choice(["sum()", "median()"]), ADDS),
+            (r.choice(["mean()", "std()", "var()", "std(ddof=1)"]), BLURS),
+            (f"construct('v').quantile({r.choice([0, 0.3, 0.9])}, 'v')", BLURS),
+            (f"construct('v').{r.choice(['mean', 'max', 'median'])}('v', skipna=False)", BLURS),
+        ]
+    )
+    return (f"{rolling}.{call}", kind) if has_only(v, "fiu") else None
+
+
+@step(3)
+def fill_gaps(r, v, _):
+    dim, limit = dim_of(r, v), r.choice([1, 2, 5])
+    by_label = r.random() < 0.7
+    has_dates = by_label and v.x[dim].dtype.kind in "MO"
+    gap = r.choice([None, r.choice(["13h", "3D"] if has_dates else [2, 3, 22.5, 150])])
+    options = f"limit={r.choice([None, limit])}, use_coordinate={by_label}, max_gap={gap!r}"
+    call, kind = r.choice(
+        [(f"{r.choice('fb')}fill({dim!r}, {limit})", KEEPS)]
+        + [(f"interpolate_na({dim!r}, {options})", BLURS)] * 2
+    )
+    return (f"{tiled(r, v, [dim])}.{call}", kind) if has_only(v, "fiu") else None
+
+
+@step(3)
+def within_groups(r, v, _):
+    is_resampled = "time" in v.x.dims and r.random() < 0.5
+    groups = resampled(r, v) if is_resampled else f"{v}.groupby({key(r, v)[0]})"
+    if is_resampled and len(eval(groups, {v.name: v.x})) == v.x.sizes["time"]:
+        return None  # xarray's ends of periods of one step keep their labels, and lose the gaps.
+    call, kind = r.choice([("first()", KEEPS), ("last()", KEEPS), ("cumsum()", ADDS)])
+    return (f"{groups}.{call}", kind) if has_only(v, "fiub") else None
 
 
 @step()

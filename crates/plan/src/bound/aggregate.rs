@@ -388,6 +388,9 @@ fn bind_labels(
         let dims = list(reduced.iter().map(|&at| &axes[at].dim));
         return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
     };
+    if spec.result == ResultType::InputValue {
+        return Ok(reduction);
+    }
     if spec.result != ResultType::Coordinate {
         return runs::bind(graph, reduction, array, (&axes[only], &counting.roles[only]));
     }

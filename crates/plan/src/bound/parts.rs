@@ -127,9 +127,8 @@ fn with_neighbours(
     mut positions: Vec<Range<u64>>,
 ) -> Vec<Range<u64>> {
     let Node { kind, axes, .. } = &graph.nodes[node];
-    if let NodeKind::Series { axis: along, function, .. } = kind
-        && axes[*along].dim == axis.dim
-        && let Some(reach) = function.reach()
+    if let Some(place) = axes.iter().position(|own| own.dim == axis.dim)
+        && let Some(reach) = kind.reach_along(place)
     {
         positions = positions.iter().map(|run| reach.widen(run, &(0..axis.len()))).collect();
     }
@@ -182,9 +181,7 @@ fn cut(graph: &mut Graph, id: NodeId, axis: &Axis, kept: &[Range<u64>]) -> Optio
             let mut part = id;
             return cut_input(graph, &mut part, &axis.dim, kept).map(|_| part);
         }
-        NodeKind::Series { input, axis: along, function }
-            if *along != place || function.reach().is_some() =>
-        {
+        NodeKind::Series { input, .. } if graph.nodes[id].kind.reach_along(place).is_some() => {
             cut_input(graph, input, &axis.dim, kept)?
         }
         NodeKind::Weighted(weighted) if weighted.keeps(&axis.dim) => {

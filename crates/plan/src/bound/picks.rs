@@ -12,6 +12,7 @@ use super::{
     graph::{
         Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Operand, Taken, key,
     },
+    series::axes_of,
 };
 use crate::view::{View, ViewedAxis};
 
@@ -101,8 +102,12 @@ impl Picks {
                 let from_whole = NodeKind::Slice { whole: id, pushed_down: None };
                 kind = concat.picked(graph, self)?.map_or(from_whole, NodeKind::Concat);
             }
-            NodeKind::Series { input, axis, .. } if !is_picked(&before.axes[*axis].dim) => {
-                *axis = place(&axes, &before.axes[*axis].dim).expect("the axis is not picked");
+            NodeKind::Series { input, axis, across, .. }
+                if !axes_of(*axis, across).any(|at| is_picked(&before.axes[at].dim)) =>
+            {
+                for axis in across.iter_mut().map(|(at, _)| at).chain([axis]) {
+                    *axis = place(&axes, &before.axes[*axis].dim).expect("the axis is not picked");
+                }
                 *input = self.push_down(graph, *input, done)?;
             }
             NodeKind::Weighted(weighted)

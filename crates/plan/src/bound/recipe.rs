@@ -226,7 +226,11 @@ impl<'a> Hasher<'a> {
                 inputs.clone()
             }
             Operator::Aggregate(_) if keeps_time && along_time.is_none() => Vec::new(),
-            Operator::Series(series) if !is_time(&series.dim) => Vec::new(),
+            Operator::Series(series)
+                if !is_time(&series.dim) && !series.across.keys().any(is_time) =>
+            {
+                Vec::new()
+            }
             // A window that is taken after a selection is short at the ends of that.
             Operator::Series(series) if matches!(series.function, SeriesFunction::Rolling(_)) => {
                 return (json!(selections.next().is_some()), Vec::new());

@@ -14,6 +14,7 @@ use super::{
     array::{Array, check_dim},
     digest,
     graph::{AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role},
+    series::axes_of,
     take::take,
 };
 use crate::logical::operator::{Select, Selection, Selector};
@@ -186,7 +187,9 @@ impl Pushdown<'_, '_> {
             NodeKind::Concat(concat) => {
                 *concat = concat.narrowed(self.dim, positions, |id, kept| self.narrow(id, kept))?;
             }
-            NodeKind::Series { axis, .. } if node.axes[*axis].dim == self.dim => {
+            NodeKind::Series { axis, across, .. }
+                if axes_of(*axis, across).any(|at| node.axes[at].dim == self.dim) =>
+            {
                 node.kind = NodeKind::Slice { whole: id, pushed_down: None };
             }
             NodeKind::Series { input, .. } => *input = self.narrow(*input, positions)?,

@@ -3,13 +3,36 @@
 use std::rc::Rc;
 
 use gridshift_grid::InvalidRequest;
+use gridshift_reduce::{SeriesFunction::Rolling, Window};
 
 use super::{
     array::{Array, check_dim},
     graph::{Graph, Node, NodeKind},
     map,
 };
-use crate::logical::operator::{OperatorId, Series};
+use crate::logical::{
+    invalid_operator,
+    operator::{OperatorId, Series},
+};
+
+impl NodeKind {
+    /// The neighbours along the axis at `place` on which an element of a series depends. `None` if
+    /// that is all of them, or if this is no series.
+    pub(super) fn reach_along(&self, place: usize) -> Option<Window> {
+        let Self::Series { axis, function, across, .. } = self else { return None };
+        if *axis == place {
+            return function.reach();
+        }
+        Some(
+            across.iter().find(|(at, _)| *at == place).map(|(_, reach)| *reach).unwrap_or_default(),
+        )
+    }
+}
+
+/// The axes along which a series takes its elements.
+pub(super) fn axes_of(axis: usize, across: &[(usize, Window)]) -> impl Iterator<Item = usize> {
+    across.iter().map(|(at, _)| *at).chain([axis])
+}
 
 /// The function of each array of `input`. One that lacks the dimension is left as it is.
 pub(super) fn bind(
@@ -18,19 +41,35 @@ pub(super) fn bind(
     series: &Series,
     input: &[Array],
 ) -> Result<Vec<Array>, InvalidRequest> {
-    let Series { input: _, dim, function } = series;
-    function.check()?;
-    check_dim(input, dim)?;
+    let Series { input: _, dim, function, across } = series;
+    [dim].into_iter().chain(across.keys()).try_for_each(|dim| check_dim(input, dim))?;
+    if across.contains_key(dim) || !(across.is_empty() || matches!(function, Rolling(_))) {
+        return Err(invalid_operator(
+            id,
+            "`across` names the other dimensions of a rolling window",
+        ));
+    }
     let bind_array = |array: &Array| {
         let Node { axes, .. } = graph.nodes[array.node].clone();
-        let Some(axis) = axes.iter().position(|axis| Some(&axis.dim) == array.node_dim(dim)) else {
-            return Ok(array.clone());
+        let place =
+            |dim: &String| axes.iter().position(|axis| Some(&axis.dim) == array.node_dim(dim));
+        let Some(axis) = place(dim) else { return Ok(array.clone()) };
+        function.check(axes[axis].len())?;
+        let on_axis = |(dim, window): (_, &Window)| {
+            let (at, cut) = (place(dim)?, |at: usize, reach: u64| reach.min(axes[at].len()));
+            Some((at, Window { before: cut(at, window.before), after: cut(at, window.after) }))
         };
+        let across = across.iter().filter_map(on_axis).collect();
         // A map that only decodes, since tile operations know no packing. Like any map, it is
         // refused for dates and durations, and fails on an integer that `float64` would round.
         let decoded = map::decode(graph, id, array)?;
         let node = graph.add_node(Node {
-            kind: NodeKind::Series { input: decoded.node, axis, function: *function },
+            kind: NodeKind::Series {
+                input: decoded.node,
+                axis,
+                function: function.clone(),
+                across,
+            },
             axes,
             encoding: function.output(&graph.nodes[decoded.node].encoding).encoding(),
             chunks: Rc::clone(&array.chunks),

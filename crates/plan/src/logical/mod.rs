@@ -142,7 +142,7 @@ impl LogicalPlan {
     pub(crate) fn has_narrow_extremes(&self) -> bool {
         let is_extreme = |operator: &Operator| {
             matches!(operator, Operator::Aggregate(Aggregate { functions, .. })
-                if functions.iter().any(|function| ["min", "max"].contains(&&*function.name)))
+                if functions.iter().any(|function| ["min", "max", "first", "last"].contains(&&*function.name)))
         };
         let is_stored = |mut id: OperatorId| loop {
             match &self.operators[id] {

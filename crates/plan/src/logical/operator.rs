@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel, keyword_enum};
-use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
+use gridshift_reduce::{
+    Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction, Window,
+};
 use serde::{Deserialize, Serialize};
 
 pub use super::relabel::{Change, Relabel};
@@ -393,6 +395,9 @@ pub struct Series {
     pub dim: String,
     /// What to compute.
     pub function: SeriesFunction,
+    /// The further dimensions of a rolling window, each with the neighbours that it takes in.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub across: BTreeMap<String, Window>,
 }
 
 /// Calls a user's Python function on each tile, and yields what it returns.

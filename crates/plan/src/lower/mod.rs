@@ -46,6 +46,8 @@ pub(crate) struct LoweredStage {
     pub outer: Option<usize>,
     /// The axis of the stage's functions of series, if it has any, and the neighbours that they need.
     pub series: Option<(usize, Window)>,
+    /// The same for the further axes of a rolling window.
+    pub across: Vec<(usize, Window)>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
@@ -109,6 +111,7 @@ impl LoweredStage {
             roles: vec![Role::Kept; node.axes.len()],
             outer: graph.time_axis(&node.axes, &chunks, &[]),
             series: None,
+            across: Vec::new(),
             inputs: vec![LoweredInput {
                 operand,
                 stored: target.node,
@@ -238,6 +241,7 @@ impl Draft {
             inputs: inputs_of(graph, placements, &shuffle),
             roles: shuffle.roles,
             outer: shuffle.outer,
+            across: shuffle.across,
             series: shuffle.series_axis.map(|at| (at, reach(&program, reader.axes[at].len()))),
             map: if let NodeKind::Map { exprs, .. } = &reader.kind {
                 Some(exprs.clone())

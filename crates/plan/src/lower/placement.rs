@@ -4,6 +4,7 @@
 use std::{collections::BTreeSet, rc::Rc};
 
 use gridshift_grid::Dtype;
+use gridshift_reduce::Window;
 use serde::Serialize;
 
 use crate::bound::graph::{
@@ -23,6 +24,8 @@ pub(super) struct Shuffle {
     pub outer: Option<usize>,
     /// The axis along which functions of series take the gathered elements, if any do.
     pub series_axis: Option<usize>,
+    /// The further axes of those functions, each with its halo.
+    pub across: Vec<(usize, Window)>,
     /// The user's function that takes the gathered elements, if one does.
     pub function: Option<Rc<FunctionNode>>,
     pub extreme_type: Dtype,
@@ -62,6 +65,7 @@ impl Shuffle {
             roles,
             outer: grouped.or_else(|| graph.time_axis(axes, chunks, &reduced)),
             series_axis: None,
+            across: Vec::new(),
             function: None,
             extreme_type: encoding.extreme_type,
             chain: Vec::new(),
@@ -121,9 +125,10 @@ impl<'a> Placements<'a> {
                     on_tile = Some(placements.place_aggregate(aggregate, &node.chunks));
                     placements.depth(aggregate.input) + 1
                 }
-                NodeKind::Series { input, axis, .. } => {
+                NodeKind::Series { input, axis, across, .. } => {
                     let shuffle = Shuffle {
                         series_axis: Some(*axis),
+                        across: across.clone(),
                         ..Shuffle::gather(graph, *input, &node.chunks)
                     };
                     on_tile = Some(OnTile { shuffle, groupings: Vec::new() });

@@ -144,9 +144,14 @@ impl Builder<'_> {
                 self.number([node]);
                 self.program.tile_ops.push(TileOp::Map { inputs, expr: exprs[0].clone() });
             }
-            &NodeKind::Series { axis, function, .. } => {
+            NodeKind::Series { axis, function, across, .. } => {
                 self.number([node]);
-                self.program.tile_ops.push(TileOp::Series { inputs: vec![0], axis, function });
+                self.program.tile_ops.push(TileOp::Series {
+                    inputs: vec![0],
+                    axis: *axis,
+                    function: function.clone(),
+                    across: across.clone(),
+                });
             }
             NodeKind::Aggregate(_) if self.is_branch(node) => {
                 let keys = shuffle.roles.iter().find_map(Role::keys);

@@ -47,6 +47,8 @@ const MIN_LINKED_BYTES: u64 = 1 << 30;
 /// A function's tiles are this many times smaller than others, since each child holds one whole.
 const FUNCTION_TILE_DIVISOR: u64 = 4;
 
+/// The length of a tile along a further axis of a rolling window, in windows.
+const ACROSS_WINDOWS_PER_TILE: u64 = 10;
 /// What an owner holds for each element of a tile of series: the element as it came, as gathered,
 /// as decoded, and as a result before and after its compression, with some to spare.
 const SERIES_ELEMENT_BYTES: u64 = 64;
@@ -245,7 +247,10 @@ impl<'a> StageBuilder<'a> {
                 None if lowered.roles[at].is_kept() => AxisRole::Kept,
                 None => AxisRole::Collapsed,
             };
-            let halo = lowered.series.filter(|(along, _)| *along == at).map(|(_, halo)| halo);
+            let halo_in = |halos: &[(usize, gridshift_reduce::Window)]| {
+                Some(halos.iter().find(|own| own.0 == at)?.1)
+            };
+            let halo = halo_in(lowered.series.as_slice()).or(halo_in(&lowered.across));
             let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
@@ -263,6 +268,9 @@ impl<'a> StageBuilder<'a> {
                         (is_by && lowered.outer == Some(at) || is_of_blocks).then_some(*len);
                 }
                 Some((asked, _)) => size = Some(*asked),
+                None if let Some(halo) = halo_in(&lowered.across) => {
+                    size = Some(ChunkSize::Length(ACROSS_WINDOWS_PER_TILE * halo.elements()));
+                }
                 None if !has_periods || halo.is_some() => {}
                 // An earlier stage wrote whole series, and a tile for each period of each would be
                 // tiny (journal 167).

@@ -198,8 +198,10 @@ fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
     let tile_ops = program.tile_ops.iter().map(|tile_op| match tile_op {
         TileOp::Aggregate { inputs, aggregation } => step(inputs, aggregate(aggregation, time)),
         TileOp::Map { inputs, expr } => step(inputs, (Operation::Map(expr.to_string()), 1)),
-        TileOp::Series { inputs, axis, function } => {
-            let along = stage.dims[*axis].clone();
+        TileOp::Series { inputs, axis, function, across } => {
+            let along = across.iter().fold(stage.dims[*axis].clone(), |text, (at, window)| {
+                format!("{text} across {}=-{}..+{}", stage.dims[*at], window.before, window.after)
+            });
             step(inputs, (Operation::Series { function: function.to_string(), along }, 1))
         }
     });

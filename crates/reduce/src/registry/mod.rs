@@ -46,7 +46,7 @@ register! {
     count: COUNT;
     min_max: MIN, MAX;
     variance: VAR, STD, COV, CORR, SLOPE, INTERCEPT;
-    idxmax: IDXMAX, IDXMIN;
+    idxmax: IDXMAX, IDXMIN, FIRST, LAST;
     runs: LONGEST_RUN, COUNT_RUNS, COUNT_IN_RUNS;
 }
 

@@ -14,7 +14,7 @@ use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, IndexMap, InvalidRequest, Labels, Resampling, Times,
     select,
 };
-use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction};
+use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction, TileFunction, Window};
 use serde::Serialize;
 
 pub use self::groups::AxisRole;
@@ -74,7 +74,7 @@ pub(crate) enum NodeKind {
     /// One reduction.
     Aggregate(Box<AggregateNode>),
     /// A function of each series along `axis` of `input`, which is a map.
-    Series { input: NodeId, axis: usize, function: SeriesFunction },
+    Series { input: NodeId, axis: usize, function: SeriesFunction, across: Vec<(usize, Window)> },
     /// Sparse matrices that are applied to a map.
     Weighted(Box<WeightedNode>),
     /// One of the arrays that a user's function returns.

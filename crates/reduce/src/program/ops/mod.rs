@@ -3,8 +3,11 @@
 
 mod aggregate;
 mod bootstrap;
+mod gaps;
 mod map;
+mod moments;
 mod rolling;
+mod rolling_across;
 mod rolling_rows;
 mod series;
 
@@ -15,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::series::SeriesFunction;
 use super::{Aggregation, TileArray};
-use crate::{Error, Expr};
+use crate::{Error, Expr, Window};
 
 /// An operation on earlier arrays of a tile, which its `inputs` name by their numbers. They all have
 /// the same grouping.
@@ -43,6 +46,8 @@ pub enum TileOp {
         axis: usize,
         /// What to compute.
         function: SeriesFunction,
+        /// The further axes of a rolling window, each with the neighbours that it takes in as a halo.
+        across: Vec<(usize, Window)>,
     },
 }
 
@@ -62,8 +67,18 @@ impl TileOp {
                 Box::new(aggregate::Aggregate::new(inputs, aggregation, earlier))
             }
             Self::Map { inputs, expr } => Box::new(map::Map::new(inputs, expr, earlier)),
-            Self::Series { inputs, axis, function } => {
-                Box::new(series::Series::new(*function, *axis, inputs[0], earlier))
+            &Self::Series {
+                ref inputs,
+                axis,
+                function: SeriesFunction::Rolling(rolling),
+                ref across,
+            } if !across.is_empty() => {
+                let (input, across) = (inputs[0], across.clone());
+                let encoding = earlier[input].0.encoding();
+                Box::new(rolling_across::RollingAcross { rolling, axis, across, input, encoding })
+            }
+            Self::Series { inputs, axis, function, across: _ } => {
+                Box::new(series::Series::new(function.clone(), *axis, inputs[0], earlier))
             }
         }
     }

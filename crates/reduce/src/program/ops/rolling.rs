@@ -5,9 +5,14 @@
 use std::{cmp::Ordering, collections::VecDeque, fmt};
 
 use gridshift_grid::keyword_enum;
+use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Window, aggregate::Superaccumulators, values::decode::ValueRange};
+use super::moments::{I256, Moments, unit_of};
+use crate::{
+    QuantileMethod, Window, aggregate::Superaccumulators, quantile::QuantilePosition,
+    values::decode::ValueRange,
+};
 
 keyword_enum! {
     /// What is computed from the valid values in a window.
@@ -17,11 +22,16 @@ keyword_enum! {
         Mean = "mean",
         Min = "min",
         Max = "max",
+        Count = "count",
+        Var = "var",
+        Std = "std",
+        Median = "median",
+        Quantile = "quantile",
     }
 }
 
 /// A reduction of the window around each element. The series' ends cut windows short.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rolling {
     /// What to compute.
@@ -33,9 +43,21 @@ pub struct Rolling {
     pub center: bool,
     /// A window with fewer valid values gives NaN.
     pub min_periods: u64,
+    /// For a variance, what is taken from the count before dividing by it.
+    #[serde(default)]
+    pub ddof: u64,
+    /// For a quantile, its level from 0 to 1, and its method.
+    #[serde(default)]
+    pub quantile: Option<(f64, QuantileMethod)>,
 }
 
 impl Rolling {
+    /// Whether there is a level exactly if the reduction is a quantile, and it lies from 0 to 1.
+    pub(super) fn has_valid_level(self) -> bool {
+        self.quantile.is_some() == (self.reduction == RollingReduction::Quantile)
+            && self.quantile.is_none_or(|(level, _)| (0.0..=1.0).contains(&level))
+    }
+
     /// The neighbours in an element's window.
     pub(super) fn reach(self) -> Window {
         let others = self.window.saturating_sub(1);
@@ -43,34 +65,54 @@ impl Rolling {
         Window { before: others - after, after }
     }
 
-    /// The most that [`apply`](Self::apply) allocates for a series of `len` values: a copy of it,
-    /// and either the candidates for an extreme or one exact sum.
-    pub(super) fn work_bytes(self, len: u64) -> u64 {
+    /// The most that [`apply`](Self::apply) allocates for `width` series of `len` values: a copy of
+    /// them, and either some values of one window or its exact sums.
+    pub(super) fn work_bytes(self, len: u64, width: u64) -> u64 {
         const SUM_BYTES: u64 = 1024;
-        8 * (len + self.window.min(len)) + SUM_BYTES
+        const MOMENTS_BYTES: u64 = 8 * SUM_BYTES;
+        let has_moments = matches!(self.reduction, RollingReduction::Var | RollingReduction::Std);
+        8 * width * (len + self.window.min(len))
+            + if has_moments { MOMENTS_BYTES } else { SUM_BYTES }
     }
 
-    /// Replaces the values of `series`, which lie in `range` or are NaN.
-    pub(super) fn apply(self, series: &mut [f64], range: ValueRange) {
+    /// Reduces windows that take in `width` series side by side. `series` has their values step by
+    /// step, which lie in `range` or are NaN. Its start gets one result for each step.
+    pub(super) fn apply(self, series: &mut [f64], width: usize, range: ValueRange) {
         let sum =
             |is_mean| Sum { finite: Superaccumulators::new(range, 1), infinities: [0; 2], is_mean };
-        let capacity = self.window.min(series.len() as u64) as usize;
+        let capacity = (self.window as usize).saturating_mul(width).min(series.len());
         let extreme = |better| Extreme { candidates: VecDeque::with_capacity(capacity), better };
         match self.reduction {
-            RollingReduction::Sum => self.slide(series, sum(false)),
-            RollingReduction::Mean => self.slide(series, sum(true)),
-            RollingReduction::Min => self.slide(series, extreme(Ordering::Less)),
-            RollingReduction::Max => self.slide(series, extreme(Ordering::Greater)),
+            RollingReduction::Sum => self.slide(series, width, sum(false)),
+            RollingReduction::Mean => self.slide(series, width, sum(true)),
+            RollingReduction::Min => self.slide(series, width, extreme(Ordering::Less)),
+            RollingReduction::Max => self.slide(series, width, extreme(Ordering::Greater)),
+            RollingReduction::Count => self.slide(series, width, Count),
+            RollingReduction::Var | RollingReduction::Std => {
+                let (ddof, root) = (self.ddof, self.reduction == RollingReduction::Std);
+                match unit_of(series, capacity as u64) {
+                    (unit, true) => {
+                        self.slide(series, width, Moments::<I256>::new(unit, ddof, root));
+                    }
+                    (unit, _) => {
+                        self.slide(series, width, Moments::<BigInt>::new(unit, ddof, root));
+                    }
+                }
+            }
+            RollingReduction::Median | RollingReduction::Quantile => {
+                let values = Vec::with_capacity(capacity);
+                self.slide(series, width, Sorted { values, quantile: self.quantile });
+            }
         }
     }
 
-    fn slide(self, series: &mut [f64], mut state: impl WindowState) {
+    fn slide(self, series: &mut [f64], width: usize, mut state: impl WindowState) {
         let values = series.to_vec();
-        let (reach, len) = (self.reach(), values.len() as u64);
+        let (reach, len) = (self.reach(), (values.len() / width) as u64);
         let (mut held, mut valid) = (0..0, 0);
-        for (index, result) in (0_u64..).zip(series) {
+        for (index, result) in (0..len).zip(series) {
             let around = reach.around(index, len);
-            let (start, end) = (around.start as usize, around.end as usize);
+            let (start, end) = (around.start as usize * width, around.end as usize * width);
             let is_valid = |value: &&f64| !value.is_nan();
             for &value in values[held.start..start.min(held.end)].iter().filter(is_valid) {
                 state.leave(value);
@@ -88,13 +130,18 @@ impl Rolling {
 
 impl fmt::Display for Rolling {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { reduction, window, center, min_periods } = self;
-        write!(f, "rolling {reduction} window={window} center={center} min_periods={min_periods}")
+        let Self { reduction, window, center, min_periods, ddof, quantile } = self;
+        write!(f, "rolling {reduction} window={window} center={center} min_periods={min_periods}")?;
+        match quantile {
+            Some((level, method)) => write!(f, " q={level} method={method}"),
+            None if *ddof > 0 => write!(f, " ddof={ddof}"),
+            None => Ok(()),
+        }
     }
 }
 
 /// What a reduction keeps of the valid values in a window. They leave in the order of their entry.
-trait WindowState {
+pub(super) trait WindowState {
     fn enter(&mut self, value: f64);
 
     fn leave(&mut self, value: f64);
@@ -161,5 +208,49 @@ impl WindowState for Extreme {
 
     fn result(&self, _valid: u64) -> f64 {
         self.candidates[0]
+    }
+}
+
+/// The number of valid values, which the window itself counts.
+struct Count;
+
+impl WindowState for Count {
+    fn enter(&mut self, _: f64) {}
+
+    fn leave(&mut self, _: f64) {}
+
+    fn result(&self, valid: u64) -> f64 {
+        valid as f64
+    }
+}
+
+/// All values in ascending order, for a quantile or else the median. Moving some of them for each
+/// change is faster than a tree, up to windows of thousands.
+struct Sorted {
+    values: Vec<f64>,
+    quantile: Option<(f64, QuantileMethod)>,
+}
+
+impl Sorted {
+    fn rank_of(&self, value: f64) -> usize {
+        self.values.partition_point(|own| own.total_cmp(&value).is_lt())
+    }
+}
+
+impl WindowState for Sorted {
+    fn enter(&mut self, value: f64) {
+        self.values.insert(self.rank_of(value), value);
+    }
+
+    fn leave(&mut self, value: f64) {
+        self.values.remove(self.rank_of(value));
+    }
+
+    fn result(&self, valid: u64) -> f64 {
+        let position = match self.quantile {
+            Some((level, method)) => QuantilePosition::of(method, level, valid),
+            None => QuantilePosition::of_median(valid),
+        };
+        position.value(position.ranks.map(|rank| self.values[rank as usize]))
     }
 }

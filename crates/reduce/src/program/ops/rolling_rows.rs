@@ -89,11 +89,11 @@ mod tests {
             (window, center, min_periods) in (1..40_u64, any::<bool>(), 1..4_u64),
             reduction in prop::sample::select(vec![RollingReduction::Sum, RollingReduction::Mean]),
         ) {
-            let (rolling, mut table) = (Rolling { reduction, window, center, min_periods }, rows.clone());
+            let (rolling, mut table) = (Rolling { reduction, window, center, min_periods, ddof: 0, quantile: None }, rows.clone());
             prop_assert!(apply(rolling, table.as_flattened_mut(), 11, ValueRange::F64));
             for column in 0..11 {
                 let mut series: Vec<_> = rows.iter().map(|row| row[column]).collect();
-                rolling.apply(&mut series, ValueRange::F64);
+                rolling.apply(&mut series, 1, ValueRange::F64);
                 for (row, expected) in table.iter().zip(series) {
                     prop_assert_eq!(row[column].to_bits(), expected.to_bits());
                 }

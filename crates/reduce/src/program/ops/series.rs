@@ -6,11 +6,20 @@ use std::{fmt, ops::Range};
 
 use gridshift_grid::{
     Dtype, Encoding, InvalidRequest, Tile,
-    index::{length, ravel, unravel},
+    index::{length, product, ravel, total, unravel},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Operation, TileArray, bootstrap::Bootstrap, rolling::Rolling, rolling_rows};
+use super::{
+    Operation, TileArray,
+    bootstrap::Bootstrap,
+    gaps::{Interpolation, repeat_last},
+    rolling::{
+        Rolling,
+        RollingReduction::{Count, Quantile},
+    },
+    rolling_rows,
+};
 use crate::{
     Cancellation, Error, OutputArray, Window,
     output::fill,
@@ -23,7 +32,7 @@ use crate::{
 const STRIP_LEN: u64 = 1 << 16;
 
 /// A function that makes a series of another, of the same length. Those that xarray has are named as there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SeriesFunction {
     /// Fills each gap with the valid value before it.
@@ -36,6 +45,15 @@ pub enum SeriesFunction {
     Rolling(Rolling),
     /// How often each day exceeds the bootstrapped percentile of its day of the year.
     Bootstrap(Bootstrap),
+    /// Like `Ffill`, for only so many values of each gap.
+    FfillUpTo(u64),
+    /// Like `Bfill`, for only so many values of each gap.
+    BfillUpTo(u64),
+    /// Fills each gap from the valid values on both sides.
+    InterpolateNa(Interpolation),
+    /// The sum up to each element, of the elements in its group. The groups' numbers are given as
+    /// arithmetic progressions: a start, a step and a count.
+    GroupedCumsum(Vec<[u64; 3]>),
 }
 
 impl fmt::Display for SeriesFunction {
@@ -44,6 +62,10 @@ impl fmt::Display for SeriesFunction {
             Self::Ffill => f.write_str("ffill"),
             Self::Bfill => f.write_str("bfill"),
             Self::Cumsum => f.write_str("cumsum"),
+            Self::FfillUpTo(limit) => write!(f, "ffill limit={limit}"),
+            Self::BfillUpTo(limit) => write!(f, "bfill limit={limit}"),
+            Self::InterpolateNa(how) => write!(f, "interpolate_na method={}", how.method),
+            Self::GroupedCumsum(_) => f.write_str("cumsum of each group"),
             Self::Rolling(rolling) => rolling.fmt(f),
             Self::Bootstrap(bootstrap) => {
                 write!(f, "bootstrap of percentile {}", bootstrap.percent)
@@ -53,8 +75,8 @@ impl fmt::Display for SeriesFunction {
 }
 
 impl SeriesFunction {
-    /// Refuses parameters that have no meaning.
-    pub fn check(self) -> Result<(), InvalidRequest> {
+    /// Refuses parameters that have no meaning for a series of `len` values.
+    pub fn check(&self, len: u64) -> Result<(), InvalidRequest> {
         match self {
             Self::Rolling(Rolling { window: 0, .. } | Rolling { min_periods: 0, .. }) => {
                 Err(InvalidRequest::Plan(
@@ -65,48 +87,76 @@ impl SeriesFunction {
                 "a bootstrap needs a percentage, an odd window of up to 61 days, and real years"
                     .into(),
             )),
+            Self::Rolling(rolling) if !rolling.has_valid_level() => Err(InvalidRequest::Plan(
+                "a rolling quantile, and no other reduction, needs a level from 0 to 1".into(),
+            )),
+            Self::InterpolateNa(how) if !how.is_valid(len) => Err(InvalidRequest::Plan(
+                "an interpolation needs a positive step from each element to the next".into(),
+            )),
+            Self::GroupedCumsum(runs)
+                if total(runs.iter().map(|run| run[2])) != len || group_count(runs) > len =>
+            {
+                Err(InvalidRequest::Plan(format!(
+                    "each of {len} elements needs a group below that"
+                )))
+            }
             _ => Ok(()),
         }
     }
 
     /// The neighbours that the result at an element depends on. `None` if it needs the whole series.
-    pub fn reach(self) -> Option<Window> {
+    pub fn reach(&self) -> Option<Window> {
         match self {
-            Self::Ffill | Self::Bfill | Self::Cumsum | Self::Bootstrap(_) => None,
+            Self::Ffill
+            | Self::Bfill
+            | Self::Cumsum
+            | Self::GroupedCumsum(_)
+            | Self::Bootstrap(_) => None,
+            Self::FfillUpTo(limit) => Some(Window { before: *limit, after: 0 }),
+            Self::BfillUpTo(limit) => Some(Window { before: 0, after: *limit }),
+            Self::InterpolateNa(how) => how.reach(),
             Self::Rolling(rolling) => Some(rolling.reach()),
         }
     }
 
     /// The most that [`apply`](Self::apply) allocates for a series of `len` values.
-    fn work_bytes(self, len: u64) -> u64 {
+    fn work_bytes(&self, len: u64) -> u64 {
         match self {
-            Self::Ffill | Self::Bfill | Self::Cumsum => 0,
-            Self::Rolling(rolling) => rolling.work_bytes(len),
+            Self::Ffill | Self::Bfill | Self::FfillUpTo(_) | Self::BfillUpTo(_) | Self::Cumsum => 0,
+            Self::InterpolateNa(_) => Interpolation::work_bytes(len),
+            Self::GroupedCumsum(runs) => 8 * group_count(runs),
+            Self::Rolling(rolling) => rolling.work_bytes(len, 1),
             Self::Bootstrap(bootstrap) => bootstrap.work_bytes(len),
         }
     }
 
     /// Replaces the values of `series`, in which a missing one is NaN. The others lie in `range`.
-    fn apply(self, series: &mut [f64], range: ValueRange) {
+    fn apply(&self, series: &mut [f64], range: ValueRange) {
         match self {
-            Self::Ffill => fill_gaps(series.iter_mut()),
-            Self::Bfill => fill_gaps(series.iter_mut().rev()),
-            Self::Cumsum => accumulate(series),
-            Self::Rolling(rolling) => rolling.apply(series, range),
+            Self::Ffill => repeat_last(series.iter_mut(), u64::MAX),
+            Self::Bfill => repeat_last(series.iter_mut().rev(), u64::MAX),
+            Self::FfillUpTo(limit) => repeat_last(series.iter_mut(), *limit),
+            Self::BfillUpTo(limit) => repeat_last(series.iter_mut().rev(), *limit),
+            Self::InterpolateNa(how) => how.apply(series),
+            Self::Cumsum => accumulate(series, &[[0, 0, u64::MAX]], &mut [EMPTY_SUM]),
+            Self::GroupedCumsum(runs) => {
+                accumulate(series, runs, &mut vec![EMPTY_SUM; group_count(runs) as usize]);
+            }
+            Self::Rolling(rolling) => rolling.apply(series, 1, range),
             Self::Bootstrap(bootstrap) => bootstrap.apply(series),
         }
     }
 
     /// Like [`apply`](Self::apply), for each column of a table. `series` has room for one.
     fn apply_to_columns(
-        self,
+        &self,
         table: &mut [f64],
         series: &mut [f64],
         range: ValueRange,
     ) -> Result<(), Error> {
         let width = table.len() / series.len();
         Cancellation::check()?;
-        if matches!(self, Self::Rolling(rolling) if rolling_rows::apply(rolling, table, width, range))
+        if matches!(self, Self::Rolling(rolling) if rolling_rows::apply(*rolling, table, width, range))
         {
             return Ok(());
         }
@@ -125,46 +175,52 @@ impl SeriesFunction {
 
     /// The array that the function makes of one with this `encoding`. Its elements take 8 bytes,
     /// though later maps compute in the type that xarray would give them, which may be narrower.
-    pub fn output(self, encoding: &Encoding) -> OutputArray {
+    pub fn output(&self, encoding: &Encoding) -> OutputArray {
         let floats = |decoded| Encoding { decoded, ..Encoding::plain(Dtype::F64) };
         let integers = |dtype, fill| Encoding { fill, ..Encoding::plain(dtype) };
         OutputArray::holding(&match (self, encoding.decoded) {
-            (Self::Bootstrap(_), _) => floats(Dtype::F64),
+            (
+                Self::Bootstrap(_) | Self::Rolling(Rolling { reduction: Count | Quantile, .. }),
+                _,
+            ) => floats(Dtype::F64),
             (_, float) if float.is_float() => floats(float),
-            (Self::Cumsum, Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64)
-                if !encoding.is_boolean =>
-            {
-                integers(Dtype::U64, u64::MAX)
+            (
+                Self::Cumsum | Self::GroupedCumsum(_),
+                Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64,
+            ) if !encoding.is_boolean => integers(Dtype::U64, u64::MAX),
+            (Self::Cumsum | Self::GroupedCumsum(_), _) => {
+                integers(Dtype::I64, i64::MIN.cast_unsigned())
             }
-            (Self::Cumsum, _) => integers(Dtype::I64, i64::MIN.cast_unsigned()),
             _ => floats(Dtype::F64),
         })
     }
 }
 
-/// Gives each missing value the last valid one before it.
-fn fill_gaps<'a>(values: impl Iterator<Item = &'a mut f64>) {
-    let mut last_valid = f64::NAN;
-    for value in values {
-        if !value.is_nan() {
-            last_valid = *value;
-        }
-        *value = last_valid;
-    }
+/// Adding to -0.0 changes nothing, not even the sign of a zero.
+const EMPTY_SUM: f64 = -0.0;
+
+/// One more than the greatest number in `runs`.
+fn group_count(runs: &[[u64; 3]]) -> u64 {
+    let end =
+        |&[start, step, count]: &[u64; 3]| total([start, product([step, count.max(1) - 1]), 1]);
+    runs.iter().map(end).max().unwrap_or(0)
 }
 
-/// Replaces each value by the sum up to it, as `numpy.nancumsum` does: in order, with 0 for NaN.
-fn accumulate(series: &mut [f64]) {
-    // Adding to -0.0 changes nothing, not even the sign of a zero.
-    let mut sum = -0.0;
-    for value in series {
-        sum += if value.is_nan() { 0.0 } else { *value };
-        *value = sum;
+/// Replaces each value by the sum of its group up to it, as `numpy.nancumsum` does: in order, with 0
+/// for NaN. `runs` has the index of each value's group in `sums`.
+fn accumulate(series: &mut [f64], runs: &[[u64; 3]], sums: &mut [f64]) {
+    let mut values = series.iter_mut();
+    for &[start, step, count] in runs {
+        for (at, value) in (0..count).zip(&mut values) {
+            let sum = &mut sums[(start + at * step) as usize];
+            *sum += if value.is_nan() { 0.0 } else { *value };
+            *value = *sum;
+        }
     }
 }
 
 /// Fails if one of these integers is so large that `f64` may have rounded it.
-fn check_exact(integers: &[f64]) -> Result<(), Error> {
+pub(super) fn check_exact(integers: &[f64]) -> Result<(), Error> {
     const LIMIT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
     let may_be_rounded =
         integers.iter().fold(false, |is_large, integer| is_large | (integer.abs() >= LIMIT));

@@ -63,6 +63,7 @@ pub(crate) static NEIGHBOURS: ReductionSpec = ReductionSpec {
 keyword_enum! {
     /// How a quantile that falls between two values is estimated: the methods of NumPy.
     #[derive(Default)]
+    #[serde(rename_all = "snake_case")]
     QuantileMethod as "quantile method" {
         InvertedCdf = "inverted_cdf",
         AveragedInvertedCdf = "averaged_inverted_cdf",
