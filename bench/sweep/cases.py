@@ -173,6 +173,9 @@ CASES = {
     "to_netcdf": Case("maps", lambda ds: ds.t2m - 273.15, output="nc"),
     "diff": Case("maps", lambda ds: ds.t2m.diff("time"), output="zarr"),
     "rolling": Case("maps", lambda ds: ds.t2m.rolling(time=48).mean(), "", "zarr", tolerance=0.02),
+    "rolling_std": Case("maps", lambda ds: ds.t2m[:1500].rolling(time=31).std(), tolerance=0.02),
+    "smoothing": Case("maps", lambda ds: ds.t2m[:1500].rolling(lat=3, lon=3).mean()),
+    "daily_last": Case("maps", lambda ds: ds.t2m.resample(time="D").last()),
     "anomalies": Case("maps", anomalies, output="zarr", tuned=anomalies_by_blocks),
     "trend": Case("maps", trend, tuned=trend_by_covariance),
     "function": Case(
