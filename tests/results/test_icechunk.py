@@ -160,3 +160,68 @@ def test_in_a_bucket(request, source, tmp_path, monkeypatch, kind):
         assert gs.open(url).t2m.equals(MONTHS.min())
     assert not gridshift("delete", url, env=server.env)["other_files_kept"]
     assert not files(server.download(url, tmp_path / "deleted"))
+
+
+def test_readers_keep_their_snapshot_through_an_overwrite_and_can_go_back(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    opened, chunks = gs.open(dest), tree_hashes(dest / "chunks")
+    cluster.run(source, dest, "--isel=time=0:50", "--overwrite")
+    first, _ = snapshots(dest)
+    assert read(dest).equals(weather().isel(time=slice(50)))
+    assert opened.t2m.equals(MONTHS.min())
+    assert read(dest, first).t2m.equals(MONTHS.min())
+    assert chunks.items() < tree_hashes(dest / "chunks").items()
+    now = datetime.datetime.now(datetime.UTC)
+    repository(dest).expire_snapshots(now)
+    assert repository(dest).garbage_collect(now).chunks_deleted == len(chunks)
+    gridshift("verify", dest)
+    assert cluster.run(source, dest, "--isel=time=0:50", "--overwrite")["bytes_read"] > 0
+
+
+def test_a_session_that_began_before_a_run_cannot_be_rebased_over_it(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    session = repository(dest).writable_session("main")
+    zarr.open_array(session.store, path="t2m")[0] = 1
+    cluster.run(source, dest, *MAX, "--update")
+    first, second = snapshots(dest)
+    assert repository(dest).diff(from_snapshot_id=first, to_snapshot_id=second).updated_chunks
+    with pytest.raises(icechunk.RebaseFailedError):
+        session.commit("late", rebase_with=icechunk.ConflictDetector())
+
+
+def test_an_update_keeps_the_attributes_and_arrays_that_others_have_added(cluster, source, dest):
+    cluster.run(source, dest, *MIN, "--sel=time=2019..2019")
+    with commit(dest) as store:
+        zarr.open_array(store, path="t2m").attrs["long_name"] = "edited"
+        weather().t2m[0].drop_vars("time").rename("mask").to_zarr(store, mode="a", consolidated=False)
+    for request in ([*MIN, "--sel=time=2019..2020"], MAX):
+        cluster.run(source, dest, *request, "--update")
+    stored = read(dest)
+    assert stored.t2m.equals(MONTHS.max())
+    assert stored.t2m.long_name == "edited"
+    assert "maximum" in stored.t2m.cell_methods
+    assert np.array_equal(stored["mask"], weather().t2m[0], equal_nan=True)
+    moved = cluster.run(source, dest, *MAX, "--isel=lat=1:9", "--update", status=2)
+    assert "/mask has been added, whose `lat`" in moved["error"]
+
+
+def test_an_update_notices_changed_values_and_an_overwrite_replaces_them(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    with commit(dest) as store:
+        zarr.open_array(store, path="t2m")[0] = 1
+    before = tree_hashes(dest)
+    assert "/t2m has been changed" in cluster.run(source, dest, *MIN, "--update", status=2)["error"]
+    assert tree_hashes(dest) == before
+    cluster.run(source, dest, *MIN, "--overwrite")
+    assert read(dest).t2m.equals(MONTHS.min())
+    assert (read(dest, snapshots(dest)[1]).t2m[0] == 1).all()
+
+
+def test_an_update_computes_a_lost_chunk_again_and_otherwise_commits_nothing(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    assert cluster.run(source, dest, *MIN, "--update")["bytes_read"] == 0
+    assert len(snapshots(dest)) == 1
+    min(files(dest / "chunks")).unlink()
+    cluster.run(source, dest, *MIN, "--update")
+    assert read(dest).t2m.equals(MONTHS.min())
+    gridshift("verify", dest)
