@@ -52,7 +52,9 @@ def by_xarray(source: Path, request: Request, dest: Path, **how: str) -> None:
         result.to_zarr(dest, align_chunks=bool(how), **how)
         return
     repository = icechunk.Repository.open_or_create(icechunk.local_filesystem_storage(str(dest)))
-    to_icechunk(result, session := repository.writable_session("main"), align_chunks=bool(how), **how)
+    to_icechunk(
+        result, session := repository.writable_session("main"), align_chunks=bool(how), **how
+    )
     session.commit("written")
 
 
@@ -66,7 +68,9 @@ def compare(source: Path, request: Request, suffix: str, repeats: int) -> dict[s
                 began = time.perf_counter()
                 write(source, lambda t2m, months=months: request(t2m.sel(time=months)), dest, **how)
                 runs[step][write.__name__].append(round(time.perf_counter() - began, 2))
-            results.append(xr.open_zarr(dest).load() if suffix == ".zarr" else repositories.read(dest))
+            results.append(
+                xr.open_zarr(dest).load() if suffix == ".zarr" else repositories.read(dest)
+            )
             shutil.rmtree(dest)
         xr.testing.assert_allclose(results[0].t2m, results[1].t2m)
     return runs

@@ -111,7 +111,7 @@ MISTAKES = {
     "`scratch_budget`": lambda a: a.chunk(-1).plan(memory="40MiB", scratch_budget=0),
     "Choose another store": lambda a: a.to_zarr(__file__),
     "Use to_netcdf": lambda a: a.to_zarr("x.nc"),
-    "there is no mode 'a'": lambda a: a.to_zarr("x", mode="a"),
+    "there is no mode 'a'": lambda a: a.submit("x", mode="a"),
     "Call compute() or to_zarr()": lambda a: a.curvefit("lat", abs),
     "Select or reduce it first": lambda a: float(a.mean("time")),
     "neither true nor false": lambda a: bool(a == 0),

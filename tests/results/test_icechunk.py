@@ -193,7 +193,9 @@ def test_an_update_keeps_the_attributes_and_arrays_that_others_have_added(cluste
     cluster.run(source, dest, *MIN, "--sel=time=2019..2019")
     with commit(dest) as store:
         zarr.open_array(store, path="t2m").attrs["long_name"] = "edited"
-        weather().t2m[0].drop_vars("time").rename("mask").to_zarr(store, mode="a", consolidated=False)
+        weather().t2m[0].drop_vars("time").rename("mask").to_zarr(
+            store, mode="a", consolidated=False
+        )
     for request in ([*MIN, "--sel=time=2019..2020"], MAX):
         cluster.run(source, dest, *request, "--update")
     stored = read(dest)

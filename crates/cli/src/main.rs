@@ -27,7 +27,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     commands::{
-        access, compute, doctor, drain, inspect, job, node, precompute, reductions, results,
+        access, compute, doctor, drain, edit, inspect, job, node, precompute, reductions, results,
         schema, serve, snapshot, status, synth,
     },
     output::{ExitState, Output},
@@ -106,6 +106,9 @@ enum Command {
     /// Print the metadata and coordinates that a request would write, for the Python package
     #[command(hide = true)]
     Schema(Box<schema::SchemaCommand>),
+    /// Apply a patch to the store at DEST, for the Python package
+    #[command(hide = true)]
+    Edit(edit::EditCommand),
     /// Print where the chunks of an Icechunk snapshot lie, for the Python package
     #[command(hide = true)]
     Snapshot(snapshot::SnapshotCommand),
@@ -185,6 +188,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::Delete(delete) => delete.execute(output).await,
         Command::Share(share) => share.execute(output).await,
         Command::FindInput(find) => find.execute(output).await,
+        Command::Edit(edit) => edit.execute(output).await,
         Command::Snapshot(snapshot) => snapshot.execute(output).await,
         Command::Synth(synth) => synth.execute(output).await,
         Command::Doctor(doctor) => doctor.execute(output).await,

@@ -34,7 +34,9 @@ mod user;
 mod world;
 
 pub use checks::auditor::{Promise, Violation};
-pub use dest_reuse::{DestReuseReport, reuse_dest, reuse_stalling_dest, update_dest};
+pub use dest_reuse::{
+    DestReuseReport, reuse_dest, reuse_stalling_dest, share_repository, update_dest,
+};
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
 pub use scenario::formula::{Climatology, Formula, Values};

@@ -13,6 +13,7 @@ import xarray as xr
 
 from gridshift import engine, stores
 from gridshift.api import chains, logical_plan
+from gridshift.api.edits import edit_store
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.intervals import with_intervals
@@ -28,6 +29,7 @@ from gridshift.api.schema import (
     without_values,
 )
 from gridshift.api.variable import Variable, in_one_source
+from gridshift.edit.placement import Edit, EditMode, Region
 from gridshift.engine.clusters import (
     Cluster,
     NamedCluster,
@@ -320,7 +322,9 @@ class Computation(Schema):
         self,
         store: Location,
         *,
-        mode: Mode = "w-",
+        mode: Mode | EditMode | None = None,
+        append_dim: str | None = None,
+        region: Region = None,
         cluster: Cluster = None,
         progress: bool | None = None,
         trace: str | os.PathLike[str] | None = None,
@@ -334,8 +338,12 @@ class Computation(Schema):
         Parameters
         ----------
         store
-            Where the result goes: a path, or a URL in a bucket.
+            Where the result goes: a path, or a URL in a bucket. One that ends in ".icechunk" is
+            an Icechunk repository, in which each call makes one snapshot.
+        append_dim, region
+            As in xarray: add steps to a store, or rewrite a part of it.
         mode
+            "a" adds variables to a store, as in xarray.
             "w" replaces an earlier result of Gridshift, once the new one is complete.
             "update" brings it up to date with its source, and computes only what has changed.
         cluster
@@ -350,7 +358,9 @@ class Computation(Schema):
         ------
         RequestRefused, JobFailed, JobCancelled
         """
-        job = self._start(store, cluster, options, trace, **_switches(mode))
+        if edit := Edit.of(mode, append_dim, region):
+            return edit_store(self, store, edit, options, cluster, progress=progress, trace=trace)
+        job = self._start(store, cluster, options, trace, **_switches(mode or "w-"))
         return job.result(progress)
 
     def submit(

@@ -11,7 +11,8 @@ from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 class BasicStore(Store):
     """zarr's own stores are no base for this: their shortcuts bypass a subclass's `get`."""
 
-    supports_writes = supports_deletes = supports_partial_writes = False
+    supports_writes: bool = False
+    supports_deletes = supports_partial_writes = False
     supports_listing = True
 
     def keys(self, prefix: str) -> Iterable[str]:

@@ -4,6 +4,7 @@ pub mod access;
 pub mod compute;
 pub mod doctor;
 pub mod drain;
+pub mod edit;
 pub mod inspect;
 pub mod job;
 pub mod node;

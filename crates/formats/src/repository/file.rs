@@ -33,19 +33,21 @@ pub(super) fn encode(kind: FileTypeBin, flatbuffer: &[u8]) -> Bytes {
     file.into()
 }
 
+/// The contents of a zstd `frame`, if they take less than `max_bytes`.
+pub(super) fn decompress(frame: &[u8], max_bytes: u64) -> Result<Vec<u8>, String> {
+    let (decoder, mut contents) = (zstd::Decoder::new(frame), Vec::new());
+    let read = decoder.and_then(|decoder| decoder.take(max_bytes).read_to_end(&mut contents));
+    let is_whole = (read.map_err(|error| error.to_string())? as u64) < max_bytes;
+    if is_whole { Ok(contents) } else { Err("it is too large".into()) }
+}
+
 /// The flatbuffer in `file`, unless it takes more than `max_bytes` with each shared part repeated.
 fn flatbuffer_of(file: &[u8], kind: FileTypeBin, max_bytes: u64) -> Result<Parsed, String> {
     let header = parse_file_header(file).map_err(|error| error.kind.to_string())?;
-    let (body, mut buffer) = (&file[ICECHUNK_FILE_HEADER_LEN..], Vec::new());
-    if header.compression == CompressionAlgorithmBin::None {
-        buffer.extend(body);
-    } else {
-        let decoder = zstd::Decoder::new(body);
-        let read = decoder.and_then(|decoder| decoder.take(max_bytes).read_to_end(&mut buffer));
-        if read.map_err(|error| error.to_string())? as u64 == max_bytes {
-            return Err("it is too large".into());
-        }
-    }
+    let buffer = match (header.compression, &file[ICECHUNK_FILE_HEADER_LEN..]) {
+        (CompressionAlgorithmBin::None, body) => body.to_vec(),
+        (_, body) => decompress(body, max_bytes)?,
+    };
     let limits = &VerifierOptions {
         max_tables: max_bytes as usize / 16,
         max_apparent_size: 2 * max_bytes as usize,
@@ -55,8 +57,7 @@ fn flatbuffer_of(file: &[u8], kind: FileTypeBin, max_bytes: u64) -> Result<Parse
     let verified = match kind {
         FileTypeBin::RepoInfo => root_with_opts::<generated::Repo>(limits, &buffer).map(drop),
         FileTypeBin::Snapshot => root_with_opts::<generated::Snapshot>(limits, &buffer).map(drop),
-        // Only clients read the other kinds.
-        _ => Ok(()),
+        _ => root_with_opts::<generated::Manifest>(limits, &buffer).map(drop),
     };
     verified.map(|()| (header.spec_version, buffer)).map_err(|error| error.to_string())
 }

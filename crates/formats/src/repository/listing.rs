@@ -21,6 +21,8 @@ const MAX_LISTED_CHUNKS: u32 = 20_000;
 pub struct SnapshotListing {
     /// The snapshot's id. `None` if there is no repository.
     pub id: Option<String>,
+    /// The snapshots of the main branch, newest first, unless a snapshot was named by its id.
+    pub history: Vec<String>,
     /// The `zarr.json` of each node, by the node's path.
     pub documents: BTreeMap<String, String>,
     /// The manifests of all arrays.
@@ -56,10 +58,12 @@ impl Repository<'_> {
     /// Lists the snapshot `at`: its id, or that of the job that made it. Otherwise it is the main branch's.
     /// With the id of a `manifest` only that is listed. Without, small ones are listed with their chunks.
     pub async fn list(self, at: Option<&str>, manifest: Option<&str>) -> Result<SnapshotListing> {
+        let mut history = Vec::new();
         let (id, tree) = if let Some(id) = at.and_then(|id| SnapshotId::try_from(id).ok()) {
             (id.clone(), self.tree(&id).await?)
         } else {
             let Some(tip) = self.tip().await? else { return Ok(SnapshotListing::default()) };
+            history.extend(tip.history.iter().map(|snapshot| snapshot.id.to_string()));
             match at.and_then(|job| tip.snapshot_of(job)).filter(|&id| id != tip.id()) {
                 Some(id) => (id.clone(), self.tree(id).await?),
                 None => (tip.id().clone(), tip.tree),
@@ -82,7 +86,7 @@ impl Repository<'_> {
             }
         }
         let manifests = stream::iter(lists).buffered(self.concurrency()).try_collect().await?;
-        Ok(SnapshotListing { id: Some(id.to_string()), documents, manifests })
+        Ok(SnapshotListing { id: Some(id.to_string()), history, documents, manifests })
     }
 
     async fn list_manifest(

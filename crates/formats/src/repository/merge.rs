@@ -83,17 +83,17 @@ fn attributes_of(node: &NodeSnapshot) -> Attributes {
     }
 }
 
+/// Removed ones do not count, since xarray removes all of a group's whenever it adds an array.
 fn changed_attributes(old: &NodeSnapshot, new: &NodeSnapshot) -> Vec<String> {
     if old.user_data == new.user_data {
         return Vec::new();
     }
     let (old, new) = (attributes_of(old), attributes_of(new));
-    old.keys().chain(new.keys()).filter(|&name| old.get(name) != new.get(name)).cloned().collect()
+    new.keys().filter(|&name| old.get(name) != new.get(name)).cloned().collect()
 }
 
 fn copy_attributes(from: &NodeSnapshot, to: &mut NodeSnapshot, names: &BTreeSet<String>) {
     let (mut document, mut attributes) = (document_of(to), attributes_of(to));
-    attributes.retain(|name, _| !names.contains(name));
     attributes.extend(attributes_of(from).into_iter().filter(|(name, _)| names.contains(name)));
     document.insert("attributes".into(), attributes.into());
     to.user_data = json::to_text(&document.into()).into();

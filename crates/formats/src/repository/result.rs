@@ -6,16 +6,19 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{Claim, Error, Result, ResultMetadata, Staged};
 use icechunk_format::{
-    ChunkId, ChunkIndices, SnapshotId, manifest::ManifestRef, snapshot::ManifestFileInfo,
+    ChunkId, ChunkIndices, SnapshotId,
+    manifest::{ChunkPayload, ManifestRef},
+    snapshot::{ManifestFileInfo, NodeSnapshot},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Repository,
     commit::MAX_ATTEMPTS,
+    file::decompress,
     merge::merge,
-    node::{Nodes, ZarrKey, add_manifests, new_node},
-    references::{Chunk, Chunks, full_boxes, manifest_id},
+    node::{Nodes, ZarrKey, add_manifests, manifests_of, new_node},
+    references::{Chunk, Chunks, full_boxes, indices_in, manifest_id},
     tip::{Kept, Origin, Run, Tip, Tree},
 };
 use crate::{metadata_format, zarr::write::document::DOCUMENT_NAME};
@@ -214,7 +217,46 @@ impl Repository<'_> {
             None => (Some(Tree::default()), Run::default()),
         };
         let base = &earlier.as_ref().unwrap_or(&tip.tree).nodes;
-        merge(nodes, (base, &kept), &tip.tree.nodes).map_err(|why| self.conflict(tip, &why))
+        let mut theirs = tip.tree.nodes.clone();
+        for (path, node) in &mut theirs {
+            if let Some(written) = base.get(path).filter(|_| !kept.nodes.contains(path))
+                && self.is_rewritten_coordinate(written, node).await?
+            {
+                node.node_data = written.node_data.clone();
+            }
+        }
+        merge(nodes, (base, &kept), &theirs).map_err(|why| self.conflict(tip, &why))
+    }
+
+    /// Whether the coordinate that was `written` has `now` the same values in another manifest. xarray
+    /// writes all coordinates again when it adds an array.
+    async fn is_rewritten_coordinate(
+        self,
+        written: &NodeSnapshot,
+        now: &NodeSnapshot,
+    ) -> Result<bool> {
+        let ([old], [new]) = (manifests_of(written), manifests_of(now)) else { return Ok(false) };
+        if old == new || old.extents != new.extents || indices_in(&old.extents).nth(1).is_some() {
+            return Ok(false);
+        }
+        let only_chunk = |node, manifest| async move {
+            let chunks = self.read_manifest(node, manifest).await?;
+            Ok::<_, Error>(chunks.into_values().next().map(|chunk| chunk.payload))
+        };
+        let Some(ChunkPayload::Inline(old)) = only_chunk(&written.id, old).await? else {
+            return Ok(false);
+        };
+        let new = match only_chunk(&now.id, new).await? {
+            Some(ChunkPayload::Inline(bytes)) => Some(bytes),
+            Some(ChunkPayload::Ref(file)) => {
+                self.files.read(&format!("chunks/{}", file.id), self.max_file_bytes()).await?
+            }
+            _ => None,
+        };
+        let values = |chunk: &[u8]| decompress(chunk, self.max_file_bytes()).ok();
+        Ok(new.is_some_and(|new| {
+            old == new || values(&old).is_some_and(|old| Some(old) == values(&new))
+        }))
     }
 
     fn conflict(self, tip: &Tip, why: &str) -> Error {

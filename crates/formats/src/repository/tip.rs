@@ -46,7 +46,7 @@ pub(super) struct Kept {
     /// The paths of their groups and arrays.
     #[serde(rename = "kept_nodes", default, skip_serializing_if = "BTreeSet::is_empty")]
     pub nodes: BTreeSet<String>,
-    /// The attributes that they have set or removed in each of the result's nodes.
+    /// The attributes that they have set in each of the result's nodes.
     #[serde(rename = "kept_attributes", default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attributes: BTreeMap<String, BTreeSet<String>>,
 }

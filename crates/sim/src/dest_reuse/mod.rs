@@ -6,6 +6,7 @@
 //! at the results' keys, and restore the files of deleted ones.
 
 mod checker;
+mod repository;
 mod store;
 mod updates;
 mod uploads;
@@ -22,7 +23,7 @@ use object_store::{ObjectStore, prefix::PrefixStore};
 use tokio::time::{sleep, timeout};
 
 use self::store::{LateStore, MAX_DELAY_MS};
-pub use self::updates::update_dest;
+pub use self::{repository::share_repository, updates::update_dest};
 use crate::{Promise, Violation};
 
 const DEST: &str = "dest";

@@ -40,6 +40,8 @@ pub(super) struct Shared {
     /// How long after the start each object was written.
     write_times: Mutex<BTreeMap<Path, Duration>>,
     pub uploads: Mutex<OpenUploads>,
+    /// A copy of the bucket after each change to the head or the claim of a repository.
+    repository_states: Mutex<Vec<InMemory>>,
     checker: Mutex<Checker>,
     random: Mutex<StdRng>,
     /// One request in this many is held, as many are late, and as many repeated. `None` once faults
@@ -58,6 +60,7 @@ impl LateStore {
             start: Instant::now(),
             write_times,
             uploads,
+            repository_states: Mutex::default(),
             checker,
             random: random.into(),
             fault_odds,
@@ -74,6 +77,10 @@ impl LateStore {
 
     pub fn checker(&self) -> MutexGuard<'_, Checker> {
         self.0.checker.lock()
+    }
+
+    pub fn repository_states(&self) -> Vec<InMemory> {
+        std::mem::take(&mut self.0.repository_states.lock())
     }
 
     pub fn calm(&self) {
@@ -190,6 +197,11 @@ impl Shared {
         resolve_now(self.objects.put_opts(key, bytes.clone().into(), attributes.into()))?;
         self.write_times.lock().insert(key.clone(), self.start.elapsed());
         self.checker.lock().observe(key.as_ref(), Some(bytes));
+        if key.as_ref().contains(".icechunk/")
+            && matches!(key.filename(), Some("repo" | "claim.json"))
+        {
+            self.repository_states.lock().push(self.objects.fork());
+        }
         Ok(UpdateVersion { e_tag: Some(self.read(key)?.1), version: None })
     }
 

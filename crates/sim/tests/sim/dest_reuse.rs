@@ -1,7 +1,9 @@
 //! Jobs, deletions, overwrites and other programs in one DEST, with paused actors and requests that
 //! arrive late or twice.
 
-use gridshift_sim::{DestReuseReport, reuse_dest, reuse_stalling_dest, update_dest};
+use gridshift_sim::{
+    DestReuseReport, reuse_dest, reuse_stalling_dest, share_repository, update_dest,
+};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8000;
@@ -42,6 +44,17 @@ fn no_late_or_killed_update_harms_a_result() {
     let run = |seed| checked(seed, update_dest(seed)).partial_updates;
     let count = (0..2000).into_par_iter().map(run).filter(|&updates| updates > 1).count();
     assert!(count > 500, "only {count} runs had several updates that kept something");
+}
+
+#[test]
+fn a_repository_shows_whole_results_and_loses_no_commit() {
+    let run = |seed| {
+        std::panic::catch_unwind(|| share_repository(seed))
+            .unwrap_or_else(|_| panic!("seed {seed}"))
+    };
+    let outcomes: Vec<_> = (0..600).into_par_iter().map(run).collect();
+    let busy = outcomes.iter().filter(|(runs, edits)| *runs > 2 && *edits > 1).count();
+    assert!(busy > 30, "only {busy} seeds had several runs and several edits");
 }
 
 #[test]

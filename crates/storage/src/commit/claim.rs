@@ -89,7 +89,8 @@ pub struct ResultMetadata {
 }
 
 /// The record of DEST's claim. Every step of every sub-shuffle reads it, so it must stay small.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[allow(clippy::struct_excessive_bools, reason = "each is stored only if it is set")]
 pub(super) struct ClaimRecord {
     pub id: u64,
     /// The [`RESULT_FORMAT`] of the engine that began the result.
@@ -112,6 +113,9 @@ pub(super) struct ClaimRecord {
     /// Whether an update began the result, so that its intermediate files stay for the next one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub expects_updates: bool,
+    /// Whether the store is another program's, and is claimed only for the length of an edit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_guest: bool,
 }
 
 impl Claim {
@@ -426,13 +430,17 @@ impl Destination {
             nonce: None,
             is_copy: false,
             expects_updates,
+            is_guest: false,
         };
         let standing = self.create_claim_once(&ours).await?;
         let is_new = standing.id == ours.id;
         Ok((self.usable(standing)?, is_new))
     }
 
-    fn usable(&self, claim_record: ClaimRecord) -> Result<ClaimRecord> {
+    pub(super) fn usable(&self, claim_record: ClaimRecord) -> Result<ClaimRecord> {
+        if claim_record.is_guest {
+            return Err(self.occupied("already holds other data, which is being edited".into()));
+        }
         if claim_record.is_deleted {
             return Err(Error::PartlyDeleted { dest: self.location().clone() });
         }

@@ -125,6 +125,9 @@ impl Destination {
         claim: Option<ClaimRecord>,
         options: DeleteOptions<'_>,
     ) -> Result<Deletion> {
+        if claim.as_ref().is_some_and(|claim| claim.is_guest) {
+            return Err(Error::NoResult { dest: self.location().clone() });
+        }
         let deleted = claim.is_some() || !options.kept.is_empty();
         self.delete_claim(claim, options).await?;
         if !deleted {
@@ -155,7 +158,8 @@ impl Destination {
         options: DeleteOptions<'_>,
     ) -> Result<()> {
         let id = claim.as_ref().map(|claim| claim.id);
-        if let Some(id) = id {
+        let is_guest = claim.as_ref().is_some_and(|claim| claim.is_guest);
+        if let Some(id) = id.filter(|_| !is_guest) {
             if !options.is_forced {
                 self.check_can_revoke_uploads().await?;
             }
@@ -173,8 +177,10 @@ impl Destination {
         if id.is_none() && options.kept.is_empty() && self.first_data().await?.is_some() {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
-        let (deleter, has_failed) =
-            (|right| Deleter { dest: self, right, id, nonce, options }, AtomicBool::new(false));
+        let (deleter, has_failed) = (
+            |right| Deleter { dest: self, right, id, nonce, is_guest, options },
+            AtomicBool::new(false),
+        );
         if !self.client.is_file_system() {
             if let Some(id) = id.filter(|_| !options.is_forced) {
                 Box::pin(self.outlast_uploads(id, options.waits)).await?;
@@ -300,6 +306,8 @@ struct Deleter<'a> {
     id: Option<u64>,
     /// The [nonce](ClaimRecord::nonce) of the tombstone under which this deletion began.
     nonce: Option<u64>,
+    /// Whether the files are [another program's](ClaimRecord::is_guest), and only the records go.
+    is_guest: bool,
     options: DeleteOptions<'a>,
 }
 
@@ -312,17 +320,19 @@ impl Deleter<'_> {
                 self.delete_bookkeeping(&layout::metadata_staging(revision)).await?;
                 self.delete_bookkeeping(&layout::staging(revision)).await?;
             }
-            if self.dest.repository().is_some() {
+            if self.dest.repository().is_some() && !self.is_guest {
                 Box::pin(self.delete_repository()).await?;
             }
-            self.delete_files(&history.visible()).await?;
+            if !self.is_guest {
+                self.delete_files(&history.visible()).await?;
+            }
             // Their folders may be more than a listing of a user's DEST passes over (journal 900).
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
         self.remove(self.options.kept, true).await?;
         self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
         self.delete_bookkeeping(&layout::bookkeeping()).await?;
-        let had_files = self.id.is_some() || !self.options.kept.is_empty();
+        let had_files = self.id.is_some() && !self.is_guest || !self.options.kept.is_empty();
         self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
         self.delete_targets(
             self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect(),

@@ -38,6 +38,7 @@ mod close;
 mod creation;
 mod delete;
 mod earlier;
+mod edit;
 mod generation;
 mod install;
 mod kept;
@@ -71,6 +72,7 @@ pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
     delete::Deletion,
     earlier::{Earlier, EarlierSlots},
+    edit::{EditBase, Patch},
     records::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},

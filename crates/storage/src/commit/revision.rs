@@ -101,14 +101,17 @@ impl Destination {
         if self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, true, format)).await?;
         }
+        self.check_is_not_edited(id).await?;
         let generation = self.take_generation(id, job, true, may_take_over).await?;
         let (revision, limits) = (generation + 1, metadata.limits);
         let claim = Claim { id, generation, revision, limits, ..Claim::default() };
-        Ok(Box::pin(self.begin_revision(claim, request_hash, metadata, format)).await?)
+        let claim = Box::pin(self.begin_revision(claim, request_hash, metadata, format)).await?;
+        // An edit may have become this revision's base meanwhile.
+        Ok(self.check_is_not_edited(id).await.map(|()| claim)?)
     }
 
     /// Writes the records of the revision of `claim`, unless an earlier call for the same job has.
-    async fn begin_revision(
+    pub(super) async fn begin_revision(
         &self,
         claim: Claim,
         request_hash: u128,

@@ -133,11 +133,18 @@ impl RunCommand {
                 "{dest} is NetCDF, which cannot be updated in place\n  Write to Zarr, or use --overwrite."
             )));
         }
+        let mode = if args.update {
+            WriteMode::Update
+        } else if args.overwrite && dest.is_repository() {
+            WriteMode::Recompute
+        } else {
+            WriteMode::Resume
+        };
         let submission = Submission {
             request: request.into_plan(&source)?,
             source,
             dest,
-            mode: if args.update { WriteMode::Update } else { WriteMode::Resume },
+            mode,
             user: args.user.clone(),
             sink: args.sink,
             allows_feedback: !args.no_feedback,
@@ -151,7 +158,7 @@ impl RunCommand {
             runner.write_netcdf(submission).await
         } else if let (true, Some(cluster)) = (runner.args.detach, &runner.args.cluster) {
             runner.detach(submission, cluster).await
-        } else if runner.args.overwrite {
+        } else if runner.args.overwrite && mode != WriteMode::Recompute {
             runner.overwrite(submission).await
         } else if runner.args.update {
             runner.update(submission).await

@@ -116,7 +116,7 @@ pub(super) async fn metadata_for(
             "an Icechunk repository holds only Zarr format 3\n  Choose that, or another DEST.";
         return Err(Error::refused(FailureKind::InvalidRequest, refusal.to_owned()));
     }
-    Box::pin(repository.check_takes(&metadata, false)).await?;
+    Box::pin(repository.check_takes(&metadata, submission.mode == WriteMode::Recompute)).await?;
     Ok(metadata.into_outline())
 }
 

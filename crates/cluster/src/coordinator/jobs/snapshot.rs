@@ -3,7 +3,7 @@
 use gridshift_failure::Failure;
 use gridshift_formats::{Repository, RunSnapshot};
 use gridshift_scheduler::{EndReason, Job};
-use gridshift_storage::{Error, panics};
+use gridshift_storage::{Error, WriteMode, panics};
 
 use crate::coordinator::context::CoordinatorContext;
 
@@ -17,7 +17,8 @@ pub(super) async fn commit(context: &CoordinatorContext, job: &Job) -> Result<()
     let commit = async {
         let dest = context.destination(&record.submission.dest)?;
         let message = &format!("{} {}", record.submission.source, job.plan().physical.history());
-        let run = RunSnapshot { job: job.id().0, claim, message, overwrites: false };
+        let overwrites = record.submission.mode == WriteMode::Recompute;
+        let run = RunSnapshot { job: job.id().0, claim, message, overwrites };
         Repository::of(&dest).expect("its name says so").commit_run(run).await
     };
     let committed: Result<_, Error> =

@@ -92,6 +92,15 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
 
     /// An array may grow. So may a coordinate's one chunk, at whose length a reader with the old document fails.
     fn extends(&self, key: &str, old: &[u8], new: &[u8]) -> bool {
+        if key.ends_with(".zarray") {
+            let split = |bytes| {
+                let mut fields = json::parse::<crate::Attributes>(bytes).ok()?;
+                Some((Vec::<u64>::deserialize(fields.remove("shape")?).ok()?, fields))
+            };
+            return split(old).zip(split(new)).is_some_and(|((old, before), (new, after))| {
+                before == after && old.iter().zip(&new).all(|(old, new)| old <= new)
+            });
+        }
         let (Ok(old_array), Ok(new_array)) =
             (json::parse::<ArrayExtent>(old), json::parse::<ArrayExtent>(new))
         else {

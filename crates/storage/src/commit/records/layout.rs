@@ -48,7 +48,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete earlier \
+    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete edit earlier \
                          generations index intent json kept new next outline pending probe published \
                          repeated revisions slots staged staging trash update upload withheld zarr";
     let is_own = |word: &str| {
@@ -178,6 +178,11 @@ pub(crate) fn next(revision: Revision) -> Path {
 
 pub(crate) fn installed(revision: Revision) -> Path {
     revisions(revision.claim).join(format!("{}.published", revision.number))
+}
+
+/// An empty file, which says that `revision` was made by an edit.
+pub(crate) fn edit(revision: Revision) -> Path {
+    revision.folder().join("edit")
 }
 
 pub(crate) fn update(revision: Revision) -> Path {

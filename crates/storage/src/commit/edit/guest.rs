@@ -1,0 +1,131 @@
+//! Editing a store that another program has written (journal 1583).
+//!
+//! The edit takes a *guest claim*, whose revision 0 is made of just the files that it will replace. It then
+//! goes on as in any result, and removes its records when it is done. Deleting such a claim removes no file
+//! of the store.
+
+use std::io;
+
+use super::Patch;
+use crate::{
+    BOOKKEEPING, Claim, Destination, Manifest, ManifestLimits, MetadataFormat, RESULT_FORMAT,
+    Result, ResultFile, ResultMetadata, Sha256, Staged,
+    commit::{
+        claim::ClaimRecord,
+        client::each,
+        delete::DeleteOptions,
+        records::{
+            contents::ResultContents,
+            layout::{self, Revision},
+            limits::MAX_KEY_BYTES,
+        },
+    },
+    fs::OpenRoot,
+};
+
+/// How many of the files that are to be replaced are read at once.
+const CONCURRENT_READS: usize = 16;
+
+/// The format of another program's store, whose documents are compared byte for byte, like chunks.
+struct AnyFormat;
+
+impl MetadataFormat for AnyFormat {
+    fn digest(&self, _: &str, _: &[u8]) -> Option<u64> {
+        None
+    }
+}
+
+impl Destination {
+    /// Like [`Self::apply`]. If another edit ends the claim, false may also mean that it has finished this one.
+    pub(super) async fn apply_as_guest(&self, patch: &Patch) -> Result<bool> {
+        self.check_can_revoke_uploads().await?;
+        let ours = ClaimRecord {
+            id: rand::random(),
+            result_format: RESULT_FORMAT,
+            request_hash: patch.request,
+            is_guest: true,
+            ..ClaimRecord::default()
+        };
+        if self.create_claim_once(&ours).await?.id != ours.id {
+            return Ok(false);
+        }
+        let base = Revision::first(ours.id);
+        let outcome = match self.record_replaced_files(base, patch).await {
+            Ok(true) => Box::pin(self.revise(base, patch, &AnyFormat)).await,
+            unrecorded => unrecorded,
+        };
+        if !self.is_live(ours.id).await? {
+            self.remove_records_of_guest(ours.id).await?;
+            return Ok(outcome.unwrap_or(false));
+        }
+        let ended = self.end_guest_claim(ours).await;
+        outcome.and_then(|is_applied| ended.map(|_| is_applied))
+    }
+
+    /// Makes `base` of the files that `patch` replaces. False if one is not as its maker saw it.
+    async fn record_replaced_files(&self, base: Revision, patch: &Patch) -> Result<bool> {
+        self.exclude_earlier_deleters().await?;
+        let keys: Vec<_> = patch.keys().collect();
+        let found = each(&keys, CONCURRENT_READS, |&key| async move {
+            let bytes = self.client.read(&self.final_key(key)?, u64::MAX).await?;
+            let is_as_seen =
+                patch.seen.get(key).is_none_or(|seen| *seen == bytes.as_deref().map(Sha256::of));
+            let file = bytes.map(|bytes| {
+                let ResultFile { key, bytes, checksum } = ResultFile::new(key, bytes);
+                let document = patch.is_document(&key).then(|| bytes.clone());
+                (Staged { key, writer: 0, len: bytes.len() as u64, checksum }, document)
+            });
+            Ok(is_as_seen.then_some(file))
+        });
+        let Some(found) = found.await?.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        let (mut metadata, mut manifest) = (ResultMetadata::default(), Manifest::default());
+        for (file, document) in found.into_iter().flatten() {
+            match document {
+                Some(document) => metadata.objects.push((file.key, document)),
+                None => manifest.files.push(file),
+            }
+        }
+        metadata.limits = ManifestLimits {
+            sub_shuffles: 1,
+            max_files: manifest.files.len() as u64,
+            max_key_bytes: MAX_KEY_BYTES as u64,
+            ..ManifestLimits::default()
+        };
+        self.check_contents(base, &ResultContents::of(&metadata, &AnyFormat)).await?;
+        let claim = Claim { id: base.claim, limits: metadata.limits, ..Claim::default() };
+        self.fill_slot(claim, manifest, Vec::new()).await.map(|_| true)
+    }
+
+    /// Finishes the edit of a guest's `claim` if it has committed, and otherwise makes sure that it never
+    /// will. Then removes the claim. Returns whether the edit is known to be done.
+    pub(super) async fn end_guest_claim(&self, claim: ClaimRecord) -> Result<bool> {
+        let (id, mut is_done) = (claim.id, false);
+        let ended = async {
+            if !claim.is_deleted {
+                // A base that is its own successor is an abort record.
+                let number = self.create_record(&layout::next(Revision::first(id)), &0).await?;
+                if number > 0 {
+                    Box::pin(self.install(Revision { claim: id, number }, None, &AnyFormat))
+                        .await?;
+                    is_done = true;
+                }
+            }
+            self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX, &AnyFormat)).await
+        };
+        match ended.await {
+            Err(error) if self.is_live(id).await? => Err(error),
+            // Another edit may have ended the claim. The next one removes a tombstone that is left.
+            _ => self.remove_records_of_guest(id).await.map(|()| is_done),
+        }
+    }
+
+    /// Removes what was written under the claim `id` after its end, and the bookkeeping's empty folder.
+    async fn remove_records_of_guest(&self, id: u64) -> Result<()> {
+        self.client.remove_tree(&layout::home(id)).await?;
+        let remove =
+            |root: io::Result<OpenRoot>| Ok(root?.find(BOOKKEEPING)?.remove_if_empty().ok());
+        self.client.in_folder("clean up", remove).await.map(drop)
+    }
+}
