@@ -27,7 +27,7 @@ class Edit:
     def of(cls, mode: str | None, append_dim: str | None, region: Region) -> Edit | None:
         """None if these arguments write a whole result."""
         if append_dim is None and region is None:
-            return cls(mode, None, None) if mode in get_args(EditMode) else None
+            return cls(mode, None, None) if mode and mode in get_args(EditMode) else None
         if append_dim is not None and region is not None:
             raise RequestRefused("give either append_dim or region")
         if not (region is None or isinstance(region, Mapping) or region == "auto"):
@@ -144,7 +144,7 @@ def _check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
     if not isinstance(stored[0], str) and _is_sorted(stored) and not _is_sorted(joined):
         raise RequestRefused(
             f"appending would leave {dim} out of order: the store ends at {stored[-1]}, and the "
-            f"new labels run from {added[0]} to {added[-1]}\n  Append only what comes after its end."
+            f"new labels run from {added[0]} to {added[-1]}\n  Append only what comes later."
         )
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import json
 import os
@@ -14,15 +15,14 @@ from typing import cast
 
 import xarray as xr
 from zarr.abc.store import Store
-from zarr.storage import StorePath
 
 from gridshift import backend, engine
 from gridshift.edit.patch import Patch, read_document
 from gridshift.edit.placement import Edit, Placement, place
 from gridshift.edit.splice import Opened, check_fits, splice
-from gridshift.errors import DestinationInUse, RequestRefused
+from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.result.snapshot import pinned
-from gridshift.result.store import claim_of, default_chunks, store_of
+from gridshift.result.store import default_chunks, store_of
 
 _MAX_ATTEMPTS = 32
 
@@ -67,7 +67,7 @@ def write(edit: Edit, data: NewData, target: Target) -> xr.Dataset:
     """Makes the `edit`, and opens the whole store lazily."""
     request = hashlib.sha256(f"{edit} {data.request}".encode()).hexdigest()[:32]
     if target.finished == request:
-        return _opened(target.location, None)
+        return _opened(target, None)
     _place(edit, Opened.result(store_of(data.planned)), data.variables, target)
     result = data.compute()
     new = Opened.result(store_of(result))
@@ -83,13 +83,13 @@ def write(edit: Edit, data: NewData, target: Target) -> xr.Dataset:
             plan = fields | {"description": description} | patch.fields(result)
             answer = engine.call("edit", target.location, plan=json.dumps(plan))
         if answer["applied"]:
-            return _opened(target.location, answer.get("snapshot"))
+            return _opened(target, answer.get("snapshot"))
         time.sleep(random.uniform(0, 0.2 * attempt))
         target = Target.open(target.location)
         # Another caller may have finished this edit, and have removed the record of that.
         history = Opened.any_store(_existing(target)).stored.attrs.get("history", "")
         if edit.append_dim and description in history.splitlines():
-            return _opened(target.location, None)
+            return _opened(target, None)
     raise DestinationInUse(f"{target.location} keeps being changed by others\n  Try again later.")
 
 
@@ -129,10 +129,12 @@ def _add_attributes(patch: Patch, edit: Edit, new: Opened, line: str, zarr_forma
         stored["history"] = f"{stored.get('history', '')}\n{line}".lstrip()
 
 
-def _opened(location: str, snapshot: str | None) -> xr.Dataset:
-    stored = pinned(location, snapshot)
-    if stored != location or claim_of(StorePath(store_of(stored))):
-        return cast(xr.Dataset, backend.open_stored(stored))
+def _opened(target: Target, snapshot: str | None) -> xr.Dataset:
+    stored = pinned(target.location, snapshot)
+    # The next edit may have begun, which must not fail this one.
+    with contextlib.suppress(GridshiftError):
+        if target.version is not None:
+            return cast(xr.Dataset, backend.open_stored(stored))
     return cast(
         xr.Dataset, xr.open_zarr(store_of(stored), chunks=default_chunks(), consolidated=False)
     )

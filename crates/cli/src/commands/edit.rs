@@ -52,8 +52,8 @@ impl EditCommand {
     }
 }
 
-fn read_patch(path: PathBuf) -> Result<Patch> {
-    let file: PatchFile = serde_json::from_slice(&std::fs::read(path)?)?;
+fn read_patch(plan: PathBuf) -> Result<Patch> {
+    let file: PatchFile = serde_json::from_slice(&std::fs::read(plan)?)?;
     let mut patch = Patch::new(file.base, file.request, file.description);
     (patch.documents, patch.seen) = (file.documents, file.seen);
     for (folder, keys) in file.folders {

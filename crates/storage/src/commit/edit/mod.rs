@@ -23,6 +23,8 @@ use crate::{Error, Fence, Result};
 
 /// How many of the files that stay are listed in one manifest.
 const FILES_PER_MANIFEST: usize = 10_000;
+/// How often DEST's state is read, since another edit may remove its records meanwhile.
+const MAX_LOOKS: usize = 4;
 
 /// The state of DEST for which a patch is to be prepared.
 #[derive(Debug, Default, Serialize)]
@@ -40,6 +42,16 @@ fn version_of(revision: Revision) -> String {
 impl Destination {
     /// Finishes an edit or update that has committed, and refuses a result that is not whole.
     pub async fn edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
+        let mut outcome = self.try_edit_base(format).await;
+        for _ in 1..MAX_LOOKS {
+            if outcome.as_ref().is_err_and(|error| !error.is_transient()) {
+                outcome = self.try_edit_base(format).await;
+            }
+        }
+        outcome
+    }
+
+    async fn try_edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
         let Some(record) = self.claim_record().await? else { return Ok(EditBase::default()) };
         if record.is_guest {
             let request = format!("{:032x}", record.request_hash);
