@@ -51,6 +51,12 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
     templates = alignment.templates_of(parts)
     name, labels, corner = _as_in_xarray(templates, dim, fill_value, options)
+    for key, coordinate in labels.coords.items():
+        if key in corner.dims and coordinate.dims != (key,):
+            raise RequestRefused(
+                f"{key} is a dimension of one part, and another coordinate of another\n"
+                "  Drop that coordinate first."
+            )
     frames = [
         template.coords.to_dataset().drop_dims(name, errors="ignore") for template in templates
     ]

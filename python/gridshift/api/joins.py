@@ -39,9 +39,7 @@ def joined(dataset: Computation, array_type: type[ArrayShorthands]) -> dict[str,
             dim for dim, index in part.indexes.items() if not index.equals(template.indexes[dim])
         ]
         if dims:
-            auxiliary = part.coords.keys() - part.drop_dims(dims).coords.keys() - {*dims}
-            labels = {str(dim): template.variables[dim] for dim in dims}
-            array = array._without_coordinates(auxiliary).reindex(labels)
+            array = _reindexed(array, {str(dim): template.variables[dim] for dim in dims})
             array = _with_joined_coordinates(array, template)
         (variables[name],) = array._variables.values()
     # A variable without labels along a dimension gets those of the others.
@@ -54,6 +52,17 @@ def joined(dataset: Computation, array_type: type[ArrayShorthands]) -> dict[str,
                 for donor in (donors[other] for other in donors if other != digests[name][dim]):
                     variables[name] = variables[name].relabel("share", donor)
     return variables
+
+
+def _reindexed(array: ArrayShorthands, labels: Mapping[str, xr.Variable]) -> ArrayShorthands:
+    """`array` under these `labels`, without the coordinates of text, which can have no gaps."""
+    has_gaps = {dim for dim, wanted in labels.items() if wanted.size > array.sizes[dim]}
+    text = [
+        name
+        for name, coordinate in array.coords.items()
+        if name not in labels and has_gaps & {*coordinate.dims} and coordinate.dtype.kind in "OSUT"
+    ]
+    return (array._without_coordinates(text) if text else array).reindex(labels)
 
 
 def _with_joined_coordinates(array: ArrayShorthands, template: xr.Dataset) -> ArrayShorthands:
@@ -100,7 +109,7 @@ def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Vari
                     "  Select the same labels first, or keep them all with gridshift.merge."
                 )
             if not ours.equals(theirs) and not ours.is_monotonic_increasing:  # A join sorts them.
-                added = added._reindexed(dataset._coordinate(dim))
+                added = _reindexed(added, {dim: dataset._coordinate(dim).variable})
         (variable,) = added._variables.values()
     # The Dataset's coordinates hold, and stay even if they came from a variable that is replaced.
     variable = variable.without_coordinates({*map(str, dataset.coords)} - {*variable.dims})

@@ -111,6 +111,8 @@ class Shorthands(Combining, Groupable):
 
         def rounded(name: str, variable: Variable) -> Variable:
             is_float = (dtype := templates[name].dtype).kind == "f"
+            if dtype.kind == "b":  # NumPy makes floats of them.
+                return call("float32", [variable])
             if not is_float and decimals >= 0:
                 return variable
             result = call(back, [call("rint", [call(there, [variable, scale])]), scale])
