@@ -33,6 +33,9 @@ REQUESTS = {
     "a mean of maxima": lambda x: x.resample(time="YS").max().mean("time"),
     "one summer cell": lambda x: x.groupby("time.season").max().sel(season="JJA").isel(lat=0),
     "a sum of all": lambda x: x.sum(),
+    "hot maxima": lambda x: (x.resample(time="D").max() > 290).resample(time="YS").sum(),
+    "summers": lambda x: x.sel(time=x.time.dt.season == "JJA").resample(time="YS").mean(),
+    "stations": lambda x: x.isel(lat=xr.DataArray([0, 3]), lon=xr.DataArray([4, 1])),
     "a median": lambda x: x.median("time"),
     "a climatology": lambda x: x.groupby("time.month").mean(),
     "anomalies": lambda x: x.groupby("time.dayofyear") - x.groupby("time.dayofyear").mean(),
@@ -69,6 +72,23 @@ def test_random_appends_and_corrections(cluster, tmp_path, seed):
         assert support.gridshift("verify", dest)["complete"]
     support.gridshift("delete", dest)
     assert not dest.exists()
+
+
+@pytest.mark.parametrize(
+    "name", ["hot maxima", "summers", "stations", "a station", "a fixed base", "a mean of maxima"]
+)
+def test_a_new_day_costs_at_most_two_years(cluster, tmp_path, name):
+    def bytes_read() -> int:
+        REQUESTS[name](gridshift.source(archive.path)["t2m"]).plan().save(plan := tmp_path / "plan")
+        flags = ("--plan", plan, "--update", "--no-reuse")
+        return cluster.run(archive.path, tmp_path / "out", *flags)["bytes_read"]
+
+    steps = 24 * 3480  # Until July of the tenth year.
+    data = weather(steps + 24, (4, 5), "2010-01-01", "h")
+    archive = GrowingArchive(data, tmp_path / "in", steps, 24 if name == "hot maxima" else 240)
+    first = bytes_read()
+    archive.append(24)
+    assert 0 < bytes_read() < first / 5
 
 
 def test_only_the_years_that_changed_are_computed(archive, tmp_path):

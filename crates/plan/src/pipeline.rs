@@ -282,6 +282,34 @@ impl Pipeline {
         part.inputs_mut().iter_mut().for_each(|input| input.keep_only(read));
         part
     }
+
+    /// Takes out the tables of its fold and its views, which span the whole stage, and returns what they say
+    /// of the input chunks in `read`. An append changes neither that nor the rest, which can no longer run.
+    pub fn take_tables(&mut self, read: &Region) -> Vec<Vec<u64>> {
+        let (elements, mut tables) = (self.source_region(read), Vec::new());
+        let bounds = |range: Range<u64>| [range.start, range.end];
+        if let Reader::Mapped { fold: Some(fold), .. } = &mut self.reader {
+            let periods = read.0[0].clone().map(|period| fold.elements_of(&(period..period + 1)));
+            tables.push(periods.flat_map(bounds).collect());
+            tables.push(fold.steps_of(&read.0[0]).flat_map(bounds).collect());
+            (fold.periods, fold.steps) = (AxisChunks::regular(1, 1), AxisChunks::regular(1, 1));
+        }
+        for input in self.inputs_mut() {
+            let own = input.region(&elements);
+            for axis in input.view.iter_mut().flat_map(|view| &mut view.0) {
+                let mut stored = own.0[axis.along].clone();
+                if let Some(indices) = axis.indices.as_mut().map(std::mem::take) {
+                    let runs = indices.runs_in(stored.clone());
+                    tables.push(runs.flat_map(|run| [run.first, run.step, run.len]).collect());
+                    stored = crate::view::hull(&indices, stored);
+                }
+                let chunks = std::mem::replace(&mut axis.chunks, AxisChunks::regular(1, 1));
+                let Range { start, end } = chunks.chunks_in(stored);
+                tables.push([[start, end], bounds(chunks.stored_range(&(start..end)))].concat());
+            }
+        }
+        tables
+    }
 }
 
 impl PipelineInput {
