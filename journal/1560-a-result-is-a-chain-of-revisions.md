@@ -44,6 +44,8 @@ A folder for each revision would have meant copying them in every update.
 - Removing the contents of revision 0 with its other records. A first job that was paused would have taken the updated result for another program's files, and deleted the claim.
 - `gridshift.open` only warned while an update computed. A script would have read yesterday's numbers after a failed update, so it raises, and `partial=True` reads them.
 - A result with fewer dimensions needs a file where a folder was, and the reverse. The generative test found that in three of its first 15 seeds.
+- A paused first job reported success after an update had replaced its unpublished chunk by one of the same length. One seed of the simulation met that while a planted bug shifted its draws. Closing now looks for a successor.
+  That planted bug, no revoking of the base's moves, is caught by none of 2,000 seeds, so `test_killed_updates.py` replays the held request instead.
 
 ## What remains
 

@@ -37,6 +37,28 @@ The first version left the terms of a cell without values unwritten, and gave it
 
 Not split: variances, weighted means, `min_count`, windows, several keys, and hours of the day. A `float64` period whose sum exceeds 1.8e308 becomes infinite.
 
+## Measured
+
+`python -m bench.speed.updates`: 45 hourly years of 24 x 24, a day to a chunk, so a year is 20 MB. One day is appended, and a month of the year before is corrected. Each entry is the time, the input read and the sub-shuffles computed.
+It is one run of a development build on four cores of a busy machine. All values equalled the plain run's.
+
+| | First update | Nothing changed | Update | Plain run |
+|---|---|---|---|---|
+| daily mean | 3.76 s, 911 MB, 49 of 49 | 0.59 s, 0 MB, 0 of 49 | 0.66 s, 11 MB, 1 of 49 | 1.93 s, 911 MB, 49 of 49 |
+| monthly mean | 2.83 s, 911 MB, 46 of 46 | 0.63 s, 0 MB, 0 of 46 | 0.63 s, 23 MB, 2 of 46 | 2.03 s, 911 MB, 46 of 46 |
+| station | 1.31 s, 911 MB, 46 of 46 | 0.53 s, 0 MB, 0 of 46 | 0.57 s, 23 MB, 2 of 46 | 0.63 s, 911 MB, 2 of 2 |
+| yearly p90 | 3.13 s, 911 MB, 46 of 46 | 0.50 s, 0 MB, 0 of 46 | 0.72 s, 23 MB, 2 of 46 | 3.03 s, 911 MB, 46 of 46 |
+| hot days | 1.67 s, 911 MB, 46 of 46 | 0.61 s, 0 MB, 0 of 46 | 2.08 s, 911 MB, 46 of 46 | 1.61 s, 911 MB, 46 of 46 |
+| fixed base | 4.91 s, 1517 MB, 47 of 47 | 0.77 s, 0 MB, 0 of 47 | 1.25 s, 23 MB, 2 of 47 | 3.63 s, 1517 MB, 24 of 24 |
+| mean | 1.69 s, 913 MB, 47 of 47 | 0.61 s, 0 MB, 0 of 47 | 0.84 s, 24 MB, 3 of 47 | 0.97 s, 911 MB, 1 of 1 |
+| monthly climatology | 2.71 s, 929 MB, 47 of 47 | 1.12 s, 0 MB, 0 of 47 | 1.59 s, 40 MB, 3 of 47 | 1.30 s, 911 MB, 12 of 12 |
+| daily climatology | 2.21 s, 911 MB, 23 of 23 | 0.77 s, 0 MB, 0 of 23 | 2.27 s, 911 MB, 23 of 23 | 1.53 s, 911 MB, 23 of 23 |
+
+**Hot days were a miss that only this table showed.** A fold's periods, like the indices of a selection with gaps, spanned the whole stage in every task, and so in every recipe. The recipe now has only its own part of them,
+and a test holds those requests to two years. A climatology by day of the year is still computed again.
+
+With nothing changed, a yearly p90 of 400,000 chunks took 2.9, 3.4 and 3.1 s, and read none. The source was a mock of S3 that takes 30 ms for a listing, and got 844 of those and 4,094 HEAD requests. DEST was a folder.
+
 ## A source that changes under a job
 
 A sub-shuffle whose input is replaced while it runs starts again, up to three times. That replaced the retry for what looked like an append. It does not if a chunk is gone: with `fill`, a source that is being deleted would have given NaN.

@@ -120,10 +120,6 @@ MUTANTS = {
             ),
         ],
     ),
-    "update-revokes-no-moves": Mutant(
-        UPDATES,
-        [("storage/src/commit/install.rs", "self.revoke_moves(base).await?;", "if !ON { OLD }")],
-    ),
     "update-replaces-chunks-under-old-documents": Mutant(
         UPDATES,
         [("storage/src/commit/install.rs", "| !is_extended)", "| !is_extended && !ON)")],

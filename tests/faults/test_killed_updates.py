@@ -67,6 +67,7 @@ def test_a_killed_update_is_finished_and_its_late_request_is_harmless(s3, archiv
         # The first year gets its old bytes back, and so the ETag that the held request names.
         first.write_bytes(original)
         gridshift("run", archive.path, url, *UPDATE, env=s3.env)
+        gate.replay()
     assert visible(folder) == fresh(archive, tmp_path)
     assert gridshift("verify", url, env=s3.env)["complete"]
 

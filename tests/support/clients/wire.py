@@ -144,5 +144,6 @@ def submission(source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None) 
     request = text(logical_plan(chunks, reduce))
     owner = b"\1" + text(user) if user else b"\0"
     places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
+    resuming = b"\0"
     # Trailing zeros are ignored, so this outlasts a new option that is off by default.
-    return SUBMIT + places + request + owner + bytes(8)
+    return SUBMIT + places + request + resuming + owner + bytes(8)

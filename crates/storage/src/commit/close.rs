@@ -79,19 +79,18 @@ impl Destination {
                 outcome => outcome,
             })
         });
+        let is_complete = slots.len() as u64 == limits.sub_shuffles;
         // A later revision takes the manifests of this one away.
         let is_current = async {
-            if (slots.len() as u64) < limits.sub_shuffles
-                && self.history(claim.id).await?.current > revision
-            {
+            if !is_complete && self.history(claim.id).await?.current > revision {
                 return Err(self.fenced(Fence::Updated));
             }
             Ok(())
         };
         let (finished, (), ()) =
             try_join!(finished, self.sweep_leftovers(claim.id), Box::pin(is_current))?;
-        if slots.iter().any(|slot| unswept.contains(slot)) {
-            // A file that was found in place may be a later result's.
+        if is_complete || slots.iter().any(|slot| unswept.contains(slot)) {
+            // A file that was found in place may be a later result's, or a later revision's.
             self.check_revision(revision).await?;
         }
         let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");

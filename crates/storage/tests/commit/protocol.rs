@@ -320,3 +320,13 @@ pub async fn a_lost_one_of_very_many_documents_is_named(ground: &Ground) {
     place.delete(&keys[7]).await;
     assert_eq!(lost().await, Ok(Some(place.dest.location().join(&keys[7]))));
 }
+
+#[tokio::test]
+async fn a_job_does_not_succeed_with_the_files_of_a_later_revision() {
+    let place = Ground::memory().place();
+    job::run(place.dest.clone(), REQUEST, 1, 10).await.unwrap();
+    let claim = job::claim(&place.dest, 1).await;
+    place.put(&format!("__gridshift/{:016x}/revisions/0.next", claim.id), "committed").await;
+    let closed = place.dest.close(claim, &Documents).await;
+    assert!(matches!(closed, Err(Error::Fenced { fence: Fence::Updated, .. })), "{closed:?}");
+}
