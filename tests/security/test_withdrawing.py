@@ -95,7 +95,10 @@ def jobs_after_losing(shared: MultiUserCluster, lost: str) -> list[dict]:
         reply.result()
         # Submissions for one DEST go one at a time, so ada's is decided before this is refused.
         shared.cluster.run(shared.era, shared.ada / "out", "--var=absent", status=2)
-    return shared.cluster.status()["jobs"]
+        jobs = shared.cluster.status()["jobs"]
+        for job in jobs:  # A job needs the server until it ends.
+            shared.cluster.wait(job["id"], status=None)
+    return jobs
 
 
 def test_an_ended_job_has_no_map_of_the_next_result_in_its_dest(shared):
