@@ -4,6 +4,7 @@
 
 xESMF comes from conda-forge, so `--xesmf` names a Python that has it, with Dask and zarr. Each run
 is a whole command, from stored input to a stored result. The peers are given their weights.
+Gridshift runs both without them, and from a saved plan that has them.
 """
 
 from __future__ import annotations
@@ -40,11 +41,13 @@ def write_inputs(hours: int) -> None:
     t2m = gridshift.source("synth://?years=2020..2020&grid=721x1440").t2m.isel(time=slice(hours))
     lat = xr.Variable("lat", np.linspace(90, -90, 721), {"units": "degrees_north"})
     lon = xr.Variable("lon", np.arange(1440) / 4, {"units": "degrees_east"})
-    t2m.assign_coords(lat=lat, lon=lon).to_zarr("in.zarr")
+    # CDO would make its weights anew for each step that has other missing values.
+    t2m.fillna(280).assign_coords(lat=lat, lon=lon).to_zarr("in.zarr")
     packing = {"zlib": True, "complevel": 1, "chunksizes": (1, 721, 1440)}
     xr.open_zarr("in.zarr").drop_encoding().to_netcdf("in.nc", encoding={"t2m": packing})
     subprocess.run(["cdo", "-s", "-f", "nc", "const,0,global_1.5", "grid.nc"], check=True)
     subprocess.run(["cdo", "-s", "gencon,grid.nc", "in.nc", "cdo.nc"], check=True)
+    gridshift.source("in.zarr").t2m.regrid(1.5).plan().save("plan.json")
 
 
 def commands(xesmf: str | None) -> dict[str, list[str]]:
@@ -53,6 +56,8 @@ def commands(xesmf: str | None) -> dict[str, list[str]]:
     named = {f"CDO -P {count}, in.nc": ["cdo", "-s", "-P", count, *remap] for count in threads}
     for source in ("in.nc", "in.zarr"):
         named[f"Gridshift, {source}"] = [binary(), "run", source, "out/result.zarr", "--regrid=1.5"]
+        saved = [binary(), "run", source, "out/result.zarr", "--plan=plan.json"]
+        named[f"Gridshift, saved, {source}"] = saved
         for scheduler in ("threads", "processes") if xesmf else ():
             named[f"xESMF, {scheduler}, {source}"] = [str(xesmf), "peer.py", source, scheduler, "8"]
     return named
@@ -81,7 +86,7 @@ def main() -> None:
             for name, command in commands(options.xesmf).items():
                 wall_s, values = timed(command)
                 expected = values if expected is None else expected
-                error = abs(values - expected)[:, 1:-1].max()  # xESMF may leave the poles out.
+                error = abs(values - expected).max()
                 assert error < 1e-4 or name.startswith("xESMF"), error
                 print(f"{run:>8} {name:28}{wall_s:7.2f} s, {error:.1e} K from CDO", flush=True)
 

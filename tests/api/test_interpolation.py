@@ -61,6 +61,11 @@ def test_the_result_is_xarrays(code, archive, cluster, tmp_path):
     xr.testing.assert_allclose(found, expected, rtol=1e-6, atol=1e-5)
 
 
+def test_a_coordinate_of_text_gets_the_nearest_label(archive):
+    named = gridshift.source(archive).x.assign_coords(zone=("lat", list("abcdefghi")))
+    assert list(named.interp(lat=[58, 1]).compute().zone.values) == ["a", "g"]
+
+
 def test_a_label_that_is_hit_exactly_keeps_its_value_beside_a_missing_one(archive):
     found = gridshift.source(archive).x.interp(lat=[50.0, 0.0]).compute()
     np.testing.assert_array_equal(found, xr.open_zarr(archive).x.sel(lat=[50, 0]))

@@ -63,8 +63,9 @@ def test_a_task_that_is_larger_than_any_message_runs(tmp_path, new_cluster):
     np.testing.assert_allclose(gridshift.open(tmp_path / "out").t2m, expected, rtol=1e-5)
 
 
-def test_a_member_fetches_a_large_task_over_a_slow_link(tmp_path, new_cluster):
-    """A page takes longer than a heartbeat may."""
+def test_a_member_fetches_a_large_task_over_a_slow_link(tmp_path, new_cluster, monkeypatch):
+    """A page takes longer than a heartbeat may. The weights are written out in the task."""
+    monkeypatch.setattr("gridshift.api.operands._MAX_SENT_BYTES", 4 << 20)
     data, cluster, port = weather(steps=4, grid=(700, 1000)), new_cluster(0), free_port()
     source = write(data, tmp_path / "in", {"time": 1})
     weights = xr.DataArray(np.random.default_rng(0).random((700, 1000), "f4"), dims=("lat", "lon"))

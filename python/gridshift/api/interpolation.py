@@ -41,6 +41,9 @@ class Interpolating(Relabelling):
         known = self._template().coords.to_dataset()
         unlabelled = [dim for dim in wanted if dim in self.sizes and dim not in known.coords]
         known = known.assign_coords({dim: np.arange(self.sizes[dim]) for dim in unlabelled})
+        # xarray interpolates text that it holds as objects, and drops NumPy's own type of strings.
+        texts = {name: at for name, at in known.variables.items() if at.dtype.kind == "T"}
+        known = known.assign_coords({name: at.astype(object) for name, at in texts.items()})
         try:
             expected = self._expected(
                 "interpolate", lambda _: known.interp(wanted, method, kwargs=dict(kwargs or {}))
