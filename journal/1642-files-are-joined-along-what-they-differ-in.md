@@ -15,3 +15,6 @@ Latitudes that alternate are a shifted grid. Times alternate only if the files a
 Files that no label tells apart are refused, and the message names `open_mfdataset(combine="nested")`.
 
 The test cuts a cube at random along four axes and compares the join with the cube.
+
+**Cost.** `plan` of 16,000 daily files on 4 cores of a busy machine, as medians of 8 alternating rounds: 1.56 s for 1.33 before with no index, and 0.71 for 0.63 with one.
+The ranges overlap, and the fastest runs are 1.17 for 1.22 and 0.47 for 0.54. `bench.speed.netcdf` repeats it.

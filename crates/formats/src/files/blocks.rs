@@ -66,7 +66,7 @@ impl FileBlocks {
     /// The file's first bytes, which tell its format.
     pub async fn start(&self) -> Result<Vec<u8>> {
         if !self.blocks.lock().contains_key(&0) {
-            self.prefetch(0..self.file_bytes.min(1)).await?;
+            self.fetch(0).await?;
         }
         Ok(self.blocks.lock().get(&0).into_iter().flatten().copied().take(64).collect())
     }

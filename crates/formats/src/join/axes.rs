@@ -277,11 +277,13 @@ fn places_among<T: Ord>(parts: &[Vec<T>], direction: Ordering) -> (u64, Vec<Arc<
     let mut all: Vec<_> = parts.iter().flatten().collect();
     all.sort();
     all.dedup();
-    let place = |label: &T| {
-        let at = all.partition_point(|other| *other < label);
+    let mut at = 0;
+    let mut place = |label: &T| {
+        let is_next = all.get(at + 1) == Some(&label);
+        at = if is_next { at + 1 } else { all.partition_point(|other| *other < label) };
         (if direction.is_gt() { all.len() - 1 - at } else { at }) as u64
     };
-    (all.len() as u64, parts.iter().map(|own| own.iter().map(place).collect()).collect())
+    (all.len() as u64, parts.iter().map(|own| own.iter().map(&mut place).collect()).collect())
 }
 
 /// Whether the labels are heights, pressures, members, lead times or names (CF conventions, sections

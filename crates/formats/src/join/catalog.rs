@@ -7,7 +7,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use gridshift_grid::{AxisChunks, Concatenated, Region, Variable};
+use gridshift_grid::{AxisChunks, Concatenated, Labels, Region, Variable};
 use gridshift_storage::Location;
 use zarrs::array::ArraySubset;
 
@@ -107,7 +107,10 @@ impl FileSetCatalog {
         for (name, KnownCoordinate { found, file, .. }) in &catalog.coordinates {
             catalog.schema.add_coordinate(name, found.coordinate.clone(), query)?;
             if found.coordinate.dims == [name.as_str()] {
-                let labels = labels::decode(&found.coordinate, found.all_values(), file, query)?;
+                let labels = match found.times() {
+                    Some(times) => Some(Labels::Times(times.clone())),
+                    None => labels::decode(&found.coordinate, found.all_values(), file, query)?,
+                };
                 catalog.schema.dataset.labels.extend(labels.map(|labels| (name.clone(), labels)));
             }
         }

@@ -33,8 +33,13 @@ impl<'a> Joined<'a> {
         self.check_same_projection()?;
         let (first, mut coordinates) = (self.parts[0], BTreeMap::new());
         let own = coordinate_names_of(first, &self.dims);
-        let all = self.parts.iter().flat_map(|&part| coordinate_names_of(part, &self.dims));
-        for name in all.collect::<BTreeSet<_>>() {
+        let mut all = own.clone();
+        for &part in &self.parts {
+            if part.file.coordinates.keys().any(|name| !all.contains(name.as_str())) {
+                all.extend(coordinate_names_of(part, &self.dims));
+            }
+        }
+        for name in all {
             let is_index = self.is_index(name);
             let joined = match first.file.coordinates.get(name).filter(|_| own.contains(name)) {
                 Some(Ok(found)) if first.is_grid_mapping(name) => Ok(Some(Arc::clone(found))),
@@ -138,12 +143,11 @@ impl<'a> Joined<'a> {
         name: &str,
         axes: &[&JoinedAxis],
     ) -> Vec<Vec<(usize, &'a Arc<FileCoordinate>)>> {
-        let mut groups = BTreeMap::<Vec<&[u64]>, Vec<_>>::new();
-        for (part, found) in self.each(name) {
-            let places = axes.iter().map(|axis| &*axis.places[part]).collect();
-            groups.entry(places).or_default().push((part, found));
-        }
-        let mut groups: Vec<_> = groups.into_values().collect();
+        let places = |part: usize| axes.iter().map(move |axis| &axis.places[part]);
+        let mut all: Vec<_> = self.each(name).collect();
+        all.sort_by(|a, b| places(a.0).cmp(places(b.0)));
+        let mut groups: Vec<_> =
+            all.chunk_by(|a, b| places(a.0).eq(places(b.0))).map(Vec::from).collect();
         groups.sort_by_key(|group| group[0].0);
         groups
     }

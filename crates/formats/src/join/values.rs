@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_grid::{
     Dtype, Labels,
-    index::{product, ravel, unravel},
+    index::{product, ravel},
 };
 
 use super::{
@@ -41,7 +41,7 @@ pub(super) fn assembled(
     // Whole rows are moved: all that lies along the axes after the last joined one.
     let outer = axes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
     let mut rows = vec![None; product(shape[..outer].iter().copied()) as usize];
-    let mut first_row = 0;
+    let (mut first_row, mut index) = (0, vec![0; outer]);
     for (part, piece) in pieces {
         let places = |at: usize| axes[at].map(|axis| &axis.places[*part]);
         let len = |at: usize| places(at).map_or(shape[at], |places| places.len() as u64);
@@ -51,8 +51,10 @@ pub(super) fn assembled(
             lacking <= outer && (lacking..dims.len()).map(len).eq(own_shape.iter().copied())
         });
         let own_axes = lacking.ok_or(MISFIT)?..outer;
-        for row in 0..product((0..outer).map(len)) {
-            let index = unravel(row, (0..outer).map(len));
+        for mut row in 0..product((0..outer).map(len)) {
+            for at in (0..outer).rev() {
+                (row, index[at]) = (row / len(at), row % len(at));
+            }
             let place =
                 |at: usize| places(at).map_or(index[at], |places| places[index[at] as usize]);
             let source = first_row + ravel(own_axes.clone().map(|at| (index[at], len(at))));
@@ -76,7 +78,8 @@ pub(super) fn assembled(
 
 /// These `rows` of `all`, whose rows have this `len`.
 fn take<T: Clone>(all: &[T], rows: &[usize], len: usize) -> Vec<T> {
-    rows.iter().flat_map(|row| &all[row * len..][..len]).cloned().collect()
+    let runs = rows.chunk_by(|row, next| row + 1 == *next);
+    runs.map(|run| &all[run[0] * len..][..run.len() * len]).collect::<Vec<_>>().concat()
 }
 
 /// The values of all `pieces` one after another, and the attributes that suit them.

@@ -101,8 +101,13 @@ impl Times {
     fn has_disputed_day(&self, index: u64) -> bool {
         let NumericLabel::Float(value) = self.raw.get(index) else { return false };
         let by_cftime = || self.epoch + rounding::as_cftime(value, self.unit);
+        let is_exact = || {
+            value.fract() == 0.0
+                && self.instant(index) == self.epoch + CalendarNanos::from(value as i64) * self.unit
+        };
         self.is_datetime64
             && self.unit >= MICROSECOND
+            && !is_exact()
             && day_of(self.instant(index)) != day_of(by_cftime())
     }
 
