@@ -37,3 +37,16 @@ A concatenation now adopts the dates that it is assigned.
 The limit of 256 operators protected the planner's stack, so it now bounds the depth. A plan may have 8,192.
 
 `xr.concat` itself cannot take lazy objects: it tests for its own two classes, and has no hook.
+
+## Measured
+
+`python -m bench.speed.combining FOLDER`, in seconds from opening the stores to the stored result. Dask has flox and zarrs.
+
+| Job | Gridshift | Dask, the stores' chunks | Dask, longer chunks |
+|---|---|---|---|
+| The mean of 50 members, 1.9 GB | 5.2 | 12.8 | 6.3 |
+| Their spread | 3.8 | 33.0 | 9.2 |
+| A historical run with its scenario | 1.15 | 20.9 | 5.1 |
+| A forecast's error at 40 lead times | 3.2 | 10.0 | 4.5 |
+
+**These are single runs,** on four reserved cores of a busy machine, with a build that had no link-time optimisation. They precede journals 1602 and 1603, which changed how the last job is planned.
