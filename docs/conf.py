@@ -22,6 +22,7 @@ CONTENTS = {
         ),
         "docs/updating",
         "docs/regridding",
+        "docs/encoding",
         *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),
         *("docs/appending", "docs/icechunk"),
         *("docs/coming-from-dask", "docs/limits"),

@@ -170,7 +170,7 @@ def test_a_page_that_the_web_shows_for_any_name_is_no_other_claim(cluster, daily
 def test_no_chunk_that_the_web_shows_late_in_an_array_is_overwritten(cluster, tmp_path, is_copied):
     shown = write(weather(70), tmp_path / "shown.zarr", {"time": 1})
     zarr.consolidate_metadata(shown)
-    cluster.run(shown, dest := tmp_path / "out.zarr", "--chunks=time=1")
+    cluster.run(shown, dest := tmp_path / "out.zarr", "--chunks=time=1", "--codec=zstd")
     chunk_path(shown, 69).unlink()
     chunk_path(shown, 69).symlink_to(chunk_path(dest, 69))
     for day in range(69):

@@ -266,7 +266,7 @@ def test_output_is_compressed_unless_told_otherwise(tmp_path, cluster, codec):
     request.check(source, dest)
     assert (sum(files(dest / "t2m").values()) >= rounded["t2m"].nbytes) == (codec == "none")
     if codec != "none":
-        assert (codec or "zstd").split(":")[0] in (dest / "t2m/zarr.json").read_text()
+        assert (codec or "blosc").split(":")[0] in (dest / "t2m/zarr.json").read_text()
 
 
 REAL_FILES = {

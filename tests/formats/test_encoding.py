@@ -13,7 +13,7 @@ from zarr.codecs import BloscCodec
 
 import gridshift as package
 from support import files, gridshift
-from support.data.archives import chunk_path, weather, write
+from support.data.archives import chunk_path, synthetic, weather, write
 from support.data.cf_archive import write_cf_archive
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -261,3 +261,49 @@ def test_a_result_is_reduced_again_as_a_dataset(source, cluster, tmp_path, zarr_
     found = again.to_zarr(tmp_path / "b", **options)
     xr.testing.assert_allclose(found[["t2m", "t2m_count"]], expected)
     assert (found[found.t2m.ancillary_variables] == monthly.sizes["time"]).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "form"),
+    [
+        ("a.zarr", "--zarr-format=2"),
+        ("a.zarr", "--zarr-format=2 --no-consolidated"),
+        ("a.zarr", "--no-consolidated"),
+        ("a.icechunk", "--no-consolidated"),
+    ],
+)
+def test_a_packed_result_of_each_form_is_updated(cluster, tmp_path, name, form):
+    data, dest = weather(), tmp_path / name
+    source = write(data.isel(time=slice(438)), tmp_path / "in.zarr", {"time": 73})
+    request = ["--by=year", "--reduce=max", "--encoding=dtype=int16", *form.split()]
+    cluster.run(source, dest, *request)
+    data.isel(time=slice(438, None)).to_zarr(source, append_dim="time", consolidated=False)
+
+    assert cluster.run(source, dest, *request, "--update")["sub_shuffles_reused"] == 1
+    assert gridshift("verify", dest)["complete"]
+    expected = data.t2m.resample(time="YS").max().round().astype("i2")
+    np.testing.assert_array_equal(package.open(dest).t2m, expected, strict=True)
+
+
+def test_short_chunks_are_not_committed_one_by_one():
+    lazy = package.source(synthetic("2019..2019", "9x14")).t2m
+    assert lazy.plan(encoding={"t2m": {"chunks": (1, 9, 14)}}).sub_shuffles == 1
+
+
+def test_a_repository_refuses_format_2(source, cluster, tmp_path):
+    refused = cluster.run(source, tmp_path / "a.icechunk", "--zarr-format=2", status=2)
+    assert "only Zarr format 3" in refused["error"]
+    assert not files(tmp_path / "a.icechunk")
+
+
+@pytest.mark.parametrize("consolidated", [True, False])
+def test_format_2_in_a_bucket(source, s3, monkeypatch, consolidated):
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    dest, yearly = f"{s3.bucket()}/a.zarr", package.source(source).t2m.resample(time="YS")
+    yearly.min().to_zarr(dest, zarr_format=2, consolidated=consolidated)
+    found = yearly.max().to_zarr(dest, mode="w", zarr_format=2, consolidated=consolidated)
+
+    np.testing.assert_array_equal(found.t2m, weather().t2m.resample(time="YS").max())
+    package.delete(dest)
+    assert not files(s3.path(dest))

@@ -67,7 +67,7 @@ def assert_verified_and_swept(dest, folder, s3):
     assert not [path for path in files(folder) if "staging" in path.parts]
 
 
-@pytest.mark.parametrize("codec", ["zstd", "none", "gzip:2"])
+@pytest.mark.parametrize("codec", ["zstd", "none", "gzip:2", "blosc"])
 def test_a_tile_larger_than_memory_is_written(place, s3, budgeted, assert_as_in_memory, codec):
     (url, folder), request = place, (*ONE_TILE, f"--codec={codec}")
     nodes = small_nodes(budgeted, 2, s3, env=SMALL_COPIES)
@@ -110,7 +110,7 @@ def test_an_owner_killed_while_it_streams(place, s3, budgeted, assert_as_in_memo
     assert_as_in_memory(SOURCE, folder / "out", request)
 
 
-@pytest.mark.parametrize("codec", ["zstd", "none", "gzip:2"])
+@pytest.mark.parametrize("codec", ["zstd", "none", "gzip:2", "blosc"])
 def test_a_shard_of_large_chunks_is_streamed(place, s3, budgeted, assert_as_in_memory, codec):
     source, (url, folder) = synthetic("2019..2019", "500x600"), place
     request = ("--isel=time=0:70", f"--codec={codec}")

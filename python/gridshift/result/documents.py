@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from zarr.core.buffer import default_buffer_prototype
-from zarr.core.sync import collect_aiterator, sync
+from zarr.core.sync import sync
 from zarr.storage import StorePath
 
 Nodes = dict[str, dict[str, Any]]
@@ -45,9 +45,13 @@ def _consolidated(text_of: Callable[[str], bytes | str | None]) -> Nodes:
     return _nodes(json.loads(text_of(".zmetadata") or "{}").get("metadata", {}))
 
 
+async def _names_in(folder: StorePath) -> list[str]:
+    return sorted([name async for name in folder.store.list_dir(folder.path)])
+
+
 def _listed(root: StorePath, folder: str = "") -> dict[str, Any]:
     """The documents in `folder` and below, by key, without the empty groups that stand in."""
-    names = sorted(collect_aiterator(root.store.list_dir((root / folder).path)))
+    names = sync(_names_in(root / folder))
     keys = [folder + name for name in names if name in _DOCUMENTS]
     found = {key: json.loads(read(root / key) or "{}") for key in keys}
     own = found.get(f"{folder}zarr.json", {})

@@ -17,6 +17,8 @@ CHUNK = re.compile(r"(?P<array>(.*/)?t2m\w*)/c/(?P<place>[\d/]+)")
 SLOT = re.compile(r"__gridshift/\w+/slots/[\d.]+")
 STAGED = re.compile(r"__gridshift/\w+/staging/.*")
 FRAME = re.compile(r"(?!__gridshift/)(.*/)?(zarr\.json|(time|lat|lon|quantile)/c[\d.]*)")
+# The reference run reads the same values from another place.
+SOURCE_IN_HISTORY = re.compile(rb"(?<=gridshift run )\S+")
 ABSENT = "absent"
 
 
@@ -68,7 +70,7 @@ class Reader:
             "chunks": chunks,
             "gaps": gaps,
             "manifests": {slot: keys for slot, keys in slots.items() if keys},
-            "frame": self._contents(listing, FRAME, self._bytes),
+            "frame": self._contents(listing, FRAME, self._frame),
             "staged": sorted(filter(STAGED.fullmatch, listing)),
             "files": len(listing),
         }
@@ -98,6 +100,9 @@ class Reader:
 
     def _bytes(self, key: str) -> str:
         return digest(self._store.cat_file(f"{self._root}/{key}"))
+
+    def _frame(self, key: str) -> str:
+        return digest(SOURCE_IN_HISTORY.sub(b"", self._store.cat_file(f"{self._root}/{key}")))
 
     def _read_a_gap(self, listing: dict) -> dict[str, str]:
         """Reads the first chunk of each array that has none yet."""

@@ -452,6 +452,11 @@ impl<'a> StageBuilder<'a> {
         });
         let (read, written) = (rules.read_bytes, total(written));
         let bytes = StageBytes { read, written, is_reduced: rules.computes };
+        // The chunks of an encoding ask for no commit and no file each, as those of a rechunk do.
+        let is_encoded = self.results(lowered).any(|result| result.encoding.chunks.is_some());
+        let mut requests = self.requests(lowered, pipeline, grid);
+        requests.iter_mut().filter(|_| is_encoded).for_each(|request| request.is_asked = false);
+        let requests = &requests[..];
         let shard = if self.write.zarr_format == Some(ZarrFormat::V2) && !is_intermediate {
             Some(vec![1; axes.len()])
         } else {
