@@ -32,7 +32,36 @@ A cache of decoded chunks would save the 4 ms of inflating this input. It was le
 
 ## Measurements
 
-On 8 cores of a busy machine, eleven questions on 5 MB took 8 to 20 ms each (medians of 15).
+`python -m bench.speed.small_questions --runs 5`, on 8 cores of a machine whose other cores were busy, with a build without link-time optimisation.
+The input is 5 MB of compressed NetCDF. These are the median and the worst milliseconds, of alternating runs with checked answers. The job already has the resident engine for its schema.
+
+| Question | From memory | As a job | xarray |
+|---|---|---|---|
+| `mean("time")` | 13.8 (17) | 174 (632) | 52 (55) |
+| `std("time")` | 16.0 (18) | 147 (176) | 47 (59) |
+| One map | 9.3 (11) | 126 (131) | 9.6 (16) |
+| One series | 12.7 (14) | 155 (168) | 39 (44) |
+| `mean("lon")` | 17.2 (19) | 165 (184) | 50 (56) |
+| Daily means | 16.4 (20) | 236 (247) | 58 (69) |
+| Means by hour | 16.2 (21) | 319 (438) | 137 (192) |
+| `median("time")` | 16.3 (20) | 168 (191) | 79 (107) |
+| A count above a threshold | 15.0 (17) | 171 (189) | 35 (49) |
+| A weighted mean, with making its weights | 31.9 (33) | 218 (232) | 52 (71) |
+| The greatest anomaly | 18.0 (20) | 188 (210) | 47 (49) |
+| The greatest rolling mean | 27.6 (29) | 277 (279) | 121 (129) |
+
+Two miss the target of 20 ms. About 4 ms of each are xarray building the result, and 3 ms are planning.
+
+On 1.1 GB of Zarr, with one run each of an earlier build, in seconds:
+
+| Question | From memory | As a job |
+|---|---|---|
+| `std("time")` | 0.22 | 0.60 |
+| Daily means | 0.33 | 0.98 |
+| Means by hour | 0.16 | 0.57 |
+| The greatest anomaly | 0.31 | 0.73 |
+| `median("time")` | 0.61 | 0.77 |
+| `quantile(0.9, "time")` | 0.62 | 0.58 |
 
 ## What is left
 

@@ -31,6 +31,22 @@ So a series has further axes, each with a halo. The window moves along its longe
 - A grouped `cumsum` has each element's group in the plan, as runs, and one sum for each group. It holds whole series, though periods could each be a tile.
 - `first` and `last` are the accumulator of `idxmax` with another rule for the better element.
 
+## Measurements
+
+Seconds for `compute` on 744 maps of 180 x 360, on 8 cores, with one run each. The peer is xarray on Dask's threads, with flox and Bottleneck.
+
+| | Gridshift | Peer |
+|---|---|---|
+| `rolling(time=31).std()` | 1.2 to 2.0 | 9.4 |
+| `rolling(time=31).median()` | 1.4 | 33 |
+| `rolling(lat=3, lon=3).mean()` | 1.2 | 1.9 |
+| `interpolate_na("time")` | 1.2 | not finished |
+| `resample(time="D").last()` | 0.22 | 11 |
+| `groupby("time.month").cumsum()` | 1.8 | 2.4 |
+| `argmax("time")` | 0.25 | 0.88 |
+
+The peer's first calls may include compiling by Numba. Handing over a result of 386 MB alone takes 0.46 s. The window of two dimensions and the grouped sum fall short of twice the peer's speed.
+
 ## Where xarray is not followed
 
 If every period has one step, xarray's `first` returns the input with its old labels. Gridshift labels the periods, as for any other reduction.

@@ -278,7 +278,8 @@ def test_compute_and_netcdf_use_the_workers_and_a_result_is_read_by_them(
     client, tmp_path, monkeypatch
 ):
     monkeypatch.chdir(tmp_path)
-    yearly = gs.source("synth://?years=2019..2020&grid=6x8").t2m.resample(time="YS").max()
+    # A smaller input would need no job.
+    yearly = gs.source("synth://?years=2019..2020&grid=30x40").t2m.resample(time="YS").max()
 
     computed = yearly.compute(cluster=client)
     yearly.to_netcdf("a.nc", cluster=client)

@@ -35,7 +35,7 @@ def cov(
     if weights is None:
         return _reduce_pair({"name": "cov", "parameters": {"ddof": ddof}}, da_a, da_b, dim)
     a, b = _valid_in_both("cov", da_a, da_b)
-    count = a.count(dim)
+    count = (a.notnull() & b.notnull()).sum(dim)
     result: DataArray = _weighted_cov(a, b, weights, dim) * (count / (count - ddof))
     return result
 
