@@ -15,6 +15,7 @@ use super::{
 /// Slices of a reduction are merged until they write about this much. Each cell takes an accumulator.
 const REDUCED_COMMIT_BYTES: u64 = 64_000_000;
 /// A month or a season is committed, cached and shared by itself if it reads at least this much.
+/// A slice of time that large is cut in space only by its bytes, however few parts it has (journal 1503).
 const MIN_PERIOD_BYTES: u64 = 64_000_000;
 /// The most sub-shuffles that one slice of time is cut into: one for each node of a large cluster.
 const MAX_SLICES_IN_SPACE: u64 = 1024;
@@ -52,7 +53,11 @@ pub(super) fn merge_slices(
             along_time.merge_slices(request.per_year(tiles));
         }
     }
-    let by_bytes = bytes.read / along_time.slices() / COMMIT_BYTES;
+    let slice_bytes = bytes.read / along_time.slices();
+    if slice_bytes >= MIN_PERIOD_BYTES {
+        min_slices_in_space = 1;
+    }
+    let by_bytes = slice_bytes / COMMIT_BYTES;
     let max_slices = by_bytes.clamp(min_slices_in_space, MAX_SLICES_IN_SPACE).next_power_of_two();
     let others = axes.iter_mut().enumerate().filter(|(at, _)| *at != time);
     let mut others: Vec<_> = others.map(|(_, axis)| (axis, 1)).collect();
