@@ -22,7 +22,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{MAX_KEY_DEPTH, MAX_PATH_DEPTH, NO_LINKS, is_unfinished, walk::DirectoryWalk};
+use super::{MAX_KEY_DEPTH, MAX_PATH_DEPTH, NO_LINKS, direct, is_unfinished, walk::DirectoryWalk};
 
 /// What to do with a symbolic link on the way to a name.
 #[derive(Clone, Copy, Debug)]
@@ -203,7 +203,10 @@ impl PathHandle {
     /// Writes and syncs a file, which takes this name only once it is whole.
     pub(super) fn write(self, payload: &PutPayload, replace: bool) -> io::Result<()> {
         let file = self.begin_file()?;
-        file.write_at(0, payload)?;
+        match payload.as_ref() {
+            [whole] => direct::write(&file.file, whole)?,
+            _ => file.write_at(0, payload)?,
+        }
         file.finish(replace)
     }
 

@@ -14,14 +14,14 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
 use object_store::{
     CopyOptions, Extensions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     RenameOptions, RenameTargetMode, Result, local::LocalFileSystem, path::Path,
     prefix::PrefixStore,
 };
 
 use super::{
-    ClaimedFolder, Links, NoSync, OpenRoot, SyncBeforeRead, get_result, is_unfinished,
-    local_listing, open_unless_pipe, store_error,
+    ClaimedFolder, Links, NoSync, OpenRoot, SyncBeforeRead, direct, get_result, if_found,
+    is_unfinished, local_listing, open_unless_pipe, store_error,
 };
 use crate::error::io_kind;
 
@@ -60,6 +60,25 @@ impl LocalFolder {
         let Some(claimed) = extensions.get::<ClaimedFolder>().cloned() else { return Ok(()) };
         self.on_path(&Path::default(), move |root| claimed.open(root, Links::Follow).map(drop))
             .await
+    }
+
+    /// Stages a large file with direct I/O, which `object_store` lacks. Returns false, with nothing
+    /// written, for any other write, and if a folder on the way is missing or removed meanwhile.
+    async fn stage_directly(
+        &self,
+        key: &Path,
+        payload: &PutPayload,
+        options: &PutOptions,
+    ) -> Result<bool> {
+        let is_staged = options.extensions.get::<ClaimedFolder>().is_some()
+            && options.mode == PutMode::Overwrite;
+        if !is_staged || !matches!(payload.as_ref(), [whole] if direct::suits(whole)) {
+            return Ok(false);
+        }
+        let (root, name, payload) = (self.root.clone(), key.to_string(), payload.clone());
+        let write =
+            move || OpenRoot::open(&root, Links::Follow)?.prepare(&name)?.write(&payload, true);
+        Ok(self.on_path(key, move |_| if_found(write())).await?.is_some())
     }
 
     async fn delete_entry(self, key: Result<Path>) -> Result<Path> {
@@ -139,6 +158,13 @@ impl ObjectStore for LocalFolder {
     ) -> Result<PutResult> {
         self.check_is_claimed(&options.extensions).await?;
         if options.extensions.get::<NoSync>().is_none() {
+            if self.stage_directly(key, &payload, &options).await? {
+                return Ok(PutResult {
+                    e_tag: None,
+                    version: None,
+                    extensions: Extensions::default(),
+                });
+            }
             // A sweep may remove the temporary file of a record that another writer has created.
             return match self.files.put_opts(key, payload.clone(), options.clone()).await {
                 Err(error) if io_kind(&error) == Some(io::ErrorKind::NotFound) => {

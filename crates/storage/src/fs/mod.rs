@@ -12,6 +12,7 @@
 pub mod acl;
 mod claimed;
 mod confined;
+mod direct;
 mod handle;
 pub(crate) mod links;
 mod local;
