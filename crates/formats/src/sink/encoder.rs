@@ -88,6 +88,11 @@ pub trait TileEncoder: Send + Sync {
         false
     }
 
+    /// Whether a [`compressor`](Self::compressor) may do twice the work of encoding at once.
+    fn streams_slowly(&self) -> bool {
+        false
+    }
+
     /// Starts to encode a chunk that has `chunk_bytes`. Called only if it
     /// [`can_stream`](Self::can_stream). It allocates at most [`overhead_bytes`](Self::overhead_bytes).
     fn compressor(&self, _chunk_bytes: u64) -> Result<ChunkCompressor> {

@@ -28,10 +28,12 @@ pub(super) async fn stage(
     let wanted_bytes = context.scope.blocking(move || held.finishing_bytes(&at)).await;
     let finishing = &context.memory.finishing;
     let reservation = if context.streams_tiles {
-        // On an object store a streamed file costs one more copy, so it is made in memory if there
-        // is room now. Waiting here could deadlock: a stream holds memory while it waits for a permit.
+        // On an object store a streamed file costs one more copy, and with Blosc a second compression. So it
+        // is then made in memory if there is room now.
+        // Waiting here could deadlock: a stream holds memory while it waits for a permit.
         let is_remote = context.attempt.claim.is_some() && context.attempt.dest.as_path().is_none();
-        let Some(reservation) = is_remote.then(|| finishing.try_reserve(wanted_bytes)).flatten()
+        let costs_more = is_remote || context.attempt.task.encoder.streams_slowly();
+        let Some(reservation) = costs_more.then(|| finishing.try_reserve(wanted_bytes)).flatten()
         else {
             drop(permit);
             return stream::stage(context, &shard).await;
@@ -127,6 +129,13 @@ fn finish(
         let reservation =
             workspaces.try_reserve(workspaces.capacity(), 0).expect("the last tile gave it back");
         let mut workspace = tile.workspace(context, reservation);
+        if let Some(encoded) = &tile.encoded {
+            tile.buffer
+                .with_record(&mut workspace, |chunks| buffers.append(&encoded.lengths, chunks))?;
+            receipt.add_tile(tile.summary, encoded.counts());
+            tile.buffer.clear();
+            continue;
+        }
         let finished = tile.finish(context, &mut workspace, &mut buffers.chunks())?;
         receipt.add_tile(tile.summary, finished);
         buffers.encode(encoder, tile.tile())?;

@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{AcqRel, Relaxed},
+    },
 };
 
 use gridshift_runtime::{NodeId, Reservation};
@@ -172,8 +175,11 @@ impl Owner {
             InsertOutcome::FeedbackDue => {
                 self.context.scope.spawn(self.clone().update_feedback(shard.clone(), position));
             }
-            InsertOutcome::Complete if shard.incomplete.fetch_sub(1, Relaxed) == 1 => {
-                self.context.scope.spawn(self.clone().stage(shard.clone()));
+            InsertOutcome::Complete => {
+                self.finish_early(shard, position);
+                if shard.incomplete.fetch_sub(1, AcqRel) == 1 {
+                    self.context.scope.spawn(self.clone().stage(shard.clone()));
+                }
             }
             _ => {}
         }

@@ -205,6 +205,10 @@ impl TileEncoder for ZarrEncoder {
             }
     }
 
+    fn streams_slowly(&self) -> bool {
+        matches!(self.targets[0].codec, Codec::Blosc(..))
+    }
+
     fn compressor(&self, chunk_bytes: u64) -> Result<ChunkCompressor> {
         let EncoderTarget { path, codec, dtype, .. } = &self.targets[0];
         ChunkCompressor::new(*codec, *dtype, chunk_bytes, path.clone())
