@@ -157,7 +157,7 @@ fn finishing_bytes(
         return (
             StreamMemory::min(task, largest, tile.streaming_bytes)
                 .reservation_bytes(optional_bytes),
-            0,
+            tile.longest_run_bytes - RECORD_OVERHEAD_BYTES,
         );
     }
     let (fields, shard_tiles) = (task.pipeline.outputs(), task.sub_shuffle.shard(0).tiles.len());

@@ -27,9 +27,9 @@ use crate::{
 /// The most that an acknowledgement spends on one tile's feedback besides the message itself.
 const FEEDBACK_OVERHEAD_BYTES: u64 = 32;
 
-/// A frame whose blocks are being inserted, and the feedback for its acknowledgement.
+/// How many of a frame's blocks are inserted, and the feedback for its acknowledgement.
+#[derive(Default)]
 struct FrameProgress {
-    frame: Frame,
     blocks_done: usize,
     acknowledgement: Acknowledgement,
 }
@@ -92,7 +92,7 @@ impl Owner {
     }
 
     /// Inserts the blocks of `frame`, and returns the feedback that its reader does not have yet.
-    pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<FeedbackMessage> {
+    pub async fn accept(self: &Arc<Self>, mut frame: Frame) -> Vec<FeedbackMessage> {
         if frame.block_bytes() == 0 {
             let reader = NodeId(frame.header().reader);
             drop(frame);
@@ -100,14 +100,14 @@ impl Owner {
         }
         let context = &self.context;
         let _owning = context.report_state.begin_owning(Work::Task);
-        let mut progress =
-            FrameProgress { frame, blocks_done: 0, acknowledgement: Acknowledgement::default() };
+        let mut progress = FrameProgress::default();
         let mut reservation = None;
         loop {
             let owner = self.clone();
-            let insert = move || (owner.insert_blocks(&mut progress, reservation), progress);
+            let insert =
+                move || (owner.insert_blocks(&frame, &mut progress, reservation), frame, progress);
             let is_done;
-            (is_done, progress) = context.compute(Activity::Filtering, insert).await;
+            (is_done, frame, progress) = context.compute(Activity::Filtering, insert).await;
             if is_done {
                 return progress.acknowledgement.feedback;
             }
@@ -116,15 +116,33 @@ impl Owner {
         }
     }
 
+    /// Inserts the blocks of this node's own reader on its thread, while they are in the cache. Returns false
+    /// if the frame must be [accepted](Self::accept) after all: for feedback, to compact, or because it may
+    /// spill, for which a reader should not hold its core. This blocks.
+    pub fn try_insert(self: &Arc<Self>, frame: &Frame) -> bool {
+        let (context, sizing) = (&self.context, self.context.sizing());
+        let bytes = sizing.frames.max_bytes + sizing.owner.run_bytes;
+        if sizing.exchange.uses_feedback || context.budgets.optional_reservation(bytes).is_none() {
+            return false;
+        }
+        let _owning = context.report_state.begin_owning(Work::Task);
+        let is_done = self.insert_blocks(frame, &mut FrameProgress::default(), None);
+        if is_done {
+            context.report_state.pending().costs.bytes_sent += frame.bytes().len() as u64;
+        }
+        is_done
+    }
+
     /// Inserts the rest of a frame's blocks. Returns false if it stopped at a tile that must be
     /// compacted, and has no `reservation` left for that.
     fn insert_blocks(
         self: &Arc<Self>,
+        frame: &Frame,
         progress: &mut FrameProgress,
         mut reservation: Option<Reservation>,
     ) -> bool {
-        let (context, frame_header) = (&*self.context, *progress.frame.header());
-        for (header, block) in progress.frame.blocks().skip(progress.blocks_done) {
+        let (context, frame_header) = (&*self.context, *frame.header());
+        for (header, block) in frame.blocks().skip(progress.blocks_done) {
             if let Some((shard, position)) = self.destination_of(&header) {
                 // The exchange refuses the empty message that a malformed one turns into.
                 let message = header.is_feedback().then(|| {

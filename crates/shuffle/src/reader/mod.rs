@@ -215,9 +215,9 @@ impl Reader {
         batch
     }
 
-    /// Writes the next blocks of `batch`, which has this `number`, through `frame` into the log. It stops
-    /// at blocks that are for this node, or for which the log has no room, and returns them with their
-    /// ownership. This blocks.
+    /// Writes the next blocks of `batch`, which has this `number`, through `frame` into the log or to this
+    /// node's owner. It stops at blocks that neither takes now, and returns them with their ownership.
+    /// This blocks.
     fn write_to_log(
         &self,
         batch: &mut Batch,
@@ -235,7 +235,7 @@ impl Reader {
                 ownership.is_some_and(|ownership| ownership.owner.id != context.worker.me.id);
             let kind = EntryKind::Blocks { batch: number, is_filtered };
             let is_queued = self.log.append(kind, frame.block_section(), is_remote) && is_remote;
-            if ownership.is_some() && !is_queued {
+            if ownership.is_some() && !is_queued && (is_remote || !self.owner.try_insert(&frame)) {
                 return Some((destination.ownership, frame));
             }
             frame.clear();
