@@ -101,21 +101,6 @@ impl ShardBuffers {
         Ok(())
     }
 
-    /// What each file has so far.
-    pub(crate) fn encoded(&self) -> Vec<&[u8]> {
-        self.files.iter().map(|file| &file.buffer[..file.end()]).collect()
-    }
-
-    /// Appends chunks that are encoded already. They have these `lengths`, and lie end to end in `chunks`.
-    pub(crate) fn append(&mut self, lengths: &[usize], mut chunks: &[u8]) {
-        for (file, &len) in self.files.iter_mut().zip(lengths) {
-            let (end, (chunk, rest)) = (file.end(), chunks.split_at(len));
-            file.buffer[end..end + len].copy_from_slice(chunk);
-            file.lengths.push(len as u64);
-            chunks = rest;
-        }
-    }
-
     /// Ends each file with its index.
     pub fn into_files(self, encoder: &ResultEncoder, shard: &Shard) -> Vec<ResultFile> {
         let files = self.files.into_iter().enumerate().map(|(field, mut file)| {

@@ -7,10 +7,7 @@ use gridshift_runtime::{Buffer, Reservation, SubPool};
 use gridshift_storage::Destination;
 use tokio::sync::Semaphore;
 
-use crate::{
-    config::{RECORD_OVERHEAD_BYTES, StreamMemory},
-    context::AttemptContext,
-};
+use crate::{config::StreamMemory, context::AttemptContext};
 
 /// An owner streams at most this many tiles at once for each of its CPU permits, so that some
 /// compute while others wait for the store.
@@ -68,11 +65,6 @@ impl OwnerContext {
             _bookkeeping: budgets.buffer_pool.buffer(minimum, 0),
             shared,
         })
-    }
-
-    /// The longest record that can be read back from the spill in the attempt's minimum memory.
-    pub fn max_record_bytes(&self) -> u64 {
-        self.sizing().frames.max_bytes - RECORD_OVERHEAD_BYTES
     }
 
     /// The exchange's way to finish a tile in bands, if this attempt streams its tiles.

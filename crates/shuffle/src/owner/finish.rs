@@ -129,13 +129,6 @@ fn finish(
         let reservation =
             workspaces.try_reserve(workspaces.capacity(), 0).expect("the last tile gave it back");
         let mut workspace = tile.workspace(context, reservation);
-        if let Some(encoded) = &tile.encoded {
-            tile.buffer
-                .with_record(&mut workspace, |chunks| buffers.append(&encoded.lengths, chunks))?;
-            receipt.add_tile(tile.summary, encoded.counts());
-            tile.buffer.clear();
-            continue;
-        }
         let finished = tile.finish(context, &mut workspace, &mut buffers.chunks())?;
         receipt.add_tile(tile.summary, finished);
         buffers.encode(encoder, tile.tile())?;

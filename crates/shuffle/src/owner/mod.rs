@@ -11,7 +11,6 @@
 //! feedback has failed, the new ownership uses none.
 
 mod context;
-mod early_finish;
 mod error;
 mod finish;
 mod first_feedback;
@@ -40,7 +39,7 @@ use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SemaphorePermit;
-use tokio::sync::{RwLock, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 
 pub use self::staging::StagingWrites;
 #[cfg(test)]
@@ -98,8 +97,6 @@ struct OwnedShard {
     elements: AtomicU64,
     /// Whether the shard is for a user's function and has no child yet, which may take long.
     awaits_child: AtomicBool,
-    /// Shared by the tasks that finish single tiles. Staging waits for them all.
-    early_finishes: Arc<RwLock<()>>,
 }
 
 /// A shard that has its space, and takes no frame until it is [admitted](Owner::admit).
@@ -251,7 +248,6 @@ impl Owner {
                 incomplete,
                 elements: AtomicU64::default(),
                 awaits_child,
-                early_finishes: Arc::default(),
             })
         });
         Some(shards.collect())
@@ -321,11 +317,6 @@ impl Owner {
         // A user's function may take far longer on some tiles, which says nothing about their owner.
         let has_function = self.context.attempt.task.pipeline.program.function.is_some();
         let _owning = (!has_function).then(|| self.context.report_state.begin_owning(Work::Task));
-        drop(held.early_finishes.write().await);
-        // Finishing a tile early may have failed, and left it without its blocks.
-        if !self.state.lock().shards.get(&held.index).is_some_and(|now| Arc::ptr_eq(now, &held)) {
-            return;
-        }
         match finish::stage(&self.context, held.clone()).await {
             // Remove the shard and add its receipt under one lock: an inventory must find either
             // the shard or its receipt.

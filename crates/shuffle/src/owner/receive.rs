@@ -2,10 +2,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::Ordering::{AcqRel, Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use gridshift_runtime::{NodeId, Reservation};
@@ -193,11 +190,8 @@ impl Owner {
             InsertOutcome::FeedbackDue => {
                 self.context.scope.spawn(self.clone().update_feedback(shard.clone(), position));
             }
-            InsertOutcome::Complete => {
-                self.finish_early(shard, position);
-                if shard.incomplete.fetch_sub(1, AcqRel) == 1 {
-                    self.context.scope.spawn(self.clone().stage(shard.clone()));
-                }
+            InsertOutcome::Complete if shard.incomplete.fetch_sub(1, Relaxed) == 1 => {
+                self.context.scope.spawn(self.clone().stage(shard.clone()));
             }
             _ => {}
         }

@@ -70,7 +70,7 @@ impl Owner {
     pub fn held_bytes(&self) -> u64 {
         let shards = self.shards();
         let tiles = shards.iter().flat_map(|shard| &shard.tiles);
-        tiles.map(|tile| tile.lock().buffer.stored_bytes()).sum()
+        tiles.map(|tile| tile.lock().buffer().stored_bytes()).sum()
     }
 
     /// Writes the owner's shards, which have about `held_bytes`. `None` as soon as its speed shows that
@@ -227,8 +227,8 @@ impl Packer {
 
     /// Copies what is left of `tile`.
     fn copy_tile(&mut self, tile: &OwnedTile, file: &mut [u8]) -> Result<(), Interrupted> {
-        let (state, run_lens) = (tile.state().ok_or(Interrupted::Gone)?, tile.buffer.run_lens());
-        let header = TileHeader { state, run_lens, resident_bytes: tile.buffer.resident_bytes() };
+        let (state, run_lens) = (tile.state().ok_or(Interrupted::Gone)?, tile.buffer().run_lens());
+        let header = TileHeader { state, run_lens, resident_bytes: tile.buffer().resident_bytes() };
         let runs_done = match self.shard.tile.take() {
             Some((begun, runs_done)) if begun == header => runs_done,
             Some(_) => return Err(Interrupted::Changed),
@@ -255,7 +255,7 @@ impl Packer {
                 self.shard.tile = Some((header, run));
                 return Err(Interrupted::Full(len));
             };
-            tile.buffer.copy_run(run, room).map_err(|_| Interrupted::Gone)?;
+            tile.buffer().copy_run(run, room).map_err(|_| Interrupted::Gone)?;
             self.next.range.end += len as u64;
         }
         self.shard.tiles_done += 1;

@@ -29,8 +29,8 @@ fn ideal_memory(context: &OwnerContext, shard: &OwnedShard) -> StreamMemory {
     let (mut streaming_bytes, mut longest_range) = (0, 0);
     for tile in &shard.tiles {
         let tile = tile.lock();
-        streaming_bytes = tile.buffer.streaming_bytes().max(streaming_bytes);
-        longest_range = tile.buffer.longest_range().max(longest_range);
+        streaming_bytes = tile.buffer().streaming_bytes().max(streaming_bytes);
+        longest_range = tile.buffer().longest_range().max(longest_range);
     }
     let first = shard.tiles[0].lock();
     StreamMemory::ideal(&context.attempt.task, first.tile(), streaming_bytes, longest_range)
@@ -50,8 +50,6 @@ struct OpenChunk {
 /// Makes the parts of one shard's file, in order: the chunk of each tile, and then the shard's index.
 struct PartProducer {
     chunk: Option<OpenChunk>,
-    /// How much has been copied of a chunk that was encoded beforehand.
-    copied_bytes: usize,
     chunk_bytes: u64,
     hasher: PartHasher,
     /// The workspace's reservation also pays for the compressor, the assembler and the index.
@@ -71,7 +69,6 @@ impl PartProducer {
         let workspace = reservation.split(size_class(memory.workspace_bytes) + memory.heap_bytes);
         Self {
             chunk: None,
-            copied_bytes: 0,
             chunk_bytes: memory.chunk_bytes,
             hasher: PartHasher::default(),
             workspace: pool.buffer(workspace, memory.workspace_bytes as usize),
@@ -118,18 +115,6 @@ impl PartProducer {
         tile: &OwnedTile,
         out: &mut [u8],
     ) -> Result<usize, ShardError> {
-        if let Some(encoded) = &tile.encoded {
-            let len = out.len().min(encoded.lengths[0] - self.copied_bytes);
-            let copy =
-                |chunk: &[u8]| out[..len].copy_from_slice(&chunk[self.copied_bytes..][..len]);
-            tile.buffer.with_record(&mut self.workspace, copy)?;
-            self.copied_bytes += len;
-            if self.copied_bytes == encoded.lengths[0] {
-                self.receipt.add_tile(tile.summary, encoded.counts());
-                self.lengths.push(std::mem::take(&mut self.copied_bytes) as u64);
-            }
-            return Ok(len);
-        }
         let mut chunk = match self.chunk.take() {
             Some(chunk) => chunk,
             None => OpenChunk {
@@ -145,7 +130,7 @@ impl PartProducer {
             let end = chunk.unassembled.end.min(start + self.band.len() as u64);
             let (band, assembler) =
                 (&mut self.band[..(end - start) as usize], &mut *chunk.assembler);
-            tile.buffer.fill_band(context, &mut self.workspace, assembler, start, band)?;
+            tile.buffer().fill_band(context, &mut self.workspace, assembler, start, band)?;
             (chunk.unread, chunk.unassembled.start) = (0..band.len(), end);
         }
         let progress = chunk.compressor.compress(&self.band[chunk.unread.clone()], out)?;

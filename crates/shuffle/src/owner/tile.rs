@@ -10,10 +10,7 @@ use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    context::OwnerContext, early_finish::EncodedTile, error::ShardError, spill::SpillError,
-    tile_buffer::TileBuffer,
-};
+use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
 use crate::{
     config::Compaction,
     receipts::ReadSummary,
@@ -56,7 +53,7 @@ pub(super) struct OwnedTile {
     /// The blocks that are not in `buffer`. This, `buffer` and `summary` change together or not at
     /// all.
     missing: MissingBlocks,
-    pub buffer: TileBuffer,
+    buffer: TileBuffer,
     /// The sum of what readers have reported of the blocks in `buffer`.
     pub summary: ReadSummary,
     /// Whether the tile's ownership may use feedback.
@@ -71,8 +68,6 @@ pub(super) struct OwnedTile {
     pruned_bytes: Option<u64>,
     /// The readers that have already received the current feedback.
     informed: BTreeSet<NodeId>,
-    /// Set once the tile's encoded chunks, end to end, are the only record in `buffer`.
-    pub encoded: Option<EncodedTile>,
 }
 
 /// What a checkpoint has of a tile besides its blocks.
@@ -84,7 +79,6 @@ pub(super) struct TileState {
     feedback: Option<Feedback>,
     step: u8,
     pruned_bytes: Option<u64>,
-    encoded: Option<EncodedTile>,
 }
 
 impl TileState {
@@ -123,7 +117,6 @@ impl OwnedTile {
             step: 0,
             pruned_bytes: None,
             informed: BTreeSet::new(),
-            encoded: None,
         }
     }
 
@@ -151,7 +144,6 @@ impl OwnedTile {
             feedback,
             step,
             pruned_bytes,
-            encoded,
         } = self;
         (summary.elements == 0 || !buffer.run_lens().is_empty()).then(|| TileState {
             missing: missing.lock().clone(),
@@ -160,7 +152,6 @@ impl OwnedTile {
             feedback: feedback.clone(),
             step: *step,
             pruned_bytes: *pruned_bytes,
-            encoded: encoded.clone(),
         })
     }
 
@@ -174,7 +165,6 @@ impl OwnedTile {
             feedback: self.feedback,
             step: self.step,
             pruned_bytes: self.pruned_bytes,
-            encoded: self.encoded,
         } = state;
     }
 
@@ -184,10 +174,6 @@ impl OwnedTile {
         context: &OwnerContext,
         block: &[u8],
     ) -> Result<bool, SpillError> {
-        if self.encoded.is_some() {
-            let fits = block.len() as u64 <= context.max_record_bytes();
-            return Ok(fits && self.buffer.replace_by_record(context, block)?);
-        }
         // A node with more memory may have pruned into a block that this one could not read back.
         let codec = context.exchange.codec();
         let len = codec.decompressed_len(block).unwrap_or(block.len());
@@ -483,29 +469,22 @@ impl OwnedTile {
         workspace: &mut Buffer,
         chunks: &mut [&mut [u8]],
     ) -> Result<TileCounts, ShardError> {
-        let counts = self.write_chunks(context, workspace, chunks)?;
-        self.feedback = None;
+        let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.take());
+        let counts = self.buffer.open(context.exchange.codec(), workspace, |blocks| {
+            let received = Received { blocks, feedback: feedback.as_ref(), work_bytes };
+            context.exchange.receiver(&self.tile).finish(received, &self.expected, chunks)
+        })?;
         self.buffer.clear();
         Ok(counts)
-    }
-
-    /// Like [`Self::finish`], but keeps the blocks.
-    pub fn write_chunks(
-        &self,
-        context: &OwnerContext,
-        workspace: &mut Buffer,
-        chunks: &mut [&mut [u8]],
-    ) -> Result<TileCounts, ShardError> {
-        let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.as_ref());
-        self.buffer.open(context.exchange.codec(), workspace, |blocks| {
-            let received = Received { blocks, feedback, work_bytes };
-            context.exchange.receiver(&self.tile).finish(received, &self.expected, chunks)
-        })
     }
 
     /// An assembler for finishing the tile as a stream. The attempt must stream its tiles.
     pub fn band_assembler(&self, context: &OwnerContext) -> Box<dyn BandAssembler> {
         context.bands().expect("tiles are streamed").assembler(&self.tile, self.expected.clone())
+    }
+
+    pub fn buffer(&self) -> &TileBuffer {
+        &self.buffer
     }
 
     pub fn tile(&self) -> &Tile {

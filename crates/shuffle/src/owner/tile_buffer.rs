@@ -177,46 +177,7 @@ impl TileBuffer {
             self.max_decompressed_bytes.max(codec.decompressed_len(block).unwrap_or(0) as u64);
         // A malformed block goes into no band, so its tile then fails the coverage check.
         let elements = context.bands().and_then(|bands| bands.element_range(block).ok());
-        self.store(context, block, elements.unwrap_or_default())
-    }
-
-    /// Replaces all blocks by a `record` that is no block of the exchange. Returns false, with nothing
-    /// changed, if there is no room for it.
-    pub fn replace_by_record(
-        &mut self,
-        context: &OwnerContext,
-        record: &[u8],
-    ) -> Result<bool, SpillError> {
-        let bytes = record_len(record) as u64;
-        if bytes > self.limit_bytes {
-            return Ok(false);
-        }
-        self.clear();
-        self.held_bytes = bytes;
-        self.store(context, record, 0..0).map(|()| true)
-    }
-
-    /// Calls `visit` with the record that has [replaced](Self::replace_by_record) the blocks. `staging` is as
-    /// long as [`Self::streaming_bytes`].
-    pub fn with_record<T>(
-        &self,
-        staging: &mut [u8],
-        mut visit: impl FnMut(&[u8]) -> T,
-    ) -> Result<T, ShardError> {
-        let mut outcome = None;
-        self.replay(staging, |record| {
-            outcome = Some(visit(record));
-            Ok(())
-        })?;
-        Ok(outcome.ok_or(Error::Malformed("a finished tile has no record"))?)
-    }
-
-    fn store(
-        &mut self,
-        context: &OwnerContext,
-        block: &[u8],
-        elements: Range<u64>,
-    ) -> Result<(), SpillError> {
+        let elements = elements.unwrap_or_default();
         self.note_range(&elements);
         if !self.make_room_in_memory(context, block) {
             // Memory is short. The last run goes to the disk, and its buffer is filled again.
