@@ -102,8 +102,9 @@ impl NodeCommand {
 /// allows if each thread leaves a few such blocks in the heap (journal 052).
 fn return_freed_memory(options: &NodeOptions) {
     gridshift_cluster::allow_heap_trimming();
-    let headroom_bytes = (options.memory_bytes / 10).min(512 << 20);
-    let threshold_bytes = (headroom_bytes / (8 * options.threads as u64)).clamp(256 << 10, 4 << 20);
+    let max_bytes = (options.memory_bytes / 1024).clamp(4 << 20, 16 << 20);
+    let threshold_bytes =
+        (options.memory_bytes / (80 * options.threads as u64)).clamp(256 << 10, max_bytes);
     #[cfg(target_env = "gnu")]
     for (parameter, value) in [
         (libc::M_MMAP_THRESHOLD, threshold_bytes as i32),

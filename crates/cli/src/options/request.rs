@@ -131,7 +131,7 @@ struct FlagArgs {
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
     layout: Layout,
     /// How the result is compressed: none, zstd, gzip, zlib or blosc, optionally with a level, as in
-    /// zstd:3 [default: blosc for types of 2 or 4 bytes, otherwise zstd; zlib for NetCDF]
+    /// zstd:3 [default: blosc, or zstd where that is smaller and costs little; zlib for NetCDF]
     #[arg(long)]
     codec: Option<Codec>,
     /// How to store a variable, or without a name all of them; repeatable: dtype=float32,

@@ -174,16 +174,26 @@ impl<'a> StageBuilder<'a> {
         stage.targets.iter().filter_map(|target| Some(&self.written[target.written?].array))
     }
 
-    /// The codec of an `array`, of which a tile has so many `cells`, and which may be a `result`.
+    /// The codec of an `array`, which may be a `result`. A tile makes so many `cells` of its `elements`.
     ///
     /// Shuffled LZ4 is far faster than zstd. It is also smaller, for elements of 2 or 4 bytes (journal 1543),
-    /// and nobody sees intermediate files (journal 166).
-    fn codec(&self, array: OutputArray, cells: u64, result: Option<&ResultArray>) -> Codec {
+    /// and nobody sees intermediate files (journal 166). For a result of nearly its input's size, zstd would
+    /// take longer than all the rest of the job (journal 1506).
+    fn codec(
+        &self,
+        array: OutputArray,
+        [cells, elements]: [u64; 2],
+        result: Option<&ResultArray>,
+    ) -> Codec {
         /// Blosc takes at most 2 GiB, and a cell has up to 8 bytes.
         const MAX_BLOSC_CELLS: u64 = 1 << 27;
-        let suits_blosc = result.is_none_or(|result| {
-            matches!(result.encoding.dtype.unwrap_or(array.dtype).bytes(), 2 | 4)
-        });
+        const MIN_BULKY_CELLS: u64 = 1 << 15;
+        const MAX_BULKY_ELEMENTS_PER_CELL: u64 = 16;
+        let is_bulky = cells >= MIN_BULKY_CELLS.max(elements / MAX_BULKY_ELEMENTS_PER_CELL);
+        let suits_blosc = is_bulky
+            || result.is_none_or(|result| {
+                matches!(result.encoding.dtype.unwrap_or(array.dtype).bytes(), 2 | 4)
+            });
         let asked = result.and_then(|result| result.encoding.codec.or(self.write.codec));
         let fits = cells.saturating_mul(array.layers) <= MAX_BLOSC_CELLS;
         asked.or((suits_blosc && fits).then_some(Codec::SHUFFLED_LZ4)).unwrap_or_default()
@@ -518,7 +528,8 @@ impl<'a> StageBuilder<'a> {
             let layer_axes = of_node[..of_node.len() - axes.len()].iter();
             let layer_axes = layer_axes.map(|axis| (axis.dim.clone(), axis.len())).collect();
             let cells = product(tiles.iter().map(AxisChunks::longest));
-            let codec = self.codec(array, cells, result.as_ref());
+            let elements = product(stage.axes.iter().map(|axis| axis.tiling.tiles.longest()));
+            let codec = self.codec(array, [cells, elements], result.as_ref());
             stage.outputs.push(Output { result, layer_axes, axes, parts, origin, tiles, codec });
         }
         copies
