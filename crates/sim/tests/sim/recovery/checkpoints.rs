@@ -64,6 +64,13 @@ fn nodes_with_empty_disks_go_on_after_all_were_stopped() {
     }
 }
 
+#[test]
+fn a_rechunk_whose_tiles_are_streamed_goes_on_too() {
+    let mut scenario = restarted(Workload { grid: (9, 16), tile: (9, 8), ..rechunk() });
+    scenario.tuning.min_streamed_chunk_bytes = MIB;
+    check(&scenario, has_resumed(1.15));
+}
+
 /// The new nodes have other ids, and so would group the inputs into other batches.
 #[test]
 fn nodes_with_their_old_disks_go_on_after_all_were_stopped() {
