@@ -86,4 +86,4 @@ memory, on four nodes of one thread, in turn. Medians:
 Single runs varied by more than those 5%. The script takes `--scheduler` and `--direct` for many
 machines; this entry has no such figure.
 
-On 16 one-core VMs, hosted nodes took 0.99 and 1.00 times as long as direct ones: see [docs/speed.md](../docs/speed.md).
+On 16 one-core VMs, hosted nodes took 0.99 and 1.00 times as long as direct ones: see [docs/speed.md](1507-measurements-of-earlier-releases.md).

@@ -65,7 +65,7 @@ We did not find why the first series differed. Its ratios had that slow time in 
 | int16, deflate | 1.34, 1.28, 1.28 | 0.33 | **0.94** |
 
 **The aim of ten times Dask is met only for packed int16** (11.8 times; that came from a slow sort in the peer, and [journal 109](109-the-table-again.md) corrects it to 5.7). With the zarrs pipeline, which saves Dask 14 to 33% of its time, the ratio is 5.9 for
-Blosc, 6.2 for deflate and 4.1 for zstd. Ten times would be 1.1 to 1.3 s, which is less than uncompressed input takes. [docs/speed.md](../docs/speed.md) has those runs.
+Blosc, 6.2 for deflate and 4.1 for zstd. Ten times would be 1.1 to 1.3 s, which is less than uncompressed input takes. [docs/speed.md](1507-measurements-of-earlier-releases.md) has those runs.
 
 ## Not built
 

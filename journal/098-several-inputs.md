@@ -23,6 +23,6 @@ a hundred values. That job had not ended after 20 s and 45 s of processor time. 
 
 ## Beside Dask
 
-`make bench-wind`, on a quiet machine with 32 cores: [speed.md](../docs/speed.md#an-expression-and-a-chain). The aim was five times as fast. It is missed with zstd, where decoding takes most of our time.
+`make bench-wind`, on a quiet machine with 32 cores: [speed.md](1507-measurements-of-earlier-releases.md#an-expression-and-a-chain). The aim was five times as fast. It is missed with zstd, where decoding takes most of our time.
 
 **Left.** A daily mean is not folded. A broadcast input of over 32 MiB is read again for each box.

@@ -23,7 +23,7 @@ its time alone. Service is now counted by progress, so the turn ends after one s
 
 ## Results
 
-At bb2dc5d, on 16 one-thread nodes, with three such clusters on each VM of 8 cores. All 12,084 answers of the 76 days equalled NumPy's. [docs/speed.md](../docs/speed.md#forty-users) has the table,
+At bb2dc5d, on 16 one-thread nodes, with three such clusters on each VM of 8 cores. All 12,084 answers of the 76 days equalled NumPy's. [docs/speed.md](1507-measurements-of-earlier-releases.md#forty-users) has the table,
 and `bench/results/two-days.json` the figures of every day. The medians of the p95 are 1.18 with the local cache, 1.16 with precomputing, 1.16 with both, and 0.05 on the next day.
 
 - The two fixes were developed on three of the five reported seeds.

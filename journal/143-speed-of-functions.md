@@ -27,13 +27,13 @@ The handover is all the time of a call outside the function: starting Python, co
 ## Where the time goes
 
 In one more run of each year, the client took 0.4 s for the schema and the trial, and the job 2.7 s: 31% decoding, 23% packing blocks, 34% finishing with the function, and 7% waiting for memory.
-The node used 13.6 core-seconds, and its children 4.9, of which the function had 2.2. Every value must be gathered, as in a rechunk, which is only twice as fast as Dask's ([speed](../docs/speed.md)).
+The node used 13.6 core-seconds, and its children 4.9, of which the function had 2.2. Every value must be gathered, as in a rechunk, which is only twice as fast as Dask's ([speed](1507-measurements-of-earlier-releases.md)).
 
 That run had 17 children for 9 CPU permits: a leap year's tiles did not fit the shared memory of the year before. Shared memory is now rounded up, and a child that is too small is ended.
 The gain is not measured. Not tried: starting children while the input is read.
 
 ## The full size on a quiet machine
 
-[speed.md](../docs/speed.md) has the table, at 671b39a2. The fixed costs count for a quarter as much there, so a better ratio was expected. It is no better: 1.2 to 1.7 times.
+[speed.md](1507-measurements-of-earlier-releases.md) has the table, at 671b39a2. The fixed costs count for a quarter as much there, so a better ratio was expected. It is no better: 1.2 to 1.7 times.
 Gridshift spills 2.4 to 3.7 GB with budgets of 4 and 6 GiB, and the function takes only 3 to 14% of the cores' time. Dask's trials with tiles of 38 and 75 cells took 10.1 to 11.9 s.
 The count of hot hours over both years together was not run.

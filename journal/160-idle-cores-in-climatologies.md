@@ -45,7 +45,7 @@ The whole grid, on 32 quiet cores of an AMD EPYC, at 83977fc0, with Dask 2026.11
 | TX90p | 2.14, 2.08, 2.04 | 366: 11.28 s, 34.8 GB; 731: 11.15 s, 37.1 GB |
 | Weighted mean | 2.08, 1.76, 1.66 | 183: 4.21 s, 40.4 GB; 366: 5.15 s, 50.0 GB |
 
-[speed.md](../docs/speed.md#climatologies) has the ratios, and CDO.
+[speed.md](1507-measurements-of-earlier-releases.md#climatologies) has the ratios, and CDO.
 
 ## Wrong guesses
 

@@ -12,7 +12,7 @@ Only uncommitted sub-shuffles now count.
 
 ## The days again, on new seeds
 
-Five new seeds, with each build's cluster beside the other's on one VM of 8 cores. [docs/speed.md](../docs/speed.md#forty-users) has the table, and `bench/results/forty-users-0.5.json` every day.
+Five new seeds, with each build's cluster beside the other's on one VM of 8 cores. [docs/speed.md](1507-measurements-of-earlier-releases.md#forty-users) has the table, and `bench/results/forty-users-0.5.json` every day.
 The medians of the p95 at 7be9c4ab are 1.26 with the local cache, 1.10 with precomputing too, and 0.07 on the next day. At bb2dc5d they were 1.18, 1.16 and 0.05, on seeds whose own figures
 ran from 1.06 to 1.54. So neither a loss nor a gain is shown. Each day ran once, and the kill met a two-year request on 8 of those 15 days.
 

@@ -1,6 +1,6 @@
 # 939: What the fixes cost the main job
 
-[The table](../docs/speed.md#what-the-checks-of-060-cost) compares 64e7aab0 with eb45411e from a disk, and with 85f6e23f from `tmpfs`, on an idle machine:
+[The table](1507-measurements-of-earlier-releases.md#what-the-checks-of-060-cost) compares 64e7aab0 with eb45411e from a disk, and with 85f6e23f from `tmpfs`, on an idle machine:
 
     python -m bench.speed.one_machine --jobs p90 rechunk --formats zstd --no-dask --seed 7 --keep DIR
 

@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -124,6 +125,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> bool:
     options = parse_arguments()
     warnings.simplefilter("ignore")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Print the table so far.
     options.folder.mkdir(parents=True, exist_ok=True)
     os.chdir(options.folder)
     os.environ["PYTHONWARNINGS"] = "ignore"
@@ -144,6 +146,9 @@ def main() -> bool:
                 runs[name] = measure(CASES[name], peers, options.repeats)
                 rounded = {engine: np.round(own, 2).tolist() for engine, own in runs[name].items()}
                 print(name, rounded, flush=True)
+            except KeyboardInterrupt:
+                failed.append(f"stopped at {name}")
+                break
             except Exception:
                 traceback.print_exc()
                 failed.append(f"{name} FAILED")
