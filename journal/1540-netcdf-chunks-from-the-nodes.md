@@ -23,6 +23,7 @@ The client decides for each variable before the job, from the planned metadata. 
 
 **Without compression the target of 0.8 is missed.** The bytes are written and synced twice. In a run of 1.3 s, the job with its start took 0.7, placing 0.28, removing the staged files 0.12, and the checksum 0.06.
 Merely writing and syncing 560 MB took 0.18 to 0.59 s here, and at best 0.1 s less with threads, a memory map or `O_DIRECT`. So only the second option above could reach it.
+Removing the staged files with threads gained nothing (0f127a20), and was taken out again.
 
 **What other requests showed.**
 

@@ -126,7 +126,7 @@ class NetCdfExport:
         except (OSError, RuntimeError) as error:
             raise GridshiftError(f"cannot write {self._path}: {error}\n  {kept}") from error
         finally:
-            files.remove_folder(folder)
+            shutil.rmtree(folder, ignore_errors=True)
         return list(map(str, parts))
 
     def _copy(self, part: xr.Dataset, new: Path) -> Path:

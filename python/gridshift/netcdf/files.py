@@ -6,10 +6,8 @@ import contextlib
 import ctypes
 import fcntl
 import os
-import shutil
 import stat
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from gridshift.errors import DestinationInUse, RequestRefused
@@ -129,14 +127,6 @@ def _create_folders(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for path in missing:
         sync(path.parent)
-
-
-def remove_folder(folder: Path) -> None:
-    """Removes what it can of `folder`. Freeing the pages of files is slow, so threads do it."""
-    paths = (os.path.join(parent, name) for parent, _, names in os.walk(folder) for name in names)
-    with contextlib.suppress(OSError), ThreadPoolExecutor() as pool:
-        pool.map(os.unlink, [] if folder.is_symlink() else paths)
-    shutil.rmtree(folder, ignore_errors=True)
 
 
 def sync(path: Path) -> None:
