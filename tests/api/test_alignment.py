@@ -138,3 +138,19 @@ def test_an_augmented_assignment_loses_no_label(both):
     t = both.lazy["era"].t
     with pytest.raises(RequestRefused, match="cannot align"):
         t -= both.lazy["model"].t
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "lib.concat([a, b], 'run', coords='minimal', compat='override')",
+        "lib.align(a, b)",
+        "lib.Dataset({'a': a, 'b': b})",
+    ],
+)
+def test_stacked_cells_are_not_put_together_by_position(code):
+    t2m = gridshift.source("synth://?years=2001&grid=3x4").t2m
+    a, flipped = (x.stack(cell=["lat", "lon"]) for x in (t2m, t2m.isel(lat=[2, 1, 0])))
+    eval(code, {"lib": gridshift, "a": a, "b": a + 1})
+    with pytest.raises(gridshift.RequestRefused, match="different cells"):
+        eval(code, {"lib": gridshift, "a": a, "b": flipped})

@@ -13,6 +13,7 @@ import xarray as xr
 from gridshift.api.indexers import as_names
 from gridshift.api.lineage import have_a_common_lineage
 from gridshift.api.reindex import Reindexing
+from gridshift.api.stack import check_stacks_agree
 from gridshift.errors import RequestRefused
 
 _CONCURRENT_DESCRIPTIONS = 8
@@ -37,6 +38,7 @@ def align(
     """
     places = [at for at, operand in enumerate(objects) if _is_array(operand)]
     arrays = [objects[at] for at in places]
+    check_stacked_cells(arrays, join, as_names(exclude))
     if not (dims := _doubtful_dims(arrays, as_names(exclude))):
         return objects
     frames = [_labels_of(template, dims) for template in templates_of(arrays)]
@@ -59,6 +61,12 @@ def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence
     with contextlib.suppress(ValueError):  # Also for dates that xarray cannot decode.
         return align(*operands, join=join)
     return operands
+
+
+def check_stacked_cells(arrays: Sequence[Any], join: Any, excluded: Collection[str]) -> None:
+    """Refuses lazy `arrays` that `join` would have to align along a stacked dimension."""
+    lazy = (array for array in arrays if isinstance(array, Reindexing) and join != "override")
+    check_stacks_agree((it for array in lazy for it in array._written.values()), excluded)
 
 
 def templates_of(arrays: Sequence[Any]) -> list[Any]:

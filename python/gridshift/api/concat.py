@@ -57,6 +57,7 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
                 f"{key} is a dimension of one part, and another coordinate of another\n"
                 "  Drop that coordinate first."
             )
+    alignment.check_stacked_cells(parts, options.get("join"), [name])
     frames = [
         template.coords.to_dataset().drop_dims(name, errors="ignore") for template in templates
     ]

@@ -54,6 +54,7 @@ from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
+from gridshift.api.stack import check_stacks_agree
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -293,6 +294,7 @@ class Dataset(Lazy, DatasetShorthands):
         return dataset
 
     def _put_together(self, variables: Mapping[str, Variable]) -> None:
+        check_stacks_agree(variables.values())
         Computation.__init__(self, joins.without_shadowed_scalars(variables))
         self._joined, self._shares_coordinates = None, len(variables) == 1
 

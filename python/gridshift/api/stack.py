@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import collections
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -111,6 +111,30 @@ class Stacking(Reindexing):
         return like.drop_vars(labels).assign_coords(
             xr.Coordinates.from_pandas_multiindex(index, dim)
         )
+
+
+def check_stacks_agree(variables: Iterable[Variable], excluded: Collection[str] = ()) -> None:
+    """Refuses `variables` whose stacked dimensions have other cells, or another order of them.
+
+    xarray aligns those by their MultiIndex. Here they would be put together by position.
+    """
+    having = collections.defaultdict(list)
+    for variable in variables:
+        for dim in {*variable.dims}.difference(excluded):
+            having[dim].append(variable)
+    for dim, along in having.items():
+        if len(along) < 2 or not _stack_of([variable.node for variable in along], dim)[0]:
+            continue
+        first: dict[str, xr.Variable] = {}
+        for variable in along:
+            levels = _stack_of([variable.node], dim)[1].values()
+            labels = template_of(variable).coords.variables if levels else {}
+            for level in labels.keys() & levels:
+                if not np.array_equal(first.setdefault(level, labels[level]), labels[level]):
+                    raise RequestRefused(
+                        f"the arrays have different cells along the stacked dimension {dim}\n"
+                        "  Align them first, and stack them afterwards."
+                    )
 
 
 def _stack_of(nodes: Sequence[Node], dim: str) -> tuple[Node | None, dict[str, str]]:
