@@ -40,6 +40,7 @@ def empty_folder(name: str) -> Path:
     folder = (OUTPUT / name).absolute()
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
+    os.sync()  # Otherwise the next run's syncs would wait for this deletion.
     return folder
 
 
