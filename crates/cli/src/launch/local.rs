@@ -21,7 +21,7 @@ use super::{
     logs,
     watch::{PollBackoff, when_ready},
 };
-use crate::{options::NodeArgs, output::UsageError};
+use crate::{options::NodeArgs, output::UsageError, signals::was_terminated};
 
 /// How long local nodes have to join their cluster.
 const LOCAL_START_TIMEOUT: Duration = Duration::from_mins(2);
@@ -112,8 +112,12 @@ impl PrivateCluster {
     pub async fn stop(self) {
         let Self { mut processes, keep_folder, mut cleanup } = self;
         for process in &mut processes.0 {
-            process.child.stdin = None;
+            // A node saves its work at SIGTERM, and leaves at once when its stdin closes.
+            process.child.stdin.take_if(|_| !was_terminated());
             if process.exit_status().is_none() {
+                if was_terminated() {
+                    let _ = kill_process(Pid::from_child(&process.child), Signal::TERM);
+                }
                 // A paused node would only use up its time to leave.
                 let _ = kill_process(Pid::from_child(&process.child), Signal::CONT);
             }
