@@ -36,6 +36,7 @@ fn messages() {
         with_call::<Relay>,
         with_call::<FetchAttempt>,
         with_call::<FetchTrace>,
+        with_call::<super::HandOver>,
         with_call::<PlanRequest>,
     ];
     let declared_in =

@@ -26,6 +26,7 @@ fn messages() {
         with_call::<LookUpVersions>,
         with_call::<SourceCheck>,
         with_call::<Recheck>,
+        with_call::<super::FindCheckpoints>,
     ];
     // `Probe` is declared in the runtime.
     let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
