@@ -5,6 +5,7 @@ It is now read as values if the packing was plainly made for it: the type has 16
 MODIS has stored ranges like that, such as 0 to 100, so the range must also start below 0 or have an offset. Other ranges are read as before.
 
 **Daymet** lacks the last day of leap years. An index now takes a day that is absent as one that is NaN, so its period is NaN unless `skipna=True`. A series whose median step is over a day is still refused.
+With `skipna=True` so are spells, which an absent day would cut, and longer gaps: my first version gave an absent year 0 days of frost.
 
 **Units** came from a table of spellings.
 

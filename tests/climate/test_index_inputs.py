@@ -43,9 +43,12 @@ def test_a_day_that_is_left_out_is_a_missing_day(cluster, calendar, skipna):
     xr.testing.assert_equal(found.compute(cluster=cluster.location), expected)
 
 
-def test_monthly_values_are_no_days_with_gaps():
+@pytest.mark.parametrize(
+    "days", [slice(None, None, 30), np.r_[:40, 100:200]], ids=["months", "gap"]
+)
+def test_only_single_absent_days_are_skipped(days):
     with pytest.raises(RequestRefused, match="one time step for each day"):
-        climate.txx(gridshift.source(TMAX[::30]), skipna=True)
+        climate.txx(gridshift.source(TMAX[days]), skipna=True)
 
 
 def in_units(units: str):

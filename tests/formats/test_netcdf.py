@@ -346,6 +346,14 @@ def test_an_unwritten_integer_is_not_averaged_in_silence(tmp_path, cluster, scal
     assert "default fill value" in strict["error"]
 
 
+@pytest.mark.parametrize(("last", "status"), [(1, 0), (-32767, 1)])
+def test_the_padding_of_a_chunk_is_no_unwritten_integer(tmp_path, cluster, last, status):
+    ones = xr.DataArray(np.ones((7, 3, 4), "i2"), dims=["time", "y", "x"], name="n")
+    ones[-1, -1, -1] = last
+    ones.to_netcdf(tmp_path / "in.nc", encoding={"n": {"chunksizes": (3, 2, 3)}})
+    cluster.run(tmp_path / "in.nc", tmp_path / "out", "--reduce=max", status=status)
+
+
 @pytest.mark.parametrize("least", [-32767, -32000])
 def test_an_actual_range_does_not_show_that_every_step_was_written(tmp_path, cluster, least):
     attrs = {"scale_factor": 0.01, "add_offset": 300.0, "actual_range": [300 + least / 100, 310.01]}

@@ -49,7 +49,7 @@ class Groupable(Relabelling, Reductions):
             case [(dim, frequency)]:
                 options = {"closed": closed, "label": label, "offset": offset, "origin": origin}
                 grouping = Grouping(dim, resampling(frequency, **options))
-                if dim in self.dims or dim not in self.coords:
+                if dim in self.dims or dim not in self.coords or not self.coords[dim].ndim:
                     return Resample(self, dim, grouping)
                 along = self._dimension_of(dim)
                 return Resample(self.swap_dims({along: dim}), dim, grouping, _swapped={along: dim})

@@ -18,7 +18,7 @@ _DAY = datetime.timedelta(days=1)
 _P = ParamSpec("_P")
 
 
-def along_days(index: Callable[_P, DataArray]) -> Callable[_P, DataArray]:
+def along_days(index: Callable[_P, DataArray], has_spells: bool = False) -> Callable[_P, DataArray]:
     """Gives `index` its arrays with a dimension `time` that has every day.
 
     The time of the result has the name that the first array has for its own.
@@ -27,12 +27,14 @@ def along_days(index: Callable[_P, DataArray]) -> Callable[_P, DataArray]:
     @functools.wraps(index)
     def on_any_time(*arguments: Any, **keywords: Any) -> DataArray:
         names = []
+        # With `skipna`, a period that is absent as a whole would count 0 days of frost.
+        longest_gap = (0 if has_spells else 1) if keywords.get("skipna") else np.inf
 
         def prepared(given: Any) -> Any:
             if not isinstance(given, DataArray):
                 return given
             names.append(time_coordinate(given))
-            return _with_every_day(_named_time(given, names[-1]))
+            return _with_every_day(_named_time(given, names[-1]), longest_gap)
 
         keywords = {key: prepared(given) for key, given in keywords.items()}
         result = index(*map(prepared, arguments), **keywords)
@@ -40,6 +42,11 @@ def along_days(index: Callable[_P, DataArray]) -> Callable[_P, DataArray]:
         return result.rename(time=names[0]) if is_renamed else result
 
     return on_any_time
+
+
+def along_spells(index: Callable[_P, DataArray]) -> Callable[_P, DataArray]:
+    """Like `along_days`, but with `skipna` an absent day is refused: it would cut a spell."""
+    return along_days(index, has_spells=True)
 
 
 def _named_time(array: DataArray, name: str) -> DataArray:
@@ -51,12 +58,14 @@ def _named_time(array: DataArray, name: str) -> DataArray:
     return array.drop_vars("time", errors="ignore").rename({name: "time"})
 
 
-def _with_every_day(daily: DataArray) -> DataArray:
+def _with_every_day(daily: DataArray, longest_gap: float) -> DataArray:
     """`daily` with NaN for the days that it lacks, as Daymet does the last of a leap year."""
     time = daily.indexes["time"]
     steps = np.diff(time.floor("D")).astype("m8[D]").astype(int)
     # Anything else is no series of days, and `days_of` refuses it.
     if (steps == 1).all() or steps.min() < 1 or np.median(steps) > 1:
+        return daily
+    if steps.max() - 1 > longest_gap:
         return daily
     lengths = [*steps.tolist(), 1]
     days = [day + later * _DAY for day, n in zip(time, lengths, strict=True) for later in range(n)]

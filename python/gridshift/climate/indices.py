@@ -14,7 +14,7 @@ import xarray as xr
 
 from gridshift.api.dataset import DataArray
 from gridshift.api.functions import where
-from gridshift.climate.daily import along_days, days_of
+from gridshift.climate.daily import along_days, along_spells, days_of
 from gridshift.climate.percentiles import (
     Convention,
     base_days,
@@ -91,7 +91,7 @@ def tr(tasmin: DataArray, thresh: float = 20, **options: Unpack[Options]) -> Dat
     return _count("tr", tasmin, tasmin > from_celsius(thresh, tasmin), options)
 
 
-@along_days
+@along_spells
 def gsl(
     tas: DataArray, thresh: float = 5, mid_date: str = "07-01", **options: Unpack[Options]
 ) -> DataArray:
@@ -235,13 +235,13 @@ def tx90p(
     return _days_beyond("tx90p", tasmax, 90, base, bootstrap, options)
 
 
-@along_days
+@along_spells
 def wsdi(tasmax: DataArray, base: slice, **options: Unpack[PercentileOptions]) -> DataArray:
     """Warm spell duration: the days in runs of at least six above the 90th percentile."""
     return _days_in_spells("wsdi", tasmax, 90, base, options)
 
 
-@along_days
+@along_spells
 def csdi(tasmin: DataArray, base: slice, **options: Unpack[PercentileOptions]) -> DataArray:
     """Cold spell duration: the days in runs of at least six below the 10th percentile."""
     return _days_in_spells("csdi", tasmin, 10, base, options)
@@ -294,14 +294,14 @@ def r20mm(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     return rnnmm(pr, 20, **options)
 
 
-@along_days
+@along_spells
 def cdd(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The longest run of days with less than 1 mm. A run ends with its period."""
     is_dry = pr < _WET_MM / millimetres(pr)
     return _named(_periods(pr, options).reduce(is_dry, "longest_run"), "cdd", "days")
 
 
-@along_days
+@along_spells
 def cwd(pr: DataArray, **options: Unpack[Options]) -> DataArray:
     """The longest run of days with at least 1 mm. A run ends with its period."""
     return _named(_periods(pr, options).reduce(_is_wet(pr), "longest_run"), "cwd", "days")

@@ -5,7 +5,10 @@
 //! decoding a chunk may overwrite what follows it.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Dtype, Encoding, Input, Region, index::length};
+use gridshift_grid::{
+    Dtype, Encoding, Input, Region,
+    index::{length, product, ravel, unravel},
+};
 use gridshift_plan::AbsentChunks;
 use gridshift_reduce::{Stride, copy_strided, unpack};
 use gridshift_storage::{
@@ -211,8 +214,8 @@ impl ChunkReader for ReferenceReader {
     }
 
     fn check_elements(&self, objects: &ObjectReader, input: &Input, elements: &[u8]) -> Result<()> {
-        let Segment { stored, packing, doubtful, .. } =
-            &self.array.segments[self.array.locate(&input.region).0];
+        let (number, region) = self.array.locate(&input.region);
+        let Segment { stored, packing, doubtful, .. } = &self.array.segments[number];
         let Some(bits) = doubtful.filter(|_| self.absent != AbsentChunks::Fill) else {
             return Ok(());
         };
@@ -221,12 +224,21 @@ impl ChunkReader for ReferenceReader {
             let packed = std::mem::replace(&mut element, vec![0; self.element_bytes()]);
             unpack(packing, &packed, self.array.dtype, &mut element);
         }
-        let is_met = match element.len() {
+        let is_in = |elements: &[u8]| match element.len() {
             2 => holds::<2>(elements, &element),
             4 => holds::<4>(elements, &element),
             _ => holds::<8>(elements, &element),
         };
-        if is_met {
+        // HDF5 pads a chunk at the array's edge with the fill value.
+        let (shape, axes) = (region.shape(), region.0.iter().zip(&stored.shape));
+        let inside: Vec<_> = axes.map(|(range, &len)| range.end.min(len) - range.start).collect();
+        let (&row_len, outer) = inside.split_last().expect("even a scalar has an axis");
+        let is_in_row = |row| {
+            let index = unravel(row, outer.iter().copied()).into_iter().chain([0]);
+            let start = ravel(index.zip(shape.iter().copied())) as usize;
+            is_in(&elements[start * element.len()..][..row_len as usize * element.len()])
+        };
+        if is_in(elements) && (0..product(outer.iter().copied())).any(is_in_row) {
             let number = StoredNumber::of(stored.dtype, bits).float();
             return Err(
                 SourceError::DefaultFill { chunk: self.address(objects, input), number }.into()
