@@ -145,6 +145,7 @@ def test_an_augmented_assignment_loses_no_label(both):
     [
         "lib.concat([a, b], 'run', coords='minimal', compat='override')",
         "lib.align(a, b)",
+        "lib.concat([a, a], 'cell') - lib.concat([b, b], 'cell')",
         "lib.Dataset({'a': a, 'b': b})",
     ],
 )

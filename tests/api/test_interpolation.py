@@ -48,6 +48,7 @@ def points(values, dims="station"):
         "ds.x.interp(lat=[75, -33], kwargs={'fill_value': 'extrapolate'})",
         "ds.x.drop_vars('lon').interp(lon=[0.5, 7.25])",
         "ds.x.fillna(0).interp_like(ds.x.coarsen(lat=2, lon=2, boundary='trim').mean())",
+        "ds.series[:9].fillna(0).interp_like(ds.series[4:15])",
         "ds.integrate('lon')",
         "ds.x.integrate(['lat', 'time'], 'h')",
         "ds.series.integrate('time')",

@@ -57,6 +57,7 @@ def test_46_regions_read_an_archive_once():
         (FRACTIONS * 100, None, "fractions from 0 to 1"),
         (FRACTIONS[0], None, "whole numbers or names"),
         (FRACTIONS.rename(lat="latitude", lon="longitude"), None, "do not fit"),
+        (FRACTIONS[0].rename(lon="longitude"), None, "do not fit"),
         (FRACTIONS, AREA.where(AREA > 0.5), "missing"),
         (FRACTIONS.values, None, "must be a DataArray"),
     ],

@@ -58,6 +58,7 @@ def align(
 def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence[Any]:
     """`operands`, aligned as xarray's operators do. If that fails, the engine will say why."""
     join = join or xr.get_options()["arithmetic_join"]  # type: ignore[no-untyped-call]
+    check_stacked_cells(operands, join, ())  # The engine does not know those of a concatenation.
     with contextlib.suppress(ValueError):  # Also for dates that xarray cannot decode.
         return align(*operands, join=join)
     return operands

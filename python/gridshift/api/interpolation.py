@@ -13,7 +13,7 @@ from gridshift.api import sparse
 from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
 from gridshift.api.operands import literal
-from gridshift.api.relabel import Relabelling
+from gridshift.api.reindex import Reindexing
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.weights.matrix import Matrix, Stencil, along, linear, nearest, placed
@@ -21,7 +21,7 @@ from gridshift.weights.matrix import Matrix, Stencil, along, linear, nearest, pl
 Method = Literal["linear", "nearest"]
 
 
-class Interpolating(Relabelling):
+class Interpolating(Reindexing):
     """The methods that take the values between labels to lie on straight lines."""
 
     def interp(
@@ -96,7 +96,9 @@ class Interpolating(Relabelling):
         differing = {
             dim: at.values for dim, at in exact.items() if not at.equals(self.coords[dim].variable)
         }
-        return self.sel(differing).interp(labels, method, assume_sorted, kwargs)
+        return (self.reindex(differing) if differing else self).interp(
+            labels, method, assume_sorted, kwargs
+        )
 
     def integrate(self, coord: str | Sequence[str], datetime_unit: Any = None) -> Self:
         """The integral along each coordinate, by the trapezoidal rule. A missing value gives NaN.

@@ -9,6 +9,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
+from gridshift.weights.grids import Grid
 from gridshift.weights.matrix import Entries, Matrix, along
 
 
@@ -20,7 +21,9 @@ def of_regions(
     areas = xr.DataArray(1.0) if areas is None else _aligned(areas, template, "weights")
     old = {str(dim): size for dim, size in template.sizes.items() if dim in masks.dims + areas.dims}
     new = {str(dim): size for dim, size in masks.sizes.items() if dim not in old}
-    if len(new) > 1 or len(new) == masks.ndim or not old.keys() >= set(areas.dims):
+    grid = Grid.find(masks.coords.to_dataset().drop_vars(masks.coords.keys() - {*masks.dims}))
+    is_other_grid = grid is not None and bool(grid.sizes.keys() & new)
+    if is_other_grid or len(new) > 1 or len(new) == masks.ndim or not old.keys() >= set(areas.dims):
         raise RequestRefused(
             f"masks along {masks.dims} and weights along {areas.dims} do not fit an array along "
             f"{tuple(template.dims)}\n  They may have its dimensions, and the masks one more."
