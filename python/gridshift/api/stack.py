@@ -132,7 +132,7 @@ def check_stacks_agree(variables: Iterable[Variable], excluded: Collection[str] 
             for level in labels.keys() & levels:
                 if not np.array_equal(first.setdefault(level, labels[level]), labels[level]):
                     raise RequestRefused(
-                        f"the arrays have different cells along the stacked dimension {dim}\n"
+                        f"an array does not match the others: it has different cells along {dim}\n"
                         "  Align them first, and stack them afterwards."
                     )
 
