@@ -102,6 +102,22 @@ def test_old_and_new_files_of_the_cds(tmp_path, cluster):
     xr.testing.assert_allclose(found, data, atol=0.01)
 
 
+def test_stores_may_have_other_names_for_their_time(tmp_path, cluster):
+    DATA.isel(time=slice(5, None)).rename(time="valid_time").to_zarr(tmp_path / "a.zarr")
+    DATA.isel(time=slice(5)).to_zarr(tmp_path / "b.zarr")
+    found = gridshift.source(tmp_path / "*.zarr").resample(time="D").max()
+    found = found.compute(cluster=cluster.location, temp_store=tmp_path)
+    xr.testing.assert_allclose(found, DATA.resample(time="D").max())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=gridshift.GridshiftError, reason="durations are not converted"
+)
+def test_files_may_count_their_steps_in_hours_and_in_days(tmp_path):
+    steps = [DATA.expand_dims(step=[np.timedelta64(hours, "h")]) for hours in (12, 24)]
+    assert gridshift.source(write_files(tmp_path / "in", steps))["t2m"].sizes["step"] == 2
+
+
 def test_files_without_dates_are_refused_with_the_way_to_join_them(tmp_path, cluster):
     folder = write_files(tmp_path / "in", [day.drop_vars("time") for day in DAYS])
     assert "concat_dim" in cluster.run(folder, tmp_path / "out", status=2)["error"]

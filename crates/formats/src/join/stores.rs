@@ -130,7 +130,9 @@ impl FileFormat for Stores<'_> {
             tracing::warn!("{warning}");
         }
         let catalog = &*self.catalogs[sequence.parts[0].0.file.number].1;
-        let variable = catalog.dataset().variables[name].clone();
+        // The join may have renamed a dimension.
+        let variable =
+            Variable { dims: sequence.dims.clone(), ..catalog.dataset().variables[name].clone() };
         let attributes = catalog.variable_attributes(name).clone();
         Ok((variable, attributes, catalog.array(name), catalog.storage_hash(name)))
     }
