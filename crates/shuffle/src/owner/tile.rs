@@ -68,6 +68,8 @@ pub(super) struct OwnedTile {
     pruned_bytes: Option<u64>,
     /// The readers that have already received the current feedback.
     informed: BTreeSet<NodeId>,
+    /// Whether the tile has taken in feedback that an earlier owner made.
+    has_inherited: bool,
 }
 
 /// What a checkpoint has of a tile besides its blocks.
@@ -117,6 +119,7 @@ impl OwnedTile {
             step: 0,
             pruned_bytes: None,
             informed: BTreeSet::new(),
+            has_inherited: false,
         }
     }
 
@@ -136,6 +139,7 @@ impl OwnedTile {
             tile: _,
             expected: _,
             informed: _,
+            has_inherited: _,
             missing,
             buffer,
             summary,
@@ -249,6 +253,7 @@ impl OwnedTile {
         }
         let feedback = self.feedback.get_or_insert_default();
         context.exchange.receiver(&self.tile).inherit(feedback, message)?;
+        self.has_inherited = true;
         if step > self.step {
             (self.step, feedback.message) = (step, compress_feedback(message));
             self.informed.clear();
@@ -440,8 +445,8 @@ impl OwnedTile {
                 let sample = Received { blocks, feedback, work_bytes };
                 context.exchange.receiver(&self.tile).feedback(sample, draws, &mut pruned[..len])
             })?;
-        // Until the next step is due, the old feedback may be inherited from a larger sample.
-        if newer.has_missed && self.due_step() > self.step {
+        // Inherited feedback comes from another sample, so this one may lie outside it by chance.
+        if newer.has_missed && self.due_step() > self.step && !self.has_inherited {
             // The sooner the tile starts again, the less must be read twice (journal 155).
             return Err(gridshift_reduce::Error::FeedbackFailed.into());
         }
