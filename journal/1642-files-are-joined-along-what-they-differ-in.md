@@ -12,6 +12,7 @@ Archives have a file for each level, member, region or hour of the day, or a Zar
 
 As in xarray's `combine_by_coords`, two files have the same labels on an axis or lie side by side. Unlike there, levels, members and times may alternate, and a hole is refused and not filled with NaN.
 Latitudes that alternate are a shifted grid. Times alternate only if the files are equally frequent or one fills the other's gaps, and their bounds do not overlap, so daily and monthly means are not mixed.
+A mean or a sum without bounds, which `cell_methods` tells, lasts as long as the files' steps: two daily means stamped at 0 and 12 h are not one series.
 Files that no label tells apart are refused, and the message names `open_mfdataset(combine="nested")`.
 
 The test cuts a cube at random along four axes and compares the join with the cube.

@@ -120,6 +120,24 @@ def test_means_of_the_same_days_do_not_alternate(tmp_path, cluster):
     assert "their times overlap" in refusal(cluster, tmp_path, daily(0), daily(12))
 
 
+@pytest.mark.parametrize(
+    ("methods", "status"), [("time: sum", 2), ("area: time: mean", 2), ("time: point lat: mean", 0)]
+)
+def test_means_without_bounds_do_not_alternate(tmp_path, cluster, methods, status):
+    days = [weather(3, start=f"2020-01-01 {hour}:00") for hour in ("00", "12")]
+    files = [data.assign(t2m=data["t2m"].assign_attrs(cell_methods=methods)) for data in days]
+    cluster.run(write_files(tmp_path / "in", files), tmp_path / "out", status=status)
+
+
+def test_other_names_for_the_sides_of_a_square_are_not_guessed(tmp_path, cluster):
+    early, late = (
+        data.isel(lat=slice(4)).assign_coords(lat=np.arange(4.0), lon=np.arange(4.0))
+        for data in (EARLY, LATE)
+    )
+    late = late.transpose("time", "lon", "lat").rename(lon="x", lat="y")
+    assert "their dimensions are" in refusal(cluster, tmp_path, early, late)
+
+
 LATITUDES = np.array([-60.1, -30.7, 0, 30.7, 60.1])
 
 

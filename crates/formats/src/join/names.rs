@@ -50,8 +50,11 @@ pub(super) fn unify(files: &mut [DataFile]) {
                 if renamed.contains_key(old) || renamed.contains_key(new) {
                     continue;
                 }
+                // If two dimensions have those labels, as in a square, the file may be transposed.
+                let alike = (model.dims.iter())
+                    .filter(|dim| have_same_labels(file.labels_of(old), model_file.labels_of(dim)));
                 if is_time(file, variable, old) && is_time(model_file, model, new)
-                    || have_same_labels(file.labels_of(old), model_file.labels_of(new))
+                    || alike.eq([new])
                 {
                     renamed.insert(old.clone(), new.clone());
                 }

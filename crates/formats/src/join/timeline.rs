@@ -96,18 +96,32 @@ impl<'a> Joined<'a> {
         let is_too_long = |side: usize| {
             let name = dates[side].coordinate.attributes.get("bounds");
             let bounds = name.and_then(|name| files[side].coordinate(name.as_str()?));
-            bounds.and_then(|bounds| shortest(bounds.instants().get(..2)?)) > both
+            let stated = bounds.and_then(|bounds| shortest(bounds.instants().get(..2)?));
+            let is_period = is_over_periods(self.parts[pair[side]], time);
+            stated.or(ours.into_iter().chain(theirs).min().filter(|_| is_period)) > both
         };
-        if (ours == theirs || both == ours || both == theirs) && !is_too_long(0) && !is_too_long(1)
-        {
+        let reason = if ours != theirs && both != ours && both != theirs {
+            "they are not of one frequency"
+        } else if is_too_long(0) || is_too_long(1) {
+            "by their bounds or cell_methods they cover the same periods"
+        } else {
             return Ok(());
-        }
+        };
         let date = dates[1].times().expect("its dates were read").label(first);
-        let difference = format!(
-            "their times overlap, but only the second has {date}, and they are not of one frequency"
-        );
+        let difference =
+            format!("their times overlap, but only the second has {date}, and {reason}");
         Err(self.conflict(pair, &difference))
     }
+}
+
+/// Whether `cell_methods` says that each value of `part` stands for a period, as a mean or a sum does.
+fn is_over_periods(part: Part, time: &JoinedAxis) -> bool {
+    let methods = part.variable.attributes.get("cell_methods").and_then(serde_json::Value::as_str);
+    let is_time = |name: &str| ["time", time.dim, time.coordinate].contains(&name);
+    (methods.unwrap_or_default().split_whitespace())
+        .skip_while(|word| !word.strip_suffix(':').is_some_and(is_time))
+        .find(|word| !word.ends_with(':'))
+        .is_some_and(|method| method != "point")
 }
 
 /// Notes a time step that two files have, each at its own index.
