@@ -37,5 +37,6 @@ The share of the year that one hour from every reader makes depends on the width
 
 1. With a wire that costs cycles, is it better to wait for the first bounds, or to read on and filter blocks when they leave the log?
 2. At full size, where does the core's time go now, and what does the loss of 13 machines cost?
+3. The first runs used builds without LTO, and such a build can have far slower kernels. What does a release build take for the full-size year, with default settings, and with 13 machines lost?
 
 Journal 1302 has the answers.
