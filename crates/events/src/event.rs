@@ -95,6 +95,14 @@ define_events! {
         by: String,
     } => INFO, "attempt_preempted", "a job that waits for its store gives its space to another";
 
+    /// A sub-shuffle starts again, because an input chunk was replaced while it ran.
+    InputReplaced {
+        /// The job's id.
+        job: String,
+        /// The index of the sub-shuffle.
+        sub_shuffle: u64,
+    } => INFO, "input_replaced", "a sub-shuffle starts again, since its input has changed";
+
     /// A job is tried again after a failure. A clean exit is none.
     RetryCharged {
         /// The job's id.

@@ -201,6 +201,7 @@ impl<'a> Supervisor<'a> {
                     return self.on_outcome(id, Outcome::Failed(error));
                 }
                 precompute::give_up(self.state, id, &error);
+                Event::InputReplaced { job: job_id.to_string(), sub_shuffle: index }.emit();
                 self.report(job_id, index, None, &error.to_string());
                 self.requeue(id);
             }

@@ -13,13 +13,14 @@ fn input_mechanisms() -> Vec<EventPattern> {
     vec![
         pattern!(Engine(LeaderStarted { aggregates_partially: true, .. })),
         pattern!(Engine(LeaderStarted { uses_feedback: true, .. })),
-        pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("has changed since")),
+        pattern!(Engine(InputReplaced { .. })),
         pattern!(PoisonChunkRead),
     ]
 }
 
 fn other_mechanisms() -> Vec<EventPattern> {
     vec![
+        pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("has changed since")),
         pattern!(Engine(LeaderStarted { compacts_eagerly: true, .. })),
         pattern!(Engine(LeaderStarted { epoch: 1, .. })),
         pattern!(Engine(CoordinatorElected { term: 2 })),
