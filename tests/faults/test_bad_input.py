@@ -96,8 +96,9 @@ def test_an_input_that_changes_after_it_was_read(tmp_path, new_cluster):
         changed = opens.paths[0]
         changed.write_bytes(chunk_path(source, 0 if changed.parts[-3] != "0" else 1).read_bytes())
 
-    assert str(changed.relative_to(source)) in cluster.wait(job, status=1)["error"]
-    assert_2020_is_absent(dest)
+    assert cluster.wait(job)["state"] == "committed"
+    MEDIAN.check(source, dest)
+    gridshift("verify", dest)
 
 
 def packed_anew(write_source):

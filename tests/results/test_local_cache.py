@@ -14,7 +14,7 @@ import xarray as xr
 from zarr.codecs import BloscCodec
 
 import gridshift as python_api
-from support import MAIN_JOB, Cluster, chunk_hashes, gridshift
+from support import MAIN_JOB, Cluster, Opens, chunk_hashes, gridshift
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
 from support.faults import BadDisk, Held, Proxy
@@ -391,11 +391,14 @@ def test_a_file_that_changed_while_it_was_read_is_not_cached(new_cluster, tmp_pa
     """Its bytes could be half old and half new, under the new version."""
     source = write(weather(800), tmp_path / "in", {"time": 1})
     cluster, chunk, job = new_cluster(1, CACHE), chunk_path(source, 100), request(2019, 2019)
-    with Held(chunk) as held:
-        first = cluster.submit(source, tmp_path / "first", *job)
-        held.wait_for_reader()
-        wait_until(lambda: cluster.status(first)["wall_s"] > 2, "the versions to have been listed")
-        chunk.touch()
+    with contextlib.ExitStack() as watching:
+        with Held(chunk) as held:
+            first = cluster.submit(source, tmp_path / "first", *job)
+            held.wait_for_reader()
+            wait_until(lambda: cluster.status(first)["wall_s"] > 2, "the versions to be listed")
+            chunk.touch()
+            opens = watching.enter_context(Opens(chunk.parent))
+        assert cluster.wait(first)["local_cache_hits"] > 0
     # The year is read a second time, and that chunk must not come from the cache.
-    assert 0 < cluster.wait(first)["local_cache_hits"] < 365
+    assert opens.paths == [chunk, chunk]
     job.check(source, tmp_path / "first")
