@@ -68,9 +68,12 @@ def test_spill_is_gone_after_a_failure(tmp_path, budgeted, large_year):
     nodes = budgeted(2, memory_mib=64, scratch_mib=512)
     last = chunk_path(large_year, 364)
     copy = shutil.copy(last, tmp_path)
-    with stuck_with_spill(nodes, large_year, tmp_path / "out") as job:
-        os.replace(copy, last)  # The same bytes, for the next test, but another version.
-    assert nodes.cluster.wait(job, status=1)["state"] == "failed"
+    try:
+        with stuck_with_spill(nodes, large_year, tmp_path / "out") as job:
+            last.unlink()
+        assert nodes.cluster.wait(job, status=1)["state"] == "failed"
+    finally:
+        os.replace(copy, last)  # For the next test.
     nodes.wait_for_empty_scratch()
 
 
