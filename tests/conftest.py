@@ -78,6 +78,14 @@ def index_cache(tmp_path_factory) -> Path:
     return Path(os.environ["XDG_CACHE_HOME"], "gridshift/index")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def clusters_run_small_requests():
+    """A test that gives `compute` a cluster is about its nodes, however small the input is."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("gridshift.api.computation._MAX_INPUT_BYTES_BESIDE_CLUSTER", 1)
+        yield
+
+
 @pytest.fixture
 def new_cluster(tmp_path):
     """`new_cluster(nodes, *node_options, location=, env=)` starts a cluster for this test."""

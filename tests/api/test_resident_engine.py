@@ -12,7 +12,7 @@ import pytest
 import xarray as xr
 
 import gridshift
-from gridshift.api.computation import Computation
+from gridshift.api.computation import _MAX_INPUT_BYTES_BESIDE_CLUSTER, Computation
 from support import wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import Held
@@ -33,6 +33,8 @@ def no_jobs(monkeypatch):
     def start(*_, **__):
         pytest.fail("a job was started")
 
+    limit = "gridshift.api.computation._MAX_INPUT_BYTES_BESIDE_CLUSTER"
+    monkeypatch.setattr(limit, _MAX_INPUT_BYTES_BESIDE_CLUSTER)  # As it is outside the tests.
     return lambda: monkeypatch.setattr(Computation, "_start", start)
 
 
