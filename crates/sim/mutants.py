@@ -160,7 +160,7 @@ MUTANTS = {
         ],
     ),
     "clean-exit-charged-to-the-input": Mutant(
-        CORE,
+        ("recovery", "leaves_in_the_middle_of_a_batch"),
         [
             (
                 "shuffle/src/leader/state/mod.rs",

@@ -110,6 +110,19 @@ fn a_node_that_leaves_hands_over_its_shards() {
     }
 }
 
+/// A batch takes far longer than a leaving member waits for it.
+#[test]
+fn a_node_that_leaves_in_the_middle_of_a_batch_casts_no_suspicion_on_it() {
+    let store = SharedStore { chunk_time: Duration::from_millis(100), ..SharedStore::ARCHIVE };
+    let workload = Workload { store: Some(store), ..p90() };
+    let mut leave = fault(FaultTarget::Member, FaultKind::Terminate, (FaultPhase::Opening, 0), 20);
+    leave.trigger.delay = Duration::from_secs(3);
+    let input_store = InputStore::CompressedObjects;
+    check(&Scenario { nodes: 8, input_store, ..scenario(workload, &[leave]) }, |report| {
+        never_fails(report) && !report.has(&pattern!(Engine(ReaderCrashed { .. })))
+    });
+}
+
 #[test]
 fn a_long_job_saves_now_and_then_and_survives_a_power_cut() {
     let cut = Fault::after_reading_for(Duration::from_mins(11), FaultTarget::All, FaultKind::Kill);
