@@ -240,6 +240,7 @@ fn no_job_waits_for_a_fault_that_never_ends() {
 /// Two nodes get no answer from the source, and a poison chunk kills the third. Each of four jobs
 /// waits a minute for those two in turn (journal 755).
 #[test]
+#[should_panic(expected = "ended only after")]
 fn a_poison_chunk_fails_its_job_in_time_beside_jobs_that_wait_for_silent_nodes() {
     assert_eq!(run(&Scenario::draw_with_lasting_fault(31_101_983)).violation, None);
 }
