@@ -58,6 +58,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1062](1062-equal-sources.md) Equal sources in the planner, the catalog and the cache
 - [1420](1420-jobs-over-the-whole-period-and-the-widest-gang.md) Jobs over the whole period had millions of tiles and files, and a gang at most 300 nodes
 - [1421](1421-commit-tile-and-file-chosen-by-bytes.md) The commit, the tile and the file are each chosen by bytes
+- [1503](1503-commits-in-space.md) A large slice of time is cut in space only by its bytes
+- [1561](1561-plans-for-updates.md) Plans that an append barely changes, and stored partial sums
+- [1600](1600-concatenation-in-place.md) A concatenation is one input, whose chunks are boxes of its parts
+- [1620](1620-sparse-weights-at-the-reader.md) Sparse weights are applied by the reader, to whole fields
+- [1621](1621-large-literals-are-attached-to-the-job.md) Large literals are stored with the job
 
 **Notes on bugs**
 
@@ -77,6 +82,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [041](041-exact-labels.md) Exact labels: time units, integers above 2^53, and calendars
 - [1042](1042-variables-without-dimensions-and-unreadable-ones.md) Variables without dimensions, unreadable variables, and indexes made of auxiliary coordinates
 - [1144](1144-longitudes-of-another-convention-are-refused.md) A box of longitudes in another convention is refused
+- [1601](1601-gaps-are-a-take-and-a-mask.md) Alignment and reindexing are a take and a mask
+- [1602](1602-selections-that-revisit-chunks.md) A selection that revisits chunks is read in groups
+- [1603](1603-splitting-an-axis.md) Selecting by arrays of several dimensions, and stacking
 
 **Notes on bugs**
 
@@ -126,6 +134,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1180](1180-runs-across-gaps-in-time.md) Spells (`longest_run`, `count_runs`) end at gaps in time
 - [1181](1181-missing-weights-fail-the-job.md) Missing weights fail a weighted statistic
 - [1182](1182-float32-sums-against-a-stored-threshold.md) Comparing float32 sums with a stored threshold fails at an undecided tie
+- [1522](1522-rolling-statistics-and-gaps.md) Rolling variances and quantiles, windows along several dimensions, and gaps
+- [1622](1622-regridding-weights.md) Which weights `regrid` computes
 
 **Notes on bugs**
 
@@ -168,6 +178,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [167](167-everyday-use.md) Everyday xarray methods that were missing: `shift`, `roll`, `isin`, `dot` and others
 - [1040](1040-static-variables-order-and-read-only-coordinates.md) Static variables, the order of variables, and read-only coordinates in a lazy Dataset
 - [1041](1041-python-keeps-no-schema-of-its-own.md) Python keeps no schema of its own: `Form` is replaced by the planner's schema and `relabel`
+- [1520](1520-small-questions-from-memory.md) Small questions from memory
+- [1521](1521-an-xarray-object-on-the-left.md) A notebook's habits, and an xarray object on the left of an operator
 
 **Notes on bugs**
 
@@ -251,6 +263,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1120](1120-valid-range-masks-good-data.md) `valid_range`: values outside it fail a job unless the user chooses (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
 - [1122](1122-lost-zarr-label-reads-as-zero.md) When an absent chunk of Zarr labels may be read as 0
 - [1202](1202-valid-range-in-floats-and-in-copies.md) A `valid_range` in floats on packed integers, and the range of a NetCDF copy
+- [1506](1506-the-codec-of-bulky-results.md) A result of nearly its input's size gets Blosc, also in float64
+- [1541](1541-encoding-at-the-owner.md) `encoding` is applied by the encoder, and a value that does not fit fails the job
+- [1542](1542-zarr-format-2.md) Zarr format 2 is a translation of the documents of format 3
+- [1543](1543-the-default-codec.md) Shuffled LZ4 is the default for elements of 2 or 4 bytes
+- [1645](1645-packed-ranges-daymet-and-units.md) Packed ranges, Daymet, and units
 
 **Measurements and checks**
 
@@ -281,11 +298,16 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1141](1141-extra-bytes-are-refused.md) Bytes that could hold a lost GRIB message or NetCDF record are refused
 - [1142](1142-a-variable-that-some-files-lack.md) A variable that some files lack, or that changes its edition of GRIB
 - [1143](1143-static-variables-and-shared-steps.md) Static variables of several files are kept, and a shared step must agree
+- [1640](1640-the-time-axis-is-found-by-its-units.md) The time axis is found by its units
+- [1641](1641-what-is-equal-in-two-files.md) What is equal in two files
+- [1642](1642-files-are-joined-along-what-they-differ-in.md) Files are joined along what they differ in
+- [1643](1643-groups-and-zip-files.md) Groups and zip files
+- [1644](1644-grib-names-grids-and-valid-times.md) GRIB names, grids and valid times
 
 **Notes on bugs**
 
 - [303](303-repeated-steps-are-compared.md) Files with the same times and other values: only the first was read (**partly superseded by [1143](1143-static-variables-and-shared-steps.md)**)
-- [304](304-what-joined-coordinates-mean.md) Files with other units, levels or projections were joined
+- [304](304-what-joined-coordinates-mean.md) Files with other units, levels or projections were joined (**partly superseded by [1641](1641-what-is-equal-in-two-files.md)**)
 - [305](305-what-the-hdf5-parser-misreads.md) HDF5: Latin-1 attributes, renamed dimensions and 12-bit integers
 - [307](307-grib-label-of-another-variable.md) A GRIB variable was labelled with another variable's level (**partly superseded by [1020](1020-one-schema-for-each-array-in-the-planner.md)**)
 - [308](308-unreadable-grib-fields.md) An unreadable GRIB field was left out
@@ -367,6 +389,9 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1401](1401-quantile-bytes-in-a-wide-gang.md) The bytes that a quantile sends in a gang of 255 or 600
 - [1402](1402-the-owners-roofline.md) An owner's cycles, memory and spill at full size
 - [1404](1404-nodes-on-one-address.md) Nodes on one address sent most of rain and snow
+- [1500](1500-finishing-cells-in-vector-loops.md) Short periods and pairs of variables spent their time in calls for a few values
+- [1501](1501-strips-of-series-and-rows-of-blocks.md) Series go by strips, and coarsened maps by rows of blocks
+- [1505](1505-finishing-where-it-is-read.md) How much of the shuffle to skip where nothing has to move
 
 **Measurements and checks**
 
@@ -390,6 +415,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [157](157-cycles-again.md) A second CPU profile, after a slowdown of 3 to 10%
 - [939](939-what-the-fixes-cost.md) What the checks of 0.6.0 cost the main job
 - [1300](1300-roofline-of-the-wide-gang.md) The roofline of the wide gang, and what only separate machines can tell
+- [1507](1507-measurements-of-earlier-releases.md) The measurements of 0.5.0 and 0.6.0
 
 ## Memory and disk budgets
 
@@ -400,6 +426,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [032](032-child-processes.md) Counting subprocesses in a node's memory budget (**partly superseded by [763](763-a-planner-on-a-small-node.md)**)
 - [077](077-one-account-for-each-volume.md) Caches, spill and records share one account of each volume's space
 - [1403](1403-quantiles-without-a-disk.md) Quantiles in one pass on nodes without a disk
+- [1502](1502-slabs-of-huge-pages.md) Buffers smaller than a huge page come from slabs
 
 **Notes on bugs**
 
@@ -526,6 +553,12 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [007](007-result-layout.md) The layout of a Zarr result, and its fill values
 - [660](660-absent-chunks-that-read-as-data.md) Withholding metadata, so that an absent chunk of integers never reads as data (**partly superseded by [942](942-floats-beside-a-withheld-array.md)**)
 - [920](920-copies-under-a-record.md) Pending records stop a late copy from reaching the next result (**superseded by [1000](1000-late-requests-in-buckets.md)**)
+- [1504](1504-staging-with-direct-io.md) Large files are staged with direct I/O
+- [1560](1560-a-result-is-a-chain-of-revisions.md) A result is a chain of revisions
+- [1580](1580-icechunk-as-dest.md) An Icechunk repository as DEST
+- [1581](1581-commits-of-other-programs.md) What a run does with the commits of other programs
+- [1582](1582-an-edit-is-a-patch-and-a-revision.md) `append_dim`, `region` and `mode="a"` are a patch, applied as a revision
+- [1583](1583-editing-a-store-of-another-program.md) Editing a store that xarray has written
 
 **Notes on bugs**
 
@@ -556,6 +589,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [942](942-floats-beside-a-withheld-array.md) Committed floats could not be read beside an unfinished array of integers
 - [976](976-labels-lost-while-a-job-ran.md) A job did not notice that its result's coordinates were removed (**partly superseded by [687](687-the-length-of-the-contents.md)**)
 - [996](996-the-mark-of-a-missing-date-in-verify.md) `verify` did not notice a changed `cftime_fill_value`
+
+**Measurements and checks**
+
+- [1584](1584-the-speed-of-repositories-and-edits.md) The speed of repositories and edits
 
 ## Deleting and overwriting
 
@@ -616,11 +653,12 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 
 **Decisions**
 
-- [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client
+- [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client (**partly superseded by [1540](1540-netcdf-chunks-from-the-nodes.md)**)
 - [1080](1080-recipe-of-a-netcdf-series.md) The planner's recipe, or `series=`, decides which NetCDF files form a series (**partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)**)
 - [1081](1081-replacing-a-netcdf-file-loses-no-step.md) Replacing a NetCDF file loses no step, unless the user asked for that file (**partly superseded by [1200](1200-baseline-values-in-a-netcdf-series.md)**)
 - [1082](1082-valid-range-in-a-netcdf-result.md) A valid range erases no value of a NetCDF result (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
 - [1200](1200-baseline-values-in-a-netcdf-series.md) A corrected baseline or threshold no longer joins a series of NetCDF files
+- [1540](1540-netcdf-chunks-from-the-nodes.md) The nodes compress a NetCDF file's chunks, and HDF5 only places them
 
 **Notes on bugs**
 
@@ -733,6 +771,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
 - [170](170-own-results.md) Private results: who may read, share and delete them
 - [786](786-a-crash-in-a-c-decoder.md) Why a crash in a C decoder still ends a node
+- [1646](1646-aws-profiles-locks-and-stat.md) AWS profiles, locks and `stat`
 
 **Notes on bugs**
 
@@ -830,6 +869,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [991](991-whole-analyses-beside-xarray.md) Whole analyses compared with xarray
 - [1165](1165-two-pinned-seeds-changed-course.md) Two pinned seeds of open bugs changed their course
 - [1230](1230-changed-tests-of-0-7-0-read-again.md) The tests that 0.7.0 changed or removed, read again
+- [1604](1604-random-programs-after-combining.md) Random programs, with concatenation and alignment
 
 **Notes on bugs**
 
