@@ -45,7 +45,7 @@ pub struct Manifest {
     pub files: Vec<Staged>,
     /// The chunks of an Icechunk repository, which stay where they were written. The commit takes them
     /// out of `files`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub references: Vec<Staged>,
 }
 
