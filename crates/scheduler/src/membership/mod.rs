@@ -263,9 +263,14 @@ impl Membership {
         self.departures.expect(now, capacities);
     }
 
-    /// Whether a node that is larger than all live ones has gone recently, and may come back.
+    /// Whether a node that is larger than all others is leaving or has gone recently, and may come back.
     pub fn expects_larger_node(&self) -> bool {
-        !self.departures.larger_than(&self.live_capacities()).is_empty()
+        let has_replacement = |leaving: &LiveNode| {
+            let mut staying = self.nodes.values().filter(|node| !node.is_draining);
+            staying.any(|node| is_as_large(node.status.capacity, leaving.status.capacity))
+        };
+        self.nodes.values().any(|node| node.is_draining && !has_replacement(node))
+            || !self.departures.larger_than(&self.live_capacities()).is_empty()
     }
 
     /// The capacities of the live nodes, and of the larger nodes that may come back.
