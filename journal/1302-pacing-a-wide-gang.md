@@ -35,8 +35,23 @@ The target was 100 s. Why the last run was slower than the first is not known. O
 
 A mean of 8 GB each took 24.7 s and sent 2.9%, where 1d1c6d4b took 97 s and sent 56% ([1380](1380-packed-partial-aggregates.md)).
 
+## A release build
+
+dafa0247 with default settings, on 255 new machines. One run each, with equal and checked answers.
+
+| | Seconds | Read | Sent |
+|---|---|---|---|
+| 8 GB each, cold and warm | 45.7, 35.6 | 1.00 | 9.5%, 9.7% |
+| The same on 16 of them | 23.5, 19.7 | 1.00 | 6.7% |
+| A full-size year | **196** | 1.00 | 8.9% |
+| The same, with 13 nodes killed after about 95 s | 221: **1.13 times** | **1.10** | 9.5% |
+
+So LTO was not the cause, and **the full-size year is no faster than at 1d1c6d4b,** which took 188 s on other machines. A machine of the wide gang has 55% of its rate in a narrow one.
+
+**Reading ended after about 125 s, and the job took 70 s more.** Of those, 16.5 s count as committing. Before, 24 s followed the last read. For the last 65 s the cores were 3 to 7% busy, which suggests one slow owner. The cause was not found, and is the first thing to look at.
+The start is still slow too: 20% of the input took 50 s.
+
 ## What is left
 
 - The network takes about half of each core.
 - A few slow machines add a tail of 7 to 15 s, and the commit 4.5 s.
-- The loss of 13 machines was started, but its result was not fetched.
