@@ -67,15 +67,27 @@ pub(super) struct MemberState {
     pub pace: Pace,
     /// The time that the gang has lost in waiting for the batches in `in_hand`.
     pub read_delay: Delay,
-    /// Whether the member's reads take so long that others repeat them.
-    pub is_overdue: bool,
+    /// Set if the member takes so long that others repeat its batches.
+    pub overdue: Option<Overdue>,
     /// The owners that the member could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
     /// At the member's last report: how many batches were assigned to readers and had not reached it.
     pub lag: Option<f64>,
 }
 
+/// Which of a late member's batches others repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Overdue {
+    /// Those that it has not read. The rest may wait for the same owner as everybody's.
+    Unread,
+    All,
+}
+
 impl MemberState {
+    pub fn is_overdue(&self) -> bool {
+        self.overdue.is_some()
+    }
+
     /// Whether it still reports, and is not excluded.
     pub fn is_active(&self) -> bool {
         !self.is_silent && self.exclusion.is_none()
@@ -93,17 +105,18 @@ impl MemberState {
         !self.in_hand.is_empty() && !self.report.as_ref().is_some_and(is_stalled)
     }
 
-    /// Whether the leader counts on the batches that it has in hand.
+    /// Whether the leader counts on all the batches that it has in hand.
     pub fn is_awaited(&self) -> bool {
-        self.is_active() && !self.is_overdue
+        self.is_active() && !self.is_overdue()
     }
 
     /// The batches in its hand that it has not read yet.
     pub fn reading(&self) -> impl Iterator<Item = u32> {
-        let is_read = |batch: &u32| {
-            self.report.as_ref().is_some_and(|report| report.delivering.contains(batch))
-        };
-        self.in_hand.keys().copied().filter(move |batch| !is_read(batch))
+        self.in_hand.keys().copied().filter(|&batch| !self.is_delivering(batch))
+    }
+
+    fn is_delivering(&self, batch: u32) -> bool {
+        self.report.as_ref().is_some_and(|report| report.delivering.contains(&batch))
     }
 
     pub fn batches_being_read(&self) -> usize {
@@ -123,7 +136,7 @@ impl MemberState {
     }
 
     pub fn may_read(&self) -> bool {
-        self.is_ready() && !self.is_overdue && self.unreachable_owners.is_empty()
+        self.is_ready() && !self.is_overdue() && self.unreachable_owners.is_empty()
     }
 }
 
@@ -170,7 +183,7 @@ impl Members {
                 last_report_at: now,
                 is_silent: false,
                 exclusion: None,
-                is_overdue: false,
+                overdue: None,
                 pace: Pace::default(),
                 read_delay: Delay::default(),
                 unreachable_owners: BTreeMap::new(),
@@ -185,7 +198,7 @@ impl Members {
     pub fn take_losses(&mut self) -> bool {
         let mut has_losses = std::mem::take(&mut self.has_departures);
         for member in &mut self.all {
-            let reliance = match (member.is_ready(), member.is_overdue) {
+            let reliance = match (member.is_ready(), member.is_overdue()) {
                 (false, _) => Reliance::None,
                 (true, true) => Reliance::Shards,
                 (true, false) => Reliance::ShardsAndBatches,
@@ -267,7 +280,7 @@ impl Members {
                 member.pace.owning_since_tick += since(report.owning, last.owning);
             }
         }
-        member.is_overdue &= !member.in_hand.is_empty();
+        member.overdue.take_if(|_| member.in_hand.is_empty());
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
         if let Some(error) = report.error.take() {
             member.exclusion = Some(ExclusionReason::Failed(error.failure));
@@ -278,10 +291,12 @@ impl Members {
         done
     }
 
-    /// The batches that awaited members are reading or delivering.
+    /// The batches that members are reading or delivering, and that the leader still counts on.
     pub fn in_hand(&self) -> impl Iterator<Item = u32> {
-        let awaited = self.all.iter().filter(|member| member.is_awaited());
-        awaited.flat_map(|member| member.in_hand.keys().copied())
+        self.active().filter(|member| member.overdue != Some(Overdue::All)).flat_map(|member| {
+            let in_hand = member.in_hand.keys().copied();
+            in_hand.filter(|&batch| !member.is_overdue() || member.is_delivering(batch))
+        })
     }
 
     /// Marks the members that have timed out.

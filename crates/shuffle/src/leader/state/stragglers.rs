@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::{
     Leader,
     assign::OWNERS_PER_LOSS,
-    members::{ExclusionReason, MemberState},
+    members::{ExclusionReason, MemberState, Overdue},
 };
 use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
 
@@ -140,7 +140,11 @@ impl Leader {
                 member.read_delay = Delay::default();
             } else if have_most_delivered || have_most_read && member.batches_being_read() > 0 {
                 member.read_delay.add(passed, worked);
-                member.is_overdue |= member.read_delay.justifies_repeat(repeat_time, min_delay);
+                if member.is_overdue() || member.read_delay.justifies_repeat(repeat_time, min_delay)
+                {
+                    let overdue = if have_most_delivered { Overdue::All } else { Overdue::Unread };
+                    member.overdue = member.overdue.max(Some(overdue));
+                }
             }
         }
     }
