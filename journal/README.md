@@ -870,6 +870,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1165](1165-two-pinned-seeds-changed-course.md) Two pinned seeds of open bugs changed their course
 - [1230](1230-changed-tests-of-0-7-0-read-again.md) The tests that 0.7.0 changed or removed, read again
 - [1604](1604-random-programs-after-combining.md) Random programs, with concatenation and alignment
+- [1660](1660-changed-tests-read-again.md) The tests that changed with checkpoints, the deadline and updates, read again
 
 **Notes on bugs**
 
