@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import gridshift
+from gridshift.api.computation import _MAX_INPUT_BYTES_BESIDE_CLUSTER
 from support.clients.page import ask
 from support.data.archives import synthetic, weather, write
 from support.multi_user import MEAN, MultiUserCluster
@@ -26,6 +27,8 @@ def test_a_user_sees_their_own_jobs_and_computes_on_their_cluster(
     earlier = site.run("ada", site.era, site.ada / "<b>.zarr", *MEAN)["id"]
     monkeypatch.setenv("GRIDSHIFT_TOKEN", site.tokens["ada"])
     monkeypatch.chdir(site.vault)
+    limit = "gridshift.api.computation._MAX_INPUT_BYTES_BESIDE_CLUSTER"
+    monkeypatch.setattr(limit, _MAX_INPUT_BYTES_BESIDE_CLUSTER)  # As it is outside the tests.
     largest = gridshift.source(site.era).t2m.max()
 
     with pytest.raises(gridshift.AccessDenied, match="temp_store="):
