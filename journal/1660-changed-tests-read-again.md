@@ -33,3 +33,10 @@ No change that was read lets a wrong number pass.
 - No test was found in which a chunk is replaced more than three times, so that the job must fail.
 - `docs/limits.md` and promises 16 and 32 of `tests/promises/PROMISES.md` still say that a changed input fails the job.
 - `damaged_or_unwritten_blocks_are_read_again` now has no spare memory, and takes a costly recovery as proof that a full disk has struck. No control shows that recovery is cheap without that fault.
+
+## Changed afterwards, and read by nobody else
+
+- `test_a_fast_source_and_a_slow_network` has links of 4 MB/s for the median, not 10, and the same assertions. The median now sends so little that it ended in 2 to 3 s,
+  and in 9 of 16 runs no status showed a wait for the network, which must last 0.1 s. At 4 MB/s each of 12 runs showed it at least six times.
+  At 1 and 2 MB/s the share that was sent fell as low as 0.063, close to the test's 0.06. Why is not known.
+- `test_a_user_sees_their_own_jobs_and_computes_on_their_cluster` restores the real limit on requests that need no job, which a fixture lowers for all tests.

@@ -18,17 +18,20 @@ from support.servers.s3 import free_port
 DECILES = (*MEDIAN[:3], "--reduce=quantile:0.1,0.2,0.3,0.4,0.5,0.6,0.7,0.8,0.9")
 
 
+# The status shows only waits of over 0.1 s, so a job that sends less needs a slower link.
 @pytest.mark.parametrize(
-    ("job", "share"), [(RECHUNK, 0.4), (MEDIAN, 0.06)], ids=["all", "filtered"]
+    ("job", "share", "bytes_per_s"),
+    [(RECHUNK, 0.4, 10e6), (MEDIAN, 0.06, 4e6)],
+    ids=["all", "filtered"],
 )
 def test_a_fast_source_and_a_slow_network(
-    tmp_path, budgeted, assert_as_without_pressure, job, share
+    tmp_path, budgeted, assert_as_without_pressure, job, share, bytes_per_s
 ):
     source, dest = synthetic("2019..2019", "80x160"), tmp_path / "out"  # 449 MB
     nodes, links = budgeted(0, memory_mib=64, scratch_mib=256), []
     with contextlib.ExitStack() as proxies:
         for _ in range(3):
-            port, link = free_port(), Throttle(10e6)
+            port, link = free_port(), Throttle(bytes_per_s)
             proxies.enter_context(Proxy(("127.0.0.2", port), ("127.0.0.1", port), link))
             nodes.add(f"--listen=127.0.0.1:{port}", "--advertise=127.0.0.2")
             links.append(link)
