@@ -31,3 +31,12 @@ On a cluster the leader still hands batches to any reader, so a short period's p
 ## Found on the way
 
 The checkpoint of a rechunk with streamed tiles was never restored, because the longest block that it could take back was 0 bytes.
+
+## The main job afterwards
+
+`bench.speed.one_machine`, 12.6 GB on 16 quiet cores, alternately. Nothing was gained, and it takes a tenth more memory.
+
+| Seconds | 1d1c6d4b | f3ecc39c | Bare decoding |
+|---|---|---|---|
+| zstd | 2.36, 2.57, 2.86 | 2.45, 2.32, 2.79 | 1.05 to 1.43 |
+| Blosc | 1.65, 1.69, 1.89 | 1.67, 1.67, 1.75 | 0.32 to 0.38 |
