@@ -40,3 +40,10 @@ No change that was read lets a wrong number pass.
   and in 9 of 16 runs no status showed a wait for the network, which must last 0.1 s. At 4 MB/s each of 12 runs showed it at least six times.
   At 1 and 2 MB/s the share that was sent fell as low as 0.063, close to the test's 0.06. Why is not known.
 - `test_a_user_sees_their_own_jobs_and_computes_on_their_cluster` restores the real limit on requests that need no job, which a fixture lowers for all tests.
+
+## A race in the test of joining nodes
+
+`test_nodes_that_join_are_used_by_a_running_job` held one chunk. If the first node read the rest of that year meanwhile, one of the two newcomers often read nothing: in 12 of 30 runs.
+A new case holds every hundredth chunk of the year, so that work is left, with the same assertion. In 24 runs each newcomer read at least 11%.
+**The cause in the engine remains.** Probably a newcomer joins the nearly finished year, and not the one that is still to be read.
+A second reader rejected the new case as a replacement. So the old one stays, as an expected failure that is not strict, until the engine is mended.

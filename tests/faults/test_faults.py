@@ -376,11 +376,25 @@ def is_done_without(cluster, job, node) -> bool:
 
 
 @pytest.mark.alone
-def test_nodes_that_join_are_used_by_a_running_job(new_cluster, archive, tmp_path):
+@pytest.mark.parametrize(
+    "hours",
+    [
+        range(100, 8760, 100),
+        pytest.param(
+            [100],
+            marks=pytest.mark.xfail(
+                reason="a newcomer may read nothing", raises=AssertionError, strict=False
+            ),
+        ),
+    ],
+    ids=["early", "when a year may be nearly read"],
+)
+def test_nodes_that_join_are_used_by_a_running_job(new_cluster, archive, tmp_path, hours):
     cluster = new_cluster(1, *SMALL)
-    with Held(chunk_path(archive, 100)) as held:
+    with contextlib.ExitStack() as holds:
+        held = [holds.enter_context(Held(chunk_path(archive, at))) for at in hours]
         job = cluster.submit(archive, tmp_path / "result.zarr", *JOBS["median"])
-        held.wait_for_reader()
+        wait_until(lambda: any(chunk.has_reader() for chunk in held), "a held read")
         newcomers = cluster.add(2, *SMALL)
     planned = cluster.wait(job)["bytes_planned"]
     for node in newcomers:

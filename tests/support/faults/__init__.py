@@ -52,11 +52,11 @@ class Held(contextlib.AbstractContextManager):
         fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, signal.SIGURG)  # Ignored, unlike SIGIO.
         fcntl.fcntl(self._descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
 
+    def has_reader(self) -> bool:
+        return fcntl.fcntl(self._descriptor, fcntl.F_GETLEASE) != fcntl.F_WRLCK
+
     def wait_for_reader(self):
-        wait_until(
-            lambda: fcntl.fcntl(self._descriptor, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
-            "a reader to open the held file",
-        )
+        wait_until(self.has_reader, "a reader to open the held file")
 
     def __exit__(self, *_):
         os.close(self._descriptor)
