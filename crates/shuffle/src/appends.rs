@@ -17,7 +17,7 @@ use gridshift_storage::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Task, receipts::version_hash};
+use crate::{Task, version_hash::version_hash};
 
 /// What readers add up for the pieces of partly filled inputs. It is 0 for all others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Pod, Zeroable)]

@@ -62,6 +62,7 @@ mod recipe;
 mod result_cache;
 mod shard_buffers;
 mod task_plan;
+mod version_hash;
 mod wire;
 mod worker;
 

@@ -12,7 +12,7 @@ use gridshift_reduce::TileCounts;
 use gridshift_storage::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, appends::PartlyFilledHashes};
+use crate::{Attempt, appends::PartlyFilledHashes, version_hash::version_hash};
 
 /// What a reader counted in a block. Summaries add up.
 #[derive(
@@ -44,11 +44,6 @@ impl AddAssign for ReadSummary {
         self.version_hashes = self.version_hashes.wrapping_add(other.version_hashes);
         self.partly_filled = self.partly_filled + other.partly_filled;
     }
-}
-
-/// A hash of one input's number and version.
-pub(crate) fn version_hash(input: u32, version: Version) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&version.0.to_le_bytes(), input.into())
 }
 
 /// An owner's statement that a shard is staged, with the counts of what it was made from.

@@ -12,12 +12,10 @@ use gridshift_grid::Dtype;
 use gridshift_plan::Codec;
 
 use super::{
-    compress::{bound, compress},
-    stream::CompressorProgress,
+    compress::{BLOCK_BYTES, bound, compress},
+    progress::CompressorProgress,
 };
 
-/// The input of one block, in a chunk that is at least this long.
-pub(super) const BLOCK_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = 16;
 /// Where the header has the lengths of the input and of the output.
 const INPUT_AT: usize = 4;
@@ -85,7 +83,7 @@ fn first_block(bytes: usize) -> usize {
     HEADER_BYTES + 4 * bytes.div_ceil(BLOCK_BYTES)
 }
 
-/// See [`compress_in_place`](super::compress::compress_in_place).
+/// See [`compress_in_place`](super::in_place::compress_in_place).
 pub(super) fn in_place(dtype: Dtype, buffer: &mut [u8], headroom: usize) -> io::Result<usize> {
     let mut pieces = Pieces::new(dtype, buffer.len() - headroom);
     let mut end = pieces.header_bytes();

@@ -11,6 +11,7 @@ use gridshift_plan::Codec;
 use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
 
 use super::blosc_stream::BloscStream;
+pub use super::progress::CompressorProgress;
 use crate::{Error, Result};
 
 /// Compresses one chunk piece by piece. The output is the same as if the chunk were encoded at once.
@@ -26,19 +27,6 @@ enum CompressorState {
     /// The queue holds the output of at most one step.
     Gzip(Box<GzEncoder<VecDeque<u8>>>),
     Blosc(BloscStream),
-}
-
-/// How far one call to a [`ChunkCompressor`] got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CompressorProgress {
-    /// Bytes taken from the start of the input.
-    pub read_bytes: usize,
-    /// Bytes put at the start of the output.
-    pub written_bytes: usize,
-    /// Whether the output is now complete.
-    pub is_done: bool,
-    /// Whether the compressor has read the whole chunk, and needs it once more from its start.
-    pub restarts: bool,
 }
 
 impl ChunkCompressor {
@@ -139,7 +127,10 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
-    use crate::codec::compress::{bound, compress, compress_in_place, headroom_bytes};
+    use crate::codec::{
+        compress::{bound, compress},
+        in_place::{compress_in_place, headroom_bytes},
+    };
 
     /// Stretches of noise, of zeros, of a slow ramp and of a short pattern with rare changes.
     fn mixed(len: usize, stretch_len: usize) -> Vec<u8> {

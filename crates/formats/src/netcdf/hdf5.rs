@@ -3,15 +3,13 @@
 //! The structures are in the [HDF5 file format
 //! specification](https://support.hdfgroup.org/documentation/hdf5/latest/_f_m_t3.html).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt::Display};
 
 use hdf5_reader::{Attribute, Dataset, Datatype, Hdf5File, group::Group, storage::Storage};
 use netcdf_reader::{
     NcAttrValue, NcAttribute, NcGroup, NcMetadataMode, NcVariable,
     nc4::{attributes::is_internal_attribute, groups::build_group_at_path},
 };
-
-use super::header::damaged;
 
 /// How the `NAME` of a dimension without a coordinate starts.
 const DIMENSION_ONLY: &str = "This is a netCDF dimension but not a netCDF variable";
@@ -210,4 +208,8 @@ fn datatype_message(file: &dyn Storage, address: u64) -> Option<(u64, bool)> {
         }
     }
     None
+}
+
+pub(super) fn damaged(error: impl Display) -> String {
+    format!("it is truncated, corrupt or not NetCDF ({error})")
 }

@@ -4,7 +4,7 @@
 //! The formats are in the [NetCDF user's
 //! guide](https://docs.unidata.ucar.edu/nug/current/file_format_specifications.html).
 
-use std::{collections::BTreeSet, fmt::Display};
+use std::collections::BTreeSet;
 
 use gridshift_grid::Dtype;
 use hdf5_reader::{
@@ -18,7 +18,7 @@ use netcdf_reader::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::hdf5;
+use super::hdf5::{self, damaged};
 use crate::{
     cf::decode::bits_of,
     references::{ChunkIndex, Filter, StoredArray},
@@ -82,10 +82,6 @@ pub(super) fn parse(file: &DynStorage, group: &str) -> Result<Header, String> {
         }
         _ => Err("it does not start as a NetCDF file does".into()),
     }
-}
-
-pub(super) fn damaged(error: impl Display) -> String {
-    format!("it is truncated, corrupt or not NetCDF ({error})")
 }
 
 /// The type of a variable's elements, if they are numbers or characters.

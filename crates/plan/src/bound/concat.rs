@@ -13,15 +13,13 @@ use gridshift_grid::{
     index::{length, total},
 };
 use gridshift_reduce::Expr;
-use serde::Serialize;
 
 use super::{
     array::{Array, AxisLink},
     broadcast::Broadcast,
-    graph::{Axis, Graph, NodeId, NodeKind, Operand},
+    graph::{Axis, ConcatNode, ConcatPart, Graph, MAX_TOTAL_BYTES, NodeId, NodeKind, Operand},
     links, map,
     picks::Picks,
-    scan::MAX_TOTAL_BYTES,
     select,
 };
 use crate::{
@@ -36,27 +34,6 @@ use crate::{
 /// The most arrays behind one concatenation, through all that are nested in it. A task lists those
 /// that it reads.
 const MAX_ARRAYS: usize = 2048;
-
-/// Arrays that lie one after another along an axis.
-#[derive(Clone, Serialize)]
-pub(crate) struct ConcatNode {
-    pub dim: String,
-    pub parts: Vec<ConcatPart>,
-    /// The axes that the node has in place of `dim`, if it has several, each with its length.
-    pub split_into: Vec<(String, u64)>,
-    /// How many scans and earlier results the parts read.
-    arrays: usize,
-}
-
-/// One stretch of a concatenation. Like a map, it repeats its operands along the axes that they lack.
-#[derive(Clone, Serialize)]
-pub(crate) struct ConcatPart {
-    pub len: u64,
-    /// None of them is a map.
-    pub operands: Vec<Operand>,
-    /// `None` if the part has the stored bits of its one operand.
-    pub expr: Option<Expr>,
-}
 
 /// The concatenation of the one array of each of `inputs`.
 pub(super) fn bind(

@@ -26,7 +26,7 @@ pub fn label_digests(
     dataset: &Dataset,
     plan: &LogicalPlan,
 ) -> Result<Vec<BTreeMap<String, String>>, InvalidRequest> {
-    let (graph, yielded) = super::bind_operators(dataset, plan, false)?;
+    let (graph, yielded) = super::operators::bind_operators(dataset, plan, false)?;
     let of_output = |arrays: &[Array]| {
         let dims =
             arrays.iter().flat_map(|array| array.schema.dim_names().map(move |dim| (dim, array)));

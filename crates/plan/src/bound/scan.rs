@@ -6,7 +6,7 @@ use gridshift_grid::{Concatenated, Dataset, InvalidRequest, Variable};
 use super::{
     array::Array,
     concat::concatenate,
-    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, repeated},
+    graph::{Axis, AxisLabels, Graph, MAX_TOTAL_BYTES, NodeId, NodeKind, Operand, repeated},
     picks::Picks,
 };
 use crate::{
@@ -18,10 +18,6 @@ use crate::{
     options::AbsentChunks,
     schema::{Schema, attributes::Derivation, coordinate::Coordinate},
 };
-
-/// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
-/// plan then stay far from overflow.
-pub(crate) const MAX_TOTAL_BYTES: u64 = 1 << 56;
 
 /// The axis of length 1 that a catalog gives a variable without dimensions. Its scan hides that.
 pub const SCALAR_AXIS: &str = "no dimension";

@@ -5,10 +5,7 @@ use gridshift_grid::{AxisChunks, InvalidRequest, Region, index::product};
 use super::{build::StageBuilder, concat, regroup::regroup};
 use crate::{
     AbsentChunks, ConcatenatedPart, Concatenation, InputAxis, Origin, PipelineInput, View,
-    bound::{
-        concat::ConcatNode,
-        graph::{Axis, NodeKind},
-    },
+    bound::graph::{Axis, ConcatNode, NodeKind},
     lower::LoweredInput,
 };
 

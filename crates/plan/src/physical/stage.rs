@@ -14,7 +14,7 @@ use super::{
     output::{Output, OutputPart},
 };
 use crate::{
-    bound::{graph::AxisRole, scan::MAX_TOTAL_BYTES},
+    bound::graph::{AxisRole, MAX_TOTAL_BYTES},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::AxisSlice,
     weighting::SourceAxis,

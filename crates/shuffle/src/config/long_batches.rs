@@ -3,12 +3,12 @@
 //! Every batch sends a partial result for each cell that it touches, so long batches send least.
 //! Short ones end together, and little is read again when one is lost (journal 1380).
 
-use gridshift_grid::Tile;
 use gridshift_reduce::{ExchangeOptions, MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts};
 use gridshift_runtime::Capacity;
 
 use super::{
     Batching, Rounds, Sizing,
+    group_order::GroupOrder,
     sizer::{BATCH_MEMORY_DIVISOR, BATCHES_PER_PERMIT, Candidate, Sizer},
 };
 
@@ -49,35 +49,6 @@ const BLOCK_MEMORY_DIVISOR: u64 = 24;
 const MAX_SHARE_SENT: f64 = 0.5;
 /// About the length of a block in which nothing is flushed, with its header in a frame.
 const EMPTY_BLOCK_BYTES: f64 = 200.0;
-
-/// How a tile's time steps pass through its groups. A monthly climatology of 30 years has 12 groups,
-/// and 360 *spans* of consecutive time steps that belong to one group.
-#[derive(Clone, Copy)]
-pub(super) struct GroupOrder {
-    groups: u64,
-    spans: u64,
-}
-
-impl GroupOrder {
-    /// The order along the first reduced axis, in the finest of the groupings of `tile`.
-    pub fn of(tile: &Tile) -> Self {
-        let groups = tile.groups.iter().flatten().next().map_or(1, Vec::len).max(1) as u64;
-        let runs = tile.keys.iter().flat_map(|(_, keys)| keys.groups.runs_in(0..keys.groups.len()));
-        let spans: u64 = runs.map(|run| if run.step == 0 { 1 } else { run.len }).sum();
-        let finer = |a: Self, b: Self| if b.groups > a.groups { b } else { a };
-        tile.further.iter().map(Self::of).fold(Self { groups, spans: spans.max(groups) }, finer)
-    }
-
-    /// The spans that remain if the time steps are cut into so many `parts`, for each group.
-    fn spans_per_group(self, parts: u64) -> f64 {
-        (self.spans + parts - 1) as f64 / self.groups as f64
-    }
-
-    /// The share of a tile's cells that one of so many `parts` of its time steps touches.
-    fn share_touched(self, parts: u64) -> f64 {
-        (self.spans_per_group(parts) / parts as f64).min(1.0)
-    }
-}
 
 impl Sizing {
     /// How many batches a reader on `node` asks for. It queues no large long ones: a slow reader would

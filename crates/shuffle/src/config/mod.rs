@@ -10,6 +10,7 @@
 //! decided here changes the result.
 
 mod batches;
+mod group_order;
 mod limits;
 mod long_batches;
 mod owner;

@@ -8,7 +8,7 @@ use gridshift_reduce::{Exchange, ExchangeOptions, TileCosts};
 
 use super::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
-    Sizing, long_batches::GroupOrder,
+    Sizing, group_order::GroupOrder,
 };
 use crate::{Task, wire::frame};
 

@@ -263,7 +263,7 @@ mod tests {
     use gridshift_storage::Version;
 
     use super::*;
-    use crate::receipts::version_hash;
+    use crate::version_hash::version_hash;
 
     /// What the two blocks of a batch report, if its first input is in this `version`.
     fn reading(version: u64) -> [u64; 2] {

@@ -10,7 +10,7 @@ use gridshift_runtime::{Buffer, Reservation};
 use gridshift_timing::{Activity, during};
 
 use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
-use crate::{appends::PartlyFilledHashes, receipts::version_hash};
+use crate::{appends::PartlyFilledHashes, version_hash::version_hash};
 
 /// The decoded chunks of one round. The buffers are reused from round to round.
 pub(super) struct RoundBuffer {

@@ -22,8 +22,11 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{PathHandle, claimed::lasting_inode};
+use super::PathHandle;
+use crate::read::recent::OVERLAYFS_MAGIC;
 
+/// The type of FUSE file systems, as `statfs(2)` lists it.
+const FUSE_MAGIC: i128 = 0x6573_5546;
 /// The extended attribute that says who may use a file or folder.
 const ACCESS: &str = "system.posix_acl_access";
 /// The extended attribute that new files in a folder inherit, in place of the umask.
@@ -243,7 +246,7 @@ pub(crate) fn set_readers(folder: &File, readers: &[Reader]) -> io::Result<()> {
 }
 
 /// Whether `folder` is on a file system with POSIX ACLs.
-pub(super) fn are_supported(folder: &File) -> bool {
+fn are_supported(folder: &File) -> bool {
     matches!(fgetxattr(folder, ACCESS, &mut [0_u8; 0][..]), Ok(_) | Err(Errno::NODATA))
 }
 
@@ -252,6 +255,14 @@ pub fn are_missing(path: &Path) -> bool {
     let look = |folder| rustix::fs::getxattr(folder, ACCESS, &mut [0_u8; 0][..]).err();
     path.ancestors().map(look).find(|&error| error != Some(Errno::NOENT))
         == Some(Some(Errno::NOTSUP))
+}
+
+/// The inode number of `folder`, if every node sees the same one for as long as the folder exists.
+/// File systems without ACLs are not trusted to, and keep no result private anyway.
+fn lasting_inode(folder: &File) -> io::Result<Option<u64>> {
+    let kind = i128::from(rustix::fs::fstatfs(folder)?.f_type);
+    let is_lasting = ![OVERLAYFS_MAGIC, FUSE_MAGIC].contains(&kind) && are_supported(folder);
+    Ok(Some(folder.metadata()?.ino()).filter(|_| is_lasting))
 }
 
 pub(super) fn own_uid() -> u32 {

@@ -4,17 +4,12 @@
 //! folder of their own.
 
 use std::{
-    fs::File,
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::Path,
 };
 
 use super::{Links, OpenRoot, acl, if_found};
-use crate::read::recent::OVERLAYFS_MAGIC;
-
-/// The type of FUSE file systems, as `statfs(2)` lists it.
-const FUSE_MAGIC: i128 = 0x6573_5546;
 
 /// A request extension for a write: it fails unless the store's folder is the one that a job claimed.
 #[derive(Clone, Debug)]
@@ -43,12 +38,4 @@ impl ClaimedFolder {
             .then_some(root)
             .ok_or_else(|| io::Error::new(ErrorKind::PermissionDenied, problem))
     }
-}
-
-/// The inode number of `folder`, if every node sees the same one for as long as the folder exists.
-/// File systems without ACLs are not trusted to, and keep no result private anyway.
-pub(super) fn lasting_inode(folder: &File) -> io::Result<Option<u64>> {
-    let kind = i128::from(rustix::fs::fstatfs(folder)?.f_type);
-    let is_lasting = ![OVERLAYFS_MAGIC, FUSE_MAGIC].contains(&kind) && acl::are_supported(folder);
-    Ok(Some(folder.metadata()?.ino()).filter(|_| is_lasting))
 }

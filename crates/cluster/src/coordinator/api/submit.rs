@@ -33,7 +33,7 @@ use crate::{
         jobs::{
             JobDirectory, PlannedJob, Planner,
             records::{self, decode_plan, save_job},
-            reference_tables,
+            reference_tables, unsaved,
         },
     },
     election::{StoreAccess, StoreNeeds},
@@ -216,7 +216,7 @@ impl SubmissionPipeline {
         let mut replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
         replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
         if is_known? {
-            return records::check_not_taken_back(&self.context, id).await.map(|()| Some(id));
+            return unsaved::check_not_taken_back(&self.context, id).await.map(|()| Some(id));
         }
         let locations = [source.clone(), dest.clone()];
         let dest_lock = self.dest_locks.lock(&real_dest);
@@ -394,7 +394,7 @@ impl SubmissionPipeline {
         // never returns, and the client submits to that one.
         context.retry(|| context.lease.confirm()).await;
         if let Err(error) = saved {
-            return Err(records::take_back(context, record, error).await);
+            return Err(unsaved::take_back(context, record, error).await);
         }
         Event::JobAccepted {
             job: record.id.to_string(),

@@ -19,6 +19,7 @@ pub(crate) mod reference_tables;
 mod snapshot;
 mod unfenced;
 mod unloaded;
+pub(crate) mod unsaved;
 mod update_estimate;
 
 pub(crate) use self::{

@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     array::ZarrOutput, conversion::Conversion, decode::ChunkDecompressor, shard::ShardShape, v2,
 };
-use crate::{ChunkCompressor, Error, Result, TileEncoder, codec::compress};
+use crate::{
+    ChunkCompressor, Error, Result, TileEncoder,
+    codec::{compress, in_place},
+};
 
 /// The [`TileEncoder`] that writes the chunks or shards of Zarr arrays.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,13 +163,13 @@ impl TileEncoder for ZarrEncoder {
     fn headroom_bytes(&self, chunk_bytes: u64) -> Option<u64> {
         let codec = self.targets[0].codec;
         let is_uniform = self.targets.iter().all(|target| target.codec == codec);
-        compress::headroom_bytes(codec, chunk_bytes)
+        in_place::headroom_bytes(codec, chunk_bytes)
             .filter(|_| self.files == FileLayout::Plain && is_uniform && !self.converts())
     }
 
     fn encode_in_place(&self, field: usize, buffer: &mut [u8], headroom: usize) -> Result<usize> {
         let EncoderTarget { path, codec, dtype, .. } = &self.targets[field];
-        compress::compress_in_place(*codec, *dtype, buffer, headroom)
+        in_place::compress_in_place(*codec, *dtype, buffer, headroom)
             .map_err(|cause| Error::Unencodable { array: path.clone(), cause })
     }
 

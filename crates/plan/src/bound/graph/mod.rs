@@ -23,12 +23,15 @@ pub(crate) use self::{
     groups::{BlockedAxis, KeyedGroups, Periods, Role, Section},
     weighted::{MatrixNode, WeightedNode},
 };
-use super::concat::ConcatNode;
 use crate::{
     logical::literal::qualified_name,
     options::{AbsentChunks, ChunkSize, KeyLabels},
     schema::attributes::Derivation,
 };
+
+/// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
+/// plan then stay far from overflow.
+pub(crate) const MAX_TOTAL_BYTES: u64 = 1 << 56;
 
 /// The most tiles or periods on one axis. Planning takes time in proportion to their number.
 pub(crate) const MAX_TILES_PER_AXIS: u64 = 1 << 22;
@@ -90,6 +93,27 @@ pub(crate) struct Operand {
     pub node: NodeId,
     /// The node's dimensions, all of length 1, that take no part in broadcasting.
     pub dropped: BTreeSet<String>,
+}
+
+/// Arrays that lie one after another along an axis.
+#[derive(Clone, Serialize)]
+pub(crate) struct ConcatNode {
+    pub dim: String,
+    pub parts: Vec<ConcatPart>,
+    /// The axes that the node has in place of `dim`, if it has several, each with its length.
+    pub split_into: Vec<(String, u64)>,
+    /// How many scans and earlier results the parts read.
+    pub arrays: usize,
+}
+
+/// One stretch of a concatenation. Like a map, it repeats its operands along the axes that they lack.
+#[derive(Clone, Serialize)]
+pub(crate) struct ConcatPart {
+    pub len: u64,
+    /// None of them is a map.
+    pub operands: Vec<Operand>,
+    /// `None` if the part has the stored bits of its one operand.
+    pub expr: Option<Expr>,
 }
 
 /// One reduction of one input.

@@ -7,8 +7,9 @@ use super::label_axis;
 use crate::{
     bound::{
         array::{Array, AxisLink},
-        concat::{ConcatNode, ConcatPart},
-        graph::{Axis, Graph, Node, NodeId, NodeKind, Operand, key, repeated},
+        graph::{
+            Axis, ConcatNode, ConcatPart, Graph, Node, NodeId, NodeKind, Operand, key, repeated,
+        },
         map,
     },
     logical::{check_name, invalid_operator, operator::OperatorId},

@@ -10,6 +10,7 @@ mod rolling;
 mod rolling_across;
 mod rolling_rows;
 mod series;
+mod window_state;
 
 use std::{fmt::Debug, ops::Range, panic::RefUnwindSafe};
 

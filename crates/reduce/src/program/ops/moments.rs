@@ -6,7 +6,7 @@
 
 use num_bigint::BigInt;
 
-use super::rolling::WindowState;
+use super::window_state::WindowState;
 
 /// An integer in which the sums are kept.
 pub(super) trait Integer: Default {

@@ -8,7 +8,10 @@ use gridshift_grid::keyword_enum;
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use super::moments::{I256, Moments, unit_of};
+use super::{
+    moments::{I256, Moments, unit_of},
+    window_state::WindowState,
+};
 use crate::{
     QuantileMethod, Window, aggregate::Superaccumulators, quantile::QuantilePosition,
     values::decode::ValueRange,
@@ -138,16 +141,6 @@ impl fmt::Display for Rolling {
             None => Ok(()),
         }
     }
-}
-
-/// What a reduction keeps of the valid values in a window. They leave in the order of their entry.
-pub(super) trait WindowState {
-    fn enter(&mut self, value: f64);
-
-    fn leave(&mut self, value: f64);
-
-    /// The reduction of the `valid` values that are in the window, of which there is at least one.
-    fn result(&self, valid: u64) -> f64;
 }
 
 /// The exact sum, in which a value that has left leaves no rounding error behind.
