@@ -12,7 +12,7 @@ import pytest
 
 from support import BINARY, gridshift, start, wait_until
 from support.faults import Held, pause
-from support.hosted import Years, gone, node_pids
+from support.hosted import Years, gone, node_processes
 
 
 @pytest.fixture
@@ -39,7 +39,7 @@ def halfway(years, temporary):
         held.wait_for_reader()
         next(line for line in run.stderr if json.loads(line)["sub_shuffles_committed"])
         children = psutil.Process(run.pid).children()
-        yield run, [child.pid for child in children if "node" in child.cmdline()]
+        yield run, [child for child in children if "node" in child.cmdline()]
     with run:
         run.kill()
 
@@ -62,8 +62,8 @@ def test_ctrl_c_cancels_and_leaves_nothing(halfway, temporary):
 
 def test_a_second_ctrl_c_quits_when_the_nodes_do_not_answer(halfway, temporary):
     run, nodes = halfway
-    for pid in nodes:
-        pause(pid)
+    for node in nodes:
+        pause(node.pid)
 
     wait_until(lambda: run.send_signal(signal.SIGINT) or run.poll() is not None, "run to quit")
 
@@ -83,8 +83,8 @@ def test_a_killed_run_leaves_nothing(halfway, temporary):
 def test_a_run_that_loses_all_nodes_says_what_is_committed(halfway, temporary):
     run, nodes = halfway
 
-    for pid in nodes:
-        os.kill(pid, signal.SIGKILL)
+    for node in nodes:
+        node.kill()
 
     error = json.load(run.stdout)["error"]
     assert run.wait() == 1
@@ -126,7 +126,7 @@ def test_a_second_up_adds_nodes_and_down_is_harmless(tmp_path):
     assert not folder.exists()
     try:
         gridshift("up", folder, "--nodes=2", "--threads=1")
-        nodes = node_pids(gridshift("up", folder, "--threads=1"))
+        nodes = node_processes(gridshift("up", folder, "--threads=1"))
     finally:
         stopped = gridshift("down", folder)["nodes_stopped"]
     assert len(nodes) == stopped == 3

@@ -20,6 +20,7 @@ import gridshift
 from support import wait_until
 from support.data.archives import weather, write
 from support.data.cf_archive import cf_dataset, write_cf_archive
+from support.hosted import gone
 
 ENDLESS = "synth://?years=1980..2024&grid=1500x3000&seed=7"
 OPS = ("median", "mean", "sum", "count", "min", "max", "var", "std")
@@ -289,13 +290,6 @@ yearly.to_zarr({os.fspath(dest)!r}, progress=True, {options})
     return python
 
 
-def is_gone(process: psutil.Process) -> bool:
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
-
-
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL], ids=lambda ending: ending.name)
 def test_nothing_outlives_python(tmp_path, dest, ending):
     scratch = tmp_path / "scratch"
@@ -304,7 +298,7 @@ def test_nothing_outlives_python(tmp_path, dest, ending):
         python.send_signal(ending)
         python.communicate()
     assert len(engine) == 5, "the idle engine, the run, its two nodes, and the shell that cleans up"
-    wait_until(lambda: all(map(is_gone, engine)), "the engine to end")
+    wait_until(lambda: gone(engine), "the engine to end")
     assert not list(scratch.iterdir())
 
 

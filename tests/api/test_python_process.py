@@ -3,13 +3,13 @@
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from support import files, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.faults import Held
 from support.hosted import gone
-from support.watch import children
 
 IN_MEMORY = "gridshift.source(xarray.DataArray([[1.0, 2.0]], dims=('a', 'b')), temp_store='.')"
 
@@ -34,7 +34,7 @@ if os.fork() == 0:
 """
     with Held(chunk_path(source, 0)), python(script, tmp_path) as user:
         user.stdout.readline()
-        run = children(user.pid)
+        run = psutil.Process(user.pid).children()
         print(file=user.stdin, flush=True)
         try:
             wait_until(lambda: gone(run), "the job to end", timeout_s=60)

@@ -21,9 +21,9 @@ from support.hosted import gone
 ENDLESS = f"gridshift.source({synthetic('2019..2019', '1000x1500')!r}).t2m.max()"
 
 
-def engines(parent: int | None = None) -> list[int]:
+def engines(parent: int | None = None) -> list[psutil.Process]:
     living = [it for it in psutil.Process(parent).children() if it.status() != "zombie"]
-    return [child.pid for child in living if "serve" in child.cmdline()]
+    return [child for child in living if "serve" in child.cmdline()]
 
 
 @pytest.fixture
@@ -132,11 +132,11 @@ def test_a_killed_engine_costs_only_time(archive, when):
     with ThreadPoolExecutor() as threads:
         with Held(chunk_path(archive, 3)) as held:
             for engine in engines() if when == "idle" else []:
-                os.kill(engine, signal.SIGKILL)
+                engine.kill()
             answer = threads.submit(largest.compute)
             held.wait_for_reader()
             for engine in engines() if when == "reading" else []:
-                os.kill(engine, signal.SIGKILL)
+                engine.kill()
         assert answer.result() == weather().t2m.max()
 
 

@@ -18,7 +18,7 @@ import gridshift as gs
 from gridshift.dask import down, folder_for
 from support import BINARY, gridshift, wait_until
 from support.faults import pause
-from support.hosted import Years, gone, node_pids
+from support.hosted import Years, gone, node_pids, node_processes
 
 MEMORY_LIMIT = 2**30
 
@@ -90,7 +90,7 @@ def test_only_the_result_outlives_dask(years, tmp_path, processes):
     with two_workers(tmp_path, processes=processes) as client:
         job = years.in_python().submit(years.dest, cluster=client)
         job.result()
-        nodes = node_pids(gridshift("status", folder_for(client, str(years.dest))))
+        nodes = node_processes(gridshift("status", folder_for(client, str(years.dest))))
 
     assert len(nodes) == 2
     assert gone(nodes)
@@ -165,7 +165,7 @@ def test_each_worker_gets_one_node_with_its_budgets(client, tmp_path):
 
 def test_workers_come_and_go_during_a_job(client, years, tmp_path):
     folder = tmp_path / "cluster"
-    first = node_pids(up(client, folder))
+    first = node_processes(up(client, folder))
     retired, killed = worker_pids(client).items()
 
     with years.blocked_in_2020(folder) as job:
@@ -194,13 +194,13 @@ def test_a_node_that_dies_is_restarted(client, tmp_path):
 
 
 def test_no_node_outlives_the_dask_cluster(client, tmp_path):
-    nodes = node_pids(up(client, tmp_path / "cluster"))
+    nodes = node_processes(up(client, tmp_path / "cluster"))
     client.cluster.close()
     assert gone(nodes)
 
 
 def test_a_node_that_is_slow_to_leave_is_not_killed(client, tmp_path):
-    nodes = [psutil.Process(pid) for pid in node_pids(up(client, tmp_path / "cluster"))]
+    nodes = node_processes(up(client, tmp_path / "cluster"))
     for node in nodes:
         pause(node.pid)
     with ThreadPoolExecutor() as pool:
@@ -210,12 +210,12 @@ def test_a_node_that_is_slow_to_leave_is_not_killed(client, tmp_path):
             node.resume()
         stopped.result()
     assert not killed
-    assert gone(node.pid for node in nodes)
+    assert gone(nodes)
 
 
 def test_nodes_stay_down_until_the_next_up(client, tmp_path):
     folder = tmp_path / "cluster"
-    nodes = node_pids(up(client, folder))
+    nodes = node_processes(up(client, folder))
 
     gridshift("down", folder)
 
@@ -224,7 +224,7 @@ def test_nodes_stay_down_until_the_next_up(client, tmp_path):
 
     assert gone(nodes)
     wait_until(lambda: all(client.run(have_given_up).values()), "the restarts to be refused")
-    nodes = node_pids(up(client, folder))
+    nodes = node_processes(up(client, folder))
     assert len(nodes) == 2
     down(client)
     assert gone(nodes)

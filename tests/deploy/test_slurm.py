@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 
-import psutil
 import pytest
 import zarr
 from dask_jobqueue import SLURMCluster
@@ -15,7 +14,7 @@ from distributed import Client
 from gridshift.dask import folder_for
 from support import BINARY, S3Server, gridshift, wait_until
 from support.half_read import CHUNKS, HalfRead
-from support.hosted import Years, gone, node_pids
+from support.hosted import Years, gone, node_processes
 from support.servers.slurm import CORES, MACHINES, MEMORY_MIB, Slurm, why_slurm_cannot_run
 
 pytestmark = pytest.mark.skipif(bool(why_slurm_cannot_run()), reason=str(why_slurm_cannot_run()))
@@ -47,7 +46,7 @@ def up(folder, *options, **expected):
 
 
 def machines(status) -> list[str]:
-    return sorted(psutil.Process(pid).environ()["SLURMD_NODENAME"] for pid in node_pids(status))
+    return sorted(node.environ()["SLURMD_NODENAME"] for node in node_processes(status))
 
 
 def test_up_run_down(slurm, folder, years, tmp_path):
@@ -62,19 +61,20 @@ def test_up_run_down(slurm, folder, years, tmp_path):
     years.run(folder)
     years.check()
 
+    nodes = node_processes(status)
     gridshift("down", folder)
-    assert gone(node_pids(status))
+    assert gone(nodes)
     wait_until(lambda: not slurm.jobs(), "the job to end")
     assert not list(local_disk.iterdir())
 
 
 def test_nodes_leave_by_themselves_before_the_time_limit(slurm, folder):
-    status = up(folder, "--nodes=2", "--time=1")
+    nodes = node_processes(up(folder, "--nodes=2", "--time=1"))
     (job,) = slurm.jobs()
 
     wait_until(lambda: not slurm.jobs(), "the job to end", timeout_s=200)
 
-    assert gone(node_pids(status))
+    assert gone(nodes)
     assert (
         slurm.ask("squeue", "--noheader", "--states=all", "--format=%T", "-j", job) == "COMPLETED"
     )
@@ -137,24 +137,24 @@ def test_a_batch_script_runs_a_job_on_its_own_machines(slurm, folder, years):
 
 
 def test_one_killed_node_does_not_end_the_others(slurm, folder, years):
-    victim, *others = node_pids(up(folder, "--nodes=3"))
+    victim, *others = node_processes(up(folder, "--nodes=3"))
 
     with years.blocked_in_2020(folder) as job:
-        psutil.Process(victim).kill()
+        victim.kill()
 
     gridshift("wait", folder, job)
     years.check()
-    assert not any(gone([pid]) for pid in others)
+    assert not any(gone([node]) for node in others)
 
 
 def test_a_job_resumes_in_the_allocation_after_the_time_limit(slurm, folder, years):
-    first = node_pids(up(folder, "--nodes=2", "--time=10"))
+    first = node_processes(up(folder, "--nodes=2", "--time=10"))
     (allocation,) = slurm.jobs()
 
     with years.blocked_in_2020(folder) as job:
         # Slurm checks time limits twice a minute, and by then the file lease may have expired.
-        for pid in first:
-            psutil.Process(pid).suspend()
+        for node in first:
+            node.suspend()
         slurm.ask("scontrol", "update", f"JobId={allocation}", "EndTime=now+1")
         wait_until(lambda: gone(first), "the time limit")
     assert "JobState=TIMEOUT" in wait_until(
@@ -268,8 +268,9 @@ def test_through_dask_jobqueue(slurm, years, tmp_path):
 
         status = gridshift("status", folder_for(client, str(years.dest)))
         assert len(machines(status)) == 2
+        nodes = node_processes(status)
     years.check()
-    wait_until(lambda: gone(node_pids(status)), "the nodes to follow their workers")
+    wait_until(lambda: gone(nodes), "the nodes to follow their workers")
 
 
 def test_nodes_get_their_local_caches(slurm, folder, tmp_path):

@@ -50,7 +50,7 @@ def killed_afterwards(*command, env=None):
         try:
             yield process
         finally:
-            with contextlib.suppress(ProcessLookupError):
+            if process.returncode is None:  # Once it is reaped, its id may be another's.
                 os.killpg(process.pid, signal.SIGKILL)
 
 

@@ -1,15 +1,14 @@
 """Stores that are silent or slow, on real nodes. The simulation tests the long deadlines."""
 
 import contextlib
-import os
 import re
-import signal
 import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from support import wait_until
@@ -75,15 +74,15 @@ def test_a_local_run_waits_for_its_nodes_only_as_long_as_it_is_told(tmp_path):
     request = ("run", source, tmp_path / "out", *MEAN, "--patience=3s")
     with Held(chunk_path(source, 1)) as held, start(*request, stderr=subprocess.PIPE) as client:
         held.wait_for_reader()
-        nodes = children(client.pid)
+        nodes = psutil.Process(client.pid).children()
         try:
             for node in nodes:
-                pause(node)
+                pause(node.pid)
             client.wait(timeout=50)
         finally:
             for node in nodes:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(node, signal.SIGKILL)
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    node.kill()
     assert client.returncode == 1
 
 

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -54,6 +55,15 @@ def wait_for(flag: Path):
 
 def pids_in(folder: Path) -> set[int]:
     return {int(path.name) for path in folder.iterdir() if path.name.isdigit()}
+
+
+def processes_in(folder: Path) -> Iterator[psutil.Process]:
+    """The processes that `pids_in` names. One that is younger than its file has a reused pid."""
+    for pid in pids_in(folder):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process, noted_at = psutil.Process(pid), (folder / str(pid)).stat().st_mtime
+            if process.create_time() < noted_at + 1:  # The time of boot is known to a second.
+                yield process
 
 
 def wait_for_processes(folder: Path, count: int):
@@ -127,7 +137,7 @@ def test_a_fault_fails_the_job_and_the_same_function_resumes(fault, source, new_
     for words in ["the function peak", "in the tile time=365:731, lat=", *FAULTS[fault]]:
         assert words in str(raised.value)
     assert [node.poll() for node in cluster.nodes] == [None, None]
-    wait_until(lambda: gone(pids_in(tmp_path)), "the children to end")
+    wait_until(lambda: gone(processes_in(tmp_path)), "the children to end")
     is_mended.touch()
     job = yearly(source, peak, memory="250MiB", version=1).submit(dest, cluster=cluster.location)
     check(job.result())
@@ -238,7 +248,7 @@ def test_a_trial_ends_the_programs_that_the_function_leaves(source, tmp_path):
         return values.max(axis)
 
     gs.source(source)["t2m"].reduce(gs.function(peak, timeout=100), "time")
-    wait_until(lambda: gone(pids_in(tmp_path)), "the program to end")
+    wait_until(lambda: gone(processes_in(tmp_path)), "the program to end")
 
 
 def test_a_program_ends_with_the_child_that_started_it(source, new_cluster, tmp_path):
@@ -250,7 +260,7 @@ def test_a_program_ends_with_the_child_that_started_it(source, new_cluster, tmp_
     with pytest.raises(gs.FunctionFailed) as raised:
         yearly(source, peak, lat=8).to_zarr(tmp_path / "out.zarr", cluster=cluster.location)
     assert "in segfaults" in str(raised.value)
-    wait_until(lambda: gone(pids_in(tmp_path)), "the programs to end")
+    wait_until(lambda: gone(processes_in(tmp_path)), "the programs to end")
 
 
 def test_a_timeout_may_be_infinite(source):
@@ -324,12 +334,12 @@ def holding(folder: Path):
     return peak
 
 
-def family_of_a_waiting_child(folder: Path) -> tuple[psutil.Process, set[int]]:
+def family_of_a_waiting_child(folder: Path) -> tuple[psutil.Process, list[psutil.Process]]:
     """A node that runs the function of `holding`, and all its descendants."""
     wait_until(lambda: len(pids_in(folder)) >= 2, "the function to start")
     ancestors = psutil.Process(min(pids_in(folder))).parents()
     node = next(process for process in ancestors if process.name() == "gridshift")
-    return node, {process.pid for process in node.children(recursive=True)}
+    return node, node.children(recursive=True)
 
 
 def test_a_killed_node_leaves_no_child_and_changes_no_byte(source, new_cluster, tmp_path):

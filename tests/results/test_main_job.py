@@ -1,8 +1,7 @@
 """The main job and the plain rechunk, from the command line to unmodified xarray."""
 
+import contextlib
 import json
-import os
-import signal
 from collections import Counter
 
 import numpy as np
@@ -13,6 +12,7 @@ import xarray as xr
 from support import MAIN_JOB, Opens, chunk_hashes, gridshift, tree_hashes, wait_until
 from support.data.archives import synthetic, weather, write
 from support.data.oracle import Request, open_zarr
+from support.hosted import gone, node_processes
 
 TILES = {"time": "year", "lat": 4, "lon": 5}
 P90 = {"reduce": ("quantile:0.9",), "by": "year"}
@@ -161,22 +161,18 @@ def test_up_starts_processes_and_down_ends_them(tmp_path):
     folder, scratch = tmp_path / "cluster", tmp_path / "scratch"
     gridshift("up", folder, "--nodes=3", "--memory=256MiB", f"--scratch={scratch}")
     status = gridshift("status", folder)
-    pids = {node["pid"] for node in status["nodes"]}
-
-    def running() -> set[int]:
-        processes = psutil.process_iter(["status"])
-        return pids & {each.pid for each in processes if each.info["status"] != "zombie"}
-
+    nodes = node_processes(status)
     try:
-        assert len(running()) == 3
+        assert [gone([node]) for node in nodes] == [False] * 3
         assert status["coordinator"] in {node["id"] for node in status["nodes"]}
         assert sum(entry.is_dir() for entry in scratch.iterdir()) == 3
         source = synthetic("2019..2019", "9x14")
         outcome = gridshift("run", source, tmp_path / "out", *MAIN_JOB, "--cluster", folder)
         assert outcome["bytes_read"] == 8760 * 9 * 14 * 4
         gridshift("down", folder)
-        wait_until(lambda: not running(), "the nodes to end")
+        wait_until(lambda: gone(nodes), "the nodes to end")
         assert not list(scratch.iterdir())
     finally:
-        for pid in running():
-            os.kill(pid, signal.SIGKILL)
+        for node in nodes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                node.kill()

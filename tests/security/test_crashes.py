@@ -17,6 +17,7 @@ from support import BINARY, gridshift, wait_until
 from support.data.archives import weather, write
 from support.faults import BadDisk, Held
 from support.multi_user import MEAN, MultiUserCluster
+from support.watch import children
 
 # Clears the screen, by a C0 and by a C1 control, and then shows the rest from right to left.
 HOSTILE_NAME = "t\x1b[2J\x9b2J\u202e"
@@ -122,11 +123,6 @@ def test_a_command_limits_its_own_memory_for_metadata(tmp_path, command):
     assert "ulimit -d" in refused.stderr
 
 
-def children_of(pid: int) -> list[int]:
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for children in lists for child in children.read_text().split()]
-
-
 @pytest.mark.parametrize("crash", [signal.SIGSEGV, signal.SIGABRT, signal.SIGKILL])
 def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(shared, crash):
     pid = shared.coordinator()["pid"]
@@ -134,7 +130,7 @@ def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(shared, 
         with Held(shared.era / "t2m/zarr.json") as held:
             job = pool.submit(shared.cluster.run, shared.era, shared.home / "out", *MEAN, status=1)
             held.wait_for_reader()
-            (planner,) = children_of(pid)
+            (planner,) = children(pid)
             os.kill(planner, crash)
         error = job.result()["error"]
     assert "crashed" in error

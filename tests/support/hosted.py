@@ -1,6 +1,7 @@
 """Shared by the Dask and Slurm tests: a job that can be held halfway, and process checks."""
 
 import contextlib
+from collections.abc import Iterable
 from pathlib import Path
 
 import psutil
@@ -52,10 +53,16 @@ def node_pids(status) -> set[int]:
     return {node["pid"] for node in status["nodes"]}
 
 
-def gone(pids) -> bool:
-    def runs(pid):
+def node_processes(status) -> list[psutil.Process]:
+    """Call this while the nodes run. A busy machine reuses a pid within seconds (journal 1720)."""
+    return [psutil.Process(pid) for pid in node_pids(status)]
+
+
+def gone(processes: Iterable[psutil.Process]) -> bool:
+    def runs(process):
         with contextlib.suppress(psutil.NoSuchProcess):
-            return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+            # Only `is_running` notices that the pid now belongs to another process.
+            return process.status() != psutil.STATUS_ZOMBIE and process.is_running()
         return False
 
-    return not any(map(runs, pids))
+    return not any(map(runs, processes))
