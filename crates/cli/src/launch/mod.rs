@@ -163,15 +163,16 @@ impl DownCommand {
             return Ok(0);
         }
         let nodes = client.status().await?.nodes;
+        let stops: Vec<_> = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         client.shut_down().await?;
         let patience = self.client.patience_or(DEFAULT_DOWN_TIMEOUT);
-        let if_running = async |node: &NodeStatus| {
+        let if_running = async |(node, stop): (&NodeStatus, _)| {
             let NodeStatus { id, pid, host, .. } = node;
-            let stopped = timeout(patience, wait_until_stopped(node)).await;
+            let stopped = timeout(patience, stop).await;
             stopped.is_err().then(|| format!("\n  node {id}: process {pid} on {host}"))
         };
         let running: Vec<_> =
-            join_all(nodes.iter().map(if_running)).await.into_iter().flatten().collect();
+            join_all(stops.into_iter().map(if_running)).await.into_iter().flatten().collect();
         if !running.is_empty() {
             let (some, names) = (count(running.len() as u64, "node"), running.concat());
             bail!(

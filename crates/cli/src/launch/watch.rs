@@ -14,30 +14,37 @@ use super::host_name::host_name;
 /// How long `down` tries to connect to a remote node before it takes the node for stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns when the node's process has ended or, on another machine, no longer listens.
-pub async fn wait_until_stopped(node: &NodeStatus) {
+/// Resolves when the node's process has ended or, on another machine, no longer listens.
+///
+/// Call this before the node is told to stop. Afterwards, its pid may belong to another process.
+pub fn wait_until_stopped(node: &NodeStatus) -> impl Future<Output = ()> {
     let is_local = node.host == host_name();
-    let mut backoff = PollBackoff::default();
-    loop {
-        let alive = if is_local {
-            is_running(node.pid)
-        } else {
-            let connected = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
-            matches!(connected.await, Ok(Ok(_)))
-        };
-        if !alive {
-            return;
+    let started = start_time(node.pid);
+    async move {
+        let mut backoff = PollBackoff::default();
+        loop {
+            let alive = if is_local {
+                started.is_some() && start_time(node.pid) == started
+            } else {
+                let connected = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
+                matches!(connected.await, Ok(Ok(_)))
+            };
+            if !alive {
+                return;
+            }
+            backoff.pause().await;
         }
-        backoff.pause().await;
     }
 }
 
-/// Whether the process `pid` exists and is no zombie. One that is still exiting counts as running,
-/// since it holds its files and locks until the end.
-fn is_running(pid: u32) -> bool {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+/// When the process `pid` started, in clock ticks since boot, if it exists and is no zombie. One that
+/// is still exiting counts, since it holds its files and locks until the end.
+fn start_time(pid: u32) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The state follows the command's name, which is in parentheses and may contain any character.
-    stat.rsplit_once(") ").is_some_and(|(_, state)| !state.starts_with(['Z', 'X']))
+    // The state is field 3 in proc_pid_stat(5), and the start time is field 22.
+    let (_, fields) = stat.rsplit_once(") ").filter(|(_, state)| !state.starts_with(['Z', 'X']))?;
+    fields.split(' ').nth(22 - 3)?.parse().ok()
 }
 
 /// The cluster's status, if it answers at the first try.
