@@ -167,6 +167,27 @@ def test_what_would_be_wrong_is_refused_and_nothing_is_written(store, message):
     assert tree_hashes(store.path) == before
 
 
+@only("ours.zarr")
+def test_maxima_do_not_go_into_a_store_of_means(store):
+    store.edit(store.lazy(days(0, 59)).t2m.resample(time="MS").mean())
+    maxima = store.lazy(days(59, 90)).t2m.resample(time="MS").max()
+    with pytest.raises(gs.RequestRefused, match="time: maximum"):
+        store.edit(maxima, **APPEND)
+    methods = gs.open(store.path).t2m.cell_methods
+    assert store.edit(maxima.assign_attrs(cell_methods=methods), **APPEND).sizes["time"] == 3
+
+
+@only("v3.zarr")
+def test_a_region_relabels_no_values_outside_it(store):
+    data = DATA.assign_coords(height=(("lat", "lon"), np.ones((5, 6))), version=("time", [5] * 90))
+    store.begin(data)
+    with pytest.raises(gs.RequestRefused, match="height has other values"):
+        store.edit(days(0, 10, data.assign_coords(height=data.height + 1)), **AUTO)
+    revised = data.assign_coords(version=("time", [1] * 10 + [5] * 80))
+    store.edit(days(0, 10, revised), **AUTO)
+    store.holds(revised)
+
+
 @only("v2.zarr")
 def test_new_values_get_the_packing_and_the_order_of_the_store(store, tmp_path):
     packing = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 280.0, "_FillValue": -9999}

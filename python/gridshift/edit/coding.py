@@ -73,3 +73,13 @@ def check_units(name: str, new: xr.Dataset, old: xr.Dataset) -> None:
             f"{name} is in {ours!r}, and in the store it is in {theirs!r}\n"
             "  Convert it. If both mean the same, give it the store's units with assign_attrs."
         )
+
+
+def check_cell_methods(name: str, new: xr.Dataset, old: xr.Dataset) -> None:
+    """Refuses another statistic than the store's. xarray's reductions add no method."""
+    ours, theirs = (dataset.variables[name].attrs.get("cell_methods") for dataset in (new, old))
+    if None not in (ours, theirs) and not str(ours).startswith(str(theirs)):
+        raise RequestRefused(
+            f"{name} has the cell_methods {ours!r}, and in the store it has {theirs!r}\n"
+            "  Rename it. If both mean the same, give it the store's with assign_attrs."
+        )

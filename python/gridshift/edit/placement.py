@@ -58,13 +58,14 @@ def place(edit: Edit, new: xr.Dataset, requested: Collection[str], old: xr.Datas
     """Places `new` in `old`. Its other variables accompany those that were `requested`."""
     region = _region(edit, new, old)
     values = {*requested, *(f"{name}_count" for name in requested)}
+    in_part = {
+        dim for dim, size in new.sizes.items() if region[dim] != slice(0, old.sizes.get(dim, size))
+    }
     written, added = [], []
     for name, variable in ((str(name), own) for name, own in new.variables.items()):
         grows = edit.append_dim in variable.dims
         if name not in old.variables:
-            is_whole = all(region[dim] == slice(0, old.sizes.get(dim, size))
-                           for dim, size in variable.sizes.items())  # fmt: skip
-            if is_whole and edit.mode != "r+":
+            if in_part.isdisjoint(variable.dims) and edit.mode != "r+":
                 added.append(name)
             elif name in requested:
                 raise RequestRefused(
@@ -76,7 +77,7 @@ def place(edit: Edit, new: xr.Dataset, requested: Collection[str], old: xr.Datas
             )
         elif grows or (name in values and edit.mode != "a-"):
             written.append(name)
-        elif edit.region and name not in old.indexes and set(variable.dims) & set(old.indexes):
+        elif edit.region and _labels_only_the_region(name, in_part, old):
             written.append(name)  # As ERA5's `expver`, which a revision changes.
         elif name not in values:
             _check_is_same(name, variable, old.variables[name], region)
@@ -89,6 +90,12 @@ def place(edit: Edit, new: xr.Dataset, requested: Collection[str], old: xr.Datas
     # The count of a variable that the store has without one is left out.
     added = [name for name in added if name in requested or name.removesuffix("_count") not in old]
     return Placement(region, written, added if set(added) & set(requested) else [])
+
+
+def _labels_only_the_region(name: str, in_part: set[Hashable], old: xr.Dataset) -> bool:
+    """Whether a region may rewrite `name`. It covers the dimensions `in_part` only partly."""
+    dims = set(old[name].dims)
+    return name not in old.indexes and in_part <= dims and not dims.isdisjoint(old.indexes)
 
 
 def _check_is_same(name: str, new: Any, old: xr.Variable, region: Mapping[Hashable, slice]) -> None:

@@ -17,7 +17,7 @@ from zarr.abc.store import Store
 from zarr.core.sync import collect_aiterator
 from zarr.storage import StorePath
 
-from gridshift.edit.coding import Coding, check_units
+from gridshift.edit.coding import Coding, check_cell_methods, check_units
 from gridshift.edit.patch import DOCUMENTS, Patch, read_document
 from gridshift.edit.placement import Placement
 from gridshift.errors import RequestRefused
@@ -71,6 +71,7 @@ def check_fits(placement: Placement, new: Opened, old: Opened) -> None:
         raise RequestRefused("a new variable needs chunks of one length\n  Give chunk a number.")
     for name in placement.written:
         check_units(name, new.decoded, old.decoded)
+        check_cell_methods(name, new.decoded, old.decoded)
         if name in new.decoded.coords and not old.coding(name).is_same_as(new.coding(name)):
             old.coding(name).encode(new.decoded.variables[name].to_base_variable())
 
