@@ -17,5 +17,6 @@ With `tests` on PYTHONPATH:
 
 With `--crowd`, `local` and `driver` simulate forty users instead of four. `checks/` has one check
 for each promise. Faults at exact moments are in tests/faults, faults that never end in
-`test_drills.py`, and `power.py` is for a machine that loses power.
+`test_drills.py`, and `power.py` is for a machine that loses power. `local --recovery` injects
+groups of losses, rolling restarts and drains. `revisions/` checks results that change later.
 """

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.record import Recorder
-from promises.users.command import command, has_reached
+from promises.users.command import PATIENCE, command, has_reached
 from support import start, wait_until
 from support.faults.network import Machine, Network
 from support.watch import files, is_cached_chunk
@@ -21,8 +21,10 @@ NODE_OPTIONS = ("--threads=1", "--memory=96MiB", "--scratch-budget=32MiB")
 # The sources have only just been written, and are replaced by renaming.
 LOCAL_CACHE = ("--local-cache=8MiB", "--settle-time=0s")
 LINK_MBIT_S = 300
+PORT = 7000
 # How long a fault lasts: from well below the failure detector's timeout to well above it.
 LASTS_S = (2, 8)
+BETWEEN_LOSSES_S = 0.4
 
 
 @dataclass(eq=False)
@@ -35,7 +37,10 @@ class Host:
 class Testbed(contextlib.AbstractContextManager):
     """A cluster with one node on each simulated machine, each with a disk of its own."""
 
-    def __init__(self, home: Path, cluster: str, network: Network, local_cache=False):
+    def __init__(
+        self, home: Path, cluster: str, network: Network, local_cache=False, link_mbit_s=LINK_MBIT_S
+    ):
+        self.link_mbit_s = link_mbit_s
         self._cache_options = LOCAL_CACHE if local_cache else ()
         self.cluster = cluster
         self.network = network
@@ -44,14 +49,14 @@ class Testbed(contextlib.AbstractContextManager):
         self._starts = itertools.count()
 
     def add(self) -> Host:
-        host = Host(self.network.add(LINK_MBIT_S), self._home / f"scratch{len(self.hosts)}")
+        host = Host(self.network.add(self.link_mbit_s), self._home / f"scratch{len(self.hosts)}")
         self.hosts.append(host)
         self.boot(host)
         return host
 
     def boot(self, host: Host):
         host.scratch.mkdir(exist_ok=True)
-        where = (f"--scratch={host.scratch}", f"--listen={host.machine.address}:7000")
+        where = (f"--scratch={host.scratch}", f"--listen={host.machine.address}:{PORT}")
         with (self._home / f"node{next(self._starts)}-{host.machine.address}.log").open("w") as log:
             words = ("node", self.cluster, *NODE_OPTIONS, *self._cache_options, *where)
             host.node = start(*words, wrapper=host.machine.wrapper, stdout=log, stderr=log)
@@ -104,11 +109,44 @@ def terminated(testbed: Testbed, victims):
     yield from killed(testbed, victims, signal.SIGTERM)
 
 
-def killed_with_its_disk(testbed: Testbed, victims):
-    for _ in killed(testbed, victims):
+def killed_with_its_disk(testbed: Testbed, victims, how=signal.SIGKILL):
+    for _ in killed(testbed, victims, how):
         for host in victims:
             shutil.rmtree(host.scratch)
         yield
+
+
+def restarted_from_checkpoints(testbed: Testbed, victims):
+    yield from killed_with_its_disk(testbed, victims, signal.SIGTERM)
+
+
+def killed_during_each_others_repair(testbed: Testbed, victims):
+    for host in victims:
+        testbed.stop([host])
+        time.sleep(BETWEEN_LOSSES_S)
+    yield
+    for host in victims:
+        testbed.boot(host)
+
+
+def restarted_in_turn(testbed: Testbed, victims):
+    for host, how in zip(victims, itertools.cycle((signal.SIGKILL, signal.SIGTERM))):
+        testbed.stop([host], how)
+        testbed.boot(host)
+        time.sleep(BETWEEN_LOSSES_S)
+    yield
+
+
+def drained(testbed: Testbed, victims):
+    wait_until(testbed.is_whole, "the coordinator to know every node")
+    for host in victims:
+        outcome = command("drain", testbed.cluster, f"{host.machine.address}:{PORT}", PATIENCE)
+        if outcome["status"] or host.node.wait(timeout=120):
+            raise RuntimeError(f"a drained node has exit status {host.node.poll()}: {outcome}")
+        host.node.stdin.close()
+    yield
+    for host in victims:
+        testbed.boot(host)
 
 
 def paused(testbed: Testbed, victims):
@@ -145,10 +183,10 @@ def incoming_dropped(testbed: Testbed, victims):
 
 def slowed(testbed: Testbed, victims):
     for host in victims:
-        testbed.network.limit(host.machine, LINK_MBIT_S // 30)
+        testbed.network.limit(host.machine, testbed.link_mbit_s // 30)
     yield
     for host in victims:
-        testbed.network.limit(host.machine, LINK_MBIT_S)
+        testbed.network.limit(host.machine, testbed.link_mbit_s)
 
 
 def joined_by_another(testbed: Testbed, _):
@@ -172,6 +210,15 @@ ALL_FAULTS = (
     (slowed, ANYONE),
     (joined_by_another, ["a node"]),
 )
+# Faults for the readers' logs, checkpoints and hand-over. `make test` injects none of these here.
+RECOVERY_FAULTS = (
+    (killed_with_its_disk, ["half"]),
+    (killed_during_each_others_repair, ["a third", "half"]),
+    (restarted_in_turn, ["half", "all"]),
+    (restarted_from_checkpoints, ["all"]),
+    (restarted_from_checkpoints, ["the coordinator", "half"]),
+    (drained, ANYONE),
+)
 
 
 def busy_status(cluster: str) -> dict | None:
@@ -187,20 +234,25 @@ def choose(testbed: Testbed, target: str, status: dict, rng: random.Random) -> l
     if target == "the coordinator":
         pids = [node["pid"] for node in status["nodes"] if node["id"] == status["coordinator"]]
         hosts.sort(key=lambda host: host.node.pid not in pids)
-    return hosts[: {"all": len(hosts), "a third": len(hosts) // 3}.get(target, 1)]
+    return hosts[: len(hosts) // {"all": 1, "half": 2, "a third": 3}.get(target, len(hosts))]
 
 
 def inject_faults(
-    testbed: Testbed, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]
+    testbed: Testbed,
+    record: Recorder,
+    seed: int,
+    rounds: int,
+    is_enough: Callable[[], bool],
+    faults=ALL_FAULTS,
 ):
     """Injects every fault once in each round, and then more faults until `is_enough`.
 
     Each is injected as soon as a job is seen running.
     """
     rng = random.Random(seed)
-    rounds_of_faults = (rng.sample(ALL_FAULTS, len(ALL_FAULTS)) for _ in itertools.count())
+    rounds_of_faults = (rng.sample(faults, len(faults)) for _ in itertools.count())
     for injected, (fault, targets) in enumerate(itertools.chain.from_iterable(rounds_of_faults)):
-        if injected >= rounds * len(ALL_FAULTS) and is_enough():
+        if injected >= rounds * len(faults) and is_enough():
             return
         target, lasts_s = rng.choice(targets), rng.uniform(*LASTS_S)
         status = wait_until(lambda: busy_status(testbed.cluster), "a job to be under way", 300)

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises.driver import Signals, drive
-from promises.faults import Testbed, inject_faults
+from promises.faults import ALL_FAULTS, RECOVERY_FAULTS, Testbed, inject_faults
 from promises.observers.sampler import sample
 from promises.record import Recorder
 from promises.users.command import enable_ctrl_c
@@ -18,22 +18,41 @@ from support.faults.network import HUB_ADDRESS, Network
 NODES = 6
 
 
-def make_record(
-    home: Path, seed: int, rounds: int, s3: bool, crowd: bool, local_cache: bool, precomputes=False
-):
-    record = Recorder(home / "record", "local")
-    signals, clients_over = Signals(), threading.Event()
+@contextlib.contextmanager
+def running_testbed(home: Path, nodes: int, s3: bool, **options):
+    """Yields a started cluster, its store's location, and the folder with that store's files."""
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(Network())
         network.hub.enter()
-        store = str(home / "store")
+        store = str(folder := home / "store")
         if s3:
             server = stack.enter_context(S3Server(home / "s3", HUB_ADDRESS))
             os.environ.update(server.env)
             store = server.bucket()
-        testbed = stack.enter_context(Testbed(home, f"{store}/cluster", network, local_cache))
-        for _ in range(NODES):
+            folder = server.path(store)
+        testbed = stack.enter_context(Testbed(home, f"{store}/cluster", network, **options))
+        for _ in range(nodes):
             testbed.add()
+        yield testbed, store, folder
+
+
+def make_record(
+    home: Path,
+    seed: int,
+    rounds: int,
+    s3: bool,
+    crowd: bool,
+    local_cache: bool,
+    precomputes=False,
+    nodes=NODES,
+    faults=ALL_FAULTS,
+):
+    record = Recorder(home / "record", "local")
+    signals, clients_over = Signals(), threading.Event()
+    with contextlib.ExitStack() as stack:
+        testbed, store, _ = stack.enter_context(
+            running_testbed(home, nodes, s3, local_cache=local_cache)
+        )
         pool = stack.enter_context(ThreadPoolExecutor())
         sampler = pool.submit(sample, testbed.cluster, record, clients_over)
         results = f"{store}/results"
@@ -43,7 +62,12 @@ def make_record(
         driver.add_done_callback(lambda _: clients_over.set())
         try:
             inject_faults(
-                testbed, record, seed, rounds, lambda: signals.played.is_set() or driver.done()
+                testbed,
+                record,
+                seed,
+                rounds,
+                lambda: signals.played.is_set() or driver.done(),
+                faults,
             )
             wait_until(testbed.is_whole, "every node to join again")
         finally:
@@ -61,6 +85,8 @@ if __name__ == "__main__":
     parser.add_argument("--local-cache", action="store_true", help="give each node a local cache")
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     parser.add_argument("--precompute", action="store_true", help="declare every source")
+    parser.add_argument("--nodes", type=int, default=NODES)
+    parser.add_argument("--recovery", action="store_true", help="inject RECOVERY_FAULTS instead")
     given = parser.parse_args()
     enable_ctrl_c()
     make_record(
@@ -71,4 +97,6 @@ if __name__ == "__main__":
         given.crowd,
         given.local_cache,
         given.precompute,
+        given.nodes,
+        RECOVERY_FAULTS if given.recovery else ALL_FAULTS,
     )
