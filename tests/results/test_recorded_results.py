@@ -82,6 +82,7 @@ COMMANDS = {
     "codec_none": "daily --var t2m --chunks time=all --codec none",
     "codec_gzip": "daily --var t2m --reduce mean --codec gzip:3",
     "codec_blosc": "daily --var t2m --chunks time=all,lat=5 --codec blosc:zstd:4",
+    "codec_zstd_rechunk": "daily --var t2m --chunks time=400,lat=5,lon=all --codec zstd",
     "codec_zstd": "daily --var t2m --reduce quantile:0.9 --codec zstd:9",
 }
 

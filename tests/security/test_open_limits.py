@@ -9,7 +9,7 @@ import pytest
 from support import gridshift, wait_until
 from support.clients import wire as w
 from support.data.archives import weather, write
-from support.faults import Proxy
+from support.faults import BadDisk, Held, Proxy
 from support.multi_user import MEAN, MultiUserCluster
 from support.watch import resident_bytes
 
@@ -139,3 +139,16 @@ def test_data_behind_a_skipped_folder_of_a_users_dest_is_found(new_cluster, s3, 
         (litter / str(number)).touch()
     s3.path(f"{bucket}/out/__gridshift0").write_text("mine")
     assert "other data" in shared.run("ada", shared.era, f"{bucket}/out", status=2)["error"]
+
+
+@pytest.mark.xfail(reason="a chunk is first decoded in the node itself", raises=AssertionError)
+def test_a_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
+    source = write(weather(), tmp_path / "in", {"time": 100})
+    chunk = source / "t2m/c/2/0/0"
+    cluster = new_cluster(1, env=BadDisk(tmp_path, chunk, "fatal-reads").env)
+    (node,) = cluster.nodes
+    with Held(chunk):
+        cluster.submit(source, tmp_path / "out", *MEAN)
+
+    wait_until(lambda: node.poll() is not None or cluster.events("job_ended"), "either to end")
+    assert node.poll() is None

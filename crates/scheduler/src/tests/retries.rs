@@ -36,6 +36,22 @@ async fn a_job_fails_for_the_time_that_its_losses_waste_and_not_for_their_number
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sub_shuffle_whose_input_keeps_being_replaced_is_read_again_only_three_times() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "2020..2020").await;
+    let has_ended = [(); 4].map(|()| {
+        let RunningAttempt { attempt, leader, epoch, .. } = cluster.first().unwrap();
+        let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
+        let outcome = Some(Outcome::Stalled(Failure::new(FailureKind::SourceChanged, "")));
+        let leading = Some(LeaderStatus { epoch, outcome, ..LeaderStatus::default() });
+        let status = AttemptStatus { silence: None, attempt, leading, fatal_error: None };
+        cluster.heartbeat(leader, vec![status]);
+        cluster.ended.contains(&1)
+    });
+    assert_eq!(has_ended, [false, false, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn leaders_that_exit_cleanly_are_no_crashes() {
     let mut cluster = TestCluster::new(Queueing::Fair);
     cluster.submit(1, "ada", 1, "2020..2020").await;
