@@ -137,6 +137,20 @@ def test_partial_sums_give_the_same_bits_and_are_kept(cluster, tmp_path, dtype, 
     xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
 
 
+def test_a_years_sum_may_exceed_every_float(cluster, tmp_path):
+    data = weather(3 * 365, (2, 3), "2013-01-01")
+    values = np.random.default_rng(2).uniform(0.5, 1, data.t2m.shape) * np.finfo("f8").max
+    values[:, 1] *= [-1, 2.0**-60, 2.0**-72]
+    # In one row the second year cancels the first, and the third is small.
+    values[365:730, 0], values[730:, 0] = -values[:365, 0], [1, 1e-300, 1e290]
+    archive = GrowingArchive(data.copy(data={"t2m": values}), tmp_path / "in", 3 * 365, 73)
+    request = ("--over=time", "--reduce=mean", "--reduce=sum", "--no-reuse")
+    cluster.run(archive.path, dest := tmp_path / "out", *request, "--update")
+    cluster.run(archive.path, fresh := tmp_path / "fresh", *request)
+    assert np.isfinite(gridshift.open(dest).t2m_mean).all()
+    xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
+
+
 def test_new_netcdf_files_cost_only_their_years(cluster, tmp_path):
     def add(year: str, offset=0):
         (DATA.sel(time=year) + offset).to_netcdf(tmp_path / f"{year}.nc")

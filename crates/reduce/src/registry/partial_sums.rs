@@ -66,7 +66,9 @@ impl Reduction {
     pub fn partial_sum(encoding: &Encoding, count: u64) -> Self {
         let range = ValueDecoder::new(encoding, false).range();
         let headroom = (count.max(1).ilog2() + 1).max(MIN_HEADROOM_BITS);
-        let bits = range.highest_bit.abs_diff(range.lowest_bit) + headroom;
+        // Up to three terms near the end of the range of floats each give up a bit.
+        let flags = if range.highest_bit > f64::MAX_EXP / 2 { 3 } else { 0 };
+        let bits = range.highest_bit.abs_diff(range.lowest_bit) + headroom + flags;
         Self::of(&format!("{}:{}", PARTIAL_SUM.name, bits.div_ceil(f64::MANTISSA_DIGITS)))
     }
 
@@ -122,7 +124,8 @@ impl<const N: usize> Accumulator for ExactTotals<N> {
     }
 
     fn update(&mut self, inputs: &[Values]) {
-        self.sums.iter_mut().zip(inputs).for_each(|(sums, values)| sums.add(values));
+        let add = if N == 1 { Superaccumulators::add } else { Superaccumulators::add_stored };
+        self.sums.iter_mut().zip(inputs).for_each(|(sums, values)| add(sums, values));
     }
 
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {

@@ -6,6 +6,19 @@ use smallvec::SmallVec;
 pub(super) const POSITIVE_INFINITY: u8 = 1;
 pub(super) const NEGATIVE_INFINITY: u8 = 2;
 
+/// A sum can exceed every float. So a stored term of at least 2 to this power has only 52 bits, and its
+/// lowest bit says whether it has been divided by 2 to the power of [`SCALE_BITS`] (journal 1743).
+const MIN_FLAGGED_EXPONENT: i32 = f64::MAX_EXP - SCALE_BITS;
+const SCALE_BITS: i32 = 64;
+
+/// If a `term` of [`ExactSum::into_terms`] stands for more than any float, two factors of that number.
+pub(super) fn factors_of_scaled(term: f64) -> Option<(f64, f64)> {
+    let power_of_two = |exponent: i32| f64::from_bits(((exponent + 1023) as u64) << 52);
+    let is_flagged = (power_of_two(MIN_FLAGGED_EXPONENT)..f64::INFINITY).contains(&term.abs());
+    (is_flagged && term.to_bits() & 1 == 1)
+        .then(|| (f64::from_bits(term.to_bits() - 1), power_of_two(SCALE_BITS)))
+}
+
 /// The digits of an integer in base 2^32, lowest first.
 pub(super) type Digits = SmallVec<[u32; 24]>;
 
@@ -46,7 +59,8 @@ impl ExactSum {
         (self.infinities == 0).then(|| BigInt::from_slice(sign, &self.digits))
     }
 
-    /// Floats that add up to the number exactly, and then zeros. Each takes its next 53 bits.
+    /// Floats that add up to the number exactly, and then zeros. Each takes its next 53 bits, unless it
+    /// is [very large](MIN_FLAGGED_EXPONENT).
     pub fn into_terms(mut self) -> impl Iterator<Item = f64> {
         let infinities =
             [(POSITIVE_INFINITY, f64::INFINITY), (NEGATIVE_INFINITY, f64::NEG_INFINITY)];
@@ -57,13 +71,18 @@ impl ExactSum {
             let high = &mut self.digits[first..len];
             let top = high.iter().rev().fold(0, |top, &digit| top << 32 | u128::from(digit));
             let Some(highest_bit) = top.checked_ilog2() else { return 0.0 };
-            let rest = top & ((1 << (highest_bit + 1).saturating_sub(f64::MANTISSA_DIGITS)) - 1);
+            let exponent = self.exponent + 32 * first as i32;
+            let [has_flag, is_scaled] = [MIN_FLAGGED_EXPONENT, f64::MAX_EXP]
+                .map(|least| exponent + highest_bit as i32 >= least);
+            let bits = f64::MANTISSA_DIGITS - u32::from(has_flag);
+            let rest = top & ((1 << (highest_bit + 1).saturating_sub(bits)) - 1);
             for (place, digit) in high.iter_mut().enumerate() {
                 *digit = (rest >> (32 * place)) as u32;
             }
             let shift = top.leading_zeros();
-            let magnitude =
-                round((top - rest) << shift, self.exponent + 32 * first as i32 - shift as i32);
+            let exponent = exponent - shift as i32 - SCALE_BITS * i32::from(is_scaled);
+            let magnitude = round((top - rest) << shift, exponent);
+            let magnitude = f64::from_bits(magnitude.to_bits() | u64::from(is_scaled));
             if self.is_negative { -magnitude } else { magnitude }
         };
         added.into_iter().flatten().chain(std::iter::repeat_with(next_term))

@@ -82,6 +82,19 @@ impl Superaccumulators {
         });
     }
 
+    /// Adds the numbers that the `terms` of [`ExactSum::into_terms`] stand for.
+    pub fn add_stored(&mut self, terms: &Values) {
+        if terms.rounded.iter().all(|&term| exact_sum::factors_of_scaled(term).is_none()) {
+            return self.add(terms);
+        }
+        for (cell, term) in terms.each().filter(|(_, term)| !term.is_nan()) {
+            match exact_sum::factors_of_scaled(term) {
+                Some((scaled, scale)) => self.overflow.add_product(cell, scaled, scale),
+                None => self.add_one(cell, term),
+            }
+        }
+    }
+
     /// Adds the exact product of each pair of values of which both are finite.
     pub fn add_products(&mut self, x: &Values, y: &Values) {
         for x_part in [x.rounded, x.residues] {
