@@ -51,6 +51,7 @@ def test_a_dataset_that_was_cut_anyhow_comes_back(tmp_path_factory, cluster, dra
     suffix = draw(st.sampled_from(["nc", "zarr"]))
     for number, box in enumerate(draw(st.permutations(boxes))):
         part = CUBE.isel(dict(zip(dims, box, strict=True)))
+        part["t2m"] = part["t2m"].assign_attrs(cell_methods="time: point")
         chunks = [draw(st.integers(min(size, 2), size)) for size in part["t2m"].shape]
         packing = draw(st.sampled_from([{}, {}, packed(part)]))
         if suffix == "nc":
@@ -118,6 +119,10 @@ def test_means_of_the_same_days_do_not_alternate(tmp_path, cluster):
         return data.assign(time_bnds=(data["time"] + ends).drop_attrs(deep=False))
 
     assert "their times overlap" in refusal(cluster, tmp_path, daily(0), daily(12))
+    days = [daily(hour).isel(time=[day]) for hour in (0, 12) for day in range(3)]
+    assert joined(cluster, write_files(tmp_path / "one set", days[:3])).sizes["time"] == 3
+    with pytest.raises(gridshift.RequestRefused, match="cover the same period"):
+        joined(cluster, write_files(tmp_path / "both", days))
 
 
 @pytest.mark.parametrize(
@@ -127,6 +132,33 @@ def test_means_without_bounds_do_not_alternate(tmp_path, cluster, methods, statu
     days = [weather(3, start=f"2020-01-01 {hour}:00") for hour in ("00", "12")]
     files = [data.assign(t2m=data["t2m"].assign_attrs(cell_methods=methods)) for data in days]
     cluster.run(write_files(tmp_path / "in", files), tmp_path / "out", status=status)
+
+
+@pytest.mark.parametrize(
+    ("step", "shift", "time", "attributes", "is_joined"),
+    [
+        ("MS", 14 * 24, "time", {}, False),
+        ("MS", 14 * 24, "valid_time", {}, False),
+        ("D", 12, "time", {}, False),
+        ("D", 12, "valid_time", {}, True),
+        ("D", 12, "time", {"GRIB_stepType": "instant"}, True),
+    ],
+)
+def test_files_alternate_only_if_they_say_that_they_hold_instants(
+    tmp_path, cluster, step, shift, time, attributes, is_joined
+):
+    first = weather(5, (2, 3), "2020-01-01", step)["t2m"].assign_attrs(attributes)
+    second = (first + 1).assign_coords(time=first["time"] + np.timedelta64(shift, "h"))
+    files = [array.to_dataset().rename(time=time) for array in (first, second)]
+    folder, expected = write_files(tmp_path / "in", files), xr.concat(files, time).sortby(time)
+    if is_joined:  # These are the metadata of two downloads of ERA5, for 00 and 12 UTC.
+        xr.testing.assert_equal(joined(cluster, folder), expected)
+        return
+    with pytest.raises(gridshift.RequestRefused, match=r"means of the same periods.*concat"):
+        joined(cluster, folder)
+    sets = [gridshift.source(path) for path in sorted(folder.iterdir())]
+    found = gridshift.concat(sets, time).sortby(time).compute(cluster=cluster.location)
+    xr.testing.assert_equal(found, expected)
 
 
 def test_other_names_for_the_sides_of_a_square_are_not_guessed(tmp_path, cluster):
