@@ -1,5 +1,6 @@
 """A failed or killed update leaves old or new chunks, says so, and finishes when run again."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -100,3 +101,26 @@ def test_a_chunk_that_is_corrected_under_a_job_is_read_again(
             archive.correct(day, day + 1, by=100)
         running.result()
     assert visible(dest) == fresh(archive, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "commit"), [("out.icechunk", rb"PUT \S*/repo .*if-match"), ("out", rb"PUT \S*\.next")]
+)
+def test_a_job_is_not_failed_while_a_paused_coordinator_can_commit_it(
+    s3, new_cluster, archive, name, commit
+):
+    gridshift("run", archive.path, url := f"{s3.bucket()}/{name}", *UPDATE, env=s3.env)
+    archive.append(400)
+    with Gate(s3, commit) as gate:
+        cluster = new_cluster(0, env=s3.env)
+        for _ in range(2):
+            cluster.add(1, env=gate.node_env())
+        job = cluster.submit(archive.path, url, *UPDATE)
+        coordinator = cluster.nodes[gate.wait_for_sender()]
+        # The successor's look at the source will fail.
+        archive.correct(0, 10, by=100)
+        coordinator.send_signal(signal.SIGSTOP)
+        gate.admit_the_others()
+        cluster.wait(job)
+        gate.replay()
+    assert api.open(s3.path(url)).t2m.equals(weather(2000).t2m[:1600].resample(time="YS").max())

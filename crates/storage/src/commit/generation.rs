@@ -39,6 +39,16 @@ impl Destination {
         Ok(Some(self.request_of(&claim, current).await?.0))
     }
 
+    /// Records whether the complete job of `claim` `has_passed` its final check, and returns the verdict that
+    /// stands, which is the first. So no coordinator fails a job whose result a paused one may still make visible.
+    pub async fn record_verdict(&self, claim: Claim, has_passed: bool) -> Result<bool> {
+        self.check_claim(claim.id).await?;
+        let ours = if has_passed { envelope::encode(&true) } else { bytes::Bytes::new() };
+        let standing =
+            self.client.create(&layout::checked(claim), ours, MAX_GENERATION_BYTES).await?;
+        Ok(!standing.is_empty())
+    }
+
     /// The generation that `job` already has, or else the first free one.
     pub(super) async fn take_generation<E: From<Error>, Answer: Future<Output = Result<(), E>>>(
         &self,

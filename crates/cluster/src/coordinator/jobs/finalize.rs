@@ -84,12 +84,13 @@ impl Finalizer {
         let Some(job) = self.snapshot(id) else { return };
         let mut reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
         if reason.state == JobState::Committed && record.claim.is_some() {
-            let checked = self.final_check.run(&job, &fence.manifests).await;
-            let published = async {
-                checked?;
-                self.publish_revision(&job).await
-            }
-            .await;
+            reason = self.final_check.run(&job, &fence.manifests).await.err().unwrap_or(reason);
+        }
+        if fence.error.is_none() && job.is_complete(&fence.manifests) {
+            reason = Box::pin(self.record_verdict(&job, reason)).await;
+        }
+        if reason.state == JobState::Committed && record.claim.is_some() {
+            let published = self.publish_revision(&job).await;
             reason = published.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
         }
         if reason.state == JobState::Committed {
@@ -110,6 +111,31 @@ impl Finalizer {
         self.context.scheduler.update(|scheduler, _| scheduler.on_finalized(id));
         if job.plan().has_tables() {
             reference_tables::remove_ended(&self.context.store, id).await;
+        }
+    }
+
+    /// If readers do not see the result of the complete `job` yet, agrees with all other coordinators on whether
+    /// they will. Returns this one's `reason`, unless another has decided otherwise first (journal 1742).
+    async fn record_verdict(&self, job: &Job, reason: EndReason) -> EndReason {
+        let (record, has_passed) = (job.record(), reason.state == JobState::Committed);
+        let is_hidden = |claim: &Claim| claim.is_update() || record.submission.dest.is_repository();
+        let Some(claim) = record.claim.filter(is_hidden) else { return reason };
+        if !has_passed {
+            // The check of a coordinator that was paused may have failed only because of that.
+            self.context.retry(|| self.context.lease.confirm()).await;
+        }
+        let recording = async {
+            let dest = self.destination(&record.user, &record.submission.dest)?;
+            dest.record_verdict(claim, has_passed).await
+        };
+        match panics::as_error(recording, || "recording the final check".into()).await {
+            Ok(true) => EndReason { state: JobState::Committed, failure: None },
+            _ if !has_passed => reason,
+            Ok(false) => EndReason::failed(Failure::new(
+                FailureKind::SourceChanged,
+                "an earlier coordinator could not confirm that the source is unchanged\n  Run it again with --update.",
+            )),
+            Err(error) => EndReason::failed(&error),
         }
     }
 

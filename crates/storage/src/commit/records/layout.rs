@@ -6,6 +6,7 @@
 //!                withheld.json              documents that wait for their arrays' chunks
 //!                generations/1              the job that took generation 1
 //!                generations/1.closed       that job has ended, or if this is not empty, was taken back
+//!                generations/1.checked      it may make its result visible, or if this is empty, has failed
 //!                generations/1.0            its submission was repeated, or if this is empty, taken back
 //!                slots/7.1                  sub-shuffle 7 in generation 1: its manifest,
 //!                                           or an empty file, which is an abort record
@@ -48,7 +49,7 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
-    const WORDS: &str = "checkpoints checksums claim closed contents copy create delete edit earlier \
+    const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
                          generations index intent json kept new next outline pending probe published \
                          repeated revisions slots staged staging trash update upload withheld zarr";
     let is_own = |word: &str| {
@@ -215,6 +216,10 @@ pub(crate) fn generation(id: u64, generation: u32) -> Path {
 
 pub(crate) fn closed(claim: Claim) -> Path {
     generations(claim.id).join(format!("{}.closed", claim.generation))
+}
+
+pub(crate) fn checked(claim: Claim) -> Path {
+    generations(claim.id).join(format!("{}.checked", claim.generation))
 }
 
 pub(crate) fn turn(claim: Claim, turn: u32) -> Path {
