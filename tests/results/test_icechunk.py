@@ -1,7 +1,9 @@
 """An Icechunk repository as DEST, judged by Icechunk's own package."""
 
 import datetime
+import os
 import pickle
+import time
 
 import icechunk
 import numpy as np
@@ -14,6 +16,7 @@ from support import files, gridshift, tree_hashes
 from support.data.archives import weather, write
 from support.data.formats import new_repository
 from support.data.repositories import commit, read, repository, snapshots
+from support.faults import Held
 
 MIN, MAX = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
 MONTHS = weather().t2m.resample(time="MS")
@@ -227,3 +230,36 @@ def test_an_update_computes_a_lost_chunk_again_and_otherwise_commits_nothing(clu
     cluster.run(source, dest, *MIN, "--update")
     assert read(dest).t2m.equals(MONTHS.min())
     gridshift("verify", dest)
+
+
+def test_a_commit_that_icechunk_replaces_is_made_again(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    # Icechunk is made to look as if it had read the head, and had yet to replace it.
+    old = (head := dest / "repo").read_bytes()
+    with commit(dest) as store:
+        zarr.open_array(store, path="t2m").attrs["comment"] = "theirs"
+    theirs = snapshots(dest)[-1]
+    new = head.rename(dest.with_name("their head"))
+    head.write_bytes(old)
+    os.utime(snapshot := dest / "snapshots" / theirs, (time.time() + 3600,) * 2)
+    with Held(snapshot) as held:
+        job = cluster.submit(source, dest, *MAX, "--update")
+        held.wait_for_reader()
+        assert head.read_bytes() != old
+        new.replace(head)
+    cluster.wait(job)
+    assert snapshots(dest)[1:-1] == [theirs]
+    assert read(dest).t2m.equals(MONTHS.max())
+    assert read(dest).t2m.comment == "theirs"
+
+
+def test_a_commit_that_is_replaced_after_its_job_is_noticed(cluster, source, dest):
+    cluster.run(source, dest, *MIN)
+    old = (dest / "repo").read_bytes()
+    cluster.run(source, dest, *MAX, "--update")
+    (dest / "repo").write_bytes(old)
+    with commit(dest) as store:
+        zarr.open_array(store, path="t2m").attrs["comment"] = "theirs"
+    gridshift("verify", dest, status=1)
+    assert cluster.run(source, dest, *MAX, "--update")["bytes_read"] == 0
+    assert read(dest).t2m.equals(MONTHS.max())

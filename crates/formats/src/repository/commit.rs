@@ -1,7 +1,7 @@
 //! Adding a snapshot to the main branch, with optimistic concurrency.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     iter::empty,
     time::{Duration, SystemTime},
 };
@@ -13,6 +13,7 @@ use icechunk_format::{
     NodeType, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
     format_constants::FileTypeBin,
     repo_info::{RepoInfo, UpdateType},
+    serializers::deserialize_snapshot,
     snapshot::{NodeSnapshot, Snapshot, SnapshotInfo},
     transaction_log::TransactionLog,
 };
@@ -27,6 +28,9 @@ use super::{
 
 /// How often a commit is tried, if others keep committing first.
 pub(super) const MAX_ATTEMPTS: usize = 64;
+/// How long Icechunk's own package is given in a folder, from writing a snapshot to replacing the head. That
+/// takes it a few milliseconds.
+const OTHER_COMMIT_TIME: Duration = Duration::from_secs(2);
 /// How many entries of its log of operations the head holds. This is Icechunk's default.
 const LOGGED_OPERATIONS: u16 = 1000;
 /// A copy of an old head is named by the milliseconds until the year 3000, so the newest sorts first.
@@ -96,19 +100,44 @@ impl Repository<'_> {
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
-        if self.files.swap_head(&tip.head, head, claim).await? {
+        let is_swapped = self.files.swap_head(&tip.head, head, claim).await?;
+        if Box::pin(self.is_other_program_committing(tip, &id)).await? {
+            tokio::time::sleep(OTHER_COMMIT_TIME).await;
+        } else if is_swapped && self.dest.location().as_path().is_none() {
             return Ok(Some(id));
         }
         // On a file system two writers can stop each other, so each waits for a random time.
-        if self.dest.location().as_path().is_some() {
+        if !is_swapped && self.dest.location().as_path().is_some() {
             tokio::time::sleep(Duration::from_millis(id.0[0].into())).await;
         }
-        // The swap may have succeeded, and its answer been lost.
+        // The swap may have succeeded, and its answer been lost. In a folder, another program may have undone it.
         let history = self.tip().await?.map(|tip| tip.history).unwrap_or_default();
         if history.iter().all(|snapshot| snapshot.id != id) {
             return Ok(None);
         }
         self.files.sync_head().await.map(|()| Some(id))
+    }
+
+    /// Whether another program has lately written a snapshot into this folder that the head does not list.
+    /// Icechunk's own package does so before it reads the head, which it then replaces without a condition
+    /// (journal 1742).
+    async fn is_other_program_committing(self, tip: &Tip, ours: &SnapshotId) -> Result<bool> {
+        let mut recent = self.files.snapshots_since(ours.to_string(), OTHER_COMMIT_TIME).await?;
+        if !recent.is_empty() {
+            let all: Vec<_> = self.interpret(HEAD, || tip.info.all_snapshots()?.collect())?;
+            let listed: BTreeSet<_> = all.iter().map(|snapshot| snapshot.id.to_string()).collect();
+            recent.retain(|name| !listed.contains(name));
+        }
+        let is_gridshifts = |version, buffer| {
+            Ok(deserialize_snapshot(version, buffer)?.metadata()?.contains_key(ORIGIN_KEY))
+        };
+        for name in recent {
+            let key = format!("snapshots/{name}");
+            if !self.read((&key, FileTypeBin::Snapshot), is_gridshifts).await.unwrap_or(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The time of a commit on `tip`. Icechunk needs it to be the latest, whatever this clock says.

@@ -11,6 +11,8 @@
 //! Claims, generations and slots are those of any DEST. The contents of Icechunk's files are the
 //! business of `gridshift-formats`.
 
+use std::{io, time::Duration};
+
 use bytes::Bytes;
 use object_store::{PutMode, UpdateVersion, path::Path};
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,13 +20,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     BOOKKEEPING, Claim, Destination, Manifest, MetadataFormat, ResultMetadata, Staged,
     client::{
-        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each,
-        listing::ListedChild,
-        place::{Move, version_of},
+        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, listing::ListedChild, place::version_of,
     },
     records::layout::{self, Revision, SlotId},
 };
-use crate::{Fence, Location, Problem, ProblemKind, Result};
+use crate::{Fence, Location, Problem, ProblemKind, Result, fs::OpenRoot};
 
 const HEAD: &str = "repo";
 /// The names that every repository has: those of its head, and of its first, empty snapshot.
@@ -202,6 +202,7 @@ impl RepositoryFiles<'_> {
     ///
     /// A file system has no such request. There a writer stages its head, removes those of all others,
     /// compares, and renames its own into place. Of two that both saw `old`, one has removed the other's.
+    /// Icechunk's own package takes no part in that, so a head of its that the rename displaces is put back.
     pub async fn swap_head(self, old: &Head, new: Bytes, claim: Option<Claim>) -> Result<bool> {
         let (client, head) = (&self.0.client, Path::from(HEAD));
         if !client.is_file_system() {
@@ -210,7 +211,6 @@ impl RepositoryFiles<'_> {
         }
         let folder = staged_heads();
         let staged = folder.clone().join(format!("{:016x}", rand::random::<u64>()));
-        let (len, checksum) = (new.len() as u64, xxh3_64(&new));
         client.write(&staged, new).await?;
         loop {
             let others = client.first_keys(&folder, DELETE_BATCH, |key| *key != staged).await?;
@@ -223,13 +223,28 @@ impl RepositoryFiles<'_> {
         let swap = async {
             self.check_is_latest(claim).await?;
             let standing = client.checksum(&head, old.bytes.len() as u64).await?;
-            let (from, to) = (staged.clone(), head.clone());
-            let rename = [Move { from, to, len, checksum, mode: PutMode::Overwrite }];
+            let (from, expected) = (staged.clone(), old.bytes.clone());
+            let replace = move |root: io::Result<OpenRoot>| {
+                root?.replace_if_holding(from.as_ref(), HEAD, &expected)
+            };
             Ok(standing == Some(xxh3_64(&old.bytes))
-                && client.place(&rename, 1, || async { Ok(()) }).await? == [true])
+                && client.in_folder("publish", replace).await? == Some(true))
         };
         let swapped = swap.await;
         client.remove(&staged, Vec::new()).await.and(swapped)
+    }
+
+    /// On a file system, the names of the snapshots that were written after the snapshot `id`, or up to `margin`
+    /// before it. In a bucket, none.
+    pub async fn snapshots_since(self, id: String, margin: Duration) -> Result<Vec<String>> {
+        let list = move |root: io::Result<OpenRoot>| {
+            let mut all = root?.find("snapshots")?.entries()?;
+            let own = all.iter().find(|(name, _)| *name == id);
+            let since = own.and_then(|(_, file)| file.modified().ok()?.checked_sub(margin));
+            all.retain(|(name, file)| *name != id && file.modified().ok() >= since);
+            Ok(all.into_iter().map(|(name, _)| name).collect())
+        };
+        Ok(self.0.client.in_folder("list", list).await?.unwrap_or_default())
     }
 
     /// Fails if another job has begun in DEST since that of `claim`, or a deletion.

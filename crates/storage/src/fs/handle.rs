@@ -245,6 +245,16 @@ impl PathHandle {
         self.sync_name()
     }
 
+    /// Atomically swaps this file and `other`, and syncs nothing. False if the file system cannot, as NFS.
+    pub(super) fn exchange_with(&self, other: &Self) -> io::Result<bool> {
+        let (Self { folder, name }, flags) = (self, RenameFlags::EXCHANGE);
+        let exchange = || fs::renameat_with(folder, name, &other.folder, &other.name, flags);
+        match rustix::io::retry_on_intr(exchange) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
+            exchanged => Ok(exchanged.map(|()| true)?),
+        }
+    }
+
     /// NFS and some other file systems cannot rename without replacing, but a hard link never replaces.
     fn move_unless_taken(&self, target: &Self) -> Result<(), Errno> {
         let (Self { folder, name }, flags) = (self, RenameFlags::NOREPLACE);

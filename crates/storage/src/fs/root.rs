@@ -3,7 +3,7 @@
 
 use std::{
     fs::{File, Metadata, Permissions},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     os::{fd::OwnedFd, unix::fs::PermissionsExt},
     path::Path,
 };
@@ -86,6 +86,27 @@ impl OpenRoot {
         Ok(())
     }
 
+    /// Durably puts the file `from` in the place of `to`, which has just been seen to hold `expected`. If another
+    /// program has replaced `to` since, its file is put back. False then, and if either file is gone.
+    ///
+    /// A file system that cannot exchange two files gets a plain rename, which does not notice that program.
+    pub fn replace_if_holding(&self, from: &str, to: &str, expected: &[u8]) -> io::Result<bool> {
+        let replace = || {
+            let (source, target) = (self.find(from)?, self.find(to)?);
+            if !source.exchange_with(&target)? {
+                return self.rename(from, to, true).map(|()| true);
+            }
+            let mut displaced = Vec::new();
+            let read =
+                |file: File| file.take(expected.len() as u64 + 1).read_to_end(&mut displaced);
+            if source.open().and_then(read).is_ok() && displaced == expected {
+                return target.sync_name().map(|()| true);
+            }
+            source.move_to(&target, true).map(|()| false)
+        };
+        Ok(super::if_found(replace())?.unwrap_or(false))
+    }
+
     /// Durably moves the file `from` to `to`. Without `replace`, fails if that is taken.
     pub fn rename(&self, from: &str, to: &str, replace: bool) -> io::Result<()> {
         let source = self.find(from)?;
@@ -102,4 +123,18 @@ impl OpenRoot {
         }
         Err(io::Error::other("its folder keeps being removed"))
     }
+}
+
+#[test]
+fn a_file_that_another_program_has_just_replaced_is_put_back() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (root, head) = (OpenRoot::open(folder.path(), Links::Follow)?, folder.path().join("head"));
+    for (standing, is_replaced, left) in [("theirs", false, "theirs"), ("old", true, "ours")] {
+        std::fs::write(&head, standing)?;
+        std::fs::write(folder.path().join("staged"), "ours")?;
+        assert_eq!(root.replace_if_holding("staged", "head", b"old")?, is_replaced);
+        assert_eq!(std::fs::read_to_string(&head)?, left);
+    }
+    assert!(!root.replace_if_holding("revoked", "head", b"ours")?);
+    Ok(())
 }
