@@ -38,6 +38,7 @@ mod netcdf;
 mod open;
 mod open_input;
 mod pieces;
+mod provenance;
 mod range_check;
 mod references;
 mod registry;
@@ -61,6 +62,7 @@ pub use mapped::MappedSource;
 pub use open::open_catalog;
 pub use open_input::open_input;
 pub use pieces::Pieces;
+pub use provenance::{check_update, record_provenance};
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
 pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
@@ -70,5 +72,5 @@ pub use source::{
     read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
-pub use zarr::write::read_back::ResultReader;
+pub use zarr::write::{read_back::ResultReader, user_attributes::UserAttributes};
 pub use zarr::{IntermediateArray, ZarrSink};

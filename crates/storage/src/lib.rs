@@ -47,7 +47,7 @@ pub use commit::{
     ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate, VerifyReport, WriteMode,
     is_bookkeeping,
 };
-pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles};
+pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles, UpdateBase};
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},

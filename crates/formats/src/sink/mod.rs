@@ -109,7 +109,14 @@ pub async fn result_metadata(
     let (labels, limits) = labels_and_limits(plan, sink.max_key_bytes(plan, &objects));
     let description = format!("{source} {}", plan.history());
     let withheld = sink.withheld(plan, &objects);
-    Ok(ResultMetadata { objects, withheld, labels, recipes: Vec::new(), limits, description })
+    Ok(ResultMetadata {
+        objects,
+        withheld,
+        labels,
+        limits,
+        description,
+        ..ResultMetadata::default()
+    })
 }
 
 /// The length of `text` as a JSON string, which is how a manifest stores it.

@@ -35,6 +35,8 @@ pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
 /// How much longer another job's record of the same contents may be, for each object that it lists.
 /// The record holds the objects' lengths, which change with the source's attributes.
 const CONTENTS_TOLERANCE_BYTES: u64 = 64;
+/// How much longer another job's provenance may be, which also depends on the source's attributes.
+const PROVENANCE_TOLERANCE_BYTES: u64 = 32 << 10;
 
 /// Raise this with any change that alters the bytes of a result. A cached result in another format is
 /// not reused. A DEST in another format is not resumed.
@@ -86,6 +88,8 @@ pub struct ResultMetadata {
     pub limits: ManifestLimits,
     /// The source and the request, as text for messages.
     pub description: String,
+    /// What the result is computed from. It is stored, and [given to the next update](super::UpdateBase).
+    pub provenance: String,
 }
 
 /// The record of DEST's claim. Every step of every sub-shuffle reads it, so it must stay small.
@@ -497,8 +501,9 @@ impl Destination {
         ours: &ResultContents,
     ) -> Result<(Bytes, u64)> {
         let record = envelope::encode(ours);
-        let max_bytes =
-            record.len() as u64 + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
+        let max_bytes = record.len() as u64
+            + PROVENANCE_TOLERANCE_BYTES
+            + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
         Ok((self.client.create(&layout::contents(revision), record, max_bytes).await?, max_bytes))
     }
 

@@ -59,6 +59,7 @@ mod revision;
 mod share;
 mod slot;
 mod tombstone;
+mod update_base;
 mod verify;
 
 use std::sync::Arc;
@@ -81,6 +82,7 @@ pub use self::{
     repository::{ChunkFile, Head, RepositoryFiles},
     revision::WriteMode,
     slot::{Committed, Slot},
+    update_base::UpdateBase,
     verify::{Problem, ProblemKind, SubShuffleReport, UnfinishedUpdate, VerifyReport},
 };
 use crate::{ConditionalWrites, Location};

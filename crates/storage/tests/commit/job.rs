@@ -57,6 +57,7 @@ pub fn metadata(request: u128) -> ResultMetadata {
     let withheld =
         keys.into_iter().filter(|_| [WITHHOLDING_REQUEST, READABLE_REQUEST].contains(&request));
     ResultMetadata {
+        provenance: String::new(),
         recipes: Vec::new(),
         objects: keys.map(object).into(),
         withheld: withheld.map(|key| (key.to_owned(), 0..SUB_SHUFFLES)).collect(),

@@ -16,8 +16,8 @@ use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{
-    AlsoRead, CatalogQuery, Error as FormatError, InputSearch, SourceError, open_catalog,
-    request_hash, result_metadata,
+    AlsoRead, CatalogQuery, Error as FormatError, InputSearch, SourceError, check_update,
+    open_catalog, record_provenance, request_hash, result_metadata,
 };
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
@@ -46,6 +46,7 @@ const MAX_INDEX_ROUNDS: u32 = 32;
 pub(crate) struct PlanRequest {
     pub job: JobId,
     pub source: Location,
+    pub dest: Location,
     pub request: LogicalPlan,
     pub mode: WriteMode,
     /// For an update, the hash of the request whose result DEST holds.
@@ -169,6 +170,7 @@ impl Planner {
         let call = PlanRequest {
             job,
             source: source.clone(),
+            dest: submission.dest.clone(),
             request,
             mode: submission.mode,
             current_hash,
@@ -273,6 +275,12 @@ impl PlanRequest {
             estimate_on(&plan, stores, 1, options.capacity(), options.sharing.tuning).ok();
         }
         let mut metadata = result_metadata(&*catalog, &plan.physical, source).await?;
+        record_provenance(&mut metadata, catalog.dataset(), request, &plan.physical);
+        // The coordinator says better why a result cannot be updated from itself.
+        if self.mode == WriteMode::Update && self.dest != *source {
+            let dest = stores.destination(&self.dest)?;
+            Box::pin(check_update(&dest, catalog.dataset())).await?.add_to(&mut metadata);
+        }
         // The descriptors now also cover the coordinates that were copied into the result.
         let plan = JobPlan::bind(&*catalog, plan.into_physical(), stores)?;
         let metadata_bytes = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();

@@ -1,7 +1,7 @@
 //! What an update of a result would compute, and why.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_formats::{Catalog, open_catalog, request_hash};
+use gridshift_formats::{Catalog, check_update, open_catalog, request_hash};
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TaskPlan};
@@ -54,6 +54,7 @@ pub async fn estimate_update(
     let catalog = open_catalog(stores, source, &request.into()).await?;
     let result = &stores.destination(dest)?;
     let plan = plan_update(&*catalog, source, request, result.request_hash().await?, stores)?;
+    Box::pin(check_update(result, catalog.dataset())).await?;
     let plan = &plan.with_tables(stores, tables).await?;
     let slots = &result.find_earlier(&recipes(plan)).await?;
     let check = |index| async move {

@@ -277,13 +277,14 @@ impl<'de> Deserialize<'de> for JsonDigest {
 pub(super) fn decoding_attributes<'de, D: Deserializer<'de>, const HAS_RANGES: bool>(
     from: D,
 ) -> Result<JsonDigest, D::Error> {
-    from.deserialize_any(JsonDigester {
-        includes_key: |key| {
-            DECODING_ATTRIBUTES.contains(&key)
-                || key == SPLIT_ATTRIBUTE
-                || (HAS_RANGES && RANGE_ATTRIBUTES.contains(&key))
-        },
-    })
+    from.deserialize_any(JsonDigester { includes_key: changes_values::<HAS_RANGES> })
+}
+
+/// Whether the attribute `name` decides which values a reader gets.
+pub(super) fn changes_values<const HAS_RANGES: bool>(name: &str) -> bool {
+    DECODING_ATTRIBUTES.contains(&name)
+        || name == SPLIT_ATTRIBUTE
+        || (HAS_RANGES && RANGE_ATTRIBUTES.contains(&name))
 }
 
 struct JsonDigester {

@@ -29,6 +29,7 @@ mod recode;
 pub(crate) mod shard;
 #[cfg(test)]
 mod tests;
+pub(crate) mod user_attributes;
 mod v2;
 mod views;
 mod withheld;

@@ -36,6 +36,9 @@ pub(crate) struct ResultContents {
     /// False in a record whose digests are those of [`MetadataFormat::with_first_digests`].
     #[serde(default)]
     pub has_second_digests: bool,
+    /// See [`ResultMetadata::provenance`]. An edit has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub provenance: String,
 }
 
 /// The part of an earlier job's [`ResultContents`] that tells its documents and coordinates.
@@ -87,6 +90,7 @@ impl ResultContents {
             objects: objects.collect(),
             limits: metadata.limits,
             has_second_digests: true,
+            provenance: metadata.provenance.clone(),
         }
     }
 

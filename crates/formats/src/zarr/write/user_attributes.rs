@@ -1,0 +1,119 @@
+//! Carrying the attributes that a user has set in a result over to its next revision (journal 1740).
+//!
+//! This is a three-way merge, whose base is a hash of each attribute that the last job has written.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use gridshift_storage::{ResultMetadata, key_in};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{
+    document::{DOCUMENT_NAME, JsonDigest, changes_values},
+    v2,
+};
+use crate::{Attributes, json};
+
+/// The attributes that were added to a result or changed in it, by the path of their array or group.
+#[derive(Default)]
+pub struct UserAttributes(BTreeMap<String, Attributes>);
+
+/// An array or a group.
+struct Node<'a> {
+    path: &'a str,
+    is_group: bool,
+    attributes: Attributes,
+}
+
+impl Node<'_> {
+    /// Leaves out the name of the group, so that a group for each period takes no more hashes than one.
+    fn hash(&self, name: &str, value: &Value) -> u32 {
+        let array = if self.is_group { "" } else { split(self.path).1 };
+        JsonDigest::deserialize(json!([array, name, value])).unwrap_or_default().0 as u32
+    }
+}
+
+fn split(key: &str) -> (&str, &str) {
+    key.rsplit_once('/').unwrap_or(("", key))
+}
+
+fn nodes(objects: &[(String, Bytes)]) -> impl Iterator<Item = Node<'_>> {
+    #[derive(Deserialize)]
+    struct Document {
+        node_type: String,
+        attributes: Attributes,
+    }
+    let keys = objects.iter().map(|(key, _)| split(key));
+    let v2_groups: BTreeSet<_> =
+        keys.filter(|(_, name)| *name == v2::GROUP).map(|(path, _)| path).collect();
+    objects.iter().filter_map(move |(key, bytes)| match split(key) {
+        (path, DOCUMENT_NAME) => {
+            let Document { node_type, attributes } = json::parse(bytes).ok()?;
+            Some(Node { path, is_group: node_type == "group", attributes })
+        }
+        (path, v2::ATTRIBUTES) => Some(Node {
+            path,
+            is_group: v2_groups.contains(path),
+            attributes: json::parse(bytes).ok()?,
+        }),
+        _ => None,
+    })
+}
+
+/// The hash of each attribute in the documents among `objects`.
+pub(crate) fn attribute_hashes(objects: &[(String, Bytes)]) -> BTreeSet<u32> {
+    let mut hashes = BTreeSet::new();
+    for node in nodes(objects) {
+        hashes.extend(node.attributes.iter().map(|(name, value)| node.hash(name, value)));
+    }
+    hashes
+}
+
+impl UserAttributes {
+    /// Those attributes in `documents` whose hashes are not among the `written` ones.
+    pub(crate) fn among(documents: &[(String, Bytes)], written: &BTreeSet<u32>) -> Self {
+        let edited = nodes(documents).filter_map(|mut node| {
+            let mut own = std::mem::take(&mut node.attributes);
+            own.retain(|name, value| {
+                !written.contains(&node.hash(name, value)) && !changes_values::<true>(name)
+            });
+            (!own.is_empty()).then(|| (node.path.to_owned(), own))
+        });
+        Self(edited.collect())
+    }
+
+    /// Sets the attributes in each document of `metadata`, and in the consolidated copies.
+    pub fn add_to(&self, metadata: &mut ResultMetadata) {
+        for (key, bytes) in metadata.objects.iter_mut().filter(|_| !self.0.is_empty()) {
+            if [DOCUMENT_NAME, v2::ATTRIBUTES, v2::CONSOLIDATED].contains(&split(key).1)
+                && let Ok(mut document) = json::parse(bytes)
+            {
+                self.add_to_document(key, &mut document);
+                *bytes = json::to_text(&document).into();
+            }
+        }
+    }
+
+    fn add_to_document(&self, key: &str, document: &mut Value) {
+        let (path, name) = split(key);
+        let (attributes, copies) = match name {
+            DOCUMENT_NAME => (Some("/attributes"), Some("/consolidated_metadata/metadata")),
+            v2::ATTRIBUTES => (Some(""), None),
+            v2::CONSOLIDATED => (None, Some("/metadata")),
+            _ => return,
+        };
+        if let Some((own, attributes)) = self.0.get(path).zip(object_at(document, attributes)) {
+            attributes.extend(own.clone());
+        }
+        for (below, copy) in object_at(document, copies).into_iter().flatten() {
+            let below = key_in(path, below);
+            let key = if name == DOCUMENT_NAME { key_in(&below, name) } else { below };
+            self.add_to_document(&key, copy);
+        }
+    }
+}
+
+fn object_at<'a>(document: &'a mut Value, pointer: Option<&str>) -> Option<&'a mut Attributes> {
+    document.pointer_mut(pointer?)?.as_object_mut()
+}

@@ -1,0 +1,143 @@
+//! What an update must know of the result that it would replace, before it writes anything (journal 1740).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::try_join;
+use object_store::path::Path;
+
+use super::{
+    BOOKKEEPING, Destination, MetadataFormat,
+    client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
+    ownership::{Documents, Expected, Found},
+    records::layout::{self, Revision},
+    revision::History,
+};
+use crate::Result;
+
+/// How often DEST is read, since another update may be installed meanwhile.
+const MAX_LOOKS: usize = 4;
+/// The most unknown folders that are examined in one group of a user's DEST.
+const MAX_UNKNOWN_FOLDERS: u64 = 64;
+/// The documents that make a folder a Zarr array or group.
+const NODE_DOCUMENTS: [&str; 3] = ["zarr.json", ".zarray", ".zgroup"];
+
+/// The result that an update would replace.
+pub struct UpdateBase {
+    /// The [provenance](super::ResultMetadata::provenance) that its job has recorded.
+    pub provenance: String,
+    /// Its documents by key, as users may have edited them. A repository has none here.
+    pub documents: Vec<(String, Bytes)>,
+}
+
+impl Destination {
+    /// The newest committed revision, if it has a provenance. Refuses one to which another program has added
+    /// data, which an update would hide or mislabel. Writes nothing.
+    ///
+    /// It holds all documents in memory, so only clients and the planner's subprocess may call it.
+    pub async fn update_base(&self, format: &dyn MetadataFormat) -> Result<Option<UpdateBase>> {
+        let record = self.claim_record().await?.and_then(|record| self.usable(record).ok());
+        let Some(id) = record.map(|record| record.id) else { return Ok(None) };
+        let mut history = self.history(id).await?;
+        for _ in 0..MAX_LOOKS {
+            let base = Box::pin(self.read_update_base(&history, format)).await;
+            let before = std::mem::replace(&mut history, self.history(id).await?);
+            if before.visible() == history.visible() {
+                return base;
+            }
+        }
+        Err(self.unfinished("others keep updating it"))
+    }
+
+    async fn read_update_base(
+        &self,
+        history: &History,
+        format: &dyn MetadataFormat,
+    ) -> Result<Option<UpdateBase>> {
+        let mut contents =
+            self.contents_of_other(history.incoming.unwrap_or(history.current)).await?;
+        let provenance = std::mem::take(&mut contents.provenance);
+        if provenance.is_empty() {
+            return Ok(None);
+        }
+        if self.repository().is_some() {
+            return Ok(Some(UpdateBase { provenance, documents: Vec::new() }));
+        }
+        let contents = contents.into_recorded();
+        let (written, mut staged) = (Documents::new(&contents, format), BTreeMap::new());
+        if let Some(incoming) = history.incoming {
+            staged = self.staged_metadata(incoming).await?;
+        } else {
+            // xarray rewrites coordinates when it adds an array, so the array is the better explanation.
+            self.check_has_no_other_nodes(&written).await?;
+            self.check_is_as_written(&written).await?;
+        }
+        let (all, staged): (Vec<_>, _) = (written.all().collect(), &staged);
+        let documents = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let Expected::Document { len, .. } = expected else { return Ok(None) };
+            // A document that has left its staging is at its key.
+            for place in staged.get(key).into_iter().chain([&self.final_key(key)?]) {
+                if let Some(bytes) = self.client.read(place, self.max_document_bytes(len)).await? {
+                    return Ok(Some((key.to_owned(), bytes)));
+                }
+            }
+            Ok(None)
+        });
+        let documents = documents.await?.into_iter().flatten().collect();
+        Ok(Some(UpdateBase { provenance, documents }))
+    }
+
+    /// Where each object of the metadata of `revision` waits until it is installed.
+    async fn staged_metadata(&self, revision: Revision) -> Result<BTreeMap<String, Path>> {
+        let (files, folder) =
+            (self.update_record(revision).await?.metadata, layout::metadata_staging(revision));
+        Ok(files.iter().map(|file| (file.key.clone(), layout::staged(&folder, file))).collect())
+    }
+
+    /// Refuses a result with other shapes, labels or encodings than were `written`, as after an append.
+    async fn check_is_as_written(&self, written: &Documents<'_>) -> Result<()> {
+        let all: Vec<_> = written.all().collect();
+        let looks = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let found = self.look(&self.final_key(key)?, expected).await?;
+            Ok(matches!(found, Found::Foreign).then_some(key))
+        });
+        looks.await?.into_iter().flatten().next().map_or(Ok(()), |key| {
+            Err(self.occupied(format!(
+                "is not updated: {key:.300} is damaged, or another program has changed more than its \
+                 attributes, as an append does\n  Nothing was changed. Write to a new DEST."
+            )))
+        })
+    }
+
+    /// Refuses a result in whose groups lies an array or a group that was not `written`.
+    async fn check_has_no_other_nodes(&self, written: &Documents<'_>) -> Result<()> {
+        fn parent(key: &str) -> &str {
+            key.rsplit_once('/').map_or("", |(folder, _)| folder)
+        }
+        let nodes: &BTreeSet<_> =
+            &written.all().map(|(key, _)| parent(key)).chain([BOOKKEEPING]).collect();
+        let groups = Vec::from_iter(nodes.iter().map(|node| parent(node)).collect::<BTreeSet<_>>());
+        let is_unknown = |child| match child {
+            ListedChild::Folder(folder) if !nodes.contains(folder.as_ref()) => Some(folder),
+            _ => None,
+        };
+        let folders = each(&groups, CONCURRENT_COMMIT_REQUESTS, |group| async move {
+            let group = if group.is_empty() { Path::default() } else { self.final_key(group)? };
+            self.client.list(&group, MAX_UNKNOWN_FOLDERS, is_unknown).await
+        });
+        for folder in folders.await?.concat() {
+            let [v3, array, group] = NODE_DOCUMENTS.map(|name| folder.clone().join(name));
+            let found =
+                try_join!(self.client.len(&v3), self.client.len(&array), self.client.len(&group))?;
+            if found != (None, None, None) {
+                return Err(self.occupied(format!(
+                    "is not updated: another program has added `{:.300}`, which an update would hide \
+                     or give other labels\n  Nothing was changed. Move that to a store of its own, or \
+                     write to a new DEST.",
+                    folder.as_ref()
+                )));
+            }
+        }
+        Ok(())
+    }
+}
