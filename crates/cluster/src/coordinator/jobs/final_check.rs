@@ -41,11 +41,10 @@ impl FinalCheck {
     /// Says why `job` fails after all, though it has committed all these `manifests`.
     pub async fn run(&self, job: &Job, manifests: &[ManifestSummary]) -> Result<(), EndReason> {
         let was_cancelled = job.end_reason().is_some_and(|end| end.state != JobState::Committed);
-        // The leader of a job's only sub-shuffle has just made this check. And if an update has kept every
-        // manifest, then all inputs had their versions as it began.
+        // An update that has kept every manifest has done nothing but this check.
         let is_update = job.record().claim.is_some_and(Claim::is_update);
         let is_kept = |manifest: &ManifestSummary| manifest.job != job.id().0;
-        let is_checked = manifests.len() == 1 || is_update && manifests.iter().all(is_kept);
+        let is_checked = is_update && manifests.iter().all(is_kept);
         if is_checked && !was_cancelled && !job.record().subscribers.has_joined() {
             return Ok(());
         }
