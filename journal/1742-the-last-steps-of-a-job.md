@@ -5,6 +5,9 @@
 [343](343-the-final-check.md) spared it the final check, since its leader had just looked. But the leader looks when reading ends, and a slow function can run for hours after that.
 The exception is gone. That costs one more listing of the inputs. A small `compute` makes no job ([1520](1520-small-questions-from-memory.md)), and pays nothing.
 
+That alone did not restore `test_a_correction_before_a_lost_shard_is_read_again`, as we had guessed it would: the job now failed, but only after it had published the earlier state.
+So the leader of a task with a function also looks again just before it seals, and starts again if a chunk was replaced. Other tasks finish soon after their last read, and are spared that listing.
+
 ## A paused coordinator
 
 One coordinator passes the final check, and is paused before it swaps the head. The source changes, its successor fails the job, and the first wakes and commits. The test showed the same for an update of plain Zarr.

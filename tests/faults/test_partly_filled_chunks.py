@@ -223,6 +223,4 @@ def test_a_correction_before_a_lost_shard_is_read_again(new_cluster, tmp_path):
         assert "changed" in error
         assert not chunk_hashes(tmp_path / "out")
     else:
-        # If the survivor's log has every block, nothing is read after the leader's look.
-        before, after = [0, 1, 2, 3, 4, 5], [1000, 1, 2, 3, 4, 1000]
-        assert job.result().t2m[0, 0].values.tolist() in (before, after)
+        assert job.result().t2m[0, 0].values.tolist() == [1000, 1, 2, 3, 4, 1000]

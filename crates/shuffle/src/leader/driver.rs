@@ -310,8 +310,11 @@ impl LeaderDriver {
                 self.shuffle(inputs, actions, &first_look).await?;
             let read_again =
                 Box::pin(inputs.adopt_append(&mut receipts, &mut versions, appended)).await?;
-            if let Some(listed) = first_look.get().filter(|_| !read_again.is_empty()) {
-                // A lost shard's inputs may have been read again since the last look (journal 936).
+            // Since the last look, a lost shard's inputs may have been read again (journal 936), or a
+            // user's function may have run for hours (journal 1742).
+            let has_function = self.attempt.task.pipeline.program.function.is_some();
+            let is_stale = has_function || !read_again.is_empty();
+            if let Some(listed) = first_look.get().filter(|_| is_stale) {
                 Box::pin(inputs.check_unchanged(&self.attempt, listed)).await?;
             }
             Ok((self.seal(inputs, receipts, &versions, &read_again).await?, versions))
