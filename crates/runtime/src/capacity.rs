@@ -17,9 +17,11 @@ const MAX_HEADROOM_BYTES: u64 = 512 << 20;
 const SHORT_JOB_DIVISOR: u64 = 16;
 /// The most memory that is left free for a short job (journal 049).
 const MAX_SHORT_JOB_BYTES: u64 = 128 << 20;
-/// The fixed part of a node's send window: the frames that it may have sent and not had
-/// acknowledged. With one thread, a longer window gained nothing (journal 039).
-const BASE_SEND_WINDOW_FRAMES: usize = 24;
+/// The least and the most of a node's send window besides its threads' part: the frames that it may have
+/// sent and not had acknowledged. In a wide gang, each owner that is busy holds one (journal 1700).
+const BASE_SEND_WINDOW_FRAMES: (u64, u64) = (24, 100);
+/// Between those limits, the window has a frame for so much of the node's memory.
+const MEMORY_PER_WINDOW_FRAME_BYTES: u64 = 32 << 20;
 /// The send window grows by this many frames for each thread (journal 112).
 const SEND_WINDOW_FRAMES_PER_THREAD: usize = 10;
 /// A node has one more CPU permit than threads for every this many threads, which hides the wait
@@ -100,6 +102,8 @@ impl Capacity {
 
     /// How many frames the node may have sent and not had acknowledged.
     pub(crate) fn send_window_frames(&self) -> usize {
-        BASE_SEND_WINDOW_FRAMES + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
+        let (least, most) = BASE_SEND_WINDOW_FRAMES;
+        let base = (self.memory_bytes / MEMORY_PER_WINDOW_FRAME_BYTES).clamp(least, most);
+        base as usize + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
     }
 }

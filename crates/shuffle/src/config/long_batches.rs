@@ -22,7 +22,7 @@ const LAST_BATCHES_GAIN: u64 = 24;
 const WAVES: u64 = 16;
 /// Batches are not made shorter than this for the sake of [`WAVES`].
 const MIN_BATCH_BYTES: u64 = 8 << 20;
-/// A long batch of this size takes far longer to read than to ask for.
+/// A batch of this size takes far longer to read than to ask for.
 const UNQUEUED_BATCH_BYTES: u64 = 256 << 20;
 /// A round has at least this many input chunks if memory is ample, so that one pass over the
 /// accumulators serves them all (journal 054).
@@ -51,11 +51,11 @@ const MAX_SHARE_SENT: f64 = 0.5;
 const EMPTY_BLOCK_BYTES: f64 = 200.0;
 
 impl Sizing {
-    /// How many batches a reader on `node` asks for. It queues no large long ones: a slow reader would
+    /// How many batches a reader on `node` asks for. It queues no large ones: a slow reader would
     /// still have them when the others have nothing left.
     pub(crate) fn batches_in_hand(&self, node: Capacity) -> u32 {
         let batch_bytes = u64::from(self.batching.min_inputs) * self.reader.stride_bytes;
-        if self.batching.has_long_batches() && batch_bytes >= UNQUEUED_BATCH_BYTES {
+        if batch_bytes >= UNQUEUED_BATCH_BYTES {
             node.cpu_permits()
         } else {
             node.batches_in_flight() + node.queued_batches()

@@ -17,6 +17,9 @@
 //!
 //! This is the [ski rental](https://en.wikipedia.org/wiki/Ski_rental_problem) strategy: a wrong
 //! guess at most doubles a delay that has happened already.
+//!
+//! Readers with logs do not wait for a slow owner, so nobody idles until they have read everything.
+//! Such an owner shows by [how little it has received](Pace::is_left_behind) (journal 1700).
 
 use std::time::Duration;
 
@@ -28,6 +31,9 @@ const TOLERATED_SLOWNESS: u32 = 2;
 const BEHIND_FACTOR: f64 = 1.25;
 /// Shards that have nearly all their input are awaited for this many times as long as a repeat takes.
 const MAX_PATIENCE: f64 = 3.0;
+/// An owner is left behind after this many peer timeouts with too little input. A healthy one takes
+/// no frames for up to about two of them while it makes feedback (journal 1700).
+const LEFT_BEHIND_PATIENCE: u32 = 3;
 
 /// An estimate grows by at most this factor in a pass. Until a slow owner finishes its few shards, it
 /// has had little to do, and looks fast.
@@ -71,6 +77,10 @@ pub(crate) struct Pace {
     sending_before: Duration,
     /// The time that the gang has lost to the member's shards.
     delay: Delay,
+    /// The elements of the shards that the member has had since the pass began. Later ones must catch up first.
+    pub first_elements: u64,
+    /// For how long the member has received far less than the median owner.
+    trailing: Duration,
     /// The throughput by which the member's shards were assigned.
     throughput: RelativeThroughput,
 }
@@ -79,9 +89,22 @@ impl Pace {
     /// The pace to begin with after shards were assigned. A member that has kept its earlier
     /// shards keeps their delay too.
     pub fn restarted(&self, load: u64, throughput: RelativeThroughput, keeps_shards: bool) -> Self {
-        let delay = if keeps_shards { self.delay } else { Delay::default() };
-        let sending = self.sending;
-        Self { load, delay, throughput, sending, sending_before: sending, ..Self::default() }
+        let Self { delay, first_elements, trailing, .. } =
+            if keeps_shards { *self } else { Self::default() };
+        let kept = Self { delay, first_elements, trailing, ..Self::default() };
+        Self { load, throughput, sending: self.sending, sending_before: self.sending, ..kept }
+    }
+
+    /// Accounts for the time that has `passed`, after which the member has `received` so many
+    /// batches, and the median owner the `usual` number.
+    pub fn compare_input(&mut self, passed: Duration, received: u64, usual: u64) {
+        let trails = received * u64::from(TOLERATED_SLOWNESS) < usual;
+        self.trailing = if trails { self.trailing + passed } else { Duration::ZERO };
+    }
+
+    /// Whether the member will still be receiving long after the others have ended.
+    pub fn is_left_behind(&self, peer_timeout: Duration) -> bool {
+        self.trailing > LEFT_BEHIND_PATIENCE * peer_timeout
     }
 
     /// Accounts for a tick in which the median owner, which has `median_load`, worked for `usual`.

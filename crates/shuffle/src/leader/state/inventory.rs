@@ -132,6 +132,7 @@ impl Leader {
     /// Queues each batch that some shard lacks, and that no live reader will deliver.
     fn queue_missing_batches(&mut self) {
         let mut lacking_by_round: BTreeMap<u64, BatchSet> = BTreeMap::new();
+        let begins_pass = self.missing.is_empty() && !self.queue.has_deliveries();
         self.missing.clear();
         for member in self.members.all() {
             let Some((round, inventory)) = &member.inventory else { continue };
@@ -143,6 +144,10 @@ impl Leader {
                     add_group(&mut self.missing, shards, batches);
                 }
             }
+        }
+        if begins_pass {
+            let only_group = self.missing.first().filter(|_| self.missing.len() == 1);
+            self.batches_of_every_shard = only_group.map(|group| group.batches.len() as usize);
         }
         let mut common =
             self.missing.first().map(|group| group.batches.clone()).unwrap_or_default();

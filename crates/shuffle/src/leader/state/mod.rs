@@ -114,6 +114,8 @@ pub(super) struct Leader {
     missing: Vec<MissingBatches>,
     /// The batches that every group of `missing` lacks, and the number of shards in all the groups.
     lacked_by_all: (BatchSet, usize),
+    /// The number of batches, if all shards need the same ones. Only then can owners' progress be compared.
+    batches_of_every_shard: Option<usize>,
     queue: BatchQueue,
     /// Whether a member or a shard has been lost since the last round began.
     has_new_loss: bool,
@@ -173,6 +175,7 @@ impl Leader {
             },
             missing: Vec::new(),
             lacked_by_all: Default::default(),
+            batches_of_every_shard: None,
             queue: BatchQueue::default(),
             has_new_loss: false,
             staged_elements: 0,

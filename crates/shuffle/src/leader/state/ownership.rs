@@ -12,10 +12,12 @@ use tokio::time::Instant;
 
 use super::{
     Leader, LeaderAction,
-    assign::{OwnerCandidate, assign_shards},
+    assign::{OWNERS_PER_LOSS, OwnerCandidate, assign_shards},
+    members::MemberState,
     queue::BatchQueue,
 };
 use crate::{
+    health::lower_median,
     receipts::Receipt,
     wire::{Backing, Ownership},
 };
@@ -74,11 +76,25 @@ impl Leader {
         }
     }
 
-    /// The members that may be given shards.
+    /// The members that may be given shards. Owners read only while their shards leave them time, so those
+    /// that have read the most come first, and one that has read far less than usual is a last resort.
     pub(super) fn candidates(&self) -> impl Iterator<Item = (Peer, OwnerCandidate)> {
-        self.members.active().filter_map(|member| {
+        let read = |member: &MemberState| {
+            let report = member.report.as_ref().filter(|_| member.pace.first_elements > 0)?;
+            Some(report.costs.bytes_read / u64::from(report.threads.max(1)))
+        };
+        let mut members: Vec<_> = self.members.active().collect();
+        let mut usual = 0;
+        if members.len() as u64 > OWNERS_PER_LOSS && !self.ownerships.is_empty() {
+            members.sort_by_key(|member| Reverse(read(member).unwrap_or(u64::MAX)));
+            usual = lower_median(self.members.active().filter_map(read));
+        }
+        members.into_iter().filter_map(move |member| {
             let owned = self.ownerships.owned_elements(member.peer.id);
-            Some((member.peer.clone(), self.members.candidate(member, owned)?))
+            let mut candidate = self.members.candidate(member, owned)?;
+            candidate.is_last_resort |=
+                read(member).is_some_and(|read| 2 * read <= usual && usual > 0);
+            Some((member.peer.clone(), candidate))
         })
     }
 

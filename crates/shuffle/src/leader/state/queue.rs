@@ -29,6 +29,11 @@ impl BatchQueue {
         self.first_reads.len() + self.repeats.len()
     }
 
+    /// How many batches wait to be read again.
+    pub fn repeats(&self) -> usize {
+        self.repeats.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

@@ -44,7 +44,9 @@ impl Leader {
             let owned = self.ownerships.owned_elements(member.peer.id);
             let load = owned + owned.saturating_sub(report.held_elements);
             let load = load.div_ceil(report.threads.max(1).into());
-            member.pace.restarted(load, report.throughput, !begins_pass)
+            let mut pace = member.pace.restarted(load, report.throughput, !begins_pass);
+            pace.first_elements = if begins_pass { owned } else { pace.first_elements };
+            pace
         });
         let paces: Vec<_> = paces.collect();
         self.members.all_mut().zip(paces).for_each(|(member, pace)| member.pace = pace);
@@ -72,8 +74,33 @@ impl Leader {
             }
             member.pace.was_behind = is_behind;
         }
+        let passed = passed.min(self.timeouts.own_pause());
+        self.compare_inputs(passed);
         self.move_late_shards();
-        self.repeat_late_reads(passed.min(self.timeouts.own_pause()), worked);
+        self.repeat_late_reads(passed, worked);
+    }
+
+    /// Compares how many batches each owner has received with the median owner.
+    fn compare_inputs(&mut self, passed: Duration) {
+        let Some(batches) = self.batches_of_every_shard else { return };
+        let received = |member: &MemberState, most_elements: u64| {
+            let elements = self.ownerships.owned_elements(member.peer.id).min(most_elements);
+            let report = member.report.as_ref().filter(|_| elements > 0)?;
+            Some((report.held_elements as f64 / elements as f64 * batches as f64) as u64)
+        };
+        let usual =
+            lower_median(self.members.active().filter_map(|owner| received(owner, u64::MAX)));
+        // A batch for every other core may just be on its way.
+        let under_way = u64::from(self.summary.cores / 2);
+        // Without logs its shards would cost a second read, and an owner that gives way to another job is not slow.
+        let has_logs = self.members.majority(|report| Some(report.keeps_all)) == Some(true);
+        for member in self.members.all_mut() {
+            let counts = has_logs
+                && member.report.as_ref().is_some_and(|report| !report.is_behind_another_job);
+            let own = received(member, member.pace.first_elements)
+                .filter(|own| counts && own + under_way < usual);
+            member.pace.compare_input(passed, own.unwrap_or(usual), usual);
+        }
     }
 
     /// The reader whose frames are the slowest at most other owners, if there is one, and how long
@@ -111,7 +138,9 @@ impl Leader {
                 (1.0 / owners as f64 + 2.0 / heirs.clamp(1, OWNERS_PER_LOSS as usize) as f64)
                     .min(1.0)
             };
-            owned > 0 && is_late(0.0) && is_late(if *is_all_kept { share_from_logs() } else { 1.0 })
+            owned > 0
+                && (member.pace.is_left_behind(min_delay)
+                    || is_late(0.0) && is_late(if *is_all_kept { share_from_logs() } else { 1.0 }))
         });
         if let Some(node) = late.map(|member| member.peer.id) {
             self.straggler = Some(node);

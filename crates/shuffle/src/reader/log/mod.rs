@@ -58,6 +58,9 @@ const LINKS_PER_DELAY_BYTE: u64 = 4;
 const ENOUGH_DIVISOR: u64 = 2;
 /// Blocks wait for one more linger time for every so many owners.
 const OWNERS_PER_LINGER: u32 = 64;
+/// With at most so many owners, the next frame for each waits ready behind its link. Among more, those of
+/// the slowest would fill the send window (journal 1700).
+const MAX_OWNERS_WITH_SPARE_FRAMES: usize = 32;
 
 pub(super) struct BlockLog {
     context: Arc<ReaderContext>,
@@ -295,7 +298,8 @@ impl BlockLog {
             enough_bytes: frames.target_bytes / ENOUGH_DIVISOR,
             overdue: Instant::now().checked_sub(self.linger(owners)).max(index.flushed),
             max_frame_bytes: frames.max_bytes - HEADER_LEN as u64,
-            max_frames: self.context.max_links(owners) + 1,
+            max_frames: self.context.max_links(owners)
+                + usize::from(owners <= MAX_OWNERS_WITH_SPARE_FRAMES),
         }
     }
 
