@@ -12,15 +12,19 @@ impl Leader {
     /// Whether the owner at `node` has more frames on their way to it than the others. All owners
     /// receive the same amount, so a slow machine can keep up only by leaving the reading to the rest.
     fn has_backlog(&mut self, node: NodeId) -> bool {
-        // After a loss, owners lack different batches, so their progress cannot be compared.
-        let [group] = &self.missing[..] else { return false };
+        let Some(batches) = self.batches_of_every_shard else { return false };
+        // Some owners lack the batches that wait to be read again, and others do not.
+        let (repeats, unread) = (self.queue.repeats(), self.queue.len() - self.queue.repeats());
         let owned = self.ownerships.owned_elements(node);
         let Some(member) = self.members.get_mut(node).filter(|_| owned > 0) else { return false };
         member.lag = member.report.as_ref().map(|report| {
             let lacking = 1.0 - report.held_elements as f64 / owned as f64;
-            group.batches.len() as f64 * lacking - self.queue.len() as f64
+            batches as f64 * lacking - unread as f64
         });
-        member.lag.zip(self.summary.max_lag).is_some_and(|(lag, max_lag)| lag > max_lag)
+        member
+            .lag
+            .zip(self.summary.max_lag)
+            .is_some_and(|(lag, max_lag)| lag > max_lag + repeats as f64)
     }
 
     /// How many more batches `member` should get now.

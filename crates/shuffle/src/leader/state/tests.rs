@@ -29,6 +29,8 @@ struct ModelMember {
     is_report_due: bool,
     steps_per_batch: u64,
     steps_into_batch: u64,
+    /// If set, it reports that this share of all that was read has reached its shards.
+    received_share: Option<f64>,
     assigned: VecDeque<u32>,
     kept: Vec<u32>,
     routed_ownerships: BTreeSet<u64>,
@@ -65,6 +67,7 @@ impl ModelMember {
             is_report_due: true,
             steps_per_batch: FASTEST_STEPS + index % (FASTEST_STEPS + 1),
             steps_into_batch: 0,
+            received_share: None,
             assigned: VecDeque::new(),
             kept: Vec::new(),
             routed_ownerships: BTreeSet::new(),
@@ -76,7 +79,7 @@ impl ModelGang {
     fn new() -> Self {
         let (now, timeouts) = (Instant::now(), Timeouts::new(32 * STEP));
         let sizes =
-            vec![ShardSize { elements: 1, need_bytes: 1, unfiltered_need_bytes: 1 }; SHARDS];
+            vec![ShardSize { elements: 1000, need_bytes: 1, unfiltered_need_bytes: 1 }; SHARDS];
         let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, Suspects::after(0));
         let members = (0..MEMBERS).map(ModelMember::new).collect();
         let lacking = BTreeMap::new();
@@ -97,6 +100,12 @@ impl ModelGang {
     fn report(&mut self, position: usize) {
         let member = &mut self.members[position];
         member.report.reading = member.assigned.iter().copied().collect();
+        member.report.costs.bytes_read = member.kept.len() as u64;
+        if let Some(share) = member.received_share {
+            let owned = self.leader.ownerships.owned_elements(member.report.node) as f64;
+            let read = f64::from(self.reads.min(BATCHES)) / f64::from(BATCHES);
+            member.report.held_elements = (owned * read * share) as u64;
+        }
         let report = Report { inventory: member.report.inventory.take(), ..member.report.clone() };
         let response = self.leader.on_report(self.now, report).unwrap();
         member.is_report_due = response.routes.is_some() || response.owned.is_some();
@@ -205,4 +214,27 @@ fn a_stalled_readers_batches_are_repeated_side_by_side_after_one_batchs_time() {
     };
     let (stalled, quiet) = (steps(true), steps(false));
     assert!(stalled <= quiet + 3 * FASTEST_STEPS, "{stalled} steps, and {quiet} without the stall");
+}
+
+#[test]
+fn an_owner_that_is_left_behind_loses_its_shards_to_fast_readers() {
+    let mut gang = ModelGang::new();
+    gang.members.iter_mut().for_each(|member| member.received_share = Some(1.0));
+    let (very_slow, slow, briefly_slow) = (1, 2, 3);
+    gang.members[slow].received_share = Some(0.6);
+    gang.run_until(|gang| gang.reads >= BATCHES / 3);
+    let owned = |gang: &ModelGang, at| gang.leader.ownerships.owned_elements(NodeId(at as u64));
+    let before: Vec<_> = (0..gang.members.len()).map(|at| owned(&gang, at)).collect();
+
+    gang.members[very_slow].received_share = Some(0.3);
+    gang.members[briefly_slow].received_share = Some(0.3);
+    (0..64).for_each(|_| gang.step());
+    gang.members[briefly_slow].received_share = Some(1.0);
+    gang.run_until(|gang| gang.reads >= BATCHES * 9 / 10);
+
+    assert_eq!(owned(&gang, very_slow), 0);
+    for (at, member) in gang.members.iter().enumerate().filter(|&(at, _)| at != very_slow) {
+        let is_fast = member.steps_per_batch < FASTEST_STEPS * 3 / 2;
+        assert!(owned(&gang, at) == before[at] || is_fast && owned(&gang, at) > before[at], "{at}");
+    }
 }
