@@ -147,7 +147,7 @@ impl Leader {
         }
         if begins_pass {
             let only_group = self.missing.first().filter(|_| self.missing.len() == 1);
-            self.batches_of_every_shard = only_group.map(|group| group.batches.len() as usize);
+            self.batches_of_every_shard = only_group.map(|group| group.batches.len());
         }
         let mut common =
             self.missing.first().map(|group| group.batches.clone()).unwrap_or_default();
