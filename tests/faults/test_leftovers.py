@@ -126,7 +126,6 @@ def test_a_chunk_without_values_is_written_so_that_no_old_one_can_take_its_key(s
     assert (s3.path(url) / CHUNK).exists()
 
 
-@pytest.mark.xfail(reason="Azure cannot refuse a repeated upload", raises=AssertionError)
 def test_a_block_that_is_repeated_with_its_list_brings_no_deleted_chunk_back(azure, source):
     url = f"{azure.bucket()}/out.zarr"
     with Recorder(azure, rb"PUT \S*/out.zarr/t2m/c/") as gateway:
@@ -134,6 +133,35 @@ def test_a_block_that_is_repeated_with_its_list_brings_no_deleted_chunk_back(azu
     gridshift("delete", url, env=azure.env)
     gateway.replay()
     assert not azure.keys(url)
+
+
+@pytest.mark.parametrize("has_token", [False, True], ids=["key", "SAS token"])
+def test_repeating_its_staging_too_brings_no_chunk_back_on_azure(azure, source, has_token):
+    url = f"{azure.bucket()}/out.zarr"
+    with Recorder(azure, rb"PUT \S*/out.zarr/") as gateway:
+        env = gateway.node_env()
+        if has_token:
+            del env["AZURE_STORAGE_ACCOUNT_KEY"]
+            env["AZURE_STORAGE_SAS_TOKEN"] = azure.container_signature(url.split("/")[2])
+        gridshift("run", source, url, *REQUEST, env=env)
+    gridshift("delete", url, env=azure.env)
+    gateway.replay()
+    assert {key.split("/")[0] for key in azure.keys(url)} == {"__gridshift"}
+
+
+def test_a_node_sends_the_blocks_that_azure_refuses_to_copy(azure, source):
+    refused = []
+
+    def refuse_copies(data: bytes) -> bytes | None:
+        if b"x-ms-copy-source" in data:
+            refused.append(data)
+            return last_reply(403, b"<Error><Code>CannotVerifyCopySource</Code></Error>")
+
+    url = f"{azure.bucket()}/out.zarr"
+    with Proxy(("127.0.0.1", 0), (azure.host, azure.port), refuse_copies) as proxy:
+        gridshift("run", source, url, *REQUEST, env=azure.env_through(proxy.server_address[1]))
+    assert refused
+    assert gridshift("verify", url, env=azure.env)["complete"]
 
 
 def test_a_second_deletion_spares_a_restored_file_after_all_records_were_repeated(s3, source):

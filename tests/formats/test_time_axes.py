@@ -110,12 +110,18 @@ def test_stores_may_have_other_names_for_their_time(tmp_path, cluster):
     xr.testing.assert_allclose(found, DATA.resample(time="D").max())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=gridshift.GridshiftError, reason="durations are not converted"
-)
-def test_files_may_count_their_steps_in_hours_and_in_days(tmp_path):
-    steps = [DATA.expand_dims(step=[np.timedelta64(hours, "h")]) for hours in (12, 24)]
-    assert gridshift.source(write_files(tmp_path / "in", steps))["t2m"].sizes["step"] == 2
+@pytest.mark.parametrize("is_scalar", [False, True])
+def test_files_may_count_their_steps_in_hours_and_in_days(tmp_path, is_scalar):
+    steps = [
+        (DATA + minutes).expand_dims(step=[np.timedelta64(minutes, "m")])
+        for minutes in (1440, 0, 720, 2160, 90)
+    ]
+    files = [step.squeeze("step") if is_scalar else step for step in steps]
+    found = gridshift.source(write_files(tmp_path / "in", files))["t2m"]
+    expected = xr.concat(steps, "step").sortby("step")["t2m"]
+    xr.testing.assert_equal(found.compute().transpose(*expected.dims), expected)
+    day = {"step": np.timedelta64(1, "D")}
+    xr.testing.assert_equal(found.sel(day).compute(), expected.sel(day))
 
 
 def test_files_without_dates_are_refused_with_the_way_to_join_them(tmp_path, cluster):

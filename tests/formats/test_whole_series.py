@@ -25,9 +25,11 @@ def write_months(folder, suffix: str, files: list[tuple[str, int]]):
     folder.mkdir()
     for number, (names, month) in enumerate(files):
         path = folder / f"{number}.{suffix}"
+        values = xr.Dataset(dict.fromkeys(names, weather(3, start=f"2020-{month:02}-01")["t2m"]))
         if suffix == "nc":
-            values = weather(3, start=f"2020-{month:02}-01")["t2m"]
-            write_file(xr.Dataset(dict.fromkeys(names, values)), path)
+            write_file(values, path)
+        elif suffix == "zarr":
+            values.to_zarr(path)
         else:
             dates = [20200001 + 100 * month + day for day in range(3)]
             fields = [message(FIELD, paramId=IDS[it], dataDate=at) for at in dates for it in names]
@@ -35,7 +37,7 @@ def write_months(folder, suffix: str, files: list[tuple[str, int]]):
     return python_api.source(folder)
 
 
-@pytest.mark.parametrize("suffix", ["nc", "grib"])
+@pytest.mark.parametrize("suffix", ["nc", "grib", "zarr"])
 @pytest.mark.parametrize(
     ("files", "month"),
     [
@@ -58,7 +60,7 @@ def test_a_period_that_lacks_a_variable_is_refused(tmp_path, cluster, suffix, fi
     assert source["u"].compute(cluster=cluster.location).sizes["time"] == 9
 
 
-@pytest.mark.parametrize("suffix", ["nc", "grib"])
+@pytest.mark.parametrize("suffix", ["nc", "grib", "zarr"])
 @pytest.mark.parametrize(
     "files",
     [
@@ -74,7 +76,7 @@ def test_variables_may_have_files_of_their_own(tmp_path, cluster, suffix, files)
         assert variable.compute(cluster=cluster.location).sizes["time"] == 6
 
 
-@pytest.mark.parametrize("suffix", ["nc", "grib"])
+@pytest.mark.parametrize("suffix", ["nc", "grib", "zarr"])
 def test_a_period_that_has_another_variable_in_its_place_is_refused(tmp_path, cluster, suffix):
     write_months(tmp_path / "in", suffix, [("t", 1), ("u", 2), ("t", 3)])
     error = cluster.run(tmp_path / "in", tmp_path / "out", "--var=t", status=2)["error"]

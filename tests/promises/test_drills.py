@@ -112,7 +112,6 @@ def test_promises_hold_though_every_first_answer_is_spoiled(
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="one silence outlasts the time for retries", raises=AssertionError)
 def test_verify_repeats_a_read_whose_answer_stalls(s3):
     url, reads = f"{s3.bucket()}/out.zarr", []
     gridshift("run", "synth://?years=2019..2019&grid=4x6", url, "--reduce=max", env=s3.env)

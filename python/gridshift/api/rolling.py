@@ -19,6 +19,7 @@ from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
 LazyT = TypeVar("LazyT")
+_OF_QUANTITY = ("units", "standard_name", "units_metadata")
 
 
 class AlongSeries(Filling):
@@ -162,10 +163,12 @@ class Rolling(Generic[LazyT]):
             how |= {"min_periods": self._min_periods or size, **parameters}
             across = {dim: self._windows[dim].reach() for dim in others}
             result = variable.along(along, {"rolling": how}, across=across or None)
-            if reduction not in ("var", "count") or unknown:
+            if reduction not in ("var", "std", "count") or unknown:
                 return result
             like = template_of(variable.aggregate(Aggregate([{"name": reduction}], (along,)))).attrs
-            changed = {key: like[key] for key in ("units", "standard_name") if key in like}
+            changed = {key: like[key] for key in _OF_QUANTITY if key in like}
+            if "units_metadata" in template_of(variable).attrs.keys() - like.keys():
+                return result.with_quantity(None, changed)
             return result.relabel({"attributes": changed}) if changed else result
 
         result: LazyT = self._array._each(rolled)

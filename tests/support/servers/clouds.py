@@ -85,6 +85,14 @@ class AzureServer(_Process):
         signed = hmac.digest(base64.b64decode(self.KEY), text.encode(), "sha256")
         return urlencode(fields | {"sv": version, "sig": base64.b64encode(signed)})
 
+    def container_signature(self, container: str) -> str:
+        """https://learn.microsoft.com/rest/api/storageservices/create-service-sas"""
+        fields = {"sp": "rcwdl", "se": "2999-01-01T00:00:00Z", "sv": "2019-12-12", "sr": "c"}
+        resource = f"/blob/{self.ACCOUNT}/{container}"
+        lines = [fields["sp"], "", fields["se"], resource, "", "", "", fields["sv"], "c", *[""] * 6]
+        signed = hmac.digest(base64.b64decode(self.KEY), "\n".join(lines).encode(), "sha256")
+        return urlencode(fields | {"sig": base64.b64encode(signed)})
+
     def bucket(self, public=False) -> str:
         name = f"c{uuid.uuid4().hex}"
         path = f"/{self.ACCOUNT}/{name}?restype=container&{self.signature('cw')}"

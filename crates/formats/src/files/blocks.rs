@@ -101,6 +101,18 @@ impl FileBlocks {
         Ok(body.ok_or_else(|| StorageError::Changing(self.address()))?.read().await?)
     }
 
+    /// These `bytes`, if they lie in blocks that have been read.
+    pub fn held(&self, bytes: Range<u64>) -> Option<Vec<u8>> {
+        let (blocks, mut held) = (self.blocks.lock(), Vec::new());
+        for block in bytes.start / self.block_bytes..bytes.end.div_ceil(self.block_bytes) {
+            let start = block * self.block_bytes;
+            let end = (bytes.end - start).min(self.block_bytes);
+            let part = bytes.start.saturating_sub(start) as usize..end as usize;
+            held.extend_from_slice(blocks.get(&block)?.get(part)?);
+        }
+        Some(held)
+    }
+
     /// Fetches the blocks that hold these `bytes`, in one request.
     pub async fn prefetch(&self, bytes: Range<u64>) -> Result<()> {
         let (first, end) =
@@ -136,17 +148,13 @@ impl Storage for Window {
         let end = offset.checked_add(len as u64).filter(|&end| end <= self.len());
         let end = end.ok_or_else(|| io::Error::other("it points past its end"))?;
         let (file, offset, end) = (&self.file, self.bytes.start + offset, self.bytes.start + end);
-        let mut bytes = Vec::new();
         for block in offset / file.block_bytes..end.div_ceil(file.block_bytes) {
             if !file.has(block) {
                 file.needed.lock().get_or_insert(block);
                 return Err(io::Error::from(io::ErrorKind::WouldBlock).into());
             }
-            let start = block * file.block_bytes;
-            let part =
-                offset.saturating_sub(start) as usize..(end - start).min(file.block_bytes) as usize;
-            bytes.extend_from_slice(&file.blocks.lock()[&block][part]);
         }
+        let bytes = file.held(offset..end).ok_or_else(|| io::Error::other("it is cut short"))?;
         Ok(StorageBuffer::from_vec(bytes))
     }
 }

@@ -13,7 +13,7 @@ use zarrs::array::ArraySubset;
 
 use super::{
     axes::Joined,
-    equality,
+    durations, equality,
     file::{DataFile, FileCoordinate, Part, Unreadable, conflict},
     format::{FileFormat, Sequence},
     layout::Layout,
@@ -64,6 +64,7 @@ impl FileSetCatalog {
         files.iter_mut().enumerate().for_each(|(number, file)| file.number = number);
         names::adopt_unlisted_dates(&mut files);
         names::unify(&mut files);
+        durations::unify(&mut files);
         let mut catalog = Self::default();
         catalog.schema.attributes = std::mem::take(&mut files[0].attributes);
         catalog.schema.note_order(files.iter().flat_map(|file| &file.variable_order));

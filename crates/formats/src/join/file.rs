@@ -214,7 +214,7 @@ impl DataFile {
     }
 
     /// Fixes the [digests](Self::digest) as those of the file itself, before its names are changed.
-    pub(super) fn keep_digests(&self) {
+    pub fn keep_digests(&self) {
         self.readable().for_each(|(_, variable)| _ = self.digest(variable));
     }
 }

@@ -16,6 +16,7 @@
 mod axes;
 mod catalog;
 mod coordinates;
+mod durations;
 mod equality;
 mod file;
 mod format;

@@ -25,10 +25,14 @@ pub(crate) struct Stores<'a> {
 
 impl Stores<'_> {
     /// What a store with this `outline` must be opened with, to be joined for `query`. The join needs
-    /// the labels of all variables, also to describe them.
+    /// the labels of all variables, also to describe them. A store that lacks a queried variable must
+    /// give its dates too, or that period would vanish unnoticed.
     pub fn query(outline: &dyn Catalog, query: &CatalogQuery) -> CatalogQuery {
-        let is_described = query.variables.as_ref().is_some_and(BTreeSet::is_empty);
-        let sound = outline.dataset().variables.keys().filter(|_| is_described);
+        let variables = &outline.dataset().variables;
+        let needs_all = query.variables.as_ref().is_some_and(|names| {
+            names.is_empty() || names.iter().any(|name| !variables.contains_key(name))
+        });
+        let sound = variables.keys().filter(|_| needs_all);
         let mut query = query.clone();
         query.variables.iter_mut().for_each(|names| names.extend(sound.clone().cloned()));
         query

@@ -26,7 +26,7 @@ use crate::{
     },
     files::{FileBlocks, FileFormat, FileIndex, Indexer, Part, zip},
     join::{DataFile, FileCoordinate, FileVariable, Unreadable, Values},
-    references::{self, ChunkIndex, StoredArray},
+    references::{self, ChunkIndex, RegionValues, StoredArray},
 };
 
 /// A coordinate is read whole, so a larger one is not read.
@@ -53,6 +53,9 @@ pub(super) struct NetCdfIndexer {
     attributes: Pool<u128, Attributes>,
     coordinates: Pool<(u128, u128), FileCoordinate>,
 }
+
+/// A file's folder, its key, and the blocks of it that have been read.
+type OpenFile<'a> = (&'a ObjectReader, &'a str, &'a FileBlocks);
 
 type Pool<K, T> = Arc<Mutex<BTreeMap<K, Arc<T>>>>;
 
@@ -98,6 +101,8 @@ impl Indexer for NetCdfIndexer {
             for member in members.as_chunks().0 {
                 self.load_member(member, &mut contents)?;
             }
+            // Files are loaded on many threads, and joined on one.
+            contents.keep_digests();
             files.push(NetCdfFile { contents: DataFile { in_groups, ..contents }, notes });
         }
         (!files.is_empty()).then_some(files)
@@ -168,7 +173,7 @@ async fn read_index(objects: &ObjectReader, key: &str, group: &str) -> Result<Fi
                 stored.base = piece.1.start;
             }
         }
-        parts.extend(parts_of(objects, key, &piece.0, header).await?);
+        parts.extend(parts_of((objects, key, &file), &piece.0, header).await?);
     }
     if objects.version(key).await? != file.version() {
         return Err(StorageError::Changing(objects.address(key)).into());
@@ -177,12 +182,7 @@ async fn read_index(objects: &ObjectReader, key: &str, group: &str) -> Result<Fi
 }
 
 /// The index of the file with this `header`, which has this `name` if `key` is a zip file.
-async fn parts_of(
-    objects: &ObjectReader,
-    key: &str,
-    name: &str,
-    header: Header,
-) -> Result<Vec<Part>> {
+async fn parts_of(file: OpenFile<'_>, name: &str, header: Header) -> Result<Vec<Part>> {
     let global = attributes::to_json(&header.attributes);
     let own = |(variable, _): &(NcVariable, _)| attributes::to_json(&variable.attributes);
     let mut all: Vec<_> = header.variables.iter().map(own).collect();
@@ -202,7 +202,7 @@ async fn parts_of(
             || is_text_of_dimension
         {
             has_dates |= is_dated && !is_relative_to_start(&attributes);
-            let read = read_coordinate(objects, key, &variable, contents, &mut attributes);
+            let read = read_coordinate(file, &variable, contents, &mut attributes);
             Member::Coordinate(read.await?)
         } else {
             let may_be_dates = variable.dtype == NcType::Char
@@ -221,8 +221,7 @@ async fn parts_of(
     let has_numbers = unlisted.iter().any(|(variable, ..)| !is_text(variable));
     unlisted.retain(|(variable, ..)| !has_dates && is_text(variable) != has_numbers);
     if let Ok([(variable, contents, mut attributes)]) = <[_; 1]>::try_from(unlisted)
-        && let Ok(stored) =
-            read_coordinate(objects, key, &variable, contents, &mut attributes).await?
+        && let Ok(stored) = read_coordinate(file, &variable, contents, &mut attributes).await?
         && let Some(dates) = as_numbers(stored, &mut attributes)
     {
         let member = (&variable.name, Member::UnlistedDates(dates));
@@ -267,8 +266,7 @@ fn describe_variable(
 
 /// Rewrites the coordinate's `attributes` if its values are unpacked.
 async fn read_coordinate(
-    objects: &ObjectReader,
-    key: &str,
+    file: OpenFile<'_>,
     variable: &NcVariable,
     contents: Result<Contents, String>,
     attributes: &mut Attributes,
@@ -281,8 +279,7 @@ async fn read_coordinate(
             return Ok(Err("it is too large for a coordinate".into()));
         }
         Ok(Contents::Stored(stored)) => {
-            let all = Region(stored.shape.iter().map(|&len| 0..len).collect());
-            let read = references::read_region(objects, key, &variable.name, &stored, &all).await?;
+            let read = read_whole(file, &variable.name, &stored).await?;
             // Writers often declare a grid mapping, or the two sides of bounds, and write no value.
             let needs_values = stored.index != ChunkIndex::Empty || has_date_units(attributes);
             // In an auxiliary coordinate with a fill value, such as an altitude, they are missing values.
@@ -308,6 +305,23 @@ async fn read_coordinate(
     }
     let values = attributes::coordinate_values(variable, dtype, bytes, attributes);
     Ok(values.map(|values| (dims, shape, values)))
+}
+
+/// All values of the array `name`. Small coordinates mostly lie in the blocks of the header, and then
+/// cost no request (journal 1762).
+async fn read_whole(
+    (objects, key, blocks): OpenFile<'_>,
+    name: &str,
+    stored: &StoredArray,
+) -> Result<RegionValues> {
+    let Some(mut values) = stored.whole_range().and_then(|bytes| blocks.held(bytes)) else {
+        let all = Region(stored.shape.iter().map(|&len| 0..len).collect());
+        return references::read_region(objects, key, name, stored, &all).await;
+    };
+    if stored.is_big_endian != cfg!(target_endian = "big") {
+        values.chunks_exact_mut(stored.dtype.bytes()).for_each(<[u8]>::reverse);
+    }
+    Ok(RegionValues { values, has_absent_chunks: false })
 }
 
 /// Whether dates in signed integers hold NetCDF's default fill value, which would pass for a date

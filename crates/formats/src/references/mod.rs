@@ -18,6 +18,6 @@ mod stored;
 
 pub(crate) use self::{
     array::{ReferencedArray, Segment},
-    reader::{ReferenceReader, read_region},
+    reader::{ReferenceReader, RegionValues, read_region},
     stored::{ChunkIndex, Filter, StoredArray},
 };

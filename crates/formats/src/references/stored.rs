@@ -127,6 +127,16 @@ impl StoredArray {
         !self.shape.contains(&0) && end > self.file_bytes
     }
 
+    /// Where all elements lie in the file or its zip file, if that is one range with nothing else in it.
+    pub fn whole_range(&self) -> Option<Range<u64>> {
+        let ChunkIndex::Contiguous { offset, record_bytes } = self.index else { return None };
+        let len = self.bytes_of(self.shape.iter().copied());
+        let records = self.shape[self.added_axes];
+        let has_gaps = records > 1 && record_bytes.saturating_mul(records) != len;
+        let start = self.base.checked_add(offset).filter(|_| !has_gaps)?;
+        Some(start..start.checked_add(len)?)
+    }
+
     /// The size of a box of elements with this `shape`. It saturates.
     pub fn bytes_of(&self, shape: impl IntoIterator<Item = u64>) -> u64 {
         product(shape).saturating_mul(self.dtype.bytes() as u64)

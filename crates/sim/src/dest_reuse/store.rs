@@ -24,7 +24,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{DEST, StoreKind, checker::Checker, uploads::OpenUploads};
+use super::{DEST, StoreKind, checker::Checker};
 use crate::host::bucket::{reset, resolve_now};
 
 /// The longest that a request is held. It is longer than a sender waits for an answer.
@@ -39,7 +39,8 @@ pub(super) struct Shared {
     start: Instant,
     /// How long after the start each object was written.
     write_times: Mutex<BTreeMap<Path, Duration>>,
-    pub uploads: Mutex<OpenUploads>,
+    /// The content of each open upload, by its key and id. On Azure each block counts as an upload.
+    pub uploads: Mutex<BTreeMap<(Path, String), Bytes>>,
     /// A copy of the bucket after each change to the head or the claim of a repository.
     repository_states: Mutex<Vec<InMemory>>,
     checker: Mutex<Checker>,

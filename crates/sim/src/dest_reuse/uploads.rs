@@ -1,7 +1,5 @@
 //! The uploads and conditional deletes of the simulated bucket, as each kind of store has them.
 
-use std::collections::BTreeMap;
-
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_storage::{ConditionalWrites, Upload, UploadKind, UploadPart};
@@ -11,9 +9,6 @@ use super::{
     StoreKind,
     store::{LateStore, Shared, precondition},
 };
-
-/// The content of each open upload, by its key and id. On Azure each block counts as an upload.
-pub(super) type OpenUploads = BTreeMap<(Path, String), Bytes>;
 
 fn no_such_upload(key: &Path) -> Error {
     Error::NotFound { path: key.to_string(), source: "no such upload".into() }
@@ -112,9 +107,22 @@ impl ConditionalWrites for LateStore {
 
     async fn put_part(&self, upload: &Upload, _: usize, part: UploadPart) -> Result<String> {
         let (upload, block) = (upload.clone(), self.draw(u64::MAX).to_string());
-        // Azure cannot refuse a block list that is repeated together with its block.
-        let may_be_repeated = self.kind() != UploadKind::Blocks;
-        self.send(may_be_repeated, move |bucket| bucket.put_part(&upload, &block, &part)).await
+        let is_block = self.kind() == UploadKind::Blocks;
+        let (true, UploadPart::Copy(from, _)) = (is_block, part.clone()) else {
+            // Azure cannot refuse a block list that is repeated together with a block of bytes.
+            return self
+                .send(!is_block, move |bucket| bucket.put_part(&upload, &block, &part))
+                .await;
+        };
+        let source = from.clone();
+        let (_, version) = self.request(move |bucket| bucket.read(&source)).await?;
+        self.request(move |bucket| {
+            if bucket.read(&from)?.1 != version {
+                return Err(precondition(&from));
+            }
+            bucket.put_part(&upload, &block, &part)
+        })
+        .await
     }
 
     async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {

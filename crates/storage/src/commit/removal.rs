@@ -25,8 +25,8 @@ use object_store::{Error as StoreError, ObjectMeta, PutMode, UpdateVersion, path
 use super::{
     Destination,
     client::{
-        CONCURRENT_COMMIT_REQUESTS, each, found,
-        place::{if_applied, replacing, version_of},
+        CONCURRENT_COMMIT_REQUESTS, each, found, if_applied,
+        place::{replacing, version_of},
     },
     ownership::{Expected, Found, Target, new_marker},
     probe::probe_key,

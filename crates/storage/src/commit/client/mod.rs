@@ -10,7 +10,10 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -102,28 +105,50 @@ impl DestClient {
 
     /// The object's content, if it exists. One of more than `max_bytes` counts as damaged.
     pub async fn read(&self, key: &Path, max_bytes: u64) -> Result<Option<Bytes>> {
-        let read = || async {
-            let Some(object) = found(self.store.get(key).await)? else { return Ok(None) };
+        let get = || async { found(self.store.get(key).await) };
+        let read_body = |object: GetResult| async move {
             if object.meta.size > max_bytes {
-                return Ok(Some(None));
+                return Ok(None);
             }
             let _room = self.reading.reserve(object.meta.size).await;
-            Ok(Some(Some(content_of(key, object).await?)))
+            content_of(key, object).await.map(Some)
         };
-        let content = self.retry("read", key, 0, read).await?;
+        let content = self.retry_read(key, 0, get, read_body).await?;
         content.map(|bytes| bytes.ok_or_else(|| self.damaged(key, "it is too large"))).transpose()
     }
 
     /// A `range` of the object's content, if it exists. The caller has reserved the memory.
     pub async fn read_range(&self, key: &Path, range: Range<u64>) -> Result<Option<Bytes>> {
         let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+        let get = || async { found(self.store.get_opts(key, options.clone()).await) };
+        self.retry_read(key, range.end - range.start, get, |object| content_of(key, object)).await
+    }
+
+    /// Like [`Self::retry`], for a `get` and the reading of its body. One stalled body takes all the time
+    /// for retries, although its store does answer. So if they end in a body, they begin once more.
+    async fn retry_read<T, G, B>(
+        &self,
+        key: &Path,
+        len: u64,
+        get: impl Fn() -> G,
+        read_body: impl Fn(GetResult) -> B,
+    ) -> Result<Option<T>>
+    where
+        G: Future<Output = object_store::Result<Option<GetResult>>>,
+        B: Future<Output = object_store::Result<T>>,
+    {
+        let has_answered = AtomicBool::new(false);
         let read = || async {
-            match found(self.store.get_opts(key, options.clone()).await)? {
-                Some(object) => content_of(key, object).await.map(Some),
-                None => Ok(None),
-            }
+            has_answered.store(false, Relaxed);
+            let Some(object) = get().await? else { return Ok(None) };
+            has_answered.store(!self.is_file_system(), Relaxed);
+            read_body(object).await.map(Some)
         };
-        self.retry("read", key, range.end - range.start, read).await
+        match self.retry("read", key, len, read).await {
+            Err(error) if error.is_transient() && has_answered.load(Relaxed) => {}
+            outcome => return outcome,
+        }
+        self.retry("read", key, len, read).await
     }
 
     pub fn decode<T: DeserializeOwned>(&self, key: &Path, bytes: &[u8]) -> Result<T> {
@@ -344,6 +369,16 @@ pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result
     match outcome {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         outcome => outcome.map(Some),
+    }
+}
+
+/// Turns a missing object or upload, and a condition that does not hold, into `None`.
+pub(crate) fn if_applied<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(
+            object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. },
+        ) => Ok(None),
+        outcome => found(outcome),
     }
 }
 

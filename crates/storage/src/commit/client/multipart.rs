@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{DestClient, content_of, place::if_applied};
+use super::{DestClient, content_of, if_applied};
 use crate::{
     Result,
     multipart::{CONCURRENT_UPLOAD_PARTS, MAX_PARTS},
@@ -62,15 +62,11 @@ impl DestClient {
         let if_match = seen.e_tag.clone().filter(|e_tag| !e_tag.is_empty());
         let part = (range.end - range.start < seen.size).then(|| range.clone().into());
         let options = GetOptions { if_match, range: part, ..GetOptions::default() };
-        let read = || async {
-            match if_applied(self.store.get_opts(key, options.clone()).await)? {
-                Some(object) if object.meta.size == seen.size => {
-                    content_of(key, object).await.map(Some)
-                }
-                _ => Ok(None),
-            }
+        let get = || async {
+            let object = if_applied(self.store.get_opts(key, options.clone()).await)?;
+            Ok(object.filter(|object| object.meta.size == seen.size))
         };
-        self.retry("read", key, range.end - range.start, read).await
+        self.retry_read(key, range.end - range.start, get, |object| content_of(key, object)).await
     }
 
     /// A multipart upload: nothing appears at `key` until all of it does.

@@ -10,14 +10,13 @@ use std::sync::{
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use object_store::{
-    Error as StoreError, ObjectMeta, ObjectStoreExt, PutMode, RenameOptions, RenameTargetMode,
-    UpdateVersion, path::Path,
+    ObjectMeta, ObjectStoreExt, PutMode, RenameOptions, RenameTargetMode, UpdateVersion, path::Path,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::completions::MAX_COMPLETION_TIME;
 use super::{
-    DestClient, each, found,
+    DestClient, each, found, if_applied,
     multipart::{part_len, ranges},
 };
 use crate::{
@@ -168,14 +167,16 @@ impl DestClient {
             let (upload, index, span) = (&upload, *index, span.clone());
             async move {
                 let len = span.as_ref().map_or(file.len, |span| span.end - span.start);
-                let Some(span) = span.clone().filter(|_| kind == UploadKind::Blocks) else {
-                    let part = UploadPart::Copy(self.bucket.key(&file.from), span);
-                    return self.put_part(&file.to, upload, index, part, len).await;
+                let part = UploadPart::Copy(self.bucket.key(&file.from), span.clone());
+                let copied = self.put_part(&file.to, upload, index, part, len).await;
+                // Azure refuses a source that it may not read itself, as under a customer's key.
+                let is_refused =
+                    copied.as_ref().map_or_else(|error| !error.is_transient(), Option::is_none);
+                let Some(span) = span.filter(|_| is_refused && kind == UploadKind::Blocks) else {
+                    return copied;
                 };
                 let _memory = self.copying.reserve(len).await;
-                let read =
-                    || async { if_applied(self.store.get_range(&file.from, span.clone()).await) };
-                let Some(bytes) = self.retry("read", &file.from, len, read).await? else {
+                let Some(bytes) = self.read_range(&file.from, span).await? else {
                     return Ok(None);
                 };
                 self.put_part(&file.to, upload, index, UploadPart::Bytes(bytes), 0).await
@@ -306,12 +307,4 @@ pub(crate) fn replacing(seen: &ObjectMeta) -> PutMode {
 
 pub(crate) fn version_of(object: &ObjectMeta) -> UpdateVersion {
     UpdateVersion { e_tag: object.e_tag.clone(), version: object.version.clone() }
-}
-
-/// Turns a missing object or upload, and a condition that does not hold, into `None`.
-pub(crate) fn if_applied<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
-    match outcome {
-        Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
-        outcome => found(outcome),
-    }
 }

@@ -1,29 +1,34 @@
 //! Azure's block lists, and its deletes by `ETag`, with a key, a SAS token or a bearer token.
 //! <https://learn.microsoft.com/rest/api/storageservices/put-block-list>
 //!
-//! A copy inside the store would not do: Azure may acknowledge one that it has only begun, and shows an
-//! empty blob meanwhile.
+//! Azure may acknowledge a copy of a whole blob that it has only begun, and shows an empty blob meanwhile.
+//! So it is asked to copy blocks, from one version of the staged blob. Once that version is deleted, no
+//! repeated request can make those blocks again (journal 1760).
+//! <https://learn.microsoft.com/rest/api/storageservices/put-block-from-url>
 
-use std::{fmt::Write, sync::Arc};
+use std::{fmt::Write, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use http::{Method, Response, header::AUTHORIZATION};
+use http::{Method, Response, Uri, header::AUTHORIZATION};
 use object_store::{
     Error, PutMode, Result, UpdateVersion,
-    azure::{AzureAuthorizer, MicrosoftAzure},
+    azure::{AzureAuthorizer, AzureCredential, MicrosoftAzure},
     client::HttpRequest,
     path::Path,
+    signer::Signer,
 };
 use serde::Deserialize;
 
 use super::{
     ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
-    request::{Request, header, parse},
-    unsupported,
+    request::{Request, failed, header, parse},
 };
 use crate::remote::uploads::UploadWindow;
+
+/// How long the signature of a block's source holds. Azure lets a client's clock be 15 minutes slow.
+const SOURCE_SIGNATURE_LIFETIME: Duration = Duration::from_mins(30);
 
 #[derive(Debug)]
 pub(crate) struct AzureWrites {
@@ -52,9 +57,35 @@ struct Block {
 }
 
 impl AzureWrites {
+    async fn credential(&self) -> Result<Option<Arc<AzureCredential>>> {
+        let credential = self.is_signed.then(|| self.store.credentials().get_credential());
+        OptionFuture::from(credential).await.transpose()
+    }
+
+    /// The headers that name the present version of the blob `key` as a source, and let Azure read it.
+    async fn source_headers(&self, key: &Path) -> Result<Vec<(&'static str, String)>> {
+        let head = self.send(key, Request { method: Method::HEAD, ..Request::default() }).await?;
+        let e_tag = header(&head, "etag").ok_or_else(|| failed("the blob has no ETag"))?;
+        let mut headers = vec![("x-ms-source-if-match", e_tag)];
+        // A SAS token is part of this URL already.
+        let url = head.extensions().get::<Uri>();
+        let mut url = url.ok_or_else(|| failed("the response has no URL"))?.to_string();
+        match self.credential().await?.as_deref() {
+            Some(AzureCredential::AccessKey(_)) => {
+                let signed = self.store.signed_url(Method::GET, key, SOURCE_SIGNATURE_LIFETIME);
+                url = signed.await?.into();
+            }
+            Some(AzureCredential::BearerToken(token)) => {
+                headers.push(("x-ms-copy-source-authorization", format!("Bearer {token}")));
+            }
+            Some(AzureCredential::SASToken(_)) | None => {}
+        }
+        headers.push(("x-ms-copy-source", url));
+        Ok(headers)
+    }
+
     async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
-        let credentials = self.is_signed.then(|| self.store.credentials().get_credential());
-        let credential = OptionFuture::from(credentials).await.transpose()?;
+        let credential = self.credential().await?;
         // A token holds for any request, and only a shared key signs each.
         let sign = move |request: &mut HttpRequest| {
             let signature = request.headers().get(AUTHORIZATION);
@@ -78,12 +109,27 @@ impl ConditionalWrites for AzureWrites {
     }
 
     async fn put_part(&self, upload: &Upload, _: usize, part: UploadPart) -> Result<String> {
-        let UploadPart::Bytes(body) = part else { return Err(unsupported("copy of a part")) };
+        let (headers, body) = match part {
+            UploadPart::Bytes(body) => (Vec::new(), body),
+            UploadPart::Copy(from, range) => {
+                let mut headers = self.source_headers(&from).await?;
+                let range = range.map(|range| format!("bytes={}-{}", range.start, range.end - 1));
+                headers.extend(range.map(|range| ("x-ms-source-range", range)));
+                (headers, Bytes::new())
+            }
+        };
         // Any 32 hexadecimal digits are valid Base64, as a block's id must be.
         let (id, len) = (format!("{:032x}", rand::random::<u128>()), body.len());
         let query = vec![("comp", "block".into()), ("blockid", id.clone())];
-        let request = Request { method: Method::PUT, query, headers: Vec::new(), body };
-        self.window.send(len, self.send(&upload.key, request)).await.map(|_| id)
+        let is_copy = !headers.is_empty();
+        let request = Request { method: Method::PUT, query, headers, body };
+        match self.window.send(len, self.send(&upload.key, request)).await {
+            // This is how Azurite refuses a copy under an account's SAS token.
+            Err(error) if is_copy && error.to_string().contains("answers 500") => {
+                Err(Error::NotSupported { source: error.into() })
+            }
+            outcome => outcome.map(|_| id),
+        }
     }
 
     async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {

@@ -36,7 +36,7 @@ pub(crate) const CHECKSUM_METADATA: &str = "gridshift";
 pub enum UploadKind {
     /// As on S3: it takes both kinds of [`UploadPart`], and can be listed and aborted.
     Multipart,
-    /// As on Azure: it takes only bytes, and can be listed. Completing one revokes all others of its key.
+    /// As on Azure: it takes both kinds too, and can be listed. Completing one revokes all others of its key.
     Blocks,
     /// As on GCS: it is one version of one other object, and ends with that version.
     Copy,

@@ -41,6 +41,7 @@ struct Substitute {
 
 impl Request {
     /// Sends this once, after `sign` has renewed its signature. Any status but success is an error.
+    /// The response has the request's [`http::Uri`] among its extensions.
     pub async fn send(
         self,
         store: &dyn ObjectStore,
@@ -97,7 +98,9 @@ impl HttpService for SubstitutingClient {
         let send = async {
             let mut request = substitute.request.in_place_of(head)?;
             (substitute.sign)(&mut request)?;
-            let (parts, body) = self.0.execute(request).await.map_err(failed)?.into_parts();
+            let url = request.uri().clone();
+            let (mut parts, body) = self.0.execute(request).await.map_err(failed)?.into_parts();
+            parts.extensions.insert(url);
             Ok(Response::from_parts(parts, body.bytes().await.map_err(failed)?))
         };
         let response = send.await;
@@ -132,7 +135,8 @@ fn check_status(key: &Path, response: Response<Bytes>) -> Result<Response<Bytes>
         | (_, "PreconditionFailed" | "InvalidPart" | "InvalidBlockList" | "InvalidBlobOrBlock") => {
             Error::Precondition { path, source }
         }
-        (405, _) | (_, "NotImplemented" | "InvalidArgument" | "InvalidRequest") => {
+        (405, _)
+        | (_, "NotImplemented" | "APINotImplemented" | "InvalidArgument" | "InvalidRequest") => {
             Error::NotSupported { source }
         }
         _ => failed(source),
