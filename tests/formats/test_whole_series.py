@@ -20,6 +20,10 @@ FIELD = np.random.default_rng(0).normal(280, 9, (9, 14))
 IDS = {"t": 130, "u": 131}
 
 
+def source_in(folder, suffix: str):
+    return folder / "*.zarr" if suffix == "zarr" else folder
+
+
 def write_months(folder, suffix: str, files: list[tuple[str, int]]):
     """For each of `files`, three days of that month, with the variables of these letters."""
     folder.mkdir()
@@ -34,7 +38,7 @@ def write_months(folder, suffix: str, files: list[tuple[str, int]]):
             dates = [20200001 + 100 * month + day for day in range(3)]
             fields = [message(FIELD, paramId=IDS[it], dataDate=at) for at in dates for it in names]
             path.write_bytes(b"".join(fields))
-    return python_api.source(folder)
+    return python_api.source(source_in(folder, suffix))
 
 
 @pytest.mark.parametrize("suffix", ["nc", "grib", "zarr"])
@@ -56,7 +60,8 @@ def test_a_period_that_lacks_a_variable_is_refused(tmp_path, cluster, suffix, fi
             python_api.RequestRefused, match=f"t is missing at 2020-0{month}-01.*{file}"
         ):
             request.max().compute(cluster=cluster.location)
-    assert file in cluster.run(tmp_path / "in", tmp_path / "out", "--var=t", status=2)["error"]
+    run = (source_in(tmp_path / "in", suffix), tmp_path / "out", "--var=t")
+    assert file in cluster.run(*run, status=2)["error"]
     assert source["u"].compute(cluster=cluster.location).sizes["time"] == 9
 
 
@@ -79,7 +84,8 @@ def test_variables_may_have_files_of_their_own(tmp_path, cluster, suffix, files)
 @pytest.mark.parametrize("suffix", ["nc", "grib", "zarr"])
 def test_a_period_that_has_another_variable_in_its_place_is_refused(tmp_path, cluster, suffix):
     write_months(tmp_path / "in", suffix, [("t", 1), ("u", 2), ("t", 3)])
-    error = cluster.run(tmp_path / "in", tmp_path / "out", "--var=t", status=2)["error"]
+    run = (source_in(tmp_path / "in", suffix), tmp_path / "out", "--var=t")
+    error = cluster.run(*run, status=2)["error"]
     assert "t is missing at 2020-02-01" in error
 
 
