@@ -3,7 +3,7 @@
 mod completions;
 
 use std::sync::{
-    Arc,
+    Arc, Once,
     atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
 
@@ -27,6 +27,7 @@ use crate::{
 
 /// The most uploads that are opened before one check of the claim.
 const MAX_OPEN_UPLOADS: usize = 256;
+static FIRST_REFUSED_COPY: Once = Once::new();
 
 /// The [`ConditionalWrites`] of DEST's bucket.
 #[derive(Clone, Debug)]
@@ -179,6 +180,10 @@ impl DestClient {
                 let Some(bytes) = self.read_range(&file.from, span).await? else {
                     return Ok(None);
                 };
+                FIRST_REFUSED_COPY.call_once(|| {
+                    let error = copied.err().map(|error| error.to_string());
+                    tracing::warn!(error, "Azure refuses to copy a block, so this node sends it");
+                });
                 self.put_part(&file.to, upload, index, UploadPart::Bytes(bytes), 0).await
             }
         };
