@@ -48,8 +48,8 @@ mod view;
 mod weighting;
 
 pub use bound::{
-    digest::label_digests,
     graph::AxisRole,
+    label_digests,
     recipe::recipes,
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,

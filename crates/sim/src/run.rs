@@ -20,9 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     EventPattern, Promise, Scenario, SimEvent, UserScript, Violation,
     checks::{
-        auditor::{DestObjects, LateWrite},
-        deadline::await_deadline,
-        oracle::ReferenceResult,
+        auditor::DestObjects, deadline::await_deadline, history::LateWrite, oracle::ReferenceResult,
     },
     checks::{false_alarms::check_false_alarms, lasting::check_lasting_fault},
     host::{
@@ -198,7 +196,8 @@ async fn drive(sim: Arc<SimCluster>) {
         faults_over.cancel();
         let last_start = scenario.users.iter().map(|script| script.start).max();
         sleep(last_start.unwrap_or_default().saturating_sub(world.now())).await;
-        await_deadline(&sim).await;
+        let is_computing = || sim.nodes().iter().any(|node| node.is_computing());
+        await_deadline(&sim.world.scenario, &sim.world.progress, is_computing).await;
     };
     let all_users = async {
         declare_sources(&sim).await;

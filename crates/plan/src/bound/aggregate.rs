@@ -1,21 +1,19 @@
 //! Binding an `Aggregate`: the role of each axis, the periods, and the type of each function's result.
 
-use std::{ops::Range, rc::Rc};
+use std::rc::Rc;
 
-use gridshift_failure::{Flag, Message, message};
-use gridshift_grid::{
-    Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
-};
+use gridshift_failure::{Flag, message};
+use gridshift_grid::{Dtype, Encoding, InvalidRequest, NumericLabels, list};
 use gridshift_reduce::{Expr, MinCount, OutputArray, REDUCTIONS, Reduction, ResultType};
 
 use super::{
     array::{Array, check_dim},
     blocks,
     graph::{
-        AggregateNode, Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind,
-        Periods, Role, TileLengths, repeated,
+        AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role, TileLengths, repeated,
     },
     keys, map, partial_sums,
+    periods::split,
     reduced::{Reducing, label_origin},
     runs,
 };
@@ -316,57 +314,6 @@ pub(super) fn count_of(
         has_layers: false,
         extreme_type,
     })
-}
-
-pub(super) fn split(
-    graph: &Graph,
-    axis: &Axis,
-    resampling: Resampling,
-) -> Result<Periods, InvalidRequest> {
-    let option = Flag::By.with(resampling.frequency);
-    let times = ascending_times(&option, &axis.dim, graph.times(axis), &axis.range)?;
-    let refuse = |problem| {
-        InvalidRequest::option(
-            &option,
-            format!("`{}` {problem}", axis.dim),
-            "choose other periods, or select less",
-        )
-    };
-    let (stored, extents) =
-        times.resample(&resampling, &axis.range, MAX_TILES_PER_AXIS).map_err(refuse)?;
-    let labels = Labels::Times(times.of_periods(&stored));
-    Ok(Periods { from: axis.clone(), resampling, labels, stored, extents, has_gaps: false })
-}
-
-/// The dates of `dim`, if it has any and those at `indices` ascend. A refusal names `option`.
-pub(crate) fn ascending_times<'a>(
-    option: &Message,
-    dim: &str,
-    times: Option<&'a Times>,
-    indices: &Range<u64>,
-) -> Result<&'a Times, InvalidRequest> {
-    let refuse = |problem, advice: Message| {
-        InvalidRequest::option(option, format!("`{dim}` {problem}"), advice)
-    };
-    let times = times.ok_or_else(|| {
-        refuse(
-            "is not a time axis with CF dates",
-            message!["give a length in ", Flag::Chunks, ", and no ", Flag::By],
-        )
-    })?;
-    Some(times).filter(|times| times.ascend(indices)).ok_or_else(|| {
-        refuse("has times that go backwards", "select a stretch in which they ascend".into())
-    })
-}
-
-/// Refuses more than [`MAX_TILES_PER_AXIS`] of `what` along `dim`.
-pub(crate) fn check_count(dim: &str, what: &str, count: u64) -> Result<(), InvalidRequest> {
-    if count <= MAX_TILES_PER_AXIS {
-        return Ok(());
-    }
-    let problem =
-        format!("`{dim}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}");
-    Err(InvalidRequest::option(Flag::Chunks, problem, "make them longer, or select less"))
 }
 
 /// Checks that `reduction` can run on the groups of `counting`, and gives it the labels that it needs.

@@ -9,34 +9,26 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{Dataset, InvalidRequest, Labels, Period};
+use gridshift_grid::{InvalidRequest, Labels, Period};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     array::Array,
     graph::{Axis, Graph},
 };
-use crate::LogicalPlan;
 
 /// In place of a dimension: all those of which one element was selected, and which are now scalars.
 const SELECTED: &str = "...";
 
-/// For each output of `plan`, the digest of the labels of each of its dimensions.
-pub fn label_digests(
-    dataset: &Dataset,
-    plan: &LogicalPlan,
-) -> Result<Vec<BTreeMap<String, String>>, InvalidRequest> {
-    let (graph, yielded) = super::operators::bind_operators(dataset, plan, false)?;
-    let of_output = |arrays: &[Array]| {
-        let dims =
-            arrays.iter().flat_map(|array| array.schema.dim_names().map(move |dim| (dim, array)));
-        let axes = dims.collect::<BTreeMap<_, _>>().into_iter();
-        let axes = axes.filter_map(|(dim, array)| Some((dim.clone(), array.axis(&graph, dim)?)));
-        let of_selected = arrays.first().and_then(|array| digest_of_selected(&graph, array));
-        let digests = axes.map(|(dim, axis)| (dim, digest(&graph, axis)));
-        digests.chain(of_selected.map(|digest| (SELECTED.into(), digest))).collect()
-    };
-    Ok(plan.write().outputs.iter().map(|output| of_output(&yielded[output.input])).collect())
+/// The digest of the labels of each dimension of `arrays`.
+pub(super) fn of_arrays(graph: &Graph, arrays: &[Array]) -> BTreeMap<String, String> {
+    let dims =
+        arrays.iter().flat_map(|array| array.schema.dim_names().map(move |dim| (dim, array)));
+    let axes = dims.collect::<BTreeMap<_, _>>().into_iter();
+    let axes = axes.filter_map(|(dim, array)| Some((dim.clone(), array.axis(graph, dim)?)));
+    let of_selected = arrays.first().and_then(|array| digest_of_selected(graph, array));
+    let digests = axes.map(|(dim, axis)| (dim, digest(graph, axis)));
+    digests.chain(of_selected.map(|digest| (SELECTED.into(), digest))).collect()
 }
 
 /// Refuses the plan unless the labels of `dim` have the `expected` digest in all `arrays` with it.

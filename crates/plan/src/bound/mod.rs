@@ -6,12 +6,12 @@
 //! operator. Binding also applies three standard rewrites: selections are pushed down to the scans, maps
 //! of maps are inlined, and equal nodes are merged (common subexpression elimination).
 
-pub(crate) mod aggregate;
+mod aggregate;
 mod array;
 mod blocks;
 mod broadcast;
 mod concat;
-pub(crate) mod digest;
+mod digest;
 pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
@@ -21,6 +21,7 @@ mod map;
 mod operators;
 mod partial_sums;
 pub(crate) mod parts;
+pub(crate) mod periods;
 mod picks;
 pub(crate) mod recipe;
 mod reduced;
@@ -32,6 +33,8 @@ mod series;
 mod take;
 mod weights;
 pub(crate) mod write;
+
+use std::collections::BTreeMap;
 
 use gridshift_grid::{Dataset, InvalidRequest};
 
@@ -48,4 +51,18 @@ pub(crate) fn bind<'a>(
     let outputs = plan.write().outputs.iter();
     let inputs: Vec<_> = outputs.map(|output| &yielded[output.input][..]).collect();
     write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
+}
+
+/// For each output of `plan`, the digest of the labels of each of its dimensions.
+pub fn label_digests(
+    dataset: &Dataset,
+    plan: &LogicalPlan,
+) -> Result<Vec<BTreeMap<String, String>>, InvalidRequest> {
+    let (graph, yielded) = bind_operators(dataset, plan, false)?;
+    Ok(plan
+        .write()
+        .outputs
+        .iter()
+        .map(|output| digest::of_arrays(&graph, &yielded[output.input]))
+        .collect())
 }

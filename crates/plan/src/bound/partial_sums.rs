@@ -12,9 +12,9 @@ use gridshift_grid::{Encoding, Frequency, InvalidRequest, Period, Resampling, in
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction};
 
 use super::{
-    aggregate::split,
     graph::{AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Operand, Role},
     keys,
+    periods::split,
 };
 
 /// The axis of the terms of a partial sum. No source can have this name.

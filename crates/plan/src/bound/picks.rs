@@ -10,9 +10,9 @@ use gridshift_grid::{AxisChunks, IndexMap, InvalidRequest};
 use super::{
     array::Array,
     graph::{
-        Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Operand, Taken, key,
+        Axis, AxisLabels, Graph, MAX_TILES_PER_AXIS, Node, NodeId, NodeKind, Operand, Taken,
+        axes_of, key,
     },
-    series::axes_of,
 };
 use crate::view::{View, ViewedAxis};
 

@@ -6,9 +6,8 @@ use gridshift_grid::{AxisChunks, DateComponent, InvalidRequest};
 use gridshift_reduce::Reduction;
 
 use super::{
-    aggregate::check_count,
     array::Array,
-    graph::{Axis, AxisLabels, Graph, Role},
+    graph::{Axis, AxisLabels, Graph, Role, check_count},
 };
 
 /// `reduction`, bound to the groups that `role` makes of `axis`, which is an axis of the node of `array`.

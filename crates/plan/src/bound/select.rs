@@ -10,11 +10,11 @@ use gridshift_grid::{
 };
 
 use super::{
-    aggregate::check_count,
     array::{Array, check_dim},
     digest,
-    graph::{AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role},
-    series::axes_of,
+    graph::{
+        AggregateNode, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, Role, axes_of, check_count,
+    },
     take::take,
 };
 use crate::logical::operator::{Select, Selection, Selector};

@@ -29,11 +29,6 @@ impl NodeKind {
     }
 }
 
-/// The axes along which a series takes its elements.
-pub(super) fn axes_of(axis: usize, across: &[(usize, Window)]) -> impl Iterator<Item = usize> {
-    across.iter().map(|(at, _)| *at).chain([axis])
-}
-
 /// The function of each array of `input`. One that lacks the dimension is left as it is.
 pub(super) fn bind(
     graph: &mut Graph,

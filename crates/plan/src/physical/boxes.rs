@@ -19,7 +19,7 @@ use gridshift_grid::{
 };
 
 use crate::{
-    bound::{aggregate::check_count, graph::Axis},
+    bound::graph::{Axis, check_count},
     lower::LoweredStage,
     pipeline::{InputAxis, PipelineInput},
 };

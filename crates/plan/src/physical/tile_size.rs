@@ -6,7 +6,7 @@ use gridshift_grid::{
 };
 
 use super::tiling::{AxisRequest, Groups, PeriodLayout, Tiling};
-use crate::{bound::aggregate::check_count, sub_shuffle::AxisGroups};
+use crate::{bound::graph::check_count, sub_shuffle::AxisGroups};
 
 /// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
 /// values, 197 MB, fits.

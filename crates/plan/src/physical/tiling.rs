@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bound::{
-        aggregate::{ascending_times, check_count},
-        graph::{Axis, AxisRole, KeyedGroups, Section},
+        graph::{Axis, AxisRole, KeyedGroups, Section, check_count},
+        periods::ascending_times,
     },
     options::ChunkSize,
     sub_shuffle::AxisGroups,

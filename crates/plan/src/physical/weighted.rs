@@ -13,10 +13,7 @@ use gridshift_reduce::Expr;
 
 use super::{boxes, build::StageBuilder};
 use crate::{
-    bound::{
-        aggregate::check_count,
-        graph::{Axis, NodeKind, Operand, Role, TileLengths, WeightedNode},
-    },
+    bound::graph::{Axis, NodeKind, Operand, Role, TileLengths, WeightedNode, check_count},
     lower::{LoweredInput, LoweredStage, Target},
     options::ChunkSize,
     pipeline::{InputAxis, PipelineInput, Reader},

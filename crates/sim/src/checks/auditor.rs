@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Scenario, SimEvent,
+    checks::history::LateWrite,
     world::{World, condition::Pid, log},
 };
 
@@ -104,13 +104,6 @@ impl DestKey {
 
 /// Objects by key.
 pub(crate) type DestObjects = BTreeMap<String, Bytes>;
-
-/// The write of a staged file that arrived after a job began to close.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LateWrite {
-    pub writer: Pid,
-    pub time: Duration,
-}
 
 #[derive(Default)]
 struct AuditedDest {

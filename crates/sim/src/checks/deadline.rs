@@ -10,9 +10,10 @@ use std::{
 };
 
 use gridshift_tuning::Tuning;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{Formula, Scenario, host::process::SimCluster};
+use crate::{Formula, Scenario};
 
 const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
 /// Batches of at most this many inputs are so numerous that a job needs longer.
@@ -134,19 +135,21 @@ fn recovery_time(scenario: &Scenario) -> Duration {
 }
 
 /// Returns when every job should have ended. Call it after the last fault.
-pub(crate) async fn await_deadline(sim: &SimCluster) {
-    let scenario = &sim.world.scenario;
+pub(crate) async fn await_deadline(
+    scenario: &Scenario,
+    progress: &Mutex<Progress>,
+    is_computing: impl Fn() -> bool,
+) {
     if scenario.seed < Scenario::TESTED_SEEDS_WITH_TUNING.end
         || scenario.tuning == Tuning::default()
     {
         return sleep(recovery_time(scenario)).await;
     }
-    *sim.world.progress.lock() = Progress::of(scenario);
+    *progress.lock() = Progress::of(scenario);
     let mut wasted = WastedTime::default();
     while wasted.total < MAX_RECOVERY_TIME {
         sleep(STEP).await;
-        let is_computing = sim.nodes().iter().any(|node| node.is_computing());
-        wasted.add_step(&mut sim.world.progress.lock(), is_computing);
+        wasted.add_step(&mut progress.lock(), is_computing());
     }
 }
 

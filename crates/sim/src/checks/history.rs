@@ -2,16 +2,20 @@
 
 use std::{ops::Range, time::Duration};
 
-use crate::{
-    checks::auditor::LateWrite,
-    world::condition::{Condition, Pid},
-};
+use crate::world::condition::{Condition, Pid};
 
 /// A node does without a failed disk for a minute after the last error, and reports that it has it
 /// back a few seconds later.
 const SCRATCH_QUARANTINE: Duration = Duration::from_secs(65);
 /// The resolution of [`History::time_stranded`].
 const STEP: Duration = Duration::from_millis(100);
+
+/// The write of a staged file that arrived after a job began to close.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LateWrite {
+    pub writer: Pid,
+    pub time: Duration,
+}
 
 /// What a node needs for a job, and a fault can take away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,6 +10,7 @@ use std::{
     slice,
 };
 
+use gridshift_failure::Flag;
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, IndexMap, InvalidRequest, Labels, Resampling, Times,
     select,
@@ -429,6 +430,21 @@ impl<'a> Graph<'a> {
             (0..axes.len()).filter(|&at| self.times(&axes[at]).is_some() || axes[at].dim == "time");
         candidates.rev().max_by_key(|&at| priority(&axes[at]))
     }
+}
+
+/// Refuses more than [`MAX_TILES_PER_AXIS`] of `what` along `dim`.
+pub(crate) fn check_count(dim: &str, what: &str, count: u64) -> Result<(), InvalidRequest> {
+    if count <= MAX_TILES_PER_AXIS {
+        return Ok(());
+    }
+    let problem =
+        format!("`{dim}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}");
+    Err(InvalidRequest::option(Flag::Chunks, problem, "make them longer, or select less"))
+}
+
+/// The axes along which a series takes its elements.
+pub(super) fn axes_of(axis: usize, across: &[(usize, Window)]) -> impl Iterator<Item = usize> {
+    across.iter().map(|(at, _)| *at).chain([axis])
 }
 
 pub(super) fn check_array_count(count: usize) -> Result<(), InvalidRequest> {
