@@ -39,6 +39,10 @@ enum Draw {
     Windows,
     /// Requests that reduce blocks along several axes.
     Blocks,
+    /// Requests that split an axis, as `unstack` does.
+    Splits,
+    /// Requests with windows along several axes, or that fill gaps.
+    Neighbourhoods,
     /// Requests that apply sparse weights, some of which are stored with the job.
     Weights,
     /// Losses of owners whose blocks the readers have kept.
@@ -74,6 +78,8 @@ fn main() -> ExitCode {
         Some(Draw::Weights) => Scenario::draw_with_weights,
         Some(Draw::Windows) => Scenario::draw_with_windows,
         Some(Draw::Blocks) => Scenario::draw_with_blocks,
+        Some(Draw::Splits) => Scenario::draw_with_splits,
+        Some(Draw::Neighbourhoods) => Scenario::draw_with_neighbourhoods,
         Some(Draw::Churn) => Scenario::draw_with_churn,
         Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };

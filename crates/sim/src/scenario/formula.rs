@@ -12,8 +12,10 @@ use serde_json::{Value, json};
 
 use crate::scenario::{
     concatenations::Concatenation,
+    neighbourhoods::Neighbourhood,
     precision::{self, NumpyType, reduce},
     random::pick,
+    splits::Split,
     weights::Regions,
     windows::{Coarsening, Rolling},
 };
@@ -34,6 +36,10 @@ pub enum Formula {
     Taken(Vec<usize>, Box<Self>),
     /// Parts of the operand, one after another.
     Concatenated(Concatenation, Box<Self>),
+    /// The operand, with an axis that is split on the way.
+    Split(Split, Box<Self>),
+    /// A function of the neighbours of each element of the operand.
+    Near(Neighbourhood, Box<Self>),
     /// `ffill` along time.
     Filled(Box<Self>),
     /// A reduction of the window around each time step of the operand.
@@ -109,6 +115,7 @@ impl Formula {
         match self {
             Self::Input => 1,
             Self::Concatenated(how, operand) => how.parts() * operand.operands(),
+            Self::Split(how, operand) => how.repeats() * operand.operands(),
             Self::Binary(_, left, right) => left.operands() + right.operands(),
             Self::Steps(_, operand)
             | Self::OverTime(_, _, operand)
@@ -116,6 +123,7 @@ impl Formula {
             | Self::Taken(_, operand)
             | Self::Filled(operand)
             | Self::Rolled(_, operand)
+            | Self::Near(_, operand)
             | Self::Coarsened(_, operand)
             | Self::Weighted(_, operand)
             | Self::Grouped(_, operand)
@@ -329,6 +337,14 @@ impl Formula {
                 let input = add(operand);
                 how.operator(operators, input)
             }
+            Self::Split(how, operand) => {
+                let input = add(operand);
+                how.operator(operators, input)
+            }
+            Self::Near(how, operand) => {
+                let input = add(operand);
+                how.operator(operators, input)
+            }
             Self::Weighted(regions, operand) => {
                 let input = add(operand);
                 regions.operator(operators, input)
@@ -355,11 +371,13 @@ impl Formula {
             | Self::OverSpace(name, operand)
             | Self::Coarsened(Coarsening { name, .. }, operand)
             | Self::Rolled(Rolling { name, .. }, operand)
+            | Self::Near(Neighbourhood { name, .. }, operand)
             | Self::Grouped(Climatology { name, .. }, operand) => {
                 operand.numpy_type().reduced(name)
             }
             Self::Filled(operand) => operand.numpy_type().reduced("ffill"),
             Self::Concatenated(how, operand) => how.equivalent(operand).numpy_type(),
+            Self::Split(how, operand) => how.equivalent(operand).numpy_type(),
             Self::Weighted(..) => NumpyType::Wide,
             Self::Binary("greater", ..) => NumpyType::Bool,
             Self::Binary(_, first, second) => first.numpy_type().max(second.numpy_type()),
@@ -407,6 +425,11 @@ impl Formula {
                 }
             }
             Self::Concatenated(how, operand) => how.equivalent(operand).evaluate(input),
+            Self::Split(how, operand) => how.equivalent(operand).evaluate(input),
+            Self::Near(how, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values { hours, rows: how.evaluate(&rows) }
+            }
             Self::Grouped(climatology, operand) => {
                 let groups = climatology.evaluate(&operand.evaluate(input));
                 Values { hours: None, rows: groups.into_values().collect() }

@@ -30,13 +30,15 @@ impl Rolling {
         }
     }
 
+    /// The maximum of each step and those before it, which are `steps` in all.
+    pub(super) fn max_of_last(steps: u64) -> Self {
+        Self { name: "max", window: steps as usize, center: false, tile: None }
+    }
+
     /// The operator that rolls the operator `input`. Those that it needs are added to `operators`.
-    pub(super) fn operator(self, operators: &mut Vec<Value>, mut input: usize) -> Value {
+    pub(super) fn operator(self, operators: &mut Vec<Value>, input: usize) -> Value {
         let Self { name, window, center, tile } = self;
-        if let Some(tile) = tile {
-            operators.push(json!({"op": "rechunk", "input": input, "chunks": {"time": tile}}));
-            input = operators.len() - 1;
-        }
+        let input = tiled(operators, input, tile);
         let rolling =
             json!({"reduction": name, "window": window, "center": center, "min_periods": 1});
         json!({"op": "series", "input": input, "dim": "time", "function": {"rolling": rolling}})
@@ -56,6 +58,13 @@ impl Rolling {
         };
         (0..rows.len()).map(around).collect()
     }
+}
+
+/// The operator `input` in tiles of so many time `steps`, if those are given.
+pub(super) fn tiled(operators: &mut Vec<Value>, input: usize, steps: Option<u64>) -> usize {
+    let Some(steps) = steps else { return input };
+    operators.push(json!({"op": "rechunk", "input": input, "chunks": {"time": steps}}));
+    operators.len() - 1
 }
 
 /// A reduction of blocks of time steps, rows and columns. A block that is left over is padded.

@@ -85,8 +85,13 @@ fn random_windows_and_blocks_keep_every_promise() {
         pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
         pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
     ];
-    for draw in [Scenario::draw_with_windows, Scenario::draw_with_blocks] {
-        let sweep = sweep(0..120, draw, &patterns);
+    for (seeds, draw) in [
+        (0..120, Scenario::draw_with_windows as fn(u64) -> Scenario),
+        (0..120, Scenario::draw_with_blocks),
+        (0..40, Scenario::draw_with_splits),
+        (0..40, Scenario::draw_with_neighbourhoods),
+    ] {
+        let sweep = sweep(seeds, draw, &patterns);
         assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
         assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
     }
