@@ -1,6 +1,6 @@
 //! Maps, chains of aggregates and dependent stages: their values under faults, and their hashes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use futures::executor::block_on;
 use gridshift_cluster::JobState;
@@ -10,11 +10,27 @@ use gridshift_grid::Period;
 use gridshift_plan::{PhysicalPlan, RequestFlags};
 use gridshift_shuffle::Task;
 use gridshift_sim::{
-    ChunkFault, FaultKind, FaultPhase, Formula, Scenario, SimEvent::*, Workload, pattern, run,
-    sweep,
+    ChunkFault, EventPattern, FaultKind, FaultPhase, Formula, Scenario, SimEvent::*, Workload,
+    pattern, run, sweep,
 };
 use gridshift_storage::OsStores;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+/// Asserts that no seed breaks a promise, and that each of the `patterns` occurs in some run.
+fn check_sweep(seeds: Range<u64>, draw: fn(u64) -> Scenario, patterns: &[EventPattern]) {
+    let sweep = sweep(seeds, draw, patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+/// Like [`check_sweep`]. Some runs must kill a node, and some must restart a sub-shuffle.
+fn check_sweep_with_losses(seeds: Range<u64>, draw: fn(u64) -> Scenario) {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
+        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
+    ];
+    check_sweep(seeds, draw, &patterns);
+}
 
 #[test]
 fn random_formulas_keep_every_promise() {
@@ -26,9 +42,7 @@ fn random_formulas_keep_every_promise() {
         pattern!(UserTold(JobState::Cancelled)),
         pattern!(DestWiped { .. }),
     ];
-    let sweep = sweep(0..300, Scenario::draw_with_formulas, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    check_sweep(0..300, Scenario::draw_with_formulas, &patterns);
 }
 
 #[test]
@@ -39,9 +53,7 @@ fn random_climatologies_keep_every_promise() {
         pattern!(ReplyLost { key } if key.contains("intermediate")),
         pattern!(FaultInjected { kind: FaultKind::Kill, phase: FaultPhase::Publishing, .. }),
     ];
-    let sweep = sweep(0..150, Scenario::draw_with_climatologies, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    check_sweep(0..150, Scenario::draw_with_climatologies, &patterns);
 }
 
 #[test]
@@ -52,49 +64,33 @@ fn random_sparse_weights_keep_every_promise() {
         pattern!(ReplyLost { key } if key.contains("attachments")),
         pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
     ];
-    let sweep = sweep(0..120, Scenario::draw_with_weights, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    check_sweep(0..120, Scenario::draw_with_weights, &patterns);
 }
 
 #[test]
 fn random_selections_with_gaps_keep_every_promise() {
-    let patterns = [
-        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
-        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
-    ];
-    let sweep = sweep(0..80, Scenario::draw_with_gaps, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    check_sweep_with_losses(0..80, Scenario::draw_with_gaps);
 }
 
 #[test]
 fn random_concatenations_keep_every_promise() {
-    let patterns = [
-        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
-        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
-    ];
-    let sweep = sweep(0..80, Scenario::draw_with_concatenations, &patterns);
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+    check_sweep_with_losses(0..80, Scenario::draw_with_concatenations);
 }
 
 #[test]
 fn random_windows_and_blocks_keep_every_promise() {
-    let patterns = [
-        pattern!(Engine(LeaderStarted { epoch: 1.., .. })),
-        pattern!(FaultInjected { kind: FaultKind::Kill, .. }),
-    ];
-    for (seeds, draw) in [
-        (0..120, Scenario::draw_with_windows as fn(u64) -> Scenario),
-        (0..120, Scenario::draw_with_blocks),
-        (0..40, Scenario::draw_with_splits),
-        (0..40, Scenario::draw_with_neighbourhoods),
-    ] {
-        let sweep = sweep(seeds, draw, &patterns);
-        assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-        assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
-    }
+    check_sweep_with_losses(0..120, Scenario::draw_with_windows);
+    check_sweep_with_losses(0..120, Scenario::draw_with_blocks);
+}
+
+#[test]
+fn random_split_axes_keep_every_promise() {
+    check_sweep_with_losses(0..40, Scenario::draw_with_splits);
+}
+
+#[test]
+fn random_neighbourhoods_keep_every_promise() {
+    check_sweep_with_losses(0..40, Scenario::draw_with_neighbourhoods);
 }
 
 /// The oracle knows the result of the input before the change and after it, and of no mixture.
