@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -18,6 +17,10 @@ from gridshift.errors import RequestRefused
 
 _CONCURRENT_DESCRIPTIONS = 8
 """How many arrays the engine is asked about at once."""
+
+
+class _RoundedPart(RequestRefused):
+    """One array has a part of another's labels, in another precision. The engine cannot tell."""
 
 
 def align(
@@ -36,6 +39,26 @@ def align(
     fill_value
         What an object gets for the labels that it lacks, in place of NaN.
     """
+    aligned = with_common_labels(objects, join, exclude, fill_value)
+    labels = {
+        dim: template.coords.variables[dim]
+        for template in reversed(templates_of([*filter(_is_array, aligned)]))
+        for dim in template.dims
+        if dim in template.indexes and dim not in as_names(exclude) and join != "override"
+    }
+
+    def labelled(array: Any) -> Any:
+        """`array`, with the others' labels along the dimensions where it has none."""
+        lacking = {dim: labels[dim] for dim in labels if dim in {*array.dims} - {*array.indexes}}
+        return array.assign_coords(lacking) if lacking else array
+
+    return tuple(labelled(operand) if _is_array(operand) else operand for operand in aligned)
+
+
+def with_common_labels(
+    objects: Sequence[Any], join: Any, exclude: Any = (), fill_value: Any = None
+) -> Sequence[Any]:
+    """Like `align`, but an array without labels along a dimension gets none."""
     places = [at for at, operand in enumerate(objects) if _is_array(operand)]
     arrays = [objects[at] for at in places]
     check_stacked_cells(arrays, join, as_names(exclude))
@@ -46,12 +69,12 @@ def align(
         labels = xr.align(*frames, join=join)
     except (ValueError, TypeError) as error:
         raise RequestRefused(f"cannot align: {error}") from error
+    if join != "override":
+        check_differ_by_more_than_rounding(frames)
     changed = {
         at: with_labels(objects[at], frame, wanted, join, fill_value)
         for at, frame, wanted in zip(places, frames, labels, strict=True)
     }
-    if join != "override":
-        check_differ_by_more_than_rounding(frames)
     return tuple(changed.get(at, operand) for at, operand in enumerate(objects))
 
 
@@ -59,9 +82,12 @@ def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence
     """`operands`, aligned as xarray's operators do. If that fails, the engine will say why."""
     join = join or xr.get_options()["arithmetic_join"]  # type: ignore[no-untyped-call]
     check_stacked_cells(operands, join, ())  # The engine does not know those of a concatenation.
-    with contextlib.suppress(ValueError):  # Also for dates that xarray cannot decode.
-        return align(*operands, join=join)
-    return operands
+    try:
+        return with_common_labels(operands, join)
+    except _RoundedPart:
+        raise
+    except ValueError:  # Also for dates that xarray cannot decode.
+        return operands
 
 
 def check_stacked_cells(arrays: Sequence[Any], join: Any, excluded: Collection[str]) -> None:
@@ -86,11 +112,12 @@ def with_labels(
     array: Any, present: xr.Dataset, wanted: xr.Dataset, join: Any, fill_value: Any
 ) -> Any:
     """`array`, which has the indexes of `present`, under those of `wanted`."""
-    labels: Mapping[Any, Any] = {
-        dim: wanted.variables[dim]
-        for dim, index in present.indexes.items()
-        if dim in wanted.indexes and not index.equals(wanted.indexes[dim])
-    }
+    labels: dict[Any, Any] = {}
+    for dim in (dim for dim in present.indexes if dim in wanted.indexes):
+        if not present.indexes[dim].equals(wanted.indexes[dim]):
+            labels[dim] = wanted.variables[dim]
+        elif wanted[dim].dtype.kind in "iuf" and wanted[dim].dtype != present[dim].dtype:
+            array = array.assign_coords({dim: wanted.variables[dim]})
     if empty := [dim for dim in labels if not labels[dim].size]:
         raise RequestRefused(f"the arrays have no label of {empty[0]} in common")
     if not labels:
@@ -104,6 +131,7 @@ def check_differ_by_more_than_rounding(frames: Sequence[xr.Dataset]) -> None:
     """Refuses one grid in two precisions. xarray would keep the few labels that are equal in both,
     or interleave the two, and say nothing."""
     first: dict[Any, np.ndarray] = {}
+    of_type: dict[Any, dict[Any, np.ndarray]] = {}
     for dim, index in (pair for frame in frames for pair in frame.indexes.items()):
         if index.dtype.kind != "f" or index.size < 2:
             continue
@@ -113,6 +141,19 @@ def check_differ_by_more_than_rounding(frames: Sequence[xr.Dataset]) -> None:
                 f"the labels of {dim} differ only by rounding\n"
                 '  Give all the labels of the first, with join="override" or assign_coords.'
             )
+        of_type.setdefault(dim, {})[theirs.dtype.name] = theirs
+        if _overlap_once_rounded(**of_type[dim]):
+            raise _RoundedPart(
+                f"some labels of {dim} differ only by rounding to float32\n"
+                '  Give one array those of the other, with reindex_like(other, method="nearest", '
+                "tolerance=1e-4)."
+            )
+
+
+def _overlap_once_rounded(float32: Any = (), float64: Any = (), **_: Any) -> bool:
+    """Whether some labels are equal only in float32, as when a region meets its global grid."""
+    rounded = np.asarray(float64, "float32")
+    return bool(np.isin(rounded[rounded != np.asarray(float64)], float32).any())
 
 
 def _is_array(operand: Any) -> bool:

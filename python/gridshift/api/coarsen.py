@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
-from typing import Any, ClassVar
+from typing import Any
 
 import numpy as np
 import xarray as xr
@@ -66,9 +66,13 @@ def _choice(option: str, given: Any, dim: str, known: tuple[str, ...]) -> str:
 class Coarsen(Reductions):
     """An array cut into blocks, which a reduction turns into one value each."""
 
-    _in_xarray: ClassVar[type] = type(xr.DataArray([0], dims="x").coarsen(x=1))
     _array: Groupable = field(repr=False)
     _blocks: Mapping[str, Mapping[str, Any]]
+
+    @property
+    def _in_xarray(self) -> type:  # type: ignore[override]
+        """Found only when needed, since its module imports Numba if that is installed."""
+        return type(xr.DataArray([0], dims="x").coarsen(x=1))
 
     def any(self) -> Any:
         """Whether any element of each block is true."""

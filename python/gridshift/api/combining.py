@@ -8,7 +8,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import align, for_arithmetic
+from gridshift.api.alignment import align, for_arithmetic, with_common_labels
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
@@ -29,7 +29,7 @@ class Combining(Stacking):
         """The elements under the labels of both, with those of `other` where these are missing."""
         if hasattr(type(other), "data_vars") and self._in_xarray is xr.DataArray:
             raise RequestRefused("a DataArray cannot be combined with a Dataset\n  Use to_dataset.")
-        ours, theirs = align(self, other, join="outer")
+        ours, theirs = with_common_labels([self, other], "outer")
         like = self._templates_by_name()
         combined: Self = ours.fillna(theirs)._changed(
             lambda name, filled: with_attributes_of(filled, ours._variables[name], like[name].attrs)
@@ -39,13 +39,24 @@ class Combining(Stacking):
     def broadcast_like(self, other: Any) -> Self:
         """The elements under the labels of both, repeated along the dimensions of `other`."""
         ours, theirs = align(self, other, join="outer")
-        new = {dim: size for dim, size in theirs.sizes.items() if dim not in self.dims}
-        labels = {dim: theirs[dim].variable for dim in new if dim in theirs.indexes}
-        repeated: Self = ours.expand_dims(new)._with_coordinates(labels) if new else ours
-        return repeated.transpose(*theirs.dims, ...)
+        sizes = {**theirs.sizes, **ours.sizes}
+        labels = {
+            dim: array[dim].variable
+            for array in (theirs, ours)
+            for dim in array.dims
+            if dim in array.indexes and not ours._all_have([dim])
+        }
+
+        def repeated(variable: Variable) -> Variable:
+            for dim in [dim for dim in sizes if dim not in variable.dims]:
+                variable = variable.without_coordinates([dim]).expanded(dim, sizes[dim])
+            return variable
+
+        broadcast: Self = ours._each(repeated)._with_coordinates(labels)
+        return broadcast.transpose(*sizes)
 
     def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
-        return align(self, other, join="exact")
+        return tuple(with_common_labels([self, other], "exact"))
 
 
 def as_one_array(

@@ -594,4 +594,7 @@ def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
 
 def _open_groups(result: Stored, chunks: Any = None) -> dict[str, xr.Dataset]:
     groups = StoredResult.groups(result)
-    return {name: xr.open_dataset(own, chunks=chunks) for name, own in groups.items()}
+    backend = xr.backends.StoreBackendEntrypoint  # To guess it, xarray would import every plugin.
+    return {
+        name: xr.open_dataset(own, engine=backend, chunks=chunks) for name, own in groups.items()
+    }

@@ -102,7 +102,7 @@ class Lazy(
                 dims = tuple(dict.fromkeys([*x.dims, *factors.dims]))
                 over = tuple(it for it in named or dims if it in dims or it not in known)
                 how = Aggregate([], over, min_count="all" if is_false(skipna) else None)
-                result = statistics.weighted(statistic, x, factors, how)
+                result = statistics.weighted(statistic, x, factors, how, isinstance(self, Dataset))
                 return result.with_quantity(x if keep else None)
 
             return self._changed(of)
@@ -153,12 +153,16 @@ class Lazy(
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
-        if function != "where":  # With three operands, xarray needs equal labels too.
+        is_comparison = named == "common" and function in expressions.COMPARISONS
+        are_datasets = [isinstance(operand, Dataset | xr.Dataset) for operand in operands]
+        if is_comparison and are_datasets == [False, True]:  # The Dataset's order of labels holds.
+            operands = for_arithmetic(operands[::-1])[::-1]
+        elif function != "where":  # With three operands, xarray needs equal labels too.
             operands = for_arithmetic(operands)
         given = operands = [as_lazy(operand, beside=operands) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
-        if named == "common" and function in expressions.COMPARISONS:
+        if is_comparison:
             # In xarray the operand to the right may do the comparing, and its dimensions then lead.
             order = sorted((0, 1), key=lambda at: not isinstance(given[at], GroupBy))
             order.sort(key=lambda at: not isinstance(operands[at], Dataset))

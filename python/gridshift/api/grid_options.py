@@ -6,6 +6,7 @@ refuses them, it prints the reason and exits with status 2.
 
 from __future__ import annotations
 
+import gc
 import json
 import sys
 import warnings
@@ -22,7 +23,8 @@ from gridshift.api.source import source
 from gridshift.api.variable import Variable
 from gridshift.engine.command import REFUSED
 from gridshift.errors import GridshiftError, RequestRefused
-from gridshift.result.store import StoredResult, planned_objects
+from gridshift.result import in_memory
+from gridshift.result.store import planned_objects
 from gridshift.weights.grids import Grid
 from gridshift.weights.rectilinear import cell_areas
 
@@ -70,7 +72,7 @@ def _without_attributes(node: Node) -> Node:
 
 def _arrays_of(location: str, node: Node) -> dict[str, xr.DataArray]:
     objects, _ = planned_objects(location, logical_plan.to_json([(node, {})], layout="rectilinear"))
-    stored = xr.open_dataset(StoredResult.groups(objects)[""])
+    stored = in_memory.opened(objects)[""]
     return {str(name): array for name, array in stored.data_vars.items()}
 
 
@@ -114,6 +116,7 @@ def _areas(array: DataArray, request: Mapping[str, Any]) -> DataArray | xr.DataA
 
 if __name__ == "__main__":
     warnings.simplefilter("ignore")
+    gc.freeze()  # The job waits for this process, whose exit would walk all imported objects.
     try:
         print(with_weights(json.load(sys.stdin)))
     except GridshiftError as refusal:

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import align, templates_of
+from gridshift.api.alignment import templates_of, with_common_labels
 from gridshift.api.concat import are_one_variable, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.source import source
@@ -42,7 +42,7 @@ def merge(
     names = [name for part in given for name in part]
     # A job stores each variable with its own labels, and its readers make the outer join.
     is_plain = join == "outer" and fill_value is None and len(set(names)) == len(names)
-    aligned = given if is_plain else align(*given, join=join, fill_value=fill_value)
+    aligned = given if is_plain else with_common_labels(given, join, fill_value=fill_value)
     datasets, variables = [*map(as_lazy, aligned)], {}
     for name in dict.fromkeys(names):
         having = [at for at, dataset in enumerate(datasets) if name in dataset._written]

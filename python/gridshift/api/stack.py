@@ -100,7 +100,8 @@ class Stacking(Reindexing):
     def _with_stacked_index(self, like: Any, dim: str) -> Any:
         """The xarray object `like`, with the MultiIndex that `stack` has given `dim`, if any."""
         stack, names = _stack_of([it.node for it in self._written.values() if dim in it.dims], dim)
-        if not stack or dim in like.coords or not {*names.values()} <= like.coords.keys():
+        along = {name for name, labels in like.coords.variables.items() if labels.dims == (dim,)}
+        if not stack or dim in like.coords or not {*names.values()} <= along:
             return like
         # `unstack` puts labels in the order of their levels, which is the one that they once had.
         before = template_of(Variable(self._source, stack, "", ()))

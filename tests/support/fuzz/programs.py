@@ -64,10 +64,16 @@ def sliced(x, **slices):
     return x.sel({dim: at})
 
 
+def unnamed(x):
+    """xarray's `coarsen` replaces a coordinate that has the array's name with the values."""
+    return x.rename(None) if isinstance(x, xr.DataArray) and x.name in x.coords else x
+
+
 def for_xarray(code):
     """A window is cut short at the ends. xarray pads it with NaN, which `any` takes for true."""
     code = re.sub(r"construct\('w'(?=.*\.any\()", r"\g<0>, fill_value=False", code)
     code = re.sub(r"^(\w+)\.sel\((?=\w+=slice\()", r"sliced(\1, ", code)
+    code = re.sub(r"^(\w+)\.coarsen\(", r"unnamed(\1).coarsen(", code)
     return re.sub(r"(\w+)\.differentiate\(", r"slope(\1, ", code)
 
 
@@ -84,7 +90,7 @@ def in_xarray(code, inputs, scope):
 
     There `clip` gives the bound, one value has a variance of 0, and `max` may give a placeholder.
     """
-    code, scope = for_xarray(code), scope | {"slope": slope, "sliced": sliced}
+    code, scope = for_xarray(code), scope | {"slope": slope, "sliced": sliced, "unnamed": unnamed}
     x, padded = eval(code, scope), bool(re.search(r"construct\(.*\.(var|std)\(", code))
     has_objects = any(it.dtype == object for own in inputs for it in arrays(own.x).values())
     if not (padded or (has_objects and re.search(r"\.(clip|var|std|f?min|f?max)(imum)?\(", code))):
@@ -93,6 +99,22 @@ def in_xarray(code, inputs, scope):
     if isinstance(x, xr.Dataset):
         return right.assign({name: right[name].astype(own.dtype) for name, own in x.items()})
     return right.astype(x.dtype)
+
+
+def without_faults(x, code, inputs):
+    """xarray's result `x`, without the faults that the reference says are not copied."""
+    if isinstance(x, xr.Dataset) and (found := re.search(r"rolling\((\{.*?\}).*\.count\(", code)):
+        # It masks a variable that has none of the dimensions, as if its values were counts.
+        dims = eval(found[1]).keys()
+        return x.assign({name: own for name, own in inputs[0].x.items() if not dims & {*own.dims}})
+    found = re.match(r"v\d+\.groupby\('(\w+)'\)\.(?!cumsum)", code)
+    if found and (dim := found[1]) in inputs[0].x.indexes:
+        # It sorts the labels, and leaves the other coordinates along them in their old order.
+        is_moved = not x.indexes[dim].equals(inputs[0].x.indexes[dim])
+        return x.drop_vars(
+            [name for name in x.coords if name != dim and dim in x[name].dims] * is_moved
+        )
+    return x
 
 
 def in_fixed_order(x):
@@ -112,7 +134,7 @@ def evaluate(name, code, kind, values, scope):
         xr.set_options(use_numbagg="fill(" in code or "max_gap" in code, **plain),
         np.errstate(all="ignore"),
     ):
-        x = in_xarray(code, inputs, scope)
+        x = without_faults(in_xarray(code, inputs, scope), code, inputs)
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):

@@ -171,7 +171,10 @@ fn expand(
         let advice = "drop it, add the dimension, and assign its labels";
         return refusal(array, format!("has a dimension or a coordinate `{dim}` already"), advice);
     }
-    *array = map::decode(graph, id, array)?;
+    let decoded = map::decode(graph, id, array)?;
+    // Repeats are a concatenation of copies, in which a boolean that is missing stays so.
+    let derivation = graph.derive(Derivation::Concat(vec![array.derivation]));
+    *array = Array { derivation, ..decoded };
     let axis = graph.given_axis(&array.unused_node_dim(graph, dim), size, None);
     array
         .links_mut()
