@@ -46,7 +46,7 @@ def both(new_both):
         "era.t.isel(lon=0).broadcast_like(model.t)",
         "era.broadcast_like(model.t.max('time'))",
         "lib.align(era.t.drop_vars('lon'), model.t)[0]",
-        "model.t < era[['t', 'n']]",
+        "model.t - era[['t', 'n']]",
         "(era.t > 0.5).resample(time='6h').any().expand_dims(member=2)",
         "era[['t']].assign_coords(z=2).weighted(era.land.assign_coords(z=10)).mean('lon')",
         "era.land.stack(time=[...]).unstack().expand_dims(time=2)",

@@ -153,16 +153,15 @@ class Lazy(
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
-        is_comparison = named == "common" and function in expressions.COMPARISONS
         are_datasets = [isinstance(operand, Dataset | xr.Dataset) for operand in operands]
-        if is_comparison and are_datasets == [False, True]:  # The Dataset's order of labels holds.
+        if named == "common" and are_datasets == [False, True]:  # The Dataset's order holds.
             operands = for_arithmetic(operands[::-1])[::-1]
         elif function != "where":  # With three operands, xarray needs equal labels too.
             operands = for_arithmetic(operands)
         given = operands = [as_lazy(operand, beside=operands) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
-        if is_comparison:
+        if named == "common" and function in expressions.COMPARISONS:
             # In xarray the operand to the right may do the comparing, and its dimensions then lead.
             order = sorted((0, 1), key=lambda at: not isinstance(given[at], GroupBy))
             order.sort(key=lambda at: not isinstance(operands[at], Dataset))

@@ -107,6 +107,9 @@ def without_faults(x, code, inputs):
         # It masks a variable that has none of the dimensions, as if its values were counts.
         dims = eval(found[1]).keys()
         return x.assign({name: own for name, own in inputs[0].x.items() if not dims & {*own.dims}})
+    if ".coarsen(" in code:  # Its mean dates have rounding errors below a microsecond.
+        dates = {name: own for name, own in x.coords.items() if own.dtype.kind == "M"}
+        return x.assign_coords({name: own.dt.round("us").variable for name, own in dates.items()})
     found = re.match(r"v\d+\.groupby\('(\w+)'\)\.(?!cumsum)", code)
     if found and (dim := found[1]) in inputs[0].x.indexes:
         # It sorts the labels, and leaves the other coordinates along them in their old order.
