@@ -13,6 +13,7 @@ import argparse
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -24,16 +25,20 @@ import gridshift
 from gridshift.engine.command import binary
 
 XESMF = """
-import sys, os, dask, xarray as xr, xesmf
+import sys, os, dask, numpy as np, xarray as xr, xesmf
 source, scheduler, hours = sys.argv[1:]
 if __name__ == "__main__":
     t2m, grid = xr.open_dataset(source, chunks={"time": int(hours)}).t2m, xr.open_dataset("grid.nc")
     known = "xesmf.nc" if os.path.exists("xesmf.nc") else None
-    regridder = xesmf.Regridder(t2m.to_dataset(), grid, "conservative", weights=known)
+    # The edges that xESMF would guess lie beyond the poles, whose rows then come out 2% too high.
+    lat_b, lon_b = (90.125 - np.arange(722) / 4).clip(-90, 90), np.arange(1441) / 4 - 0.125
+    cells = t2m.to_dataset().assign_coords(lat_b=lat_b, lon_b=lon_b)
+    regridder = xesmf.Regridder(cells, grid, "conservative", weights=known)
     known or regridder.to_netcdf("xesmf.nc")
     with dask.config.set(scheduler=scheduler):
         regridder(t2m).to_dataset(name="t2m").to_zarr("out/result.zarr")
 """
+PYTHON = "import gridshift; gridshift.source({!r}).t2m.regrid(1.5).to_zarr('out/result.zarr')"
 
 
 def write_inputs(hours: int) -> None:
@@ -56,6 +61,7 @@ def commands(xesmf: str | None) -> dict[str, list[str]]:
     named = {f"CDO -P {count}, in.nc": ["cdo", "-s", "-P", count, *remap] for count in threads}
     for source in ("in.nc", "in.zarr"):
         named[f"Gridshift, {source}"] = [binary(), "run", source, "out/result.zarr", "--regrid=1.5"]
+        named[f"Gridshift, Python, {source}"] = [sys.executable, "-c", PYTHON.format(source)]
         saved = [binary(), "run", source, "out/result.zarr", "--plan=plan.json"]
         named[f"Gridshift, saved, {source}"] = saved
         for scheduler in ("threads", "processes") if xesmf else ():
@@ -79,6 +85,9 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
         os.chdir(folder)
+        # After the warm-up, every Python has its bytecode cached, as an installed one has.
+        os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+        os.environ.setdefault("PYTHONPYCACHEPREFIX", os.path.abspath("bytecode"))
         Path("peer.py").write_text(XESMF)
         write_inputs(options.hours)
         expected = None
@@ -87,7 +96,7 @@ def main() -> None:
                 wall_s, values = timed(command)
                 expected = values if expected is None else expected
                 error = abs(values - expected).max()
-                assert error < 1e-4 or name.startswith("xESMF"), error
+                assert error < (0.05 if name.startswith("xESMF") else 1e-4), error
                 print(f"{run:>8} {name:28}{wall_s:7.2f} s, {error:.1e} K from CDO", flush=True)
 
 

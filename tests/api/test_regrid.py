@@ -221,3 +221,18 @@ def test_later_steps_see_the_regridded_values(stored, compute):
 def test_what_has_no_answer_is_refused(code, reason):
     with pytest.raises(gridshift.RequestRefused, match=reason):
         eval(code, {"x": gridshift.source(ERA).t2m.isel(time=0), "xr": xr})
+
+
+@pytest.mark.parametrize("kept", [{"lat": np.r_[:4, 14:18]}, {"lon": np.r_[:5, 18:23]}])
+def test_cells_are_not_stretched_over_a_hole(kept):
+    t2m = gridshift.source("synth://?years=2001&grid=18x36").t2m
+    with pytest.raises(gridshift.RequestRefused, match="has a hole from"):
+        t2m.isel(kept).regrid(30)
+
+
+@pytest.mark.parametrize("label", [0.0, 180.0])
+def test_one_column_around_the_globe_is_the_zonal_mean(label):
+    t2m = gridshift.source("synth://?years=2001&grid=18x36").t2m.isel(time=0)
+    zones = xr.Dataset(coords={"lat": t2m.lat.values, "lon": [label], "lon_b": [0.0, 360]})
+    zonal = t2m.regrid(zones).compute().isel(lon=0)
+    np.testing.assert_allclose(zonal, t2m.mean("lon").compute(), rtol=1e-6)

@@ -186,7 +186,13 @@ class Lazy(
                 name for name in datasets[0] if all(name in other._written for other in datasets)
             ]
             of_variables = Dataset._of_unjoined if datasets[1:] else Dataset._of
-            dataset = of_variables({name: of_variable(name) for name in shared})
+            # The engine sees no conflict in a variable that lacks a coordinate's dimensions.
+            lazy = [it for it in operands if isinstance(it, Lazy) and it._source]
+            may_miss = lazy[1:] and not all(it._all_have(it.dims) for it in datasets)
+            dropped = joins.conflicting_coordinates(lazy) if may_miss else ()
+            dataset = of_variables(
+                {name: of_variable(name).without_coordinates(dropped) for name in shared}
+            )
             dataset._attributes = datasets[0]._attributes
             dataset._unreadable = {
                 name: reason

@@ -6,7 +6,10 @@ plan only when a further step needs that.
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+import contextlib
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import xarray as xr
 
@@ -28,8 +31,44 @@ def without_shadowed_scalars(variables: Mapping[str, Variable]) -> dict[str, Var
 def joined(dataset: Computation, array_type: type[ArrayShorthands]) -> dict[str, Variable]:
     """The written variables of `dataset`, each with NaN for the labels that only others have."""
     written = dataset._written
-    if len(written) == 1 or have_same_labels(written):
+    if len(written) == 1:
         return written
+    objects, digests = Computation(written)._planned()
+    variables = written if _agree(written, digests) else _with_all_labels(dataset, array_type)
+    return _with_widest_coordinates(variables) if _auxiliary_dims(objects) else variables
+
+
+def _auxiliary_dims(objects: Mapping[str, bytes]) -> dict[str, dict[str, set[str]]]:
+    """The dimensions of each auxiliary coordinate that has any, in each group of a result."""
+    nodes = json.loads(objects["zarr.json"])["consolidated_metadata"]["metadata"]
+    found: dict[str, dict[str, set[str]]] = {}
+    for path, node in nodes.items():
+        group, slash, _ = path.rpartition("/")
+        for name in node.get("attributes", {}).get("coordinates", "").split():
+            dims = nodes.get(group + slash + name, {}).get("dimension_names", ())
+            found.setdefault(name, {})[group] = set(dims)
+    return {name: by_group for name, by_group in found.items() if any(by_group.values())}
+
+
+def _with_widest_coordinates(variables: dict[str, Variable]) -> dict[str, Variable]:
+    """`variables`, of which those with a coordinate along fewer dimensions take another's.
+
+    xarray broadcasts a scalar `height` to one along time, which a mean over time then drops.
+    """
+    widened = dict(variables)
+    apart = Computation({f"{name}/{name}": variable for name, variable in variables.items()})
+    for coordinate, dims in _auxiliary_dims(apart._planned()[0]).items():
+        donor = max(dims, key=lambda name: len(dims[name]))
+        for name in [name for name in dims if dims[name] < dims[donor]]:
+            bare = widened[name].without_coordinates([coordinate])
+            widened[name] = bare.with_coordinates([coordinate], of=variables[donor])
+    return variables if widened == variables else widened
+
+
+def _with_all_labels(
+    dataset: Computation, array_type: type[ArrayShorthands]
+) -> dict[str, Variable]:
+    written = dataset._written
     described, variables = dataset._describe(), {}
     template, digests = described.template, described.label_digests
     for name, variable in written.items():
@@ -94,6 +133,19 @@ def with_shared_coordinates(variables: Mapping[str, Variable]) -> dict[str, Vari
     return shared
 
 
+def conflicting_coordinates(operands: Sequence[Computation]) -> set[str]:
+    """The auxiliary coordinates on which the aligned `operands` of a function disagree."""
+    dims = {dim for operand in operands for it in operand._written.values() for dim in it.dims}
+    first: dict[str, Any] = {}
+    conflicting = set()
+    with contextlib.suppress(TypeError, ValueError):  # The engine says why they do not fit.
+        for operand in operands:
+            for name, labels in operand._template().coords.variables.items():
+                if name not in dims and not first.setdefault(name, labels).broadcast_equals(labels):
+                    conflicting.add(name)
+    return conflicting
+
+
 def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Variable:
     """`added`, such that joining it leaves the coordinates of `dataset`, as `assign` does.
 
@@ -120,6 +172,9 @@ def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Vari
 
 def have_same_labels(variables: Mapping[str, Variable]) -> bool:
     """Whether the engine has the same digest of each dimension's labels for all `variables`."""
-    _, digests = Computation(variables)._planned()
+    return _agree(variables, Computation(variables)._planned()[1])
+
+
+def _agree(variables: Mapping[str, Variable], digests: Mapping[str, Mapping[str, str]]) -> bool:
     pairs = {(dim, digests[name][dim]) for name, it in variables.items() for dim in it.dims}
     return len(pairs) == len(dict(pairs))

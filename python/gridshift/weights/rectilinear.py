@@ -20,6 +20,8 @@ _SLIVER_DEGREES = 1e-9
 """A smaller overlap is a rounding error of two equal edges."""
 _SLACK_DEGREES = 2e-5
 """A point is inside a grid if rounding to float32 explains why it is not."""
+_HOLE_STEPS = 1.9
+"""A step that is this many times those on both its sides has left out rows or columns."""
 
 
 class _Axis(NamedTuple):
@@ -82,6 +84,8 @@ def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
         west_east = _halfway(lon, described)
     else:
         west_east = west_east[lon.positions]
+        if len(west_east) == 1 and np.ptp(west_east) == 360:  # A zonal mean, with any label.
+            west_east = lon.centres[:, None] + [-180, 180]
         west_east = np.sort(west_east - 360 * np.round((west_east - lon.centres[:, None]) / 360))
     cells = [(lat, south_north), (lon, west_east)]
     for (axis, edges), name in zip(cells, (grid.lat.name, grid.lon.name), strict=True):
@@ -96,6 +100,13 @@ def _halfway(axis: _Axis, described: str) -> np.ndarray:
         raise RequestRefused(
             f"{described} has a single row or column, so the size of its cells is unknown\n"
             "  Give its coordinates CF bounds."
+        )
+    steps = np.diff(centres)
+    for at in np.flatnonzero(steps[1:-1] > _HOLE_STEPS * np.maximum(steps[:-2], steps[2:]))[:1]:
+        raise RequestRefused(
+            f"{described} has a hole from {centres[at + 1]:g} to {centres[at + 2]:g} degrees, "
+            "so the size of its cells is unknown\n"
+            "  Mask cells with where, and do not drop them. Or give its coordinates CF bounds."
         )
     beyond = [2 * centres[0] - centres[1], 2 * centres[-1] - centres[-2]]
     before, after = [centres[-1] - 360, centres[0] + 360] if axis.is_periodic else beyond
