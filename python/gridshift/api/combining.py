@@ -39,7 +39,7 @@ class Combining(Stacking):
     def broadcast_like(self, other: Any) -> Self:
         """The elements under the labels of both, repeated along the dimensions of `other`."""
         ours, theirs = align(self, other, join="outer")
-        sizes = {**theirs.sizes, **ours.sizes}
+        sizes = {dim: array.sizes[dim] for array in (theirs, ours) for dim in array.dims}
         labels = {
             dim: array[dim].variable
             for array in (theirs, ours)
