@@ -52,6 +52,7 @@ def both(new_both):
         "era.land.stack(time=[...]).unstack().expand_dims(time=2)",
         "lib.Dataset({'u': era.t.assign_coords(z=0), 'w': era.n.assign_coords(z=era.lon * 0)}).u",
         "era.assign_coords(z=era.time.dt.day) + era.land.assign_coords(z=1)",
+        "lib.Dataset({'u': era.t.max('lat'), 'w': era.t}).drop_vars('lon').to_dataarray()",
         "era.reindex(lat=[10.1, 15, 30.1], lon=[270, 1])",
         "era.n.reindex(lat=[10, 14, 31], method='nearest', tolerance=2, fill_value=-1)",
         "era.t.reindex(time=xr.date_range('2019-11-30', '2019-12-09', freq='h'))",

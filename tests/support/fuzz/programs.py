@@ -101,8 +101,12 @@ def in_xarray(code, inputs, scope):
     return right.astype(x.dtype)
 
 
-def without_faults(x, code, inputs):
+def without_faults(x, code, inputs, scope):
     """xarray's result `x`, without the faults that the reference says are not copied."""
+    x = x.drop_vars([dim for dim in x.dims if x[dim].dims != (dim,)])  # No file can hold those.
+    if re.search(r"\.weighted\(.*\.(var|std)\(", code):
+        # Opposite infinities have no mean. It skips their differences from that, and gives 0.
+        return x.where(eval(re.sub(r"\.(var|std)\(", ".mean(", code), scope).notnull())
     if isinstance(x, xr.Dataset) and (found := re.search(r"rolling\((\{.*?\}).*\.count\(", code)):
         # It masks a variable that has none of the dimensions, as if its values were counts.
         dims = eval(found[1]).keys()
@@ -137,7 +141,7 @@ def evaluate(name, code, kind, values, scope):
         xr.set_options(use_numbagg="fill(" in code or "max_gap" in code, **plain),
         np.errstate(all="ignore"),
     ):
-        x = without_faults(in_xarray(code, inputs, scope), code, inputs)
+        x = without_faults(in_xarray(code, inputs, scope), code, inputs, scope)
     own = arrays(x).values()
     most = min(MAX_ELEMENTS, max(60_000, 3 * scope["A"].a.size))
     if not own or not all(0 < it.size < most for it in own):

@@ -58,7 +58,9 @@ impl Broadcast {
             for (dim, node_dim) in &node_dims {
                 if let Some(current) = array.node_dim(dim).cloned() {
                     rename_axis(graph, array, &current, node_dim)?;
-                    if by_position.contains(dim) && labelled_by[dim] != number {
+                    // The parts of a concatenation lie at the same places, so their coordinates hold.
+                    let is_shifted = unchecked.is_none() && by_position.contains(dim);
+                    if is_shifted && labelled_by[dim] != number {
                         array.schema_mut().drop_coordinates_along(dim);
                     }
                 }
