@@ -102,7 +102,7 @@ class Lazy(
                 dims = tuple(dict.fromkeys([*x.dims, *factors.dims]))
                 over = tuple(it for it in named or dims if it in dims or it not in known)
                 how = Aggregate([], over, min_count="all" if is_false(skipna) else None)
-                result = statistics.weighted(statistic, x, factors, how, isinstance(self, Dataset))
+                result = statistics.weighted(statistic, x, factors, how)
                 return result.with_quantity(x if keep else None)
 
             return self._changed(of)

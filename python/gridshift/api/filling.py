@@ -7,6 +7,7 @@ from numbers import Real
 from typing import Any, Literal, Self
 
 import numpy as np
+import xarray as xr
 import pandas as pd  # type: ignore[import-untyped]
 
 from gridshift.api.grouping import Groupable
@@ -61,7 +62,10 @@ class Filling(Groupable):
             "limit": None if limit is None else positive_integer("the limit", limit),
             "max_gap": max_gap,
         }
-        return self._along(dim, {"interpolate_na": how})
+        filled = self._along(dim, {"interpolate_na": how})
+        # As in xarray, the axes of a DataArray's coordinates get its own order.
+        is_array = self._in_xarray is xr.DataArray
+        return filled._each(lambda variable: variable.transposed(variable.dims, is_array))
 
     def _repeated_in_gaps(self, dim: str, name: str, limit: int | None) -> Self:
         if limit is None:

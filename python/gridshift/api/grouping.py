@@ -87,6 +87,8 @@ class Groupable(Relabelling, Reductions):
         for at, own in enumerate(groups):
             if isinstance(own, xr.DataArray) and has_dates(own) and own.notnull().all():
                 dates[str(own.name)], numbers = np.unique(own, return_inverse=True)
+                if own.dims == (own.name,) and (np.diff(numbers) < 0).all():  # See `given_key`.
+                    dates[str(own.name)] = own.values
                 groups[at] = xr.DataArray(numbers, own.coords, own.dims, own.name)
         keys = [self._key(own) for own in groups]
         dims = {dim for dim, _ in keys}

@@ -144,6 +144,12 @@ def _stack_of(nodes: Sequence[Node], dim: str) -> tuple[Node | None, dict[str, s
     pending: list[tuple[Node, str, Mapping[str, str]]] = [(node, dim, {}) for node in nodes]
     while pending:
         node, name, later_names = pending.pop()
+        if (
+            node.op == "take"
+            and node.fields["dim"] == name
+            and name not in node.fields["positions"]
+        ):
+            continue  # The dimension is made here. An earlier one of its name was another.
         match node.fields.get("change"):
             case {"index": {"dim": stacked, "levels": levels}} if stacked == name:
                 return node, {level: later_names.get(level, level) for level in levels}

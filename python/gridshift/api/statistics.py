@@ -25,18 +25,12 @@ def reduce_pair(a: Variable, b: Variable, how: Aggregate) -> Variable:
     return Variable(a.source, how.node(a.node, b.node), a.name, dims)
 
 
-def weighted(
-    statistic: Statistic, x: Variable, weights: Variable, how: Aggregate, in_dataset: bool = False
-) -> Variable:
-    """A `statistic` of `x`, with the coordinates on which `x` and the `weights` agree.
-
-    As in xarray, a Dataset keeps its own in any case.
-    """
+def weighted(statistic: Statistic, x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """A `statistic` of `x`, with the coordinates on which `x` and the `weights` agree."""
     if not how.over:
         x, how = x.expanded(DUMMY_DIM), replace(how, over=(DUMMY_DIM,))
     # A statistic has several steps, and a later one would bring back what an earlier one dropped.
     result = statistic(x, weights, how).relabel("drop_auxiliary")
-    result = result.relabel("share", x) if in_dataset else result
     return result.relabel("share", call("multiply", [x, weights]))
 
 
