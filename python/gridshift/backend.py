@@ -74,6 +74,14 @@ class GridshiftBackend(BackendEntrypoint):
     """The xarray backend behind `gridshift.open`."""
 
     description = "Open a Gridshift result, in any layout, after checking that it is complete"
+    # `decode_cf=False` needs these. xarray finds them itself only once it has loaded all plugins.
+    open_dataset_parameters = (
+        "mask_and_scale",
+        "decode_times",
+        "decode_timedelta",
+        "decode_coords",
+        "concat_characters",
+    )
 
     def open_dataset(
         self,
