@@ -101,3 +101,11 @@ def test_the_next_python_removes_what_a_killed_one_has_left_in_a_bucket(tmp_path
         assert files(s3.path(bucket)) == kept != []
     assert not files(s3.path(bucket))
     assert not list(tmp_path.rglob("*.lock"))
+
+
+def test_a_new_python_opens_a_result_without_decoding_it(tmp_path):
+    script = """
+gridshift.source("synth://?years=2001&grid=2x2").t2m.isel(time=slice(3)).to_zarr("out")
+print(gridshift.open("out", decode_cf=False).time.dtype.kind)
+"""
+    assert python(script, tmp_path).communicate()[0] == "i\n"

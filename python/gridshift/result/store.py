@@ -152,7 +152,12 @@ class StoredResult(AbstractDataStore):
         """
         written = {name: own[0] for name, own in self._arrays.items() if own[0].is_written_by_job()}
         dataset = xr.open_dataset(
-            self, mask_and_scale=False, decode_times=False, decode_timedelta=False, cache=False
+            self,
+            engine=xr.backends.StoreBackendEntrypoint,
+            mask_and_scale=False,
+            decode_times=False,
+            decode_timedelta=False,
+            cache=False,
         )
         for name, array in written.items():
             variable = dataset[name].variable
