@@ -7,8 +7,8 @@ from numbers import Real
 from typing import Any, Literal, Self
 
 import numpy as np
-import xarray as xr
 import pandas as pd  # type: ignore[import-untyped]
+import xarray as xr
 
 from gridshift.api.grouping import Groupable
 from gridshift.errors import RequestRefused
