@@ -10,6 +10,7 @@ import support
 from support import tree_hashes
 from support.data.archives import weather, write
 from support.data.growing import GrowingArchive
+from support.multi_user import MultiUserCluster
 
 DATA = weather(1461, (4, 5), "2010-01-01")
 YEARS = ["2010", "2011", "2012", "2013"]
@@ -32,6 +33,7 @@ def refusal(cluster, source, dest, *request) -> str:
     before = tree_hashes(dest)
     error = cluster.run(source, dest, *request, "--update", status=2)["error"]
     assert tree_hashes(dest) == before
+    assert "remove this one" not in error
     return error
 
 
@@ -154,3 +156,16 @@ def test_data_that_xarray_has_written_stays(cluster, tmp_path, addition, zarr_fo
     with pytest.raises(gridshift.GridshiftError, match="another program"):
         update()
     xr.testing.assert_identical(xr.open_zarr(dest), edited)
+
+
+def test_a_user_with_a_token_is_protected_too(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    update = ("ada", shared.data / "*.nc", dest := shared.ada / "out", *YEARLY, "--update")
+    first, _ = save(shared.data, YEARS[:2])
+    shared.run(*update)
+    zarr.open_array(dest / "t2m").attrs["comment"] = "mine"
+    save(shared.data, YEARS[2:])
+    shared.run(*update)
+    assert xr.open_zarr(dest).t2m.sel(time="2013").comment == "mine"
+    first.unlink()
+    assert "would lose data" in shared.run(*update, status=2)["error"]

@@ -30,11 +30,14 @@ pub enum Error {
     NotAllowed(Location),
 
     /// DEST holds something that a job must not write over.
-    #[error("{dest} {problem}\n  Choose another DEST, or remove this one.")]
+    #[error(
+        "{dest} {problem}{}",
+        if problem.contains("\n  ") { "" } else { "\n  Choose another DEST, or remove this one." }
+    )]
     Occupied {
         /// The result's location.
         dest: Location,
-        /// What DEST already holds.
+        /// What DEST already holds. A further line replaces the usual advice, which is to remove it.
         problem: String,
     },
 
