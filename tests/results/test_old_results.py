@@ -1,7 +1,8 @@
 """A finished result of an earlier format opens, verifies and deletes, but is not taken for current.
 
 `releases/format-N.tar.xz` has what a real engine of that format wrote, in a folder and in a bucket.
-Formats 1 to 6 are from 8029ac9, 60cf308, 88da3eb5, 238e92f, 64e7aab0 and 1d1c6d4b. To add one:
+Formats 1 to 6 are from 8029ac9, 60cf308, 88da3eb5, 238e92f, 64e7aab0 and 1d1c6d4b, and 7 is from
+0.7.0. To add one:
 
     GRIDSHIFT_BINARY=RELEASED_BINARY PYTHONPATH=tests python tests/results/test_old_results.py N
 """
@@ -22,7 +23,9 @@ from support.data.archives import weather, write
 from support.servers.s3 import S3Server
 
 RELEASES = Path(__file__).with_name("releases")
-FORMATS = sorted(int(path.name.split(".")[0].split("-")[1]) for path in RELEASES.iterdir())
+RECORDED = sorted(int(path.name.split(".")[0].split("-")[1]) for path in RELEASES.iterdir())
+MIN_TRUSTED_FORMAT = 7
+FORMATS = [number for number in RECORDED if number < MIN_TRUSTED_FORMAT]
 SOURCE = weather(12, (2, 3), "2020-12-28")
 SOURCE.t2m.attrs["valid_range"] = [100.0, 400.0]  # Digests cover it only from format 6 on.
 REQUESTS = {
@@ -30,15 +33,22 @@ REQUESTS = {
     "rechunked": ("--chunks=time=year,lat=1", "--layout=groups"),
 }
 EXPECTED = {"reduced": SOURCE.t2m.resample(time="YS").max(), "rechunked": SOURCE.t2m}
+# Since format 7: other forms of the reduced result, each of which was updated by a year.
+UPDATED = {"updated": (), "zarr-2": ("--zarr-format=2",), "repository.icechunk": ()}
 
 
 def record(archive: Path, home: Path):
     source = write(SOURCE, home / "in", {"time": 4})
     with S3Server(home / "s3") as s3, tarfile.open(archive, "w:xz") as packed:
         bucket = s3.bucket()
-        for name, request in REQUESTS.items():
-            gridshift("run", source, home / name, *request)
-            gridshift("run", source, f"{bucket}/{name}", *request, env=s3.env)
+        runs = {name: [request] for name, request in REQUESTS.items()}
+        for name, options in UPDATED.items():
+            update = (*REQUESTS["reduced"], *options, "--update")
+            runs[name] = [(*update, "--sel=time=2020"), update]
+        for name, requests in runs.items():
+            for request in requests:
+                gridshift("run", source, home / name, *request)
+                gridshift("run", source, f"{bucket}/{name}", *request, env=s3.env)
             packed.add(home / name, f"folder/{name}")
             for file in sorted(files(s3.path(f"{bucket}/{name}"))):
                 packed.add(file, "bucket" / file.relative_to(s3.path(bucket)))
@@ -76,6 +86,19 @@ def test_it_opens_verifies_and_is_deleted(unpack, number, name):
     assert report["complete"]
     assert report["files"] >= 2
     assert "wrong-answers.md" in report["warnings"][0]
+
+    assert gridshift("delete", dest)["deleted"]
+    assert not files(folder)
+
+
+@pytest.mark.parametrize("name", [*REQUESTS, *UPDATED])
+@pytest.mark.parametrize("number", RECORDED[len(FORMATS) :])
+def test_a_trusted_format_opens_verifies_and_is_deleted_without_a_warning(unpack, number, name):
+    dest, folder = unpack(number, name)
+
+    xr.testing.assert_equal(gs.open(dest).t2m, EXPECTED.get(name, EXPECTED["reduced"]))
+    report = gridshift("verify", dest)
+    assert (report["complete"], report["warnings"]) == (True, [])
 
     assert gridshift("delete", dest)["deleted"]
     assert not files(folder)
