@@ -37,6 +37,11 @@ Recording markers as completions are recorded would stretch "longer than a delet
 These are limits of that layout, and not of every design. Giving up one of the two needs would end the wrong number: withholding all documents until the job's end, or publishing over markers.
 Each would cost every user the reading of a running job's committed years, to guard against a stall that was seen only with a server held by `strace`. An Icechunk DEST has neither need, since its chunks' names are never used again.
 
+## The second reading
+
+Somebody who had not written this agreed on the delete by name, and on the marker. They did not agree that the stalled write is impossible to prevent: it is a trade-off, as the last paragraph shows, and can give a wrong number.
+So it keeps one line in the README and in the known issues. They also asked that a node logs when Azure refuses a copy, and that the limits say when that happens.
+
 ## A stalled answer
 
 Journal 835 feared that a repeat would double the time in which a silent DEST is noticed. But a store whose answer has begun is not silent. If the retries of a read end inside a body, they now begin once more.

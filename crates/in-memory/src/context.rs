@@ -17,7 +17,8 @@ pub(crate) struct Context {
     pub stores: Stores,
     /// Each output of each stage.
     pub outputs: Vec<Vec<Arc<TiledArray>>>,
-    pub watch: StoreWatch,
+    /// One for each thread. With small files, threads would queue for the lock of a shared one.
+    pub watches: Vec<StoreWatch>,
     pub inputs_read: AtomicU64,
     /// The buffers of the batches that have ended: for elements, and for their source.
     pub spare_buffers: Mutex<Vec<(Vec<u8>, Vec<u8>)>>,
@@ -29,7 +30,7 @@ pub(crate) struct Context {
 
 impl Context {
     /// Call it inside the runtime that is to drive the requests to stores.
-    pub fn new(plan: JobPlan, stores: Stores, recent_since: RecentSince) -> Self {
+    pub fn new(plan: JobPlan, stores: Stores, recent_since: RecentSince, threads: usize) -> Self {
         let outputs_of = |stage: &Stage| {
             let outputs = stage.outputs.iter().zip(stage.pipeline.outputs());
             outputs
@@ -40,7 +41,7 @@ impl Context {
             outputs: plan.physical.stages().iter().map(outputs_of).collect(),
             plan,
             stores,
-            watch: StoreWatch::default(),
+            watches: (0..threads.max(1)).map(|_| StoreWatch::default()).collect(),
             inputs_read: AtomicU64::new(0),
             spare_buffers: Mutex::default(),
             recent_since,
@@ -68,7 +69,8 @@ impl Context {
             return None;
         }
         let _inside = self.runtime.enter();
-        let outcome = StoreWatch::over_blocking(Some(self.watch.clone()), work);
+        let watch = &self.watches[rayon::current_thread_index().unwrap_or(0) % self.watches.len()];
+        let outcome = StoreWatch::over_blocking(Some(watch.clone()), work);
         outcome.map_err(|failure| self.fail(failure)).ok()
     }
 

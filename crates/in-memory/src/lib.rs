@@ -133,7 +133,7 @@ impl Question {
             plan = plan.with_attachments(&folder).with_tables(&stores, &folder).await?;
         }
         Ok(sizing::stages(&plan, &stores, budget).map(|stages| {
-            let context = Arc::new(Context::new(plan, stores, recent_since));
+            let context = Arc::new(Context::new(plan, stores, recent_since, budget.threads));
             Self { context, stages, metadata, threads: budget.threads }
         }))
     }
@@ -150,7 +150,7 @@ impl Question {
             if let Ok(ended) = tokio::time::timeout(PROGRESS_INTERVAL, &mut computing).await {
                 return ended.map_err(|panic| Declined::Internal(panic.to_string()))?;
             }
-            if context.watch.silence().duration > MAX_SILENCE {
+            if context.watches.iter().any(|watch| watch.silence().duration > MAX_SILENCE) {
                 context.fail(Declined::SilentStore);
                 return Err(Declined::SilentStore);
             }

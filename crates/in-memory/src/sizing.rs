@@ -66,13 +66,14 @@ impl Batching {
         let reading = u64::from(self.round_inputs) * stride_bytes(task)
             + costs.partial.map_or(0, |own| own.reader_bytes(tiles_of_batch) + own.block_bytes);
         let batches = u64::from(sub_shuffle.inputs().div_ceil(self.batch_inputs));
-        let of_tile = |index| {
-            let pieces = sub_shuffle.pieces_of(index);
-            let values = costs.values.unwrap_or_default();
-            let each = costs.partial.map_or(values.fixed_bytes, |partial| partial.block_bytes);
-            values.bytes(tile.region.elements(), pieces) + each * pieces.min(batches)
-        };
-        (reading + work_bytes(&costs), total((0..sub_shuffle.tiles()).map(of_tile)))
+        let pieces = || (0..sub_shuffle.tiles()).map(|index| sub_shuffle.pieces_of(index));
+        // A batch makes a block only for the tiles that it overlaps, which are few if periods are short.
+        let blocks = total(pieces().map(|pieces| pieces.min(batches)))
+            .min(batches.saturating_mul(tiles_of_batch));
+        let values = costs.values.unwrap_or_default();
+        let each = costs.partial.map_or(values.fixed_bytes, |partial| partial.block_bytes);
+        let of_values = total(pieces().map(|pieces| values.bytes(tile.region.elements(), pieces)));
+        (reading + work_bytes(&costs), total([of_values, each.saturating_mul(blocks)]))
     }
 }
 

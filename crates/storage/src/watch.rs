@@ -131,19 +131,22 @@ impl WatchedRequest {
     pub fn begin(object: impl Display) -> Self {
         let outermost = StoreWatch::current().and_then(|watch| watch.and_outer().last().cloned());
         Self(outermost.map(|watch| {
+            // All of a job's threads take this lock for each file, so nothing slow is done under it.
+            let object = object.to_string();
             let mut state = watch.counted();
             state.requests_made += 1;
             let number = state.requests_made;
-            state.requests.insert(number, object.to_string());
+            state.requests.insert(number, object);
             drop(state);
             (watch, number)
         }))
     }
 
     /// Ends the request. It `is_answered` if it has all that it asked for, or knows that there is none.
-    pub fn end(self, is_answered: bool) {
-        let Some((watch, _)) = &self.0 else { return };
+    pub fn end(mut self, is_answered: bool) {
+        let Some((watch, number)) = self.0.take() else { return };
         let mut state = watch.counted();
+        state.requests.remove(&number);
         let quiet = std::mem::take(&mut state.quiet);
         state.failed = if is_answered { Duration::ZERO } else { state.failed + quiet };
     }

@@ -148,6 +148,9 @@ impl Storage for Window {
         let end = offset.checked_add(len as u64).filter(|&end| end <= self.len());
         let end = end.ok_or_else(|| io::Error::other("it points past its end"))?;
         let (file, offset, end) = (&self.file, self.bytes.start + offset, self.bytes.start + end);
+        if let Some(bytes) = file.held(offset..end) {
+            return Ok(StorageBuffer::from_vec(bytes));
+        }
         for block in offset / file.block_bytes..end.div_ceil(file.block_bytes) {
             if !file.has(block) {
                 file.needed.lock().get_or_insert(block);
