@@ -28,3 +28,5 @@ Of the removed tests that those two entries had judged, only the names were read
 - Three removed tests were expected failures at 0.6.0: the crash of C code above, thirty kills of the only node, and requests that a long job has already sent.
 - The rest follow a changed signature, the plan's version, or a raised limit, or have more cases. A tiny commit now takes fewer round trips, and the bound on a partial aggregate's memory is tested at four settings.
 - The simulated host only gained faults: full, hung, lost and damaged checkpoints.
+- Tests now keep processes in place of their pids, with the same assertions.
+- `test_verify_repeats_a_read_whose_answer_stalls` stalls the reads of its first 10 s, not 25. The engine without the fix still fails it.
