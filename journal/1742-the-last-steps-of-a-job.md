@@ -8,6 +8,8 @@ The exception is gone. That costs one more listing of the inputs. A small `compu
 That alone did not restore `test_a_correction_before_a_lost_shard_is_read_again`, as we had guessed it would: the job now failed, but only after it had published the earlier state.
 So the leader of a task with a function also looks again just before it seals, and starts again if a chunk was replaced. Other tasks finish soon after their last read, and are spared that listing.
 
+The simulation found a second cost. A job whose coordinator gets no answer from the source now waited 35 s for that node's check, and took 62 s where its test allows 60. So a second node is asked after 10 s.
+
 ## A paused coordinator
 
 One coordinator passes the final check, and is paused before it swaps the head. The source changes, its successor fails the job, and the first wakes and commits. The test showed the same for an update of plain Zarr.

@@ -27,6 +27,8 @@ const CONCURRENT_CHECKS: usize = 4;
 const MIN_TRIES: usize = 3;
 /// A store that fails at once is tried for this long, so that a short outage fails no complete job.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(45);
+/// After this time a second node makes the same check, since the first may get no answer from the source.
+const HEDGE_DELAY: Duration = Duration::from_secs(10);
 /// The deadline of a check that another node makes.
 const REMOTE_CHECK_TIMEOUT: Duration = Duration::from_mins(1);
 
@@ -72,7 +74,15 @@ impl FinalCheck {
         loop {
             let node = turn.load(Relaxed);
             tries += 1;
-            match self.ask(job, node, &recheck).await {
+            let answer = tokio::select! {
+                biased;
+                answer = self.ask(job, node, &recheck) => answer,
+                true = Box::pin(self.passes_when_hedged(job, node + 1, &recheck)) => {
+                    turn.fetch_max(node + 1, Relaxed);
+                    Ok(())
+                }
+            };
+            match answer {
                 Ok(()) => return Ok(()),
                 Err(Outcome::Resigned(_) | Outcome::Denied(_)) if tries < MIN_TRIES => {}
                 Err(Outcome::Resigned(_)) if began.elapsed() < OUTAGE_PATIENCE => {}
@@ -86,6 +96,17 @@ impl FinalCheck {
             turn.fetch_max(node + 1, Relaxed);
             sleep(self.context.timeouts.store_retry_interval()).await;
         }
+    }
+
+    /// A hedged request: after a delay, whether the check passes on the node whose `turn` comes next, if there
+    /// is a second node.
+    async fn passes_when_hedged(&self, job: &Job, turn: usize, recheck: &Recheck) -> bool {
+        sleep(HEDGE_DELAY).await;
+        let has_others = self
+            .context
+            .scheduler
+            .read(|scheduler| scheduler.members().peers().any(|peer| peer.id != self.worker.me.id));
+        has_others == Some(true) && self.ask(job, turn, recheck).await.is_ok()
     }
 
     /// Has the node whose `turn` it is make the check. The first is the coordinator's own, and those
