@@ -167,3 +167,21 @@ def test_stacked_cells_are_not_put_together_by_position(code):
     eval(code, {"lib": gridshift, "a": a, "b": a + 1})
     with pytest.raises(gridshift.RequestRefused, match="different cells"):
         eval(code, {"lib": gridshift, "a": a, "b": flipped})
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize(
+    "code",
+    [
+        "era[['t']].assign_coords(area=era.lat).groupby('time.year')"
+        ".fillna(era[['t']].groupby('time.year').max('time'))",
+        "era[['t']].assign(top=era.t.max()).quantile([0.5], 'lat')",
+        "(era.land > 0.5).pad(lon=1) - 0.1",
+    ],
+)
+def test_the_dimensions_and_the_precision_are_xarrays(both, code):
+    def looks(result):
+        named = result if isinstance(result, xr.Dataset) else result.to_dataset(name="x")
+        return {name: (own.dims, own.dtype == "f4") for name, own in named.variables.items()}
+
+    assert looks(both.ours(code)) == looks(eval(code, both.eager))

@@ -128,7 +128,12 @@ def regional(x, masks, weights, name, skipna):
     result = getattr(inside if name in ("min", "max") else inside.weighted(weights), name)(over)
     if not skipna:
         result = result.where(inside.count(over) == (weights > 0).sum(over).clip(1))
-    return result.transpose(*dict.fromkeys(region if dim in over else dim for dim in x.dims))
+    if name in ("min", "max") and x.dtype == "f4":
+        result = result.astype("f4")
+    result = result.transpose(*dict.fromkeys(region if dim in over else dim for dim in x.dims))
+    # xarray's steps have changed the order of the coordinates' axes.
+    kept = [key for key in result.coords if key in x.coords and result[key].ndim > 1]
+    return result.assign_coords({key: x[key].variable for key in kept})
 
 
 def named(lazy):
