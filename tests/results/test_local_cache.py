@@ -200,6 +200,25 @@ def test_large_chunks_go_through_small_nodes_within_their_memory(tmp_path, new_c
     assert all(resident_bytes(pid, "VmHWM") - it <= 96 << 20 for pid, it in idle_bytes.items())
 
 
+def test_cached_chunks_are_combined_with_a_map_from_the_bucket(
+    s3, tmp_path, new_cluster, monkeypatch
+):
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    data, url = weather(40), f"{s3.bucket()}/in"
+    data["normal"] = data.t2m.mean("time")
+    s3.upload(write(data, tmp_path / "in", {"time": 1}), url)
+    cluster, source = new_cluster(1, CACHE, env=s3.env), python_api.source(url)
+    hits = []
+    for reduction in ("min", "max"):
+        ours, theirs = (getattr(own.t2m - own.normal, reduction)("time") for own in (source, data))
+        job = ours.rename("anomaly").submit(tmp_path / reduction, cluster=cluster.location)
+        np.testing.assert_array_equal(job.result().anomaly, theirs)
+        hits.append(gridshift("status", cluster.location, job.id)["local_cache_hits"])
+        settle(cluster)
+    assert hits[0] == 0 < hits[1]
+
+
 def test_python_passes_the_option_on(tmp_path):
     source = write(weather(), tmp_path / "in", {"time": 100})
     mean = python_api.source(source)["t2m"].mean("time")

@@ -22,6 +22,17 @@ impl Operand {
         8 + self.max_chunks * (16 + self.fetch_memory(1).map_or(0, |(stride, _)| stride))
     }
 
+    /// Like [`fetch`](Self::fetch), into a new buffer.
+    pub(super) async fn fetch_owned(
+        &self,
+        chunks: &[Input],
+        limits: &FetchLimits,
+    ) -> Result<(Version, Vec<u8>)> {
+        let mut bytes = vec![0; self.packing_bytes()];
+        let (version, _) = self.fetch(chunks, &mut bytes, limits).await?;
+        Ok((version, bytes))
+    }
+
     /// Fetches `chunks` and packs them at the start of `into`. Returns their version and length.
     async fn fetch(
         &self,
@@ -132,11 +143,7 @@ impl MappedSource {
                         Vec::new(),
                     ));
                 }
-                let mut bytes = vec![0; operand.packing_bytes()];
-                operand
-                    .fetch(&held.chunks, &mut bytes, limits)
-                    .await
-                    .map(|(version, _)| (version, bytes))
+                operand.fetch_owned(&held.chunks, limits).await
             };
             return Ok((held.fetched.get_or_try_init(fetch_once).await?.0, 0));
         }

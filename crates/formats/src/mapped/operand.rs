@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use gridshift_grid::{Input, Region, index::length};
 use gridshift_plan::{Boxes, PipelineInput, View};
 use gridshift_reduce::{Stride, copy_strided};
-use gridshift_storage::Version;
+use gridshift_storage::{FetchLimits, Version};
 use tokio::{runtime::Handle, sync::OnceCell};
 
 use super::stored::{StoredChunks, combined};
@@ -347,7 +347,14 @@ impl Operand {
         }
         let (region, mut versions) = (&held.region, Vec::new());
         let mut elements = vec![0; region.elements() as usize * self.width];
-        let fetched = held.fetched.get().filter(|_| self.is_remote());
+        let fetched_now;
+        let mut fetched = held.fetched.get().filter(|_| self.is_remote());
+        if self.is_remote() && fetched.is_none() {
+            // This source has fetched no box: they came from the local cache, or from a parent process.
+            let _inside = self.runtime.as_ref().map(Handle::enter);
+            fetched_now = block_on(self.fetch_owned(&held.chunks, &FetchLimits::default()))?;
+            fetched = Some(&fetched_now);
+        }
         let mut stored = fetched
             .and_then(|(_, bytes)| StoredChunks::parse(&mut &bytes[..], self.fetch_memory(1)?.0));
         let same_axes: Vec<_> = (0..region.0.len()).map(Some).collect();
