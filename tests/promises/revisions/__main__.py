@@ -19,7 +19,7 @@ from promises.observers.sampler import sample
 from promises.record import Record, Recorder
 from promises.revisions.checks import BUDGETS, PROMISES, RECOVERY_EVENTS, figures
 from promises.revisions.reader import look
-from promises.revisions.user import LONG_STORIES, STORIES, World, play
+from promises.revisions.user import LONG_STORIES, STORIES, User, World, play
 from support.events import log_filter, read_events
 
 PROCESSES = multiprocessing.get_context("spawn")
@@ -48,9 +48,10 @@ def all_faults(world: World) -> tuple:
     return faults.ALL_FAULTS + 2 * (faults.RECOVERY_FAULTS + aimed)
 
 
-def start_users(world: World, seed: int) -> list:
+def start_users(world: World, seed: int, only: str | None) -> list:
     """Starts one user at each story, and one who runs long jobs."""
     stories = random.Random(seed).sample(STORIES, len(STORIES))
+    stories = [(getattr(User, only) if only else story, suffix) for story, suffix in stories]
     parts = [stories[n:] + stories[:n] for n in range(len(stories))] + [LONG_STORIES]
     users = [
         PROCESSES.Process(target=play, args=(f"user{n}", seed, world, part))
@@ -61,7 +62,7 @@ def start_users(world: World, seed: int) -> list:
     return users
 
 
-def make_record(home: Path, seed: int, minutes: float, s3: bool, nodes: int):
+def make_record(home: Path, seed: int, minutes: float, s3: bool, nodes: int, only: str | None):
     record, over = Recorder(home / "record", "local"), threading.Event()
     os.environ["GRIDSHIFT_LOG"] = ",".join(
         ["info", *map(log_filter, (*RECOVERY_EVENTS, "leader_started"))]
@@ -73,7 +74,7 @@ def make_record(home: Path, seed: int, minutes: float, s3: bool, nodes: int):
     with running as (testbed, *store), ThreadPoolExecutor() as pool:
         world = World(home, testbed.cluster, *store, PROCESSES.Event(), PROCESSES.Event())
         sampler = pool.submit(sample, testbed.cluster, record, over)
-        users, until = start_users(world, seed), time.time() + 60 * minutes
+        users, until = start_users(world, seed, only), time.time() + 60 * minutes
         try:
             faults.inject_faults(
                 testbed, record, seed, 0, lambda: time.time() > until, all_faults(world)
@@ -101,10 +102,16 @@ if __name__ == "__main__":
     parser.add_argument("--minutes", type=float, default=5)
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
     parser.add_argument("--nodes", type=int, default=NODES, help="more also makes gangs wider")
+    parser.add_argument("--only", choices=["updates", "edits", "overwrites"], help="one story")
     given = parser.parse_args()
     warnings.simplefilter("ignore")
     icechunk.set_logs_filter("error")
     if not (given.home / "record").exists():
-        make_record(given.home.absolute(), given.seed, given.minutes, given.s3, given.nodes)
+        make_record(
+            given.home.absolute(), given.seed, given.minutes, given.s3, given.nodes, given.only
+        )
     whole = Record.load(given.home / "record")
-    raise SystemExit(checker.report(checker.check(whole, PROMISES | BUDGETS), figures(whole)))
+    verdicts = checker.check(whole, PROMISES | BUDGETS)
+    if given.only:  # The checks of the other stories have no cases.
+        verdicts = {name: (cases, broken) for name, (cases, broken) in verdicts.items() if cases}
+    raise SystemExit(checker.report(verdicts, figures(whole)))

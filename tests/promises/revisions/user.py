@@ -170,7 +170,8 @@ class User:
     def _attempt(self, dest: Dest, request: Request, options: dict, record, is_doomed: bool):
         """A doomed call is killed at a random time, or soon after DEST has begun to change."""
         began, seen, has_changed = time.time(), versions(dest.folder), False
-        kill_at = began + (self._random.expovariate(1 / 8) if is_doomed else DEADLINE_S)
+        is_early = is_doomed and self._random.random() < 0.3
+        kill_at = began + (self._random.expovariate(1 / 8) if is_early else DEADLINE_S)
         answers, answer = PROCESSES.Pipe(duplex=False)
         options = options | {"cluster": self._world.cluster}
         process = PROCESSES.Process(target=call, args=(request, dest.url, options, answer))
@@ -181,7 +182,7 @@ class User:
             if not has_changed and seen:
                 self._world.publishing.set()
             if not has_changed and is_doomed:
-                kill_at = time.time() + math.exp(self._random.uniform(-7, 0.5))
+                kill_at = time.time() + math.exp(self._random.uniform(-6, 1.5))
             if not is_doomed:
                 record("look", occasion="poll", **look(dest.folder))
             seen, has_changed = now, True
