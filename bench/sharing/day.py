@@ -8,17 +8,26 @@ after another, and has all its answers checked (journal 1442).
 import argparse
 import itertools
 import json
+import multiprocessing
 import os
 import random
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from functools import partial
 
 import numpy as np
 import psutil
 
 from bench.sharing import queue_model, traffic
-from bench.sharing.session import Response, Session, add_options, open_session, parse_options
+from bench.sharing.session import (
+    Response,
+    Session,
+    add_options,
+    check_answer,
+    open_session,
+    parse_options,
+)
 from bench.sharing.traffic import Request
 from support import gridshift
 
@@ -36,6 +45,12 @@ waits: the two-year requests' p50, p95 and longest. model: their p95 in the queu
 first and in the best order. long: the years that the longer jobs got done. store, cores: the share
 of the day for which they were busy. Below each day, its slowest requests: the wait, the model's in
 brackets, the chunks from the store and from the local cache, and where the time went."""
+
+HEADING = (
+    "{variant}, seed {seed}, day {day}, {nodes_lost} lost: alone {alone_s} s, waits {waits}, "
+    "model {model_p95} {best_p95}, long {long_years} in {played_s} s, store {store_busy}, "
+    "cores {cores_busy}, {answers_checked} answers right"
+)
 
 
 def play(session: Session, requests: list[Request], peak: float, kill) -> list[Response]:
@@ -65,6 +80,10 @@ def choose_victims(status: dict, seed: int) -> list[dict]:
     return nodes[: 1 if seed % QUARTER_SEED_DIVISOR else len(nodes) // 4]
 
 
+def processes(count: int) -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(count, multiprocessing.get_context("spawn"))
+
+
 def core_times_s() -> np.ndarray:
     """The busy time and the total time of the cores that this process may use."""
     cores = [psutil.cpu_times(percpu=True)[core] for core in os.sched_getaffinity(0)]
@@ -78,9 +97,9 @@ def end_long_jobs(session: Session, responses: list[Response]) -> float:
     for response in responses:
         status = gridshift("status", session.cluster, response.status["id"])
         years += len(response.request.years) * status["bytes_done"] / status["bytes_planned"]
-    for response in responses:
-        if response.request.by:
-            gridshift("cancel", session.cluster, response.status["id"], status=None)
+    with ThreadPoolExecutor(len(responses)) as clients:
+        by_period = (response.status["id"] for response in responses if response.request.by)
+        list(clients.map(partial(gridshift, "cancel", session.cluster, status=None), by_period))
     session.ask_store(f"speedup/{NIGHT_SPEEDUP}")
     for response in responses:
         response.status = gridshift("wait", session.cluster, response.status["id"], status=None)
@@ -105,8 +124,8 @@ def measure_day(session: Session, options, seed: int, earlier: list, alone_s: fl
     ]
     short = [response for response in responses if response.request.is_short]
     long_years = end_long_jobs(session, [each for each in responses if not each.request.is_short])
-    for response in responses:
-        session.check(response)
+    with processes(len(os.sched_getaffinity(0))) as checkers:
+        list(checkers.map(partial(check_answer, session.archive), responses))
 
     earlier.append(requests)
     variant = session.variant
@@ -147,15 +166,10 @@ def explain(response: Response, alone_s: float, killed_at: float) -> dict:
 
 
 def describe(day: dict) -> str:
-    heading = (
-        "{variant}, seed {seed}, day {day}, {nodes_lost} lost: alone {alone_s} s, waits {waits}, "
-        "model {model_p95} {best_p95}, long {long_years} in {played_s} s, store {store_busy}, "
-        "cores {cores_busy}, {answers_checked} answers right"
-    )
     line = "  {wait} ({model}) at {at}: {request}, chunks {from_store}+{from_local_cache}, {parts}"
     slowest = sorted(day["requests"], key=lambda each: -each["wait"])[: len(day["requests"]) // 12]
     lines = (line.format(**each) + ", met the kill" * each["met_kill"] for each in slowest)
-    return "\n".join([heading.format(**day), *lines])
+    return "\n".join([HEADING.format(**day), *lines])
 
 
 def measure_days(options, variant: str, seed: int):
@@ -172,6 +186,12 @@ def measure_days(options, variant: str, seed: int):
                 session.add_node()
 
 
+def measure_on(options, run: tuple[int, str], cores: list[int]) -> list[dict]:
+    os.sched_setaffinity(0, cores)
+    seed, variant = run
+    return list(measure_days(options, variant, seed))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add_options(parser, variants=["cache", "both"])
@@ -180,18 +200,24 @@ def main():
     add("--seeds", nargs="+", type=int, default=[31, 32, 33], help="a run for each")
     add("--days", type=int, default=1, help="in each run; later days find the caches filled")
     add("--requests", type=int, default=traffic.TWO_YEAR_REQUESTS, help="of two years, in a day")
+    add("--at-once", type=int, default=1, help="runs side by side, each on cores of its own")
     add("--kill-command", help="kills the process {pid} on {host}; needed with --cluster")
     options, days = parse_options(parser), []
-    if options.cluster and not options.kill_command:
-        parser.error("--cluster needs --kill-command")
+    if options.cluster and (not options.kill_command or options.at_once > 1):
+        parser.error("--cluster needs --kill-command, and takes one run at a time")
     options.kill_command = options.kill_command or "kill -9 {pid}"
     print(LEGEND)
-    for seed, variant in itertools.product(options.seeds, options.variants):
-        for day in measure_days(options, variant, seed):
-            print(describe(day), flush=True)
-            days.append(day)
-            if options.json:
-                options.json.write_text(json.dumps(days) + "\n")
+    runs = list(itertools.product(options.seeds, options.variants))
+    cores = np.array_split(sorted(os.sched_getaffinity(0)), options.at_once)
+    with processes(options.at_once) as runners:
+        for first in range(0, len(runs), options.at_once):
+            shares = (share.tolist() for share in cores)
+            for measured in runners.map(partial(measure_on, options), runs[first:], shares):
+                print(*map(describe, measured), sep="\n", flush=True)
+                days += measured
+                if options.json:
+                    options.json.write_text(json.dumps(days) + "\n")
+    print("", *(HEADING.format(**day) for day in days), sep="\n")
 
 
 if __name__ == "__main__":

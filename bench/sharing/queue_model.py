@@ -4,6 +4,7 @@ Only the store takes time, and it serves one month of one request at a time. The
 the longer jobs get only the store's idle time, and whatever a cache holds is free.
 """
 
+import bisect
 import collections
 import functools
 import itertools
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bench.sharing.archive import VARIABLES, YEARS, day_number, days_of
-from bench.sharing.traffic import REGIONS, STATISTICS, Request
+from bench.sharing.traffic import REGIONS, REGIONS_GRID, STATISTICS, Request
 
 MONTHS_PER_UNIT = 24
 PRECOMPUTED = frozenset(itertools.chain(*STATISTICS))
@@ -26,6 +27,8 @@ class Job:
     waited: float
     # The months that it still needs from the store, by their first days.
     unread: list[int]
+    # Those months, if each is divided among the jobs that need it.
+    own_share: float = 0
 
     @property
     def left(self) -> float:
@@ -39,6 +42,7 @@ def on_time_first(job: Job, limit: float):
 
 ORDERS = {
     "shortest first": lambda job: job.left,
+    "least share first": lambda job: job.own_share,
     "first come, first served": lambda job: -job.waited,
     **{
         f"most within {limit}": functools.partial(on_time_first, limit=limit)
@@ -47,20 +51,28 @@ ORDERS = {
 }
 
 
+@functools.cache
+def cells_of(region: str) -> int:
+    """A bit for each cell of the region."""
+    return sum(
+        1 << row * REGIONS_GRID[1] + column for row, column in itertools.product(*REGIONS[region])
+    )
+
+
 class Caches:
     """The results that are known, and the months that the local caches hold (LRU)."""
 
     def __init__(self, cache_share: float, precomputes: bool):
         self.max_months = int(cache_share * len(VARIABLES) * len(MONTH_STARTS))
         self.precomputes, self.months = precomputes, collections.OrderedDict()
-        self.cells = collections.defaultdict(set)
+        self.cells = collections.defaultdict(int)
 
     def uncached_results(self, request: Request) -> list[range]:
-        cells = set(itertools.product(*REGIONS[request.region]))
+        cells = cells_of(request.region)
         return [
             days
             for _, days in request.periods()
-            if any(cells - self.cells[request.variable, days, name] for name in request.statistics)
+            if any(cells & ~self.cells[request.variable, days, name] for name in request.statistics)
         ]
 
     def hold(self, variable: str, month: int):
@@ -73,16 +85,27 @@ class Caches:
         if self.precomputes and days in map(days_of, request.years):
             region, names = "globe", names | PRECOMPUTED
         for name in names:
-            self.cells[request.variable, days, name] |= set(itertools.product(*REGIONS[region]))
+            self.cells[request.variable, days, name] |= cells_of(region)
 
     def admit(self, request: Request) -> list[int]:
         """The months that `request` must read from the store."""
         periods = self.uncached_results(request)
-        months = [month for month in MONTH_STARTS if any(month in days for days in periods)]
+        bounds = (
+            [bisect.bisect_left(MONTH_STARTS, day) for day in (days.start, days.stop)]
+            for days in periods
+        )
+        months = [month for first, end in bounds for month in MONTH_STARTS[first:end]]
         unread = [month for month in months if (request.variable, month) not in self.months]
         for month in set(months) - set(unread):
             self.hold(request.variable, month)
         return unread
+
+
+def divide_shared_months(jobs: list[Job]):
+    needed = [[(job.request.variable, month) for month in job.unread] for job in jobs]
+    readers = collections.Counter(itertools.chain(*needed))
+    for job, months in zip(jobs, needed, strict=True):
+        job.own_share = sum(1 / readers[month] for month in months)
 
 
 def play(requests: list[Request], caches: Caches, order) -> list[float]:
@@ -99,6 +122,7 @@ def play(requests: list[Request], caches: Caches, order) -> list[float]:
             for days in caches.uncached_results(job.request):
                 caches.keep_result(job.request, days)
         if jobs:
+            divide_shared_months(jobs)
             first = min(jobs, key=order)
             variable, month = first.request.variable, first.unread[0]
             caches.hold(variable, month)

@@ -133,36 +133,40 @@ class Session:
         return statistics.median(waits_s[1:])
 
     def check(self, response: Response):
-        """Requires every label, count and value to equal NumPy's, bit for bit. Of a cancelled job,
-        it checks the periods that are committed."""
-        is_cancelled = response.status["state"] == "cancelled"
-        if is_cancelled and not response.status["sub_shuffles_committed"]:
-            return
-        request, result = response.request, xr.open_zarr(response.dest, chunks=None).load()
-        region = request.slices(self.archive.grid)
+        check_answer(self.archive, response)
 
-        def require(found, expected, what: str):
-            if not np.array_equal(found, expected, equal_nan=True):
-                raise AssertionError(f"wrong {what} in {response.dest}: {request}")
 
-        labels, periods = zip(*request.periods(), strict=True)
-        if request.by:
-            require(result["time"], np.array(labels, "datetime64[ns]"), "dates")
-        else:
-            result = result.expand_dims("time")
-        if is_cancelled:
-            counts = select_statistic(result, request.variable, "count")
-            (present,) = np.nonzero((counts >= 0).any(["lat", "lon"]).values)
-            # A period that commits while its job is being cancelled may not be counted.
-            counted = response.status["sub_shuffles_committed"]
-            require(len(present) >= counted, True, f"periods: {len(present)} of {counted}")
-            result, periods = result.isel(time=present), [periods[at] for at in present]
-        for (dim, labels), part in zip(coordinates(self.archive.grid).items(), region, strict=True):
-            require(result[dim], labels[part], dim)
-        answers = [self.archive.expected(request.variable, days) for days in periods]
-        for name in (*request.statistics, "count"):
-            found = select_statistic(result, request.variable, name)
-            require(found, [answer[name][region] for answer in answers], name)
+def check_answer(archive: Archive, response: Response):
+    """Requires every label, count and value to equal NumPy's, bit for bit. Of a cancelled job,
+    it checks the periods that are committed."""
+    is_cancelled = response.status["state"] == "cancelled"
+    if is_cancelled and not response.status["sub_shuffles_committed"]:
+        return
+    request, result = response.request, xr.open_zarr(response.dest, chunks=None).load()
+    region = request.slices(archive.grid)
+
+    def require(found, expected, what: str):
+        if not np.array_equal(found, expected, equal_nan=True):
+            raise AssertionError(f"wrong {what} in {response.dest}: {request}")
+
+    labels, periods = zip(*request.periods(), strict=True)
+    if request.by:
+        require(result["time"], np.array(labels, "datetime64[ns]"), "dates")
+    else:
+        result = result.expand_dims("time")
+    if is_cancelled:
+        counts = select_statistic(result, request.variable, "count")
+        (present,) = np.nonzero((counts >= 0).any(["lat", "lon"]).values)
+        # A period that commits while its job is being cancelled may not be counted.
+        counted = response.status["sub_shuffles_committed"]
+        require(len(present) >= counted, True, f"periods: {len(present)} of {counted}")
+        result, periods = result.isel(time=present), [periods[at] for at in present]
+    for (dim, labels), part in zip(coordinates(archive.grid).items(), region, strict=True):
+        require(result[dim], labels[part], dim)
+    answers = [archive.expected(request.variable, days) for days in periods]
+    for name in (*request.statistics, "count"):
+        found = select_statistic(result, request.variable, name)
+        require(found, [answer[name][region] for answer in answers], name)
 
 
 def reduce_flags(names: tuple[str, ...]) -> list[str]:

@@ -2,13 +2,15 @@
 
 The archive appears as s3://archive/NAME for every NAME, so a new name is a source that no cache has
 seen. `GET /counts/NAME` gives what was served under it, and `GET /speedup/N` multiplies the cap.
-Chunks wait for the link in one FIFO queue.
-Metadata and listings do not, since beside chunks of 1 GB they weigh nothing.
+Chunks wait for the link in one FIFO queue. Metadata and listings do not, since beside chunks of
+1 GB they weigh nothing. All requests share S3's limit on their rate. One thread serves them all:
+with a thread for each connection, Python manages only a quarter of that rate (journal 1820).
 
 Signatures are not checked: listen only on a network that you trust.
 """
 
 import argparse
+import asyncio
 import bisect
 import collections
 import contextlib
@@ -16,12 +18,13 @@ import http.client
 import json
 import os
 import re
+import socket
 import sys
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from urllib.parse import parse_qsl, unquote, urlsplit
+from urllib.parse import parse_qsl, unquote
 
 from bench.sharing.archive import DEFAULT_GRID, Archive
 
@@ -31,76 +34,104 @@ CHUNK_KEY = re.compile(r"\w+/c/\d+/0/0")
 PAGE_OBJECTS = 1000
 # Added to every request to the archive.
 LATENCY_S = 0.005
+# What S3 promises for the reads under one prefix.
+REQUESTS_PER_S = 5500
+MAX_BACKLOG = 4096
 
 
-class Store(ThreadingHTTPServer):
-    request_queue_size = 4096
+class Queue:
+    """A resource that serves one request at a time, in order of arrival."""
 
+    def __init__(self):
+        self._free_at = 0.0
+
+    def join(self, takes_s: float) -> float:
+        """Adds a request, and returns the time until it has been served."""
+        now = time.monotonic()
+        self._free_at = max(self._free_at, now) + takes_s
+        return self._free_at - now
+
+
+class Store:
     def __init__(self, address, folder: Path, bytes_per_s: float, other_buckets: str | None):
-        super().__init__(address, Handler)
         self.folder, self.bytes_per_s, self.other_buckets = folder, bytes_per_s, other_buckets
         paths = (os.path.join(top, name) for top, _, names in os.walk(folder) for name in names)
         self.sizes = {path.removeprefix(f"{folder}/"): os.stat(path).st_size for path in paths}
         self.keys = sorted(self.sizes)
         self.counts = collections.defaultdict(collections.Counter)
         self.speedup = 1.0
-        self._lock, self._link_free_at = threading.Lock(), 0.0
+        self._link, self._requests = Queue(), Queue()
+        self._socket, self._stop = socket.create_server(address), threading.Event()
+        self.server_port = self._socket.getsockname()[1]
 
-    def count(self, name: str, **amounts):
-        with self._lock:
-            self.counts[name].update(amounts)
+    def serve_forever(self):
+        async def serve():
+            async with await asyncio.start_server(
+                lambda *streams: Connection(self, *streams).serve(),
+                sock=self._socket,
+                backlog=MAX_BACKLOG,
+            ):
+                while not self._stop.is_set():
+                    await asyncio.sleep(0.1)
 
-    def wait_for_link(self, size: int, _key: str):
-        with self._lock:
-            now, takes_s = time.monotonic(), size / self.bytes_per_s / self.speedup
-            sent_at = self._link_free_at = max(self._link_free_at, now) + takes_s
-        time.sleep(sent_at - now)
+        asyncio.run(serve())
 
-    def handle_error(self, request, client_address):
+    def shutdown(self):
+        self._stop.set()
+
+    async def accept_request(self, name: str):
+        self.counts[name]["requests"] += 1
+        await asyncio.sleep(LATENCY_S + self._requests.join(1 / REQUESTS_PER_S))
+
+    async def wait_for_link(self, size: int, _key: str):
+        await asyncio.sleep(self._link.join(size / self.bytes_per_s / self.speedup))
+
+
+class Connection:
+    """One client's connection, and the request that it is waiting for."""
+
+    def __init__(self, server: Store, reader: asyncio.StreamReader, writer: asyncio.StreamWriter):
+        self.server, self.reader, self.writer = server, reader, writer
+        self.upstream: http.client.HTTPConnection | None = None
+        self.upstream_thread = ThreadPoolExecutor(1)
+
+    async def serve(self):
         # Clients drop connections when they are killed, and when a hedged request loses.
-        if not isinstance(sys.exception(), ConnectionError):
-            super().handle_error(request, client_address)
+        ends = (ConnectionError, asyncio.IncompleteReadError, asyncio.CancelledError)
+        with contextlib.closing(self.writer), contextlib.suppress(*ends):
+            while True:
+                first, *lines = (await self.reader.readuntil(b"\r\n\r\n")).decode().splitlines()
+                self.command, self.path, _ = first.split()
+                fields = (line.partition(":") for line in lines if line)
+                self.headers = {name.title(): value.strip() for name, _, value in fields}
+                await self.route()
+                await self.writer.drain()
 
-
-class Handler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-    server: Store
-    upstream: http.client.HTTPConnection | None = None
-
-    def parse_request(self) -> bool:
-        """The library's parser of headers would take half of this server's one core."""
-        self.command, self.path, self.request_version = self.raw_requestline.decode().split()
-        self.requestline, self.headers = self.path, {}
-        while line := self.rfile.readline().decode().strip():
-            name, _, value = line.partition(":")
-            self.headers[name.title()] = value.strip()
-        self.close_connection = self.headers.get("Connection") == "close"
-        return True
-
-    def route(self):
-        url = urlsplit(self.path)
-        bucket, name, key = [*unquote(url.path).split("/", 3), "", ""][1:4]
+    async def route(self):
+        path, _, query = self.path.partition("?")
+        bucket, name, key = [*unquote(path).split("/", 3), "", ""][1:4]
         if bucket == "counts":
             counts = {"bytes_per_s": self.server.bytes_per_s, "chunk_bytes": 0, "requests": 0}
             self.reply(200, json.dumps(counts | self.server.counts[name]).encode())
         elif bucket == "speedup":
             self.server.speedup = float(name)
             self.reply(200, b"{}")
-        elif bucket != BUCKET:
-            self.forward()
-        elif self.command not in ("GET", "HEAD"):
-            self.send_error(403)
+        elif bucket != BUCKET and self.server.other_buckets:
+            exchange = self.upstream_thread.submit(self.forward, await self.read_body())
+            self.reply(*await asyncio.wrap_future(exchange))
+        elif bucket != BUCKET or self.command not in ("GET", "HEAD"):
+            await self.read_body()
+            self.reply(403 if bucket == BUCKET else 404)
         elif name:
-            self.get_object(name, key)
+            await self.get_object(name, key)
         else:
-            self.list_objects(dict(parse_qsl(url.query)))
+            await self.list_objects(dict(parse_qsl(query)))
 
-    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = route
+    async def read_body(self) -> bytes:
+        return await self.reader.readexactly(int(self.headers.get("Content-Length", 0)))
 
-    def get_object(self, name: str, key: str):
-        self.server.count(name, requests=1)
-        time.sleep(LATENCY_S)
+    async def get_object(self, name: str, key: str):
+        await self.server.accept_request(name)
         if (size := self.server.sizes.get(key)) is None:
             return self.reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
         headers = {"ETag": f'"{name}/{key}"', "Last-Modified": "Wed, 01 Jan 2025 00:00:00 GMT"}
@@ -110,8 +141,8 @@ class Handler(BaseHTTPRequestHandler):
             span = span[int(first) : int(last or size) + 1] if first else span[-int(last) :]
             headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size}"
         if self.command == "GET" and CHUNK_KEY.fullmatch(key):
-            self.server.count(name, chunk_bytes=len(span))
-            self.server.wait_for_link(len(span), key)
+            self.server.counts[name]["chunk_bytes"] += len(span)
+            await self.server.wait_for_link(len(span), key)
         body = b""
         if self.command == "GET":
             file = os.open(f"{self.server.folder}/{key}", os.O_RDONLY)
@@ -119,11 +150,10 @@ class Handler(BaseHTTPRequestHandler):
             os.close(file)
         self.reply(206 if wanted else 200, body, headers | {"Content-Length": len(span)})
 
-    def list_objects(self, query: dict[str, str]):
+    async def list_objects(self, query: dict[str, str]):
         """ListObjectsV2, for a prefix that begins with a NAME."""
         name, _, prefix = query["prefix"].partition("/")
-        self.server.count(name, requests=1)
-        time.sleep(LATENCY_S)
+        await self.server.accept_request(name)
         after = query.get("continuation-token", query.get("start-after", ""))
         after, keys, entries = after.removeprefix(f"{name}/"), self.server.keys, []
         at = max(bisect.bisect_right(keys, after), bisect.bisect_left(keys, prefix))
@@ -146,25 +176,20 @@ class Handler(BaseHTTPRequestHandler):
             after = keys[at - 1]
         self.reply(200, f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode())
 
-    def forward(self):
-        """Passes the request on unchanged, so that its signature still holds."""
-        if not self.server.other_buckets:
-            return self.send_error(404)
+    def forward(self, body: bytes) -> tuple[int, bytes, dict]:
+        """Passes the request on unchanged, so that its signature still holds. This blocks."""
         self.upstream = self.upstream or http.client.HTTPConnection(self.server.other_buckets)
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.upstream.request(self.command, self.path, body, dict(self.headers))
+        self.upstream.request(self.command, self.path, body, self.headers)
         response = self.upstream.getresponse()
         headers = {name.title(): value for name, value in response.getheaders()}
         headers.pop("Transfer-Encoding", None)
-        self.reply(response.status, response.read(), headers)
+        return response.status, response.read(), headers
 
     def reply(self, status: int, body=b"", headers=None):
-        self.send_response_only(status)
-        for name, value in ({"Content-Length": len(body)} | (headers or {})).items():
-            self.send_header(name, value)
-        self.end_headers()
-        if body and self.command != "HEAD":
-            self.wfile.write(body)
+        fields = {"Content-Length": len(body)} | (headers or {})
+        lines = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
+        head = f"HTTP/1.1 {status} {http.client.responses.get(status)}\r\n{lines}\r\n".encode()
+        self.writer.write(head if self.command == "HEAD" else head + body)
 
 
 def main():

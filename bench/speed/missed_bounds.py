@@ -6,11 +6,11 @@ Name several binaries to compare them. Every answer is compared with NumPy's.
 """
 
 import argparse
+import asyncio
 import itertools
 import os
 import tempfile
 import threading
-import time
 from pathlib import Path
 
 import numcodecs
@@ -43,9 +43,9 @@ class ConnectionLimitedStore(Store):
 
     is_warm = np.zeros(HOURS.size, bool)
 
-    def wait_for_link(self, size: int, key: str):
+    async def wait_for_link(self, size: int, key: str):
         if not self.is_warm[int(key.split("/")[2])]:
-            time.sleep(LATENCY_S + size / CONNECTION_BYTES_PER_S)
+            await asyncio.sleep(LATENCY_S + size / CONNECTION_BYTES_PER_S)
 
 
 def write(folder: Path, series: np.ndarray) -> np.ndarray:
