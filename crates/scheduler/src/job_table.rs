@@ -123,7 +123,6 @@ impl JobTable {
         }
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
-        self.recent_inputs.on_ended(&self.jobs[&id]);
         self.work.on_ended(&self.jobs[&id]);
         self.actions.push(JobAction::Finalize(id));
     }
@@ -138,11 +137,11 @@ impl JobTable {
 
     /// Sorts the active jobs by the work that each has left, given local caches of this total size.
     pub(crate) fn reorder(&mut self, attempts: &AttemptTable, local_cache_bytes: u64) {
-        self.recent_inputs.set_budget(local_cache_bytes);
         self.find_limiting_stores(attempts);
         let active = self.jobs.values().filter(|job| !job.is_ending());
+        self.recent_inputs.update(active.clone(), local_cache_bytes);
         let queued = active.map(|job| {
-            let running = progress_of(job, attempts);
+            let running = reading_of(job, attempts);
             let read: f64 = running.values().map(|progress| progress.done).sum();
             let work_bytes = work_bytes(job, &self.limiting_stores);
             let store_factor = work_bytes / job.estimate().work_bytes.max(1.0);
@@ -152,11 +151,9 @@ impl JobTable {
             // A fill comes after every other job, however long it has waited.
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
             let sub_shuffle_bytes = work_bytes * running_work_share(&running);
-            let served: f64 = running.values().map(|progress| share_read(job, progress)).sum();
-            let first = attempts
-                .of_job(job.id())
-                .filter(|running| !running.is_copy())
-                .min_by_key(|running| running.position);
+            let gangs = || attempts.of_job(job.id()).filter(|running| !running.is_copy());
+            let served: f64 = gangs().map(|running| share_read(job, &running.progress)).sum();
+            let first = gangs().min_by_key(|running| running.position);
             let for_job = first.map_or(job.id(), |running| running.runs_for);
             self.queue.on_progress(
                 job.id(),
@@ -190,9 +187,11 @@ impl JobTable {
         2.0 * left(job) <= left(other)
     }
 
-    /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
-    pub(crate) fn on_served(&mut self, id: JobId) {
+    /// Counts the sub-shuffle of an attempt that has `ended` as served, which ages the other jobs.
+    pub(crate) fn on_served(&mut self, ended: &RunningAttempt) {
+        let id = ended.job();
         if let Some(job) = self.jobs.get_mut(&id) {
+            self.recent_inputs.on_read(job, ended.index(), &ended.progress);
             job.on_computed();
             self.queue.on_progress(id, job.computed() as f64, job.estimate().work_bytes, id);
         }
@@ -203,11 +202,17 @@ impl JobTable {
         self.get(id)?.estimate().store.filter(|_| !self.recent_inputs.holds_all_of(id))
     }
 
-    /// Whether `running` takes what the job `id` needs. An attempt that waits for its store leaves
-    /// the cores idle, and so stands in the way only of the jobs that read the same store.
+    /// Whether `running` takes what the job `id` needs. Whoever waits for a store leaves the cores
+    /// idle, and so competes only with those who read the same store.
     pub(crate) fn competes_with(&self, id: JobId, running: &RunningAttempt) -> bool {
-        let its_store = || self.get(running.job()).and_then(|job| job.estimate().store);
-        !running.progress.is_store_bound || running.job() == id || its_store() == self.store_of(id)
+        let store = self.store_of(id);
+        let is_rival = if running.progress.is_store_bound {
+            store == self.get(running.job()).and_then(|job| job.estimate().store)
+        } else {
+            store.is_none_or(|store| !self.limiting_stores.contains(&store))
+                || self.store_of(running.job()).is_some()
+        };
+        is_rival || running.job() == id
     }
 
     /// Whether `job` may take the space that busy nodes keep for short jobs. It must have no gang
@@ -308,13 +313,7 @@ impl JobTable {
 fn work_bytes(job: &Job, limiting: &BTreeSet<StoreId>) -> f64 {
     let estimate = job.estimate();
     let is_store_bound = estimate.store.is_some_and(|store| limiting.contains(&store));
-    if is_store_bound { store_bound_bytes(job) } else { estimate.work_bytes }
-}
-
-/// The work of one sub-shuffle of `job` if its store is the limit. A region then costs its whole chunks.
-pub(crate) fn store_bound_bytes(job: &Job) -> f64 {
-    let unselected_bytes = job.plan().mean_input_bytes() - job.plan().mean_work_bytes();
-    job.estimate().work_bytes + unselected_bytes.max(0.0)
+    if is_store_bound { estimate.store_bound_bytes } else { estimate.work_bytes }
 }
 
 /// The progress of the sub-shuffles of `job` that are under way, by their indices. One that has
@@ -323,6 +322,15 @@ pub(crate) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, P
     let progress = attempts.of_job(job.id()).filter(|_| !job.is_ending()).map(|running| {
         let is_read = running.is_copy() && job.has_precomputed(running.index());
         let done = if is_read { 1.0 } else { running.progress.done };
+        (running.index(), Progress { done, ..running.progress })
+    });
+    progress.collect()
+}
+
+/// Like [`progress_of`], but what is read counts as done. A copy has nothing to read.
+fn reading_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
+    let progress = attempts.of_job(job.id()).map(|running| {
+        let done = if running.is_copy() { 1.0 } else { share_read(job, &running.progress) };
         (running.index(), Progress { done, ..running.progress })
     });
     progress.collect()

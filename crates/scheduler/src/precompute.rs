@@ -144,7 +144,7 @@ pub(crate) fn finish(
         Some(_) => job.on_precomputed(running.index(), key.declaration().is_some()),
         None => job.stop_precomputing(&Failure::new(FailureKind::StoreFailed, UNWRITABLE)),
     }
-    jobs.on_served(running.job());
+    jobs.on_served(&running);
     jobs.save(running.job());
 }
 

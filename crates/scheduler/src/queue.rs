@@ -26,6 +26,9 @@ pub(crate) const OTHERS_PER_AGED: f64 = 16.0;
 /// From then on, its work counts half as much each time that others are served this many sub-shuffles.
 /// So it stays for a while between the long jobs and the short ones, where it can use the gaps.
 const AGEING_HALF_LIFE: f64 = 3.0;
+/// Jobs of one size class count as equal. Otherwise a job with a leap year would wait for every later
+/// job without one (journal 1821).
+const SIZE_CLASSES_PER_DOUBLING: f64 = 4.0;
 /// Only this many of a user's oldest jobs age, and win ties (journal 065).
 pub(crate) const MAX_AGEING_JOBS_PER_USER: usize = 3;
 
@@ -213,11 +216,14 @@ impl FairQueue {
         self.ageing = next.map(|(job, _)| AgeingTurn::of(job));
     }
 
-    /// The work that `job` has left, weighted by its age; and then the tie-breaker.
+    /// The size class of the work that `job` has left, weighted by its age; and then the tie-breaker.
     fn sort_key(&self, job: &QueuedJob<'_>) -> (i64, Place) {
         let turn = self.ageing.as_ref().filter(|turn| turn.job == job.id);
         let bytes = job.remaining_bytes * turn.map_or(1.0, AgeingTurn::weight);
-        (bytes as i64, self.entries[&job.id].place.unwrap_or(Place::LAST))
+        (
+            (SIZE_CLASSES_PER_DOUBLING * bytes.log2()) as i64,
+            self.entries[&job.id].place.unwrap_or(Place::LAST),
+        )
     }
 }
 

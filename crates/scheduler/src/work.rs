@@ -13,6 +13,8 @@ use crate::{Job, attempts::RunningAttempt, job::JobEstimate};
 const READING_SHARE: f64 = 0.75;
 /// A job's use counts only beyond this many times the usual, so that equal jobs keep their order.
 const TOLERANCE: f64 = 4.0;
+/// Starting attempts and opening DEST may take this long, which says nothing about a job's size.
+const SET_UP_CORE_S: f64 = 1.0;
 /// The usual speed is the median of this many jobs.
 const REMEMBERED_JOBS: usize = 15;
 /// The speed that is assumed of a core until a job has ended: a tenth of a real core's.
@@ -24,6 +26,11 @@ const MIN_PROGRESS: f64 = 0.1;
 const MAX_AWAITED_FACTOR: f64 = 2.0;
 /// What decoding an element costs the cores, over what shuffling and reducing it costs.
 const DECODING_COST: f64 = 0.2;
+
+/// The share of a sub-shuffle's work that is left once this share of its input is `read`.
+pub(crate) fn share_left(read: f64) -> f64 {
+    1.0 - READING_SHARE * read
+}
 
 /// Corrects the jobs' estimates by what they have used.
 #[derive(Default)]
@@ -38,7 +45,7 @@ impl WorkMeter {
     pub fn remaining_bytes(&self, job: &Job, read: f64) -> f64 {
         let under_way = READING_SHARE * read;
         let speed = self.median_speed.unwrap_or(INITIAL_BYTES_PER_CORE_S);
-        let used_bytes = job.busy_core_s() * speed / TOLERANCE;
+        let used_bytes = (job.busy_core_s() - SET_UP_CORE_S) * speed / TOLERANCE;
         let done = (job.computed() as f64 + under_way).max(MIN_PROGRESS);
         let sub_shuffle_bytes = job.estimate().work_bytes.max(used_bytes / done);
         (job.uncommitted() as f64 - under_way) * sub_shuffle_bytes

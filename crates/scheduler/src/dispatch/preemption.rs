@@ -29,7 +29,7 @@ use crate::{
     Job, JobId,
     attempts::{AttemptTable, RunningAttempt},
     job::silence::SUSPECT_SILENCE,
-    job_table::{share_read, store_bound_bytes},
+    job_table::share_read,
     state::ClusterState,
 };
 
@@ -260,9 +260,9 @@ impl Preemption {
         let Some(job) = state.jobs.get(id) else { return };
         let longer = state.jobs.overtaken_by(id, position, &state.attempts);
         let longer: Vec<_> = longer.filter(|(_, running)| !running.yields_store).collect();
-        let work_bytes = job.uncommitted() as f64 * store_bound_bytes(job);
+        let work_bytes = job.uncommitted() as f64 * job.estimate().store_bound_bytes;
         let at_its_pace = |other: &Job| {
-            self.pace(other.id()).mul_f64(work_bytes / store_bound_bytes(other).max(1.0))
+            self.pace(other.id()).mul_f64(work_bytes / other.estimate().store_bound_bytes.max(1.0))
         };
         let times = longer.iter().map(|&(other, _)| at_its_pace(other));
         let Some(expected) = times.filter(|time| !time.is_zero()).min() else { return };

@@ -17,6 +17,9 @@ const RESULT_FILE_BYTES: f64 = 128e3;
 pub(crate) struct JobEstimate {
     /// All that one sub-shuffle costs, in bytes of the main job's input.
     pub work_bytes: f64,
+    /// What one sub-shuffle costs if its store is the limit. A region then costs its whole chunks. The
+    /// cores work during the reads, and at least twice as fast, so they count only if they take longer.
+    pub store_bound_bytes: f64,
     /// The decoded input of all sub-shuffles.
     pub input_bytes: u64,
     /// How many elements one sub-shuffle selects.
@@ -29,11 +32,14 @@ impl JobEstimate {
         let physical = &plan.physical;
         let sub_shuffles = physical.sub_shuffles().max(1) as f64;
         let store = plan.store;
-        let other_bytes = INPUT_CHUNK_BYTES * store.map_or(0, |_| physical.input_chunks()) as f64
-            + RESULT_BYTE_COST * physical.result_bytes() as f64
+        let requests = store.map_or(0, |_| physical.input_chunks()) as f64;
+        let request_bytes = INPUT_CHUNK_BYTES * requests / sub_shuffles;
+        let result_bytes = RESULT_BYTE_COST * physical.result_bytes() as f64
             + RESULT_FILE_BYTES * physical.result_files() as f64;
+        let work_bytes = plan.mean_work_bytes() + request_bytes + result_bytes / sub_shuffles;
         Self {
-            work_bytes: plan.mean_work_bytes() + other_bytes / sub_shuffles,
+            work_bytes,
+            store_bound_bytes: (plan.mean_input_bytes() + request_bytes).max(work_bytes / 2.0),
             input_bytes: physical.bytes_read(),
             elements: physical.elements() as f64 / sub_shuffles,
             store,

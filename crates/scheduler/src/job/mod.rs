@@ -161,11 +161,6 @@ impl Job {
         self.computed += 1;
     }
 
-    /// The size as stored of the input that went through the local caches, hit or miss.
-    pub(crate) fn stored_input_bytes(&self) -> u64 {
-        self.cache_hits.bytes + self.cache_hits.missed_bytes
-    }
-
     /// The time since it was submitted.
     pub fn age(&self, now: Instant) -> Duration {
         self.arrival.1 + (now - self.arrival.0)

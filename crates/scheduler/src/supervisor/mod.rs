@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::{LeaderStatus, Outcome, Reuse, Wait};
+use gridshift_shuffle::{CacheHits, LeaderStatus, Outcome, Reuse, Wait};
 use gridshift_storage::Costs;
 use tokio::time::Instant;
 
@@ -37,7 +37,10 @@ impl<'a> Supervisor<'a> {
         let Some(running) = attempts.get(id).filter(is_current) else { return false };
         let (before, mut after) = (running.progress, report.progress);
         // A new leader counts from zero again until the members have reported.
-        if after.cache_hits.chunks < before.cache_hits.chunks {
+        let looked_up = |hits: CacheHits| hits.bytes + hits.missed_bytes;
+        if after.cache_hits.chunks < before.cache_hits.chunks
+            || looked_up(after.cache_hits) < looked_up(before.cache_hits)
+        {
             after.cache_hits = before.cache_hits;
         }
         if let Some(job) = jobs.get_mut(running.job()) {
@@ -152,19 +155,18 @@ impl<'a> Supervisor<'a> {
                     cache.describe(key, &running.attempt.task);
                 }
                 reuse.cached_sources().iter().for_each(|&key| cache.on_served(key));
-                let was_computed =
-                    attempts.remove(id).is_some_and(|running| running.progress.done > 0.0);
+                let computed = attempts.remove(id).filter(|running| running.progress.done > 0.0);
                 let Some(job) = jobs.get_mut(job_id) else { return };
                 if reuse.cached_sources().iter().any(|key| key.declaration().is_some()) {
                     job.on_derived_from_statistics();
                 }
-                let has_progressed = was_computed || job.has_precomputed(index);
+                let has_progressed = computed.is_some() || job.has_precomputed(index);
                 job.commit(index, counts, &valid_by_period, (writer == job_id.0).then_some(costs));
                 if has_progressed && job.forget_setbacks() {
                     jobs.save(job_id);
                 }
-                if was_computed {
-                    jobs.on_served(job_id);
+                if let Some(ended) = computed {
+                    jobs.on_served(&ended);
                 }
             }
             Outcome::Precomputed { kept_bytes } => {

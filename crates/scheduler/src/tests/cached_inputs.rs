@@ -55,3 +55,22 @@ async fn cached_years_that_are_committed_do_not_make_the_cold_ones_cheaper() {
     }
     assert_eq!(cluster.scheduler.jobs().order(), [3, 4].map(JobId));
 }
+
+#[tokio::test]
+async fn a_part_of_cached_years_passes_an_earlier_and_smaller_cold_job() {
+    let mut cluster = after_three_jobs(10.0).await;
+    cluster.submit(3, "bo", 3, "2019..2019").await;
+    cluster.submit(4, "cy", 1, "2019-04..2020-09").await;
+    assert_eq!(cluster.scheduler.jobs().order(), [4, 3].map(JobId));
+}
+
+#[tokio::test]
+async fn jobs_that_share_their_input_pass_a_lone_one_unless_they_are_large_for_the_caches() {
+    for (local_cache_years, order) in [(10.0, [4, 6, 3]), (5.0, [3, 4, 6])] {
+        let mut cluster = after_three_jobs(local_cache_years).await;
+        for (id, user, variable) in [(3, "bo", 3), (4, "cy", 4), (6, "di", 4)] {
+            cluster.submit(id, user, variable, "2019..2020").await;
+        }
+        assert_eq!(cluster.scheduler.jobs().order(), order.map(JobId));
+    }
+}

@@ -116,6 +116,28 @@ async fn a_region_costs_its_whole_chunks_only_if_the_store_is_the_limit() {
     }
 }
 
+#[tokio::test]
+async fn a_later_region_without_a_leap_year_does_not_pass_the_globe_at_a_slow_store() {
+    let isel = ["lat=0:3", "lon=0:6"].map(|range| range.parse().unwrap()).into();
+    let region = RequestFlags { isel, ..yearly_p90("2021..2022") };
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.add([stored(&job(1, "ada", 1, "2019..2020").await)]);
+    cluster.report(1, Progress { is_store_bound: true, ..Progress::default() });
+    cluster.add([stored(&job_asking("300x600", 2, "bo", 2, &region).await)]);
+    assert_eq!(cluster.scheduler.jobs().order(), [1, 2].map(JobId));
+}
+
+#[tokio::test]
+async fn input_that_is_read_counts_before_it_is_delivered() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "2019..2019").await;
+    let mut progress = Progress::default();
+    progress.costs.bytes_read = cluster.job(1).plan().mean_input_bytes() as u64;
+    cluster.report(1, progress);
+    cluster.submit(2, "bo", 2, "2019-01..2019-06").await;
+    assert_eq!(cluster.scheduler.jobs().order(), [1, 2].map(JobId));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_job_leaves_the_store_to_a_short_one_but_not_for_ever() {
     let mut cluster = TestCluster::new(Queueing::Fair);

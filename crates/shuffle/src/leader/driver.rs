@@ -232,11 +232,14 @@ impl LeaderDriver {
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
+                // A copy mostly waits for the source, which must not count as the job's use of the cores.
+                drop(committing);
                 // The cache knows chunks by their indices, which may have other labels by now. So
                 // those are checked on both sides of its look at the chunks (journal 975).
                 inputs.check_metadata().await?;
                 let manifest = self.restore(&inputs, Some((&dest, claim))).await?;
                 inputs.check_metadata().await?;
+                committing = timer.waiting(Activity::Committing);
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Precompute(_)) => {

@@ -12,7 +12,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use futures::{TryStreamExt, executor::block_on, stream};
+use futures::{TryStreamExt, executor::block_on, future::join, stream};
 use gridshift_formats::{ChunkForm, FetchMemory, FetchedChunk, Pieces, Result, Source};
 use gridshift_grid::Input;
 use gridshift_local_cache::{CacheLookup, CachePlacement, ChunkCopy, ChunkKey, ChunkQuery};
@@ -144,36 +144,27 @@ impl CachedFetch {
                 (lookups[at], hits[at]) = (again.0[at], again.1[at]);
             }
         }
-        let cached = inputs.iter().zip(&hits).filter(|(_, hit)| hit.is_some());
-        let cached: Vec<_> = cached.map(|(input, _)| input.clone()).collect();
-        let needs_check = !cached.is_empty() && !context.attempt.is_access_confirmed;
-        if needs_check && self.source.check_readable(&cached).await.is_err() {
-            // The reads will say what is wrong, if it lasts.
-            hits.fill(None);
-        }
         for ((hit, query), pieces) in hits.iter_mut().zip(&queries).zip(&pieces) {
             if let (Some(hit), Some(query), Some(_)) = (hit, query, pieces) {
                 hit.form = ChunkForm::Pieces { first: query.first_piece() };
             }
         }
-        let chunks = hits.iter().flatten().count() as u64;
-        let has_misses = hits.iter().any(Option::is_none);
-        let hit_bytes = stored_bytes(hits.iter().flatten());
-        context.report_state.pending().cache_hits +=
-            CacheHits { chunks, bytes: hit_bytes, missed_bytes: 0 };
-        let mut round = if !has_misses {
-            complete(buffer, hits)
-        } else if self.is_blocking {
-            context.gate.wait_for_store().await;
-            let source = self.source.clone();
-            let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
-            context.scope.blocking(read).await?
-        } else {
-            fetch_misses(context, &*self.source, &inputs, hits, buffer, stride).await?
+        // Each takes a round trip through the store's queue, so they go together.
+        let fetching = async {
+            let _reading_misses = reading_misses;
+            self.add_misses(context, &inputs, hits.clone(), buffer, stride).await
         };
-        drop(reading_misses);
-        context.report_state.pending().cache_hits.missed_bytes +=
-            stored_bytes(&round.chunks) - hit_bytes;
+        let (round, are_allowed) = join(fetching, self.may_use(context, &inputs, &hits)).await;
+        let mut round = round?;
+        if !are_allowed {
+            // The reads will say what is wrong, if it lasts.
+            hits.fill(None);
+            round = self.add_misses(context, &inputs, hits.clone(), round.buffer, stride).await?;
+        }
+        let chunks = hits.iter().flatten().count() as u64;
+        let bytes = stored_bytes(hits.iter().flatten());
+        context.report_state.pending().cache_hits +=
+            CacheHits { chunks, bytes, missed_bytes: stored_bytes(&round.chunks) - bytes };
 
         if self.is_blocking {
             self.skip_changed_files(context, numbers, &round.chunks, &mut queries, &lookups).await;
@@ -199,6 +190,40 @@ impl CachedFetch {
             });
         }
         Ok(round)
+    }
+
+    /// Whether the store still allows reading those `inputs` that are among the `hits`.
+    async fn may_use(
+        &self,
+        context: &AttemptContext,
+        inputs: &[Input],
+        hits: &[Option<FetchedChunk>],
+    ) -> bool {
+        let cached = inputs.iter().zip(hits).filter(|(_, hit)| hit.is_some());
+        let cached: Vec<_> = cached.map(|(input, _)| input.clone()).collect();
+        cached.is_empty()
+            || context.attempt.is_access_confirmed
+            || self.source.check_readable(&cached).await.is_ok()
+    }
+
+    /// Completes a round with the `inputs` that are not among the `hits`.
+    async fn add_misses(
+        &self,
+        context: &AttemptContext,
+        inputs: &[Input],
+        hits: Vec<Option<FetchedChunk>>,
+        buffer: Buffer,
+        stride: usize,
+    ) -> Result<FetchedRound> {
+        if hits.iter().all(Option::is_some) {
+            return Ok(complete(buffer, hits));
+        }
+        if !self.is_blocking {
+            return fetch_misses(context, &*self.source, inputs, hits, buffer, stride).await;
+        }
+        context.gate.wait_for_store().await;
+        let (source, inputs) = (self.source.clone(), inputs.to_vec());
+        context.scope.blocking(move || read_misses(&*source, &inputs, hits, buffer, stride)).await
     }
 
     /// Offers `copies`, whose bytes are in `buffer`, to their homes. Blocks.
