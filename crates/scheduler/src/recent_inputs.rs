@@ -2,8 +2,9 @@
 //!
 //! A job whose input is cached is several times shorter than one that reads the store, but their
 //! plans are equally large. Nodes do not report what they hold. So the coordinator assumes that the
-//! caches hold the inputs that were read last, as an LRU cache would, until a running sub-shuffle's
-//! hits say otherwise. A wrong guess changes only the order of the jobs (journal 070).
+//! caches hold the inputs that were last found there, and then those that were read last (a segmented
+//! LRU), until a running sub-shuffle's hits say otherwise. A wrong guess changes only the order of the
+//! jobs (journal 070).
 //!
 //! An input that several jobs want comes from the store only once, so they divide its cost. A read
 //! that ends four waits then goes before one that ends a single wait (journal 1821).
@@ -66,8 +67,8 @@ impl InputSpan {
 
 /// One end of an input that was read lately.
 struct RecentEnd {
-    /// Higher for a later read.
-    sequence: u64,
+    /// Whether its last read was mostly hits, and that read's sequence number. The lowest goes first.
+    rank: (bool, u64),
     /// This end's half of the input's size as stored.
     bytes: u64,
     /// The chunks of the whole input.
@@ -137,26 +138,26 @@ impl RecentInputs {
     }
 
     /// `job` has read the input of its sub-shuffle `index`, which ended with this `progress`. As in the
-    /// caches, a long job's input takes only space that is free.
+    /// caches, a long job's misses take only space that is free.
     pub fn on_read(&mut self, job: &Job, index: u64, progress: &Progress) {
         let bytes = progress.cache_hits.bytes + progress.cache_hits.missed_bytes;
+        let was_found = hit_share([progress]) > Some(0.5);
         let fits = self.used_bytes() + bytes < self.budget_bytes;
-        if is_long_scan(job, self.budget_bytes) && !fits {
+        if is_long_scan(job, self.budget_bytes) && !was_found && !fits {
             return;
         }
         let Some(InputSpan { ends, chunks }) = InputSpan::of(job, index) else { return };
         self.last_sequence += 1;
-        let sequence = self.last_sequence;
+        let rank = (was_found, self.last_sequence);
         let bytes = if ends[0] == ends[1] { bytes } else { bytes / 2 };
         for key in ends {
-            let end = self.recent.entry(key).or_insert(RecentEnd { sequence, bytes, chunks });
-            *end =
-                RecentEnd { sequence, bytes: bytes.max(end.bytes), chunks: chunks.max(end.chunks) };
+            let end = self.recent.entry(key).or_insert(RecentEnd { rank, bytes, chunks });
+            *end = RecentEnd { rank, bytes: bytes.max(end.bytes), chunks: chunks.max(end.chunks) };
         }
         while (self.used_bytes() > self.budget_bytes || self.recent.len() > MAX_RECENT_CHUNKS)
-            && let Some(oldest) = self.recent.values().map(|end| end.sequence).min()
+            && let Some(lowest) = self.recent.values().map(|end| end.rank).min()
         {
-            self.recent.retain(|_, end| end.sequence > oldest);
+            self.recent.retain(|_, end| end.rank > lowest);
         }
     }
 

@@ -16,12 +16,17 @@ async fn after_three_jobs(local_cache_years: f64) -> TestCluster {
     for variable in [1, 2, 5] {
         cluster.submit(variable, "ada", variable, "2019..2020").await;
         let cache_hits = CacheHits { missed_bytes: year_bytes as u64 / 2, ..CacheHits::default() };
-        cluster.report(variable, Progress { cache_hits, ..Progress::default() });
-        while let Some(attempt) = cluster.first().map(|running| running.attempt.id) {
-            cluster.commit(attempt);
-        }
+        finish(&mut cluster, variable, cache_hits);
     }
     cluster
+}
+
+/// Commits the only job, `id`, each of whose sub-shuffles has had these `cache_hits`.
+fn finish(cluster: &mut TestCluster, id: u64, cache_hits: CacheHits) {
+    cluster.report(id, Progress { cache_hits, ..Progress::default() });
+    while let Some(attempt) = cluster.first().map(|running| running.attempt.id) {
+        cluster.commit(attempt);
+    }
 }
 
 /// The job that goes first of one on variable 3, and a later one on variable 1.
@@ -73,4 +78,19 @@ async fn jobs_that_share_their_input_pass_a_lone_one_unless_they_are_large_for_t
         }
         assert_eq!(cluster.scheduler.jobs().order(), order.map(JobId));
     }
+}
+
+#[tokio::test]
+async fn input_that_was_found_in_the_caches_outlasts_later_input_that_was_not() {
+    let mut cluster = after_three_jobs(2.2).await;
+    for variable in [6, 7, 8] {
+        cluster.submit(variable, "ada", variable, "2019..2020").await;
+        let stored_bytes = cluster.job(variable).plan().mean_input_bytes() as u64 / 2;
+        let bytes = if variable == 6 { stored_bytes } else { 0 };
+        let cache_hits = CacheHits { chunks: 0, bytes, missed_bytes: stored_bytes - bytes };
+        finish(&mut cluster, variable, cache_hits);
+    }
+    cluster.submit(3, "bo", 3, "2019..2020").await;
+    cluster.submit(4, "cy", 6, "2019..2020").await;
+    assert_eq!(cluster.scheduler.jobs().order(), [4, 3].map(JobId));
 }
