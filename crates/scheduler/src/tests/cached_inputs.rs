@@ -29,11 +29,18 @@ fn finish(cluster: &mut TestCluster, id: u64, cache_hits: CacheHits) {
     }
 }
 
+/// A job on the years that have run, whose result is not cached. A copy would go first in any case.
+async fn median_job(id: u64, variable: u64) -> Job {
+    let reduce = vec!["quantile:0.5".parse().unwrap()];
+    let flags = RequestFlags { reduce, ..yearly_p90("2019..2020") };
+    job_asking("300x600", id, "cy", variable, &flags).await
+}
+
 /// The job that goes first of one on variable 3, and a later one on variable 1.
 async fn first_job(local_cache_years: f64) -> JobId {
     let mut cluster = after_three_jobs(local_cache_years).await;
     cluster.submit(3, "bo", 3, "2019..2020").await;
-    cluster.submit(4, "cy", 1, "2019..2020").await;
+    cluster.add([median_job(4, 1).await]);
     cluster.scheduler.jobs().order()[0]
 }
 
@@ -91,6 +98,6 @@ async fn input_that_was_found_in_the_caches_outlasts_later_input_that_was_not() 
         finish(&mut cluster, variable, cache_hits);
     }
     cluster.submit(3, "bo", 3, "2019..2020").await;
-    cluster.submit(4, "cy", 6, "2019..2020").await;
+    cluster.add([median_job(4, 6).await]);
     assert_eq!(cluster.scheduler.jobs().order(), [4, 3].map(JobId));
 }
