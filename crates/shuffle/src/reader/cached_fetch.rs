@@ -151,8 +151,9 @@ impl CachedFetch {
         }
         // Each takes a round trip through the store's queue, so they go together.
         let fetching = async {
-            let _reading_misses = reading_misses;
-            self.add_misses(context, &inputs, hits.clone(), buffer, stride).await
+            let round = self.add_misses(context, &inputs, hits.clone(), buffer, stride).await;
+            drop(reading_misses);
+            round
         };
         let (round, are_allowed) = join(fetching, self.may_use(context, &inputs, &hits)).await;
         let mut round = round?;
