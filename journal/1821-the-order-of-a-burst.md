@@ -29,6 +29,7 @@ Seed 55, cut off after its last burst (95 two-year requests), on eight quiet cor
 In the model, sharing alone lowers the mean p95 of seeds 50 to 69 from 3.16 to 2.91. First come, first served gives 3.51.
 
 The whole day of seed 41 then had a p50 of 0.72, a p95 of 3.98 and a longest wait of 8.68, where the model's best p95 is 2.12. The store was 95% busy, and all 182 answers were right. That day showed the fault about the hottest years.
+With that mended, seed 45, which was not used for tuning and loses a quarter of the nodes, gave 0.72, 3.93 and 8.46, where the model's best p95 is 2.89. Neither day was run with the earlier order on the new store.
 
 ## What did not help
 
