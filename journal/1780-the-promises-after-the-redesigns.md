@@ -29,7 +29,7 @@ Users are killed with all their processes, mostly just after DEST has begun to c
 
 Promise 44, which 0.6.0 broke on S3, held: in seed 5, 15 overwrites were killed after DEST had begun to change, 378 looks fell between two results, and the same call always finished.
 
-`promises.local --recovery`, seed 11, on files and 9 nodes: 83 jobs and 6 faults, and all 41 checks held.
+`promises.local --recovery`, seed 11, on files and 9 nodes: 83 jobs and 6 faults. Seed 12, on S3 and 6 nodes: 68 jobs and 15 faults. All 41 checks held in both.
 
 A checker from outside the project, with 25 kinds of fault, several formats and users' functions:
 
