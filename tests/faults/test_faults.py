@@ -179,15 +179,23 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
 
         return wait_until(state_once_read, "the first job to be read") != "failed"
 
-    assert reads_on(4e9)  # Further than any later node comes, so that none makes net progress.
-    first_kill = time.monotonic()
-    while reads_on(1):
-        assert time.monotonic() - first_kill < 400, "the job never fails"
+    def replace_node():
         cluster.nodes[-1].kill()
         cluster.nodes[-1].wait()
         cluster.add(1, *options)
 
+    assert reads_on(1)
+    replace_node()  # Only after a setback does a job save each small gain.
+    assert reads_on(4e9)  # Further than any later node comes, so that none makes net progress.
+    last_gain = time.monotonic()
+    while reads_on(1):
+        assert time.monotonic() - last_gain < 400, "the job never fails"
+        if cluster.status(queued)["state"] != "queued":
+            break  # Only the end of the first job, which is still being recorded, may let it start.
+        replace_node()
+
     failed = cluster.wait(running, status=1)
+    assert time.monotonic() - last_gain > 100, "the job failed before its deadline"
     assert "makes no net progress" in failed["error"]
     assert failed["bytes_planned"] == planned_bytes
     assert cluster.wait(queued)["state"] == "committed"

@@ -1,9 +1,10 @@
 //! What nodes tell the scheduler, and what it answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Peer, Rpc};
 use gridshift_shuffle::{Assignment, Attempt, Reuse, Task, WorkerStatus};
+use gridshift_storage::StoreId;
 use serde::{Deserialize, Serialize};
 
 /// The most that the attempts in one answer to a heartbeat may take. Nodes fetch the others.
@@ -37,6 +38,8 @@ pub struct Heartbeat {
     pub is_leaving: bool,
     /// Whether the node wants no new work, and will leave once it has none.
     pub is_draining: bool,
+    /// The stores that answer other nodes, and not this one.
+    pub silent_stores: BTreeSet<StoreId>,
 }
 
 /// An attempt that an earlier coordinator assigned to a node.

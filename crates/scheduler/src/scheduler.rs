@@ -155,7 +155,7 @@ impl Scheduler {
     /// Adds `jobs`, which have been recorded, to the queue.
     pub fn on_new_jobs(&mut self, now: Instant, jobs: impl IntoIterator<Item = Job>) {
         for job in jobs {
-            self.state.jobs.add(job);
+            self.state.add_job(job);
         }
         self.reconcile(now);
     }
@@ -262,7 +262,8 @@ impl Scheduler {
 
     /// Takes in a node's report, and returns what the node is to do.
     pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> CoordinatorCommand {
-        let Heartbeat { node, mut status, inherited, is_leaving, is_draining } = heartbeat;
+        let Heartbeat { node, mut status, inherited, is_leaving, is_draining, silent_stores } =
+            heartbeat;
         let (id, capacity) = (node.peer.id, status.capacity);
         if is_leaving {
             self.on_node_lost(now, id, Departure::Left);
@@ -281,6 +282,7 @@ impl Scheduler {
         if self.is_shutting_down {
             return CoordinatorCommand::ShutDown;
         }
+        self.state.on_silent_stores(now, id, &silent_stores);
         if !inherited.is_empty() {
             if is_new {
                 self.recovery_window.extend_for_new_node(now);

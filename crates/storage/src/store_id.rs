@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Location;
 
-/// Names a bucket or a mounted file system. A wrong id changes only the order in which jobs read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Names a bucket or a mounted file system. A wrong id changes only when and on which nodes jobs read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StoreId(pub u64);
 
 impl StoreId {

@@ -30,7 +30,9 @@ mod watcher;
 pub(crate) use self::{
     holder::LeaseHolder,
     lease::{Lease, LeaseState},
-    store_access::{STORE_ACCESS_SAMPLE_NODES, StoreAccess, StoreNeeds, better_coordinator},
+    store_access::{
+        NODE_PROBE_TIMEOUT, STORE_ACCESS_SAMPLE_NODES, StoreAccess, StoreNeeds, better_coordinator,
+    },
     unusable::{UnusableLease, UnusableLeaseWatcher},
     watcher::{ContactFailure, LeaseWatcher},
 };

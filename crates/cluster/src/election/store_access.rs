@@ -4,6 +4,8 @@
 //! should coordinate. A bucket that is closed to all is the job's problem, and no failover would help.
 //! A check at start-up cannot replace this, since each job names its own stores (journal 065).
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use gridshift_failure::Failure;
 use gridshift_formats::ACCESS_PROBE_KEY;
@@ -18,6 +20,8 @@ use crate::{Error, Submission, protocol::CheckStoreAccess};
 
 /// How many other nodes a coordinator asks whether they can use a store (journal 026).
 pub(crate) const STORE_ACCESS_SAMPLE_NODES: usize = 32;
+/// A node is sick if it has no answer in this time, while another has.
+pub(crate) const NODE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often in a row a coordinator must fail to use a store before it asks other nodes.
 const FAILED_PROBES: usize = 2;
 /// How much of an object is read or written to test its store: more than fits in a jumbo frame, and
@@ -91,6 +95,14 @@ impl StoreAccess {
             Ok(()) | Err(NotFound { .. }) => Ok(()),
             Err(cause) => Err(StoreError::store("read", self.location(), cause)),
         }
+    }
+
+    /// Whether the store answers this node at all. A denial is an answer too.
+    pub async fn is_answered(&self, host: &dyn Host) -> bool {
+        let asking = || format!("asking {}", self.location());
+        !panics::as_error(self.try_read(host), asking)
+            .await
+            .is_err_and(|error| error.is_transient())
     }
 
     async fn is_lacking(&self, host: &dyn Host) -> bool {
@@ -221,7 +233,7 @@ pub(crate) async fn better_coordinator(
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::Duration};
+    use std::sync::Arc;
 
     use gridshift_plan::LogicalPlan;
     use object_store::{

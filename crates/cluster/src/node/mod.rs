@@ -10,6 +10,7 @@
 mod follower;
 mod options;
 mod os_host;
+mod silent_stores;
 
 use std::{
     convert::Infallible,
@@ -36,7 +37,7 @@ use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::follower::Follower;
+use self::{follower::Follower, silent_stores::SilentStores};
 pub use self::{options::NodeOptions, os_host::OsHost};
 use crate::{
     CallToken, Caller, Error, NodeInfo, Service, Sharing,
@@ -50,7 +51,7 @@ use crate::{
     meta_store::MetaStore,
     protocol::{
         CheckStoreAccess, ClientRequest, ClientResponse, FetchAttempt, FetchTrace, HandOver,
-        PollCoordinator, Relay,
+        PollCoordinator, Relay, WatchStore,
     },
 };
 
@@ -140,6 +141,7 @@ pub struct Node {
     /// leaves.
     reported_to: Mutex<Option<Lease>>,
     is_draining: AtomicBool,
+    silent_stores: SilentStores,
     /// Cancelled by `gridshift drain`.
     hand_over: CancellationToken,
 }
@@ -180,6 +182,7 @@ impl Node {
             assignments: Mutex::default(),
             reported_to: Mutex::default(),
             is_draining: AtomicBool::default(),
+            silent_stores: SilentStores::default(),
             hand_over: CancellationToken::new(),
         }))
     }
@@ -319,6 +322,7 @@ impl Node {
             status: self.worker.status(),
             is_leaving: false,
             is_draining: self.is_draining.load(Relaxed),
+            silent_stores: self.silent_stores.report(),
         }
     }
 }
@@ -356,6 +360,9 @@ impl Service for Node {
             CheckStoreAccess::encode_response(
                 &StoreAccess::has_all(self.scope.host(), &needs).await,
             )
+        } else if let Some(watch) = WatchStore::decode_request(&request) {
+            self.silent_stores.watch(&self.scope, watch);
+            WatchStore::encode_response(&())
         } else if let Some(HandOver(node)) = HandOver::decode_request(&request) {
             if node == self.info.peer.id {
                 tracing::info!("the node hands over its work, and leaves");

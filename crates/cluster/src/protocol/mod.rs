@@ -13,7 +13,7 @@ use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Rpc};
 use gridshift_scheduler::{Forecast, ForecastRequest};
-use gridshift_storage::{DeclarationId, Deletion, Location, Reader};
+use gridshift_storage::{DeclarationId, Deletion, Location, Reader, StoreId};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,19 @@ pub(crate) struct CheckStoreAccess(pub Vec<StoreAccess>);
 impl Rpc for CheckStoreAccess {
     const METHOD: u8 = 12;
     type Response = bool;
+}
+
+/// Tells a node that others have just had answers to `probes`, which all go to one `store`. The node
+/// reports that store as silent until it has answers too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WatchStore {
+    pub store: StoreId,
+    pub probes: Vec<StoreAccess>,
+}
+
+impl Rpc for WatchStore {
+    const METHOD: u8 = 42;
+    type Response = ();
 }
 
 /// Tells this node to save its work and leave.

@@ -37,6 +37,7 @@ fn messages() {
         with_call::<FetchAttempt>,
         with_call::<FetchTrace>,
         with_call::<super::HandOver>,
+        with_call::<super::WatchStore>,
         with_call::<PlanRequest>,
     ];
     let declared_in =

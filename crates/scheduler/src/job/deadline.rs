@@ -182,6 +182,26 @@ mod tests {
         assert_eq!(failed_s(60, [2.0].into_iter().chain(slow_gain())), None);
     }
 
+    /// A known issue (journal 1802).
+    #[test]
+    #[should_panic(expected = "one lucky try")]
+    fn restarts_that_keep_nothing_fail_a_job_in_time_whichever_gets_furthest() {
+        let peaks = [0.7; 8].into_iter().chain([0.71]).chain([0.7; 100]);
+        assert!(failed_s(14, peaks).unwrap() < 180, "one lucky try has delayed the failure");
+    }
+
+    /// A known issue (journal 1802).
+    #[test]
+    #[should_panic(expected = "a job that gains has failed")]
+    fn a_job_may_regain_lost_work_unevenly() {
+        let uneven = (1..100).flat_map(|step| [step + 1, step]).map(|step| f64::from(step) / 100.0);
+        assert_eq!(
+            failed_s(60, [2.0].into_iter().chain(uneven)),
+            None,
+            "a job that gains has failed"
+        );
+    }
+
     #[test]
     fn no_try_begins_that_would_end_after_the_deadline() {
         let mut deadline = Deadline::default();

@@ -45,6 +45,8 @@ pub(crate) struct SilenceClock {
     do_others_answer: bool,
     /// The nodes that were taken off the job, and when.
     avoided: BTreeMap<NodeId, Instant>,
+    /// The nodes that report the store of the job's source as silent (journal 1800).
+    cut_off: BTreeSet<NodeId>,
     /// The nodes that were taken off together since the last progress, and their part of `lost`.
     /// Each node is here only once, so that a job whose nodes are all sick still ends.
     lost_on: Vec<(BTreeSet<NodeId>, Duration)>,
@@ -61,7 +63,7 @@ impl Job {
         &mut self.silence
     }
 
-    /// Whether `node` has been taken off the job, because it got no answer from a store.
+    /// Whether `node` is kept from the job, because it gets no answer from a store.
     pub fn avoids(&self, node: NodeId) -> bool {
         self.silence.avoids(node)
     }
@@ -150,6 +152,7 @@ impl SilenceClock {
             has_moved_work,
             do_others_answer: false,
             avoided,
+            cut_off: BTreeSet::new(),
             lost_on: Vec::new(),
             is_dest_gone: false,
         }
@@ -167,9 +170,18 @@ impl SilenceClock {
         }
     }
 
-    /// The silence after which a node is taken off the job.
-    pub fn patience(&self, is_most_of_gang_silent: bool) -> Duration {
-        if self.do_others_answer {
+    /// Records whether `node` reports the store of the job's source as silent.
+    pub fn set_cut_off(&mut self, node: NodeId, is_cut_off: bool) {
+        if is_cut_off {
+            self.cut_off.insert(node);
+        } else {
+            self.cut_off.remove(&node);
+        }
+    }
+
+    /// The silence after which `node` is taken off the job.
+    pub fn patience(&self, node: NodeId, is_most_of_gang_silent: bool) -> Duration {
+        if self.do_others_answer || self.cut_off.contains(&node) {
             SHORT_PATIENCE
         } else if self.has_moved_work || is_most_of_gang_silent {
             LONG_PATIENCE
@@ -179,12 +191,13 @@ impl SilenceClock {
     }
 
     pub fn avoids(&self, node: NodeId) -> bool {
-        self.avoided.contains_key(&node)
+        self.avoided.contains_key(&node) || self.cut_off.contains(&node)
     }
 
     /// Lets every node work for the job again.
     pub fn avoid_none(&mut self) {
         self.avoided.clear();
+        self.cut_off.clear();
     }
 }
 

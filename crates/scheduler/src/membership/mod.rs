@@ -6,11 +6,15 @@
 mod departures;
 mod heartbeat;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridshift_local_cache::CacheNode;
 use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_shuffle::WorkerStatus;
+use gridshift_storage::StoreId;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
@@ -42,6 +46,7 @@ struct LiveNode {
     /// Another node of this node's machine was lost, and this node has not reported since.
     is_suspected: bool,
     is_draining: bool,
+    silent_stores: BTreeSet<StoreId>,
 }
 
 /// The job fits no node, and the scratch disks of some nodes have failed.
@@ -164,6 +169,7 @@ impl Membership {
                 silence,
                 is_suspected: false,
                 is_draining: false,
+                silent_stores: BTreeSet::new(),
             };
             self.nodes.insert(node.info.peer.id, node).is_none()
         };
@@ -176,6 +182,23 @@ impl Membership {
     /// Gives the node `id` no more work.
     pub(crate) fn drain(&mut self, id: NodeId) {
         self.nodes.entry(id).and_modify(|node| node.is_draining = true);
+    }
+
+    /// Records the stores that the node `id` reports as `silent`. Returns those that have fallen silent or
+    /// answered since its last report.
+    pub(crate) fn set_silent_stores(
+        &mut self,
+        id: NodeId,
+        silent: &BTreeSet<StoreId>,
+    ) -> BTreeSet<StoreId> {
+        let Some(node) = self.nodes.get_mut(&id) else { return BTreeSet::new() };
+        &std::mem::replace(&mut node.silent_stores, silent.clone()) ^ silent
+    }
+
+    /// The nodes that report `store` as silent.
+    pub(crate) fn cut_off_from(&self, store: StoreId) -> impl Iterator<Item = NodeId> {
+        let nodes = self.nodes.iter().filter(move |(_, node)| node.silent_stores.contains(&store));
+        nodes.map(|(&id, _)| id)
     }
 
     /// Lets the node `id` delay its next heartbeat in a cluster of so many `nodes`, and returns by

@@ -54,7 +54,7 @@ impl Supervisor<'_> {
             return true;
         }
         let (silent, gang) = (suspects(running).count(), running.gang.len());
-        *duration >= job.silence().patience(gang > 1 && 2 * silent > gang)
+        *duration >= job.silence().patience(node, gang > 1 && 2 * silent > gang)
             && self.move_work(id, object)
     }
 
@@ -124,7 +124,8 @@ fn longest_silence<'a>(running: impl Iterator<Item = &'a RunningAttempt>) -> Dur
 
 /// How far `job` has come with these attempts `running`. Fetching, decoding and delivering count apart,
 /// since on a slow store a batch can take minutes for each. A commit counts for more than all that
-/// leads to it.
+/// leads to it. What is delivered counts as fetched and decoded too, since it may come from a checkpoint
+/// (journal 1802).
 fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>) -> f64 {
     let plan = &job.plan().physical;
     let mean_result_bytes = plan.result_bytes() as f64 / plan.sub_shuffles() as f64;
@@ -133,7 +134,8 @@ fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>)
         let read = progress.costs.bytes_read as f64 / job.plan().mean_input_bytes().max(1.0);
         let written = progress.costs.bytes_written as f64 / mean_result_bytes.max(1.0);
         let fetched = progress.replies as f64 / mean_chunks.max(1.0);
-        fetched.min(1.0) + read.min(1.0) + progress.done + written.min(1.0)
+        let [fetched, read] = [fetched, read].map(|share| share.max(progress.done).min(1.0));
+        fetched + read + progress.done + written.min(1.0)
     });
     5.0 * (plan.sub_shuffles() - job.uncommitted()) as f64 + under_way.sum::<f64>()
 }

@@ -86,7 +86,14 @@ impl TestCluster {
         };
         let host = (id.0 / self.per_machine).to_string();
         let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
-        Heartbeat { node, status, inherited: Vec::new(), is_leaving: false, is_draining: false }
+        Heartbeat {
+            node,
+            status,
+            inherited: Vec::new(),
+            is_leaving: false,
+            is_draining: false,
+            silent_stores: [].into(),
+        }
     }
 
     fn heartbeat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> CoordinatorCommand {

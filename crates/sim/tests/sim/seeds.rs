@@ -238,9 +238,14 @@ fn no_job_waits_for_a_fault_that_never_ends() {
 }
 
 /// Two nodes get no answer from the source, and a poison chunk kills the third. Each of four jobs
-/// waits a minute for those two in turn (journal 755).
+/// waited a minute for those two in turn (journals 755 and 1800).
 #[test]
-#[should_panic(expected = "ended only after")]
 fn a_poison_chunk_fails_its_job_in_time_beside_jobs_that_wait_for_silent_nodes() {
     assert_eq!(run(&Scenario::draw_with_lasting_fault(31_101_983)).violation, None);
+}
+
+/// Only a restarted node can read the source, and each of four jobs waited for the other five (journal 1800).
+#[test]
+fn queued_jobs_go_to_the_only_node_that_their_source_answers() {
+    assert_eq!(run(&Scenario::draw_with_lasting_fault(71_102_312)).violation, None);
 }

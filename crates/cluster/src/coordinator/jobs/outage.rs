@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::{
     Error, JobId,
     coordinator::context::CoordinatorContext,
-    election::{STORE_ACCESS_SAMPLE_NODES, StoreAccess, StoreNeeds},
-    protocol::CheckStoreAccess,
+    election::{NODE_PROBE_TIMEOUT, STORE_ACCESS_SAMPLE_NODES, StoreAccess, StoreNeeds},
+    protocol::{CheckStoreAccess, WatchStore},
 };
 
 /// A location is gone if no node has an answer from it in this time. A job's own request waits 30 s.
@@ -41,8 +41,6 @@ const MAX_PROBED_LOCATIONS: usize = 16;
 const MAX_OTHER_NODES: usize = 4;
 /// The time for finding the chunks to ask for, which can take reads of tables in CLUSTER.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
-/// A node is sick if it has no answer in this time, while another has.
-const NODE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Fails the jobs whose stores are gone.
 pub(crate) struct OutageCheck {
@@ -98,6 +96,8 @@ impl OutageCheck {
     /// Asks the nodes for what the job `id` needs, after one has waited for the object `awaited` in
     /// vain. If some have an answer, the job's work is kept from the others. The nodes that waited are
     /// asked too, since their failure shows that the store was not to blame (journal 952).
+    ///
+    /// The nodes that had no answer at all go on probing the store of the source, on behalf of all jobs.
     pub async fn probe_nodes(self: Arc<Self>, id: JobId, awaited: String) {
         let CoordinatorContext { scope, scheduler, .. } = &*self.context;
         let found = scheduler.read(|scheduler| {
@@ -107,23 +107,34 @@ impl OutageCheck {
             let nodes = nodes.take(STORE_ACCESS_SAMPLE_NODES);
             let nodes: Vec<_> =
                 nodes.chain(waited.take(STORE_ACCESS_SAMPLE_NODES)).cloned().collect();
-            Some((StoreNeeds::of(&job.record().submission), nodes))
+            Some((StoreNeeds::of(&job.record().submission), job.plan().store, nodes))
         });
-        let Some((needs, nodes)) = found.flatten() else { return };
+        let Some((needs, store, nodes)) = found.flatten() else { return };
         let object = needs.input_object(&awaited);
         let is_fetched = object.is_some();
         let needs = needs.into_locations().map(StoreAccess::Read);
         let check = CheckStoreAccess(needs.chain(object.map(StoreAccess::Fetch)).collect());
         let ask = async |peer: &Peer| {
-            let answer = check.call(scope.host(), &peer.address, NODE_PROBE_TIMEOUT).await;
-            (!matches!(answer, Ok(true))).then_some(peer.id)
+            check.call(scope.host(), &peer.address, NODE_PROBE_TIMEOUT).await.ok()
         };
-        let sick: Vec<_> = join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect();
-        if sick.len() < nodes.len() {
-            scheduler.update(|scheduler, now| {
-                scheduler.active_job_mut(id).map(|job| job.on_nodes_probed(now, sick, is_fetched))
-            });
+        let answers = join_all(nodes.iter().map(ask)).await;
+        if !answers.contains(&Some(true)) {
+            return;
         }
+        let asked = || nodes.iter().zip(&answers);
+        let sick = asked().filter(|(_, answer)| **answer != Some(true));
+        let sick = sick.map(|(peer, _)| peer.id).collect();
+        scheduler.update(|scheduler, now| {
+            scheduler.active_job_mut(id).map(|job| job.on_nodes_probed(now, sick, is_fetched))
+        });
+
+        let (Some(store), CheckStoreAccess(mut probes)) = (store, check) else { return };
+        probes.retain(|probe| scope.host().stores().store_id(probe.location()) == Some(store));
+        let watch = WatchStore { store, probes };
+        let silent = asked().filter(|(_, answer)| answer.is_none());
+        let calls =
+            silent.map(|(peer, _)| watch.call(scope.host(), &peer.address, NODE_PROBE_TIMEOUT));
+        join_all(calls).await;
     }
 
     async fn check_stores(&self, suspects: Vec<Location>) {
@@ -305,8 +316,7 @@ async fn answers(context: &CoordinatorContext, probe: &StoreAccess, node: Option
         let check = CheckStoreAccess(vec![probe.clone()]);
         return matches!(check.call(host, &peer.address, deadline_of(probe)).await, Ok(true));
     }
-    let asking = || format!("asking {}", probe.location());
-    !panics::as_error(probe.try_read(host), asking).await.is_err_and(|error| error.is_transient())
+    probe.is_answered(host).await
 }
 
 /// The sources of `job`, and its DEST if it has one.

@@ -64,6 +64,27 @@ fn nodes_with_empty_disks_go_on_after_all_were_stopped() {
     }
 }
 
+/// Each allocation reads far less than the first, and every second one far less than the one before.
+#[test]
+fn allocations_of_uneven_length_fail_no_job_that_keeps_its_progress() {
+    let stop_after = |seconds| {
+        let mut stop = fault(FaultTarget::All, FaultKind::Terminate, (FaultPhase::Opening, 0), 15);
+        stop.trigger.delay = Duration::from_secs(seconds);
+        stop
+    };
+    let mut scenario = Scenario { nodes: 2, ..reading_for(Duration::from_secs(500), p90(), &[]) };
+    let lengths_s = [200].into_iter().chain([1, 12].repeat(7));
+    scenario.sequential_faults = lengths_s.map(stop_after).collect();
+    // Faults are injected only until the last user has begun.
+    scenario.workloads.push(Workload { hours: 24, ..p90() });
+    scenario.users.push(UserScript {
+        start: Duration::from_secs(700),
+        workload: 1,
+        interruption: None,
+    });
+    check(&scenario, |report| never_fails(report) && has_restored(report));
+}
+
 #[test]
 fn a_rechunk_whose_tiles_are_streamed_goes_on_too() {
     let mut scenario = restarted(Workload { grid: (9, 16), tile: (9, 8), ..rechunk() });

@@ -171,15 +171,35 @@ fn a_job_whose_nodes_all_fall_silent_in_turn_fails_within_three_minutes() {
     assert!(failed_s < 183.0, "the job failed only after {failed_s} s");
 }
 
-/// A known issue: nodes do not report which stores they can reach (journal 1362).
 #[test]
-#[should_panic(expected = "each job found the silent node for itself")]
 fn a_second_job_does_not_wait_for_a_node_that_the_first_found_silent() {
     let faults = vec![for_good(FaultTarget::Actor, FaultKind::SilentSource, FIRST_READ)];
     let jobs = vec![(3.0, days()), (100.0, days())];
     let report = run(&Scenario { nodes: 3, faults, ..Scenario::of_jobs(0, jobs) });
     let waits = report.count(&pattern!(Engine(NodeTakenOffJob { .. })));
-    assert!(waits < 2, "each job found the silent node for itself");
+    assert_eq!(waits, 1, "each job found the silent node for itself");
+}
+
+#[test]
+fn a_new_coordinator_knows_which_node_is_silent() {
+    let silent = for_good(FaultTarget::Leader, FaultKind::SilentSource, (FaultPhase::Opening, 0));
+    let mut killed = fault(FaultTarget::Coordinator, FaultKind::Kill, (FaultPhase::Opening, 0), 1);
+    killed.trigger.delay = Duration::from_secs(80);
+    let jobs = Scenario::of_jobs(0, vec![(3.0, days()), (100.0, days())]);
+    check(&Scenario { nodes: 3, faults: vec![silent, killed], ..jobs }, |report| {
+        let waits_s = report.times_s(&pattern!(Engine(NodeTakenOffJob { .. })));
+        never_fails(report) && waits_s.last().is_some_and(|&last_s| last_s < 80.0)
+    });
+}
+
+#[test]
+fn a_node_works_again_once_its_store_answers_it() {
+    let silent = fault(FaultTarget::Leader, FaultKind::SilentSource, (FaultPhase::Opening, 0), 70);
+    let jobs = Scenario::of_jobs(0, vec![(3.0, days()), (100.0, p90())]);
+    check(&Scenario { nodes: 2, faults: vec![silent], ..jobs }, |report| {
+        let whole_gangs_s = report.times_s(&pattern!(Engine(LeaderStarted { members: 2, .. })));
+        report.log.contains("is cut off from a store") && whole_gangs_s.last() > Some(&100.0)
+    });
 }
 
 #[test]
@@ -322,7 +342,15 @@ fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() 
     let report = lose_thirty_coordinators(2, 12, 400);
     let failed_s = report.times_s(&job_error("makes no net progress"));
     assert_eq!(failed_s, report.times_s(&job_error("")));
-    assert!(failed_s.iter().all(|&failed_s| failed_s > 113.0), "{failed_s:?}");
+    assert!(failed_s.iter().all(|failed_s| (113.0..183.0).contains(failed_s)), "{failed_s:?}");
+}
+
+/// A known issue: only whole replies of a store count as progress.
+#[test]
+#[should_panic(expected = "slow reads were taken for no progress")]
+fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
+    let report = lose_thirty_coordinators(16, 8, 200_000);
+    assert!(!report.has(&job_error("no net progress")), "slow reads were taken for no progress");
 }
 
 /// On 16 nodes, no batch is fetched whole while the kills last.
