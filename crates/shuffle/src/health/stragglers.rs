@@ -121,12 +121,9 @@ impl Pace {
     }
 
     /// Whether the member has been [held up](Self::held_up) for longer than the median owner's `usual` time.
-    /// That time comes from reports, which may be out of date by up to `report_interval`. The owners'
-    /// waits for the member's frames come from the same reports, so they need less margin (journal 1721).
+    /// That time comes from reports, which may be out of date by up to `report_interval`.
     pub fn is_behind(&self, usual: Duration, report_interval: Duration) -> bool {
-        let awaited = self.sending.saturating_sub(self.sending_before);
         self.held_up() > usual.mul_f64(BEHIND_FACTOR).max(usual + report_interval)
-            || awaited > (TOLERATED_SLOWNESS * usual).max(report_interval / 3)
     }
 
     /// Whether to move the member's shards, which have `received` this share of their input. Past
@@ -188,15 +185,6 @@ mod tests {
         let stalls_after_100_s = |second| f64::from(second <= 100);
         assert_eq!(late_after(1, 0.5, stalls_after_100_s), Some(201));
         assert_eq!(late_after(1, 1.0, stalls_after_100_s), Some(401));
-    }
-
-    #[test]
-    fn a_reader_is_behind_once_owners_have_waited_twice_as_long_as_they_have_worked() {
-        let is_behind = |(awaited_ms, usual_ms)| {
-            let pace = Pace { sending: Duration::from_millis(awaited_ms), ..Pace::default() };
-            pace.is_behind(Duration::from_millis(usual_ms), SECOND)
-        };
-        assert_eq!([(500, 200), (500, 300), (300, 10)].map(is_behind), [true, false, false]);
     }
 
     #[test]
