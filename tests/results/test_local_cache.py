@@ -19,6 +19,7 @@ from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
 from support.faults import BadDisk, Held, Proxy
 from support.multi_user import MultiUserCluster
+from support.watch import files as sizes
 from support.watch import is_cached_chunk, is_in_local_cache, resident_bytes, wait_until
 
 CACHE = "--local-cache=64MiB"
@@ -400,7 +401,11 @@ def test_up_passes_the_option_on_and_a_smaller_cache_sheds_old_files(tmp_path):
             gridshift("down", folder)
 
     def files() -> int:
-        return len(list(tmp_path.glob("scratch/gridshift-cache-*/" + "?" * 32)))
+        # A record's file exists before it is written, and may be evicted at any time.
+        records = set(tmp_path.glob("scratch/gridshift-cache-*/" + "?" * 32))
+        return sum(
+            1 for path, size in sizes(tmp_path / "scratch").items() if size and path in records
+        )
 
     assert [hits("cold", "64MiB"), hits("warm", "64MiB")] == [0, DAYS]
     assert (hits("small", 100 * BLOCK_BYTES), files()) == (200, 200)
