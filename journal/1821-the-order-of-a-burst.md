@@ -54,3 +54,8 @@ The rest of the gap to the model, as the queue shows it:
 
 `bench.sharing.region` repeats the measurement of [1462](1462-regions-from-pieces-in-the-local-cache.md). On a busy machine the box took 0.22 core-seconds and the globe 3.3, so a 15th, where a 20th is wanted.
 The profile is flat: switching threads takes a sixth, allocation a twelfth and LZ4 3%. Nothing was changed.
+
+## Beside one long job
+
+`bench.sharing.two_jobs --read-s 3` on four quiet cores is unchanged. By year it gives 1.05, 1.04 and 1.06; as a whole 1.06, 1.16 and 1.09; and if the long job has begun the same years 1.35, 1.33 and 1.35.
+Checking access while the job waits should remove part of that. It needs a new kind of attempt, and was not built.
