@@ -29,6 +29,8 @@ use super::RelativeThroughput;
 const TOLERATED_SLOWNESS: u32 = 2;
 /// An owner is behind once it has been busy this many times as long as the median member.
 const BEHIND_FACTOR: f64 = 1.25;
+/// An owner lags while the median one has received this many times as much.
+const LAG_FACTOR: f64 = 1.1;
 /// Shards that have nearly all their input are awaited for this many times as long as a repeat takes.
 const MAX_PATIENCE: f64 = 3.0;
 /// An owner is left behind after this many peer timeouts with too little input. A healthy one takes
@@ -81,6 +83,9 @@ pub(crate) struct Pace {
     pub first_elements: u64,
     /// For how long the member has received far less than the median owner.
     trailing: Duration,
+    /// For how long it has received clearly less, and the longest such time. A slow link shows only here:
+    /// while frames wait in its queue, neither end is busy (journal 1721).
+    lagging: (Duration, Duration),
     /// The throughput by which the member's shards were assigned.
     throughput: RelativeThroughput,
 }
@@ -100,6 +105,9 @@ impl Pace {
     pub fn compare_input(&mut self, passed: Duration, received: u64, usual: u64) {
         let trails = received * u64::from(TOLERATED_SLOWNESS) < usual;
         self.trailing = if trails { self.trailing + passed } else { Duration::ZERO };
+        let lags = received as f64 * LAG_FACTOR < usual as f64;
+        let lagging = if lags { self.lagging.0 + passed } else { Duration::ZERO };
+        self.lagging = (lagging, self.lagging.1.max(lagging));
     }
 
     /// Whether the member will still be receiving long after the others have ended.
@@ -117,7 +125,7 @@ impl Pace {
 
     /// The time for which the member's shards and its slow frames have held it up.
     fn held_up(&self) -> Duration {
-        self.owning + self.sending.saturating_sub(self.sending_before)
+        (self.owning + self.sending.saturating_sub(self.sending_before)).max(self.lagging.1)
     }
 
     /// Whether the member has been [held up](Self::held_up) for longer than the median owner's `usual` time.

@@ -90,14 +90,17 @@ impl Leader {
         };
         let usual =
             lower_median(self.members.active().filter_map(|owner| received(owner, u64::MAX)));
-        // A batch for every other core may just be on its way.
-        let under_way = u64::from(self.summary.cores / 2);
+        // An owner with more shards than usual is not slow for that.
+        let owned = self.ownerships.owners().map(|owner| self.ownerships.owned_elements(owner));
+        let usual_elements = lower_median(owned);
+        // A batch for every other core may just be on its way, unless that is much of the input.
+        let under_way = u64::from(self.summary.cores / 2).min(batches as u64 / 20);
         // Without logs its shards would cost a second read, and an owner that gives way to another job is not slow.
         let has_logs = self.members.majority(|report| Some(report.keeps_all)) == Some(true);
         for member in self.members.all_mut() {
             let counts = has_logs
                 && member.report.as_ref().is_some_and(|report| !report.is_behind_another_job);
-            let own = received(member, member.pace.first_elements)
+            let own = received(member, member.pace.first_elements.min(usual_elements))
                 .filter(|own| counts && own + under_way < usual);
             member.pace.compare_input(passed, own.unwrap_or(usual), usual);
         }

@@ -65,6 +65,18 @@ fn sorted_shards(ownership: &Ownership) -> Arc<[u32]> {
     shards.into()
 }
 
+/// How many of the entries with these `sizes` go into a frame.
+///
+/// If a frame ended at the first entry that does not fit, an owner with a backlog would lack a large block
+/// of every reader, and its sample would be biased. So it ends once the largest might not fit (journal 1700).
+fn entries_in_frame(sizes: impl Iterator<Item = u64> + Clone, max_bytes: u64) -> usize {
+    let starts = sizes.clone().scan(0, |end, size| Some(std::mem::replace(end, *end + size)));
+    let near = starts.clone().zip(sizes).take_while(|&(start, _)| start <= 2 * max_bytes);
+    let (total, largest) = near.fold((0, 0), |(sum, most), (_, size)| (sum + size, size.max(most)));
+    let last_start = if total <= max_bytes { total } else { max_bytes.saturating_sub(largest) };
+    starts.take_while(|&start| start <= last_start).count()
+}
+
 impl Queue {
     pub fn new(ownership: &Ownership) -> Self {
         Self {
@@ -131,7 +143,9 @@ impl Queue {
         }
         let mut round = None;
         if entries.is_empty() && !self.sending.contains(&None) && self.is_due(rule) {
-            while let Some(waiting) = self.blocks.pop_front_if(|waiting| fits(&waiting.entry)) {
+            let sizes = self.blocks.iter().map(|waiting| waiting.entry.bytes());
+            let count = entries_in_frame(sizes, rule.max_frame_bytes);
+            for waiting in self.blocks.drain(..count) {
                 round.get_or_insert(waiting.round);
                 entries.push(waiting.entry);
             }
@@ -168,5 +182,24 @@ impl Queue {
             .partition(|waiting| has_arrived && !waiting.entry.needs_inheriting_by(number));
         self.blocks = kept;
         lost.into_iter().map(|waiting| waiting.entry).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_frame_favours_neither_large_nor_small_entries() {
+        let (mut large, mut all) = (0, 0);
+        // Every order of large and small entries, so half of all are large.
+        for order in 0..1_u32 << 14 {
+            let sizes = (0..14).map(|bit| if order >> bit & 1 == 1 { 40 } else { 4 });
+            let taken = sizes.clone().take(entries_in_frame(sizes, 100));
+            assert!(taken.clone().sum::<u64>() <= 100);
+            all += taken.clone().count();
+            large += taken.filter(|&size| size == 40).count();
+        }
+        assert!(all.abs_diff(2 * large) < all / 50, "{large} of {all} are large");
     }
 }
