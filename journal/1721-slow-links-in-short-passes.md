@@ -23,6 +23,11 @@ Forty earlier runs with the rule had two such ratios, the worst 0.96. **Wrong gu
 
 Not tried: a smaller margin for all. An estimate from stale reports would then stay with a healthy node for two minutes.
 
+## Kept
+
+An owner is also behind for as long as it has received a tenth less than the median one. Sixteen runs at a time, the ratio then reached 0.5 in 9 of 208, with three variants of that rule that did not differ.
+That was not run alternately with the old rule, which had 14 of 120.
+
 ## What is left
 
-All of it. The time for which a frame waits in a link's queue needs an account.
+The test is unchanged, and so still fails about one run in 25. When the whole gang moves in step with the slow link, no owner lags. The time for which a frame waits in a link's queue needs an account.

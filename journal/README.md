@@ -167,6 +167,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [987](987-a-missing-date-in-a-second-job.md) A second job counted missing cftime dates
 - [990](990-the-method-of-a-weighted-spread.md) A weighted standard deviation had the `cell_methods` of a mean
 - [992](992-an-index-on-other-whole-years.md) A saved plan of an index was refused on other whole years
+- [1743](1743-partial-sums-beyond-the-largest-float.md) Partial sums beyond the largest float
+
+**Measurements and checks**
+
+- [1840](1840-why-xesmf-differs.md) Why xESMF's conservative values differ from ours
 
 ## The Python client and the command line
 
@@ -202,6 +207,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [945](945-an-interrupt-in-a-wait.md) Ctrl-C in a wait could deadlock Python
 - [970](970-a-later-jobs-result.md) `job.result()` returned a later job's result
 - [971](971-opened-after-its-check.md) `gridshift.open` read a result that had just been deleted or replaced
+
+**Measurements and checks**
+
+- [1762](1762-planning-many-files-and-three-slow-requests.md) Planning 16,000 files, and the slowest requests of the sweep
+- [1842](1842-the-start-of-regrid.md) The start of `--regrid`
 
 ## Users' functions
 
@@ -303,6 +313,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1642](1642-files-are-joined-along-what-they-differ-in.md) Files are joined along what they differ in
 - [1643](1643-groups-and-zip-files.md) Groups and zip files
 - [1644](1644-grib-names-grids-and-valid-times.md) GRIB names, grids and valid times
+- [1741](1741-files-alternate-only-if-they-hold-instants.md) Files alternate only if they say that they hold instants
 
 **Notes on bugs**
 
@@ -382,7 +393,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [162](162-maps-in-slices.md) Evaluating expressions in slices, and fewer copies for anomalies
 - [166](166-weighted-means-and-wind.md) The speed of weighted means and of wind speed
 - [1301](1301-the-readers-log.md) The reader's log: one mechanism for delivery, replay and moving shards
-- [1302](1302-pacing-a-wide-gang.md) Pacing a wide gang: four designs on 255 machines
+- [1302](1302-pacing-a-wide-gang.md) Pacing a wide gang: four designs on 255 machines (**partly superseded by [1700](1700-the-tail-of-a-wide-gang.md)**)
 - [1380](1380-packed-partial-aggregates.md) Means in a wide gang: packed partial aggregates, flushed when memory is full
 - [1381](1381-cost-of-a-link-and-a-frame.md) The cost of a TLS handshake and of a frame: a P-256 key
 - [1400](1400-bounds-through-any-number-of-owners.md) Quantile bounds that survive any number of owners
@@ -392,6 +403,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1500](1500-finishing-cells-in-vector-loops.md) Short periods and pairs of variables spent their time in calls for a few values
 - [1501](1501-strips-of-series-and-rows-of-blocks.md) Series go by strips, and coarsened maps by rows of blocks
 - [1505](1505-finishing-where-it-is-read.md) How much of the shuffle to skip where nothing has to move
+- [1700](1700-the-tail-of-a-wide-gang.md) The tail of a wide gang
 
 **Measurements and checks**
 
@@ -462,6 +474,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1422](1422-predicting-the-wait-and-each-users-share.md) Predicting a request's wait, and measuring each user's share
 - [1440](1440-one-job-ages-at-a-time.md) One job ages at a time, so aged work has a bounded share
 - [1441](1441-long-jobs-pause-their-reads-on-every-node.md) Long jobs pause their reads on every node, and the request window keeps the store's queue short
+- [1821](1821-the-order-of-a-burst.md) The order of the queue in a burst, and why the p95 cannot be 1.15
 
 **Measurements and checks**
 
@@ -471,6 +484,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [101](101-two-days-on-one-archive.md) The benchmark of two days on one archive, and three bugs that it found
 - [180](180-the-slowest-waits-again.md) Forty users measured again: the discount for cached input counted twice
 - [1442](1442-harder-days.md) Harder days
+- [1820](1820-the-benchmarks-store-was-the-limit.md) In a burst, the benchmark's own store was the limit
 
 **Notes on bugs**
 
@@ -517,6 +531,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1162](1162-nfs-caches-attributes.md) NFS caches `stat`, so a corrected source could look unchanged
 - [1190](1190-results-of-old-releases-as-sources-and-reruns.md) Results and saved plans of releases with known wrong answers are refused as sources, reruns and requests
 - [1191](1191-what-an-upgrade-keeps.md) An upgrade keeps finished results, tokens, grants and declarations, and fails open jobs
+- [1740](1740-an-update-drops-only-what-can-be-computed-again.md) An update drops only what its source could give again
 
 **Measurements and checks**
 
@@ -559,6 +574,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1581](1581-commits-of-other-programs.md) What a run does with the commits of other programs
 - [1582](1582-an-edit-is-a-patch-and-a-revision.md) `append_dim`, `region` and `mode="a"` are a patch, applied as a revision
 - [1583](1583-editing-a-store-of-another-program.md) Editing a store that xarray has written
+- [1742](1742-the-last-steps-of-a-job.md) The last look, its verdict, and Icechunk's own commits in a folder
 
 **Notes on bugs**
 
@@ -610,6 +626,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late (**partly superseded by [1003](1003-a-claim-is-written-only-once.md)**)
 - [1003](1003-a-claim-is-written-only-once.md) A claim is written by a request that succeeds only once
 - [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md) Random claim ids, stalled completions, and files that a deletion keeps
+- [1760](1760-what-no-request-to-a-bucket-can-prevent.md) Azure copies the blocks itself, and what no request to a bucket can prevent
 
 **Measurements and checks**
 
@@ -702,6 +719,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1340](1340-checkpoints-hand-over-and-drain.md) Checkpoints: progress survives a restart, and a leaving node hands over
 - [1360](1360-one-deadline-without-net-progress.md) One deadline without net progress replaces the retry budget
 - [1361](1361-decoding-in-a-child-process.md) A poison chunk is found by decoding in a child process
+- [1800](1800-nodes-report-silent-stores.md) Nodes report the stores that they are cut off from
 
 **Notes on bugs**
 
@@ -728,6 +746,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [923](923-a-repeat-or-a-taking-back.md) A submission is either repeated or undone, never both
 - [958](958-a-failed-fence-without-a-plan.md) A job without a plan failed without saying that DEST was not fenced
 - [1164](1164-a-nodes-time-to-leave.md) Slurm, Dask and local runs killed a node before it had left
+- [1721](1721-slow-links-in-short-passes.md) A slow link is missed in short passes
+- [1801](1801-a-member-that-gets-no-batches.md) A member that gets no batches
+- [1802](1802-restored-work-counts-as-progress.md) Work from a checkpoint counts as progress in full
+- [1803](1803-only-unread-batches-are-repeated.md) Only a late reader's unread batches are repeated
 
 ## Slow, silent and unreachable stores
 
@@ -736,7 +758,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [380](380-one-deadline-for-silence.md) One deadline for stores that do not answer
 - [411](411-handing-over.md) A coordinator that cannot use a store hands over to another node (**partly superseded by [542](542-more-handovers.md)**)
 - [741](741-which-nodes-a-store-answers.md) Probing which nodes can reach a store (**partly superseded by [952](952-time-lost-on-sick-nodes.md)**)
-- [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach
+- [1362](1362-nodes-do-not-yet-report-their-stores.md) Nodes do not yet report which stores they can reach (**superseded by [1800](1800-nodes-report-silent-stores.md)**)
 
 **Notes on bugs**
 
@@ -871,6 +893,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1230](1230-changed-tests-of-0-7-0-read-again.md) The tests that 0.7.0 changed or removed, read again
 - [1604](1604-random-programs-after-combining.md) Random programs, with concatenation and alignment
 - [1660](1660-changed-tests-read-again.md) The tests that changed with checkpoints, the deadline and updates, read again
+- [1761](1761-siblings-of-the-wrong-answers.md) Two siblings of fixed wrong answers, and steps in several units
+- [1780](1780-the-promises-after-the-redesigns.md) The promises, checked after the redesigns of the shuffle and the commit
+- [1841](1841-ten-thousand-random-programs.md) Ten thousand random programs
+- [1860](1860-the-remaining-changed-tests-read-again.md) The remaining tests that 0.7.0 changed, read again
+- [1861](1861-programs-and-results-of-0-6-0.md) The programs and the results of 0.6.0, under 0.7.0
 
 **Notes on bugs**
 
@@ -878,3 +905,4 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [787](787-three-missing-tests.md) Tests for three fixes that had none
 - [910](910-an-expected-failure-that-could-pass.md) An expected failure that passed on a busy machine
 - [1460](1460-the-memory-test-needs-its-own-process.md) The simulation's memory test needs a process of its own
+- [1720](1720-reused-pids.md) Tests took a reused pid for their own process
