@@ -16,7 +16,7 @@ These are of f85d6c82, on 32 virtual cores of an AMD EPYC that ran nothing else.
 
 ## What failed
 
-We assumed that `bench.speed.one_machine` could still run 8029ac9. It cannot: it passes `--cache=0` to `up`, which that version refuses. So there is no figure beside 8029ac9.
+We built 8029ac9 with Cargo alone, and it refused the `--cache=0` that the benchmark passes. We had overlooked that `bench/build.sh` wraps old binaries for that reason. So there is no figure beside 8029ac9.
 That attempt left one run of each job with e03288d4, on seed 170201: 2.65 s for the percentile, 2.86 s for the median and 7.41 s for the rechunk. Bare decoding took 1.08 to 1.34 s.
 
 ## Not measured
