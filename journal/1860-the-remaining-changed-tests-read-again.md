@@ -30,3 +30,21 @@ Of the removed tests that those two entries had judged, only the names were read
 - The simulated host only gained faults: full, hung, lost and damaged checkpoints.
 - Tests now keep processes in place of their pids, with the same assertions.
 - `test_verify_repeats_a_read_whose_answer_stalls` stalls the reads of its first 10 s, not 25. The engine without the fix still fails it.
+
+## Changed since 9fc54d99
+
+A second reader compared the tests up to 55e3214e. The verdicts come from reading alone: nothing was run.
+
+| Test | As strict? | A race? |
+|---|---|---|
+| `test_lost_coordinators_count_only…` | Stricter: the job must not fail within 100 s. But one kill now comes before the large gain, so a gain before the first loss is not tested here. | A small one: 100 s leaves 10 s of slack against the deadline of 110 s. |
+| Thirty kills among two nodes | Stricter: a failure must also come before 183 s. As before, the job need not fail. | No, time is simulated. |
+| Two removed `should_panic` marks, on silent nodes | Stricter: both tests must pass, and one asks for exactly one wait. A new mark records that reads of minutes count as no progress. | No. |
+| `cached_inputs.rs` | Yes. The later job asks for a median, so that a cached result cannot be why it goes first. | No. |
+| `test_up_passes_the_option_on…` | Yes. It no longer counts files that are still empty. | One is gone. An old, narrow one stays: the cold run's wait also ends if it happens to see exactly 200 files. |
+| `test_a_dataset_that_was_cut_anyhow…` | The same assertions on narrower input: all files now say that they hold instants. A new test covers the refusal of alternating files that do not. | No. |
+| `test_a_correction_before_a_lost_shard…` | Stricter: a success must have the corrected values. | No, the function is held until both corrections are written. |
+| The random programs in `tests/support/fuzz` | Nearly. No case is skipped, but xarray's answer is corrected in six more ways. Five are differences that the reference lists. The sixth rounds mean dates to a microsecond. | No. |
+| Two removed expected failures: a repeated block on Azure, and steps in hours and days | Stricter. The second now compares values. | No. |
+
+The rest have more cases, follow a moved name, or share a helper, with the same seeds and assertions.
