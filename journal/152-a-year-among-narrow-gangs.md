@@ -44,7 +44,7 @@ Nor was the split run at full size, where its owners would spill more.
 
 ## What else these machines showed
 
-The tables are in [docs/scale.md](../docs/scale.md).
+The tables are in [1701](1701-the-main-job-on-600-machines.md).
 
 - **The loose start is where the time goes.** At full size, the first quarter of the input took half of the time, and more than half of the bytes that were sent. The last half took 77 s of 219.
   For 7 to 10 s of that start the cores were under 30% busy, in both runs. The gang was probably waiting for an owner that was making bounds from spilled blocks, but no profile was taken.

@@ -49,13 +49,13 @@ def readme():
 
 def scale():
     figure, axes = plt.subplots(figsize=(7.5, 3.2), layout="constrained")
-    for run in load("separate-machines")["127 one-core VMs, one year"]:
+    for run in load("separate-machines")["255 one-core VMs, one year"]:
         if run["job"] == "full-size":
             times_s, read_gb, _ = zip(*run["progress"], strict=True)
             label = f"{run['build']}, {run['note']}: {run['wall_s']:.0f} s"
             axes.plot(times_s, [size / 1000 for size in read_gb], label=label)
     axes.axhline(8.87, color=THEIRS, linewidth=1, zorder=0)
-    axes.set(title="One year of the full-size main job on 127 one-core VMs")
+    axes.set(title="One year of the full-size main job on 255 one-core VMs")
     axes.set(xlabel="seconds", ylabel="TB read, of 8.9")
     axes.legend(frameon=False, loc="lower right", fontsize="small")
     figure.savefig(DOCS / "scale.png", dpi=110)
