@@ -428,6 +428,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [939](939-what-the-fixes-cost.md) What the checks of 0.6.0 cost the main job
 - [1300](1300-roofline-of-the-wide-gang.md) The roofline of the wide gang, and what only separate machines can tell
 - [1507](1507-measurements-of-earlier-releases.md) The measurements of 0.5.0 and 0.6.0
+- [1701](1701-the-main-job-on-600-machines.md) The main job on 600 machines
+- [1702](1702-the-figures-of-0-7-0.md) The figures of 0.7.0
 
 ## Memory and disk budgets
 
