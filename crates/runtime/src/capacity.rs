@@ -100,6 +100,6 @@ impl Capacity {
 
     /// How many frames the node may have sent and not had acknowledged.
     pub(crate) fn send_window_frames(&self) -> usize {
-        BASE_SEND_WINDOW_FRAMES + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
+        crate::knob("WINDOW", BASE_SEND_WINDOW_FRAMES as f64) as usize + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
     }
 }

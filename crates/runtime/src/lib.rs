@@ -48,3 +48,9 @@ pub use sandbox::{ProcessLimits, Sandbox, SandboxCall, SandboxError, subprocess}
 pub use scope::Scope;
 pub use scratch::ScratchDir;
 pub use scratch_cache::{CacheFile, ScratchCache};
+
+/// An experiment's switch.
+pub fn knob(name: &str, default: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("GS_")?.to_owned(), v.parse().ok()?))).collect());
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |&(_, v)| v)
+}

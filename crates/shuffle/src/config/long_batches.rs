@@ -87,7 +87,7 @@ impl Sizing {
         if self.batching.has_long_batches() && batch_bytes >= UNQUEUED_BATCH_BYTES {
             node.cpu_permits()
         } else {
-            node.batches_in_flight() + node.queued_batches()
+            (node.batches_in_flight() + node.queued_batches()).min(gridshift_runtime::knob("HAND", 1e4) as u32)
         }
     }
 }

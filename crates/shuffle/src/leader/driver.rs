@@ -348,6 +348,9 @@ impl LeaderDriver {
         let (me, term) = (self.worker.me.id, self.scope.host().random() | 1);
         let mut leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, suspects);
         leader.batch_homes = batch_homes;
+        let sub_shuffle = &self.attempt.task.sub_shuffle;
+        let needs_all = sub_shuffle.inputs_of(0).count() == sub_shuffle.inputs() as usize;
+        leader.batches_of_every_shard = needs_all.then_some(batches as usize);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let driver = self.clone();

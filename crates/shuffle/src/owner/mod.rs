@@ -68,6 +68,7 @@ pub(crate) struct Owner {
     /// Feedback is urgent, so making it does not wait for a CPU permit. These permits limit it
     /// instead.
     feedback_permits: Semaphore,
+    receiving: Semaphore,
     /// How often a tile has made feedback.
     feedback_made: watch::Sender<usize>,
 }
@@ -139,6 +140,7 @@ impl Owner {
             context,
             state: Mutex::default(),
             feedback_permits,
+            receiving: Semaphore::new(gridshift_runtime::knob("INBOUND", 1e5) as usize),
             feedback_made: watch::Sender::default(),
         }
     }

@@ -73,6 +73,7 @@ impl Owner {
         }
         let arrival = Work::Arrival { reader: incoming.header.reader, bytes: len };
         let arriving = context.report_state.begin_owning(arrival);
+        let _turn = context.scope.within(self.receiving.acquire()).await;
         let credit = async {
             self.wait_for_feedback().await;
             context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await

@@ -63,7 +63,7 @@ impl Reader {
             }
             let rounds = self.log.rounds();
             let others = 2 * context.budgets.capacity.threads.saturating_sub(1);
-            let lag = others + (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS);
+            let lag = others + (rounds / LAG_DIVISOR).min(MAX_LAG_ROUNDS) + if rounds > 1 { gridshift_runtime::knob("LAG", 0.0) as u32 } else { 0 };
             self.log
                 .until(|log| log.share_behind(rounds.saturating_sub(lag)) <= SLOW_OWNER_SHARE)
                 .await;

@@ -144,6 +144,9 @@ impl Leader {
                 }
             }
         }
+        if let ([group], false) = (&self.missing[..], self.queue.has_deliveries()) {
+            self.batches_of_every_shard.get_or_insert(group.batches.len() as usize);
+        }
         let mut common =
             self.missing.first().map(|group| group.batches.clone()).unwrap_or_default();
         self.missing.iter().for_each(|group| common.intersect_with(&group.batches));

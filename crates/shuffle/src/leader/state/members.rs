@@ -73,6 +73,8 @@ pub(super) struct MemberState {
     unreachable_owners: BTreeMap<NodeId, Instant>,
     /// At the member's last report: how many batches were assigned to readers and had not reached it.
     pub lag: Option<f64>,
+    /// Since when that has been more than usual, with the shards that it has now.
+    pub backlog_since: Option<Instant>,
 }
 
 /// Which of a late member's batches others repeat.
@@ -188,6 +190,7 @@ impl Members {
                 read_delay: Delay::default(),
                 unreachable_owners: BTreeMap::new(),
                 lag: None,
+                backlog_since: None,
             })
         }));
         self.positions = gang.iter().enumerate().map(|(at, peer)| (peer.id, at)).collect();

@@ -114,6 +114,8 @@ pub(super) struct Leader {
     missing: Vec<MissingBatches>,
     /// The batches that every group of `missing` lacks, and the number of shards in all the groups.
     lacked_by_all: (BatchSet, usize),
+    /// The number of batches, if every shard needs them all. Only then can owners' progress be compared.
+    pub batches_of_every_shard: Option<usize>,
     queue: BatchQueue,
     /// Whether a member or a shard has been lost since the last round began.
     has_new_loss: bool,
@@ -137,6 +139,9 @@ pub(super) struct Leader {
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
     baseline: Baseline,
+    diag_at: Instant,
+    moved: BTreeSet<u32>,
+    relieved: BTreeSet<NodeId>,
     /// The last member that lost its shards as a straggler.
     straggler: Option<NodeId>,
     /// What the driver has yet to carry out.
@@ -173,6 +178,7 @@ impl Leader {
             },
             missing: Vec::new(),
             lacked_by_all: Default::default(),
+            batches_of_every_shard: None,
             queue: BatchQueue::default(),
             has_new_loss: false,
             staged_elements: 0,
@@ -186,6 +192,9 @@ impl Leader {
             core_s: BTreeMap::new(),
             baseline: Baseline::new(now),
             straggler: None,
+            diag_at: now,
+            moved: BTreeSet::new(),
+            relieved: BTreeSet::new(),
             actions: Vec::new(),
         }
     }
@@ -299,6 +308,7 @@ impl Leader {
     /// Checks for members that have timed out, and for stragglers.
     pub fn on_tick(&mut self, now: Instant) {
         self.members.tick(now);
+        self.diag(now);
         let may_resign = self.epoch < MAX_LEADER_RESIGNATIONS;
         if self.members.is_isolated() && (may_resign || self.members.are_all_silent()) {
             return self.end(LeaderAction::Resign);
@@ -311,6 +321,7 @@ impl Leader {
                 self.apply_inventories();
             }
             self.move_shards(now);
+            self.relieve_owners(now);
         }
     }
 

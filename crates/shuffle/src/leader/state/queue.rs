@@ -29,6 +29,11 @@ impl BatchQueue {
         self.first_reads.len() + self.repeats.len()
     }
 
+    /// How many batches wait for their first read.
+    pub fn unread(&self) -> usize {
+        self.first_reads.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

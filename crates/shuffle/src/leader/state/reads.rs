@@ -11,16 +11,20 @@ use crate::wire::ReadRequest;
 impl Leader {
     /// Whether the owner at `node` has more frames on their way to it than the others. All owners
     /// receive the same amount, so a slow machine can keep up only by leaving the reading to the rest.
-    fn has_backlog(&mut self, node: NodeId) -> bool {
-        // After a loss, owners lack different batches, so their progress cannot be compared.
-        let [group] = &self.missing[..] else { return false };
+    fn has_backlog(&mut self, now: Instant, node: NodeId) -> bool {
         let owned = self.ownerships.owned_elements(node);
-        let Some(member) = self.members.get_mut(node).filter(|_| owned > 0) else { return false };
-        member.lag = member.report.as_ref().map(|report| {
+        let Some(member) = self.members.get_mut(node) else { return false };
+        let batches = self.batches_of_every_shard.filter(|_| owned > 0);
+        let unread = self.queue.unread();
+        member.lag = member.report.as_ref().zip(batches).map(|(report, batches)| {
             let lacking = 1.0 - report.held_elements as f64 / owned as f64;
-            group.batches.len() as f64 * lacking - self.queue.len() as f64
+            batches as f64 * lacking - unread as f64
         });
-        member.lag.zip(self.summary.max_lag).is_some_and(|(lag, max_lag)| lag > max_lag)
+        // It may be the only one that lacks the batches which wait to be read again.
+        let max_lag = self.summary.max_lag.map(|lag| lag + (self.queue.len() - unread) as f64);
+        let has_backlog = member.lag.zip(max_lag).is_some_and(|(lag, max_lag)| lag > max_lag);
+        member.backlog_since = member.backlog_since.or(Some(now)).filter(|_| has_backlog);
+        has_backlog
     }
 
     /// How many more batches `member` should get now.
@@ -56,7 +60,7 @@ impl Leader {
             return Vec::new();
         }
         self.round.idle_since = now;
-        if self.has_backlog(node) {
+        if self.has_backlog(now, node) {
             return Vec::new();
         }
         let Some(member) = self.members.get(node) else { return Vec::new() };

@@ -295,7 +295,7 @@ impl BlockLog {
             enough_bytes: frames.target_bytes / ENOUGH_DIVISOR,
             overdue: Instant::now().checked_sub(self.linger(owners)).max(index.flushed),
             max_frame_bytes: frames.max_bytes - HEADER_LEN as u64,
-            max_frames: self.context.max_links(owners) + 1,
+            max_frames: self.context.max_links(owners) + gridshift_runtime::knob("SPARE", 1.0) as usize,
         }
     }
 
