@@ -37,7 +37,7 @@ SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-bl
 ALONE_TESTS := $(shell grep -l mark.alone tests/*/test_*.py)
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build dev check check-rust check-python search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
+.PHONY: build dev check check-rust check-recent check-oldest search build-both demo docs wheel test-wheel test-aarch64 test lint build-rust-tests test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz fuzz-xarray bench bench-stores bench-scenarios bench-shapes bench-sweep probes tools system-packages slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -50,15 +50,18 @@ dev: .venv/.installed $(RECENT)/.installed
 
 # The quick part of `make test`: the lints, the unit tests, some seeds and a sample of the Python tests.
 check: dev $(SERVERS)
-	$(SIDE_BY_SIDE) lint check-rust check-python
+	$(SIDE_BY_SIDE) lint check-rust check-recent check-oldest
 
+# The fuzzers and the long queue would take most of the time, and are left to `make test` (journal 2041).
 check-rust:
-	cargo test --locked --workspace --lib --bins --test plan
+	cargo test --locked --workspace --lib --bins --test plan -- --skip fuzz:: --skip two_thousand_jobs
 	cargo build --locked --workspace --bin gridshift-sim
 	target/debug/gridshift-sim 0..60
 
-check-python: .venv/.tested
+check-recent: .venv/.tested
 	$(RECENT)/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not alone and not long' --sample 20 $(DIFFERENTIAL_TESTS)
+
+check-oldest: .venv/.tested
 	.venv/bin/pytest -q -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone and not long' --sample 20 tests/faults/test_faults.py tests/functions
 
 # An sdist, and a wheel that is built from it. Zig links the binary against glibc 2.17.

@@ -13,22 +13,12 @@ from gridshift.api.registry import reductions
 ROOT = Path(__file__).parents[1]
 CONTENTS = {
     "Using it": [
-        *(
-            "docs/tutorial",
-            "docs/command-line",
-            "docs/recipes",
-            "docs/climatologies",
-            "docs/combining",
-        ),
-        "docs/updating",
-        "docs/regridding",
-        "docs/encoding",
-        *("docs/climate", "docs/functions", "docs/from-xarray-xclim-cdo"),
-        *("docs/appending", "docs/icechunk"),
-        *("docs/coming-from-dask", "docs/limits"),
+        *("docs/tutorial", "docs/command-line", "docs/recipes", "docs/from-xarray-xclim-cdo"),
+        *("docs/climatologies", "docs/combining", "docs/regridding", "docs/climate"),
+        *("docs/functions", "docs/encoding", "docs/updating", "docs/icechunk", "docs/limits"),
     ],
     "Reference": [
-        *("docs/api", "docs/reference", "docs/guarantees"),
+        *("docs/api", "docs/reference", "docs/sources", "docs/results", "docs/guarantees"),
         *("docs/known-issues", "docs/wrong-answers"),
     ],
     "Running a cluster": ["docs/deployment", "docs/operating", "docs/finding-the-limit"],

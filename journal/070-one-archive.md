@@ -9,7 +9,7 @@ The target is a p95 of the two-year requests within 1.5 times a cold one's time 
 
 ## The benchmark
 
-[bench/README.md](../bench/README.md#forty-users) describes it. The workload was fixed before any feature was measured on it.
+[bench/README.md](../bench/README.md#a-hundred-users) describes it. The workload was fixed before any feature was measured on it.
 
 | Choice | Why |
 |---|---|

@@ -27,7 +27,7 @@ As a proof, each block adds a hash of what it flushed to its coverage, and the l
 
 ## Measurements
 
-Core-seconds for a GB of `synth://`, on 8 cores of a busy machine, with an address for each node. Times drifted by up to 1.5 between sessions. Old and new results have the same bytes.
+Core-seconds for a GB of `synth://`, on 8 cores of a busy machine, with an address for each node. Times drifted by up to 1.5 between series of runs. Old and new results have the same bytes.
 s11 scaled down is 32 nodes of 260 MiB, 1200 x 2700 cells and 34 hours a reader.
 
 | s11 scaled down | Mean | Sent | Variance | Sent |
@@ -36,7 +36,7 @@ s11 scaled down is 32 nodes of 260 MiB, 1200 x 2700 cells and 34 hours a reader.
 | 359f4861a: packed in eight vertical lanes, rounds of 4 | 2.8, 2.7 | 3.1% | 4.5 (on shared cores) | 7.7% |
 | 01a41fcb6: packed in planes, rounds of 6 | 1.13, 1.01, 0.90 | 2.9% | 2.2 | 7.5% |
 
-The last row's two changes were not timed apart, and it also has the reader's log. In a later session it took 0.95, 0.79 and 0.74, the p90 2.8, and
+The last row's two changes were not timed apart, and it also has the reader's log. In a later series it took 0.95, 0.79 and 0.74, the p90 2.8, and
 the mean on two nodes with ample memory 0.51, 0.55 and 0.60.
 
 | Other settings | Before | After | Sent |

@@ -1,6 +1,6 @@
 # 1604. Random programs, with concatenation and alignment
 
-Issue 47 asks for 10,000 programs from new seeds with no undeclared difference from xarray, and fewer than 5% refused. At 0.6.0, 12% were refused.
+The aim is 10,000 programs from new seeds with no undeclared difference from xarray, and fewer than 5% refused. At 0.6.0, 12% were refused.
 Each batch had new seeds, and ran after the fixes for the one before. The generator grew between them, so the shares are not of one population.
 
 | Batch | Programs | Refused | Differences |

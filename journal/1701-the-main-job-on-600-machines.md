@@ -3,7 +3,8 @@
 **It was not run.** The question of [1700](1700-the-tail-of-a-wide-gang.md) stays open.
 
 600 machines were refused: at most 500 were available. Those 500 were ready only 25 minutes after the first request, where about six were expected, and one minute before the time for the test ended.
-They were given back with no job run, and cost 55 core-hours. So there are no logs, and the fix for heirs' bounds has not run on separate machines. Next time, allow half an hour for the start.
+Only a part of those 25 minutes was their start: our own work was interrupted meanwhile. The two were not timed apart.
+They were given back with no job run, and cost 55 core-hours. So there are no logs, and the fix for heirs' bounds has not run on separate machines.
 
 ## Targets
 

@@ -44,7 +44,7 @@ A second reader compared the tests up to 55e3214e. The verdicts come from readin
 | `test_up_passes_the_option_on…` | Yes. It no longer counts files that are still empty. | One is gone. An old, narrow one stays: the cold run's wait also ends if it happens to see exactly 200 files. |
 | `test_a_dataset_that_was_cut_anyhow…` | The same assertions on narrower input: all files now say that they hold instants. A new test covers the refusal of alternating files that do not. | No. |
 | `test_a_correction_before_a_lost_shard…` | Stricter: a success must have the corrected values. | No, the function is held until both corrections are written. |
-| The random programs in `tests/support/fuzz` | Nearly. No case is skipped, but xarray's answer is corrected in six more ways. Five are differences that the reference lists. The sixth rounds mean dates to a microsecond. | No. |
+| The random programs in `tests/support/fuzz` | Nearly. No case is skipped, but xarray's answer is corrected in six more ways. All six are differences that the reference lists, among them that mean dates are rounded to a microsecond. | No. |
 | Two removed expected failures: a repeated block on Azure, and steps in hours and days | Stricter. The second now compares values. | No. |
 
 The rest have more cases, follow a moved name, or share a helper, with the same seeds and assertions.

@@ -57,12 +57,15 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1061](1061-tile-footprints-and-rolling-with-a-halo.md) Tile footprints, and rolling windows with a halo
 - [1062](1062-equal-sources.md) Equal sources in the planner, the catalog and the cache
 - [1420](1420-jobs-over-the-whole-period-and-the-widest-gang.md) Jobs over the whole period had millions of tiles and files, and a gang at most 300 nodes
+- [2110](2110-the-start-of-a-job-over-the-whole-period.md) A reader had an entry for each tile of each batch, outside its budget
 - [1421](1421-commit-tile-and-file-chosen-by-bytes.md) The commit, the tile and the file are each chosen by bytes
+- [2111](2111-why-small-results-have-more-files.md) A yearly p90 and a zonal mean keep more files than their bytes need
 - [1503](1503-commits-in-space.md) A large slice of time is cut in space only by its bytes
-- [1561](1561-plans-for-updates.md) Plans that an append barely changes, and stored partial sums
+- [1561](1561-plans-for-updates.md) Plans that an append barely changes, and stored partial sums (**partly superseded by [1923](1923-climatologies-keep-spans-of-years.md)**)
 - [1600](1600-concatenation-in-place.md) A concatenation is one input, whose chunks are boxes of its parts
 - [1620](1620-sparse-weights-at-the-reader.md) Sparse weights are applied by the reader, to whole fields
 - [1621](1621-large-literals-are-attached-to-the-job.md) Large literals are stored with the job
+- [1923](1923-climatologies-keep-spans-of-years.md) A climatology keeps partial sums for spans of years
 
 **Notes on bugs**
 
@@ -136,6 +139,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1182](1182-float32-sums-against-a-stored-threshold.md) Comparing float32 sums with a stored threshold fails at an undecided tie
 - [1522](1522-rolling-statistics-and-gaps.md) Rolling variances and quantiles, windows along several dimensions, and gaps
 - [1622](1622-regridding-weights.md) Which weights `regrid` computes
+- [2001](2001-powers-and-rolling-extremes.md) Powers, exponentials and rolling extremes in vector loops
+- [2023](2023-weights-along-regions.md) Weights along a dimension of regions are sparse
 
 **Notes on bugs**
 
@@ -183,8 +188,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [167](167-everyday-use.md) Everyday xarray methods that were missing: `shift`, `roll`, `isin`, `dot` and others
 - [1040](1040-static-variables-order-and-read-only-coordinates.md) Static variables, the order of variables, and read-only coordinates in a lazy Dataset
 - [1041](1041-python-keeps-no-schema-of-its-own.md) Python keeps no schema of its own: `Form` is replaced by the planner's schema and `relabel`
-- [1520](1520-small-questions-from-memory.md) Small questions from memory
+- [1520](1520-small-questions-from-memory.md) Small questions from memory (**partly superseded by [2000](2000-the-memory-of-a-question.md)**)
 - [1521](1521-an-xarray-object-on-the-left.md) A notebook's habits, and an xarray object on the left of an operator
+- [2000](2000-the-memory-of-a-question.md) Questions answered from memory: the buffer pool, weights, and the limit for buckets
+- [2130](2130-a-large-answer-over-several-sockets.md) A large answer is striped over several sockets
+- [2021](2021-regridding-starts-without-xarray.md) `--regrid` starts without xarray
 
 **Notes on bugs**
 
@@ -211,7 +219,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Measurements and checks**
 
 - [1762](1762-planning-many-files-and-three-slow-requests.md) Planning 16,000 files, and the slowest requests of the sweep
-- [1842](1842-the-start-of-regrid.md) The start of `--regrid`
+- [1842](1842-the-start-of-regrid.md) The start of `--regrid` (**partly superseded by [2021](2021-regridding-starts-without-xarray.md)**)
 
 ## Users' functions
 
@@ -229,6 +237,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 **Measurements and checks**
 
 - [143](143-speed-of-functions.md) The speed of a user's function beside Dask
+- [2131](2131-a-function-without-a-job.md) `compute` calls a user's function without a job
 
 **Notes on bugs**
 
@@ -353,6 +362,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [994](994-yearly-files-of-dates.md) Yearly files of dates could not be joined if one had a missing date
 - [1140](1140-grib-longitudes-across-the-date-line.md) GRIB longitudes across the date line were shifted by 360 degrees
 
+**Measurements and checks**
+
+- [2022](2022-planning-16000-files-from-their-index.md) Planning 16,000 files from their index, and 31 more kinds of archive
+
 ## xarray objects as sources
 
 **Decisions**
@@ -404,6 +417,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1501](1501-strips-of-series-and-rows-of-blocks.md) Series go by strips, and coarsened maps by rows of blocks
 - [1505](1505-finishing-where-it-is-read.md) How much of the shuffle to skip where nothing has to move
 - [1700](1700-the-tail-of-a-wide-gang.md) The tail of a wide gang
+- [2002](2002-idle-cores-in-stored-results.md) Idle cores in stored results, and in a rechunk
+- [2060](2060-a-wide-gang-on-one-machine.md) The reader's log may borrow memory, and what a wide gang costs on one machine
+- [2100](2100-the-cycles-of-sixteen-nodes.md) Why 16 nodes were slower than at 0.6.0, and columns that fit their blocks
+- [2101](2101-frames-and-spill-on-small-nodes.md) Frames and spill on many small nodes: five savings that are not in the code
 
 **Measurements and checks**
 
@@ -430,6 +447,10 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1507](1507-measurements-of-earlier-releases.md) The measurements of 0.5.0 and 0.6.0
 - [1701](1701-the-main-job-on-600-machines.md) The main job on 600 machines
 - [1702](1702-the-figures-of-0-7-0.md) The figures of 0.7.0
+- [1900](1900-the-cycles-of-a-wide-gang.md) The cycles of a wide gang on 255 machines, turns for frames, and stored input
+- [1901](1901-two-years-on-499-machines.md) Two full-size years on 499 machines, and what two lost leaders cost
+- [2003](2003-what-the-sweep-still-misses.md) The requests of the sweep that are still slow, and the floor of each
+- [2133](2133-the-timings-of-release-0-7-0.md) The timings of release 0.7.0, beside their targets
 
 ## Memory and disk budgets
 
@@ -462,6 +483,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [954](954-a-plan-too-large-to-read.md) A plan too large for a small coordinator to read
 - [956](956-planning-on-a-full-small-node.md) Planning a large request on a small node that is full
 - [981](981-the-longest-group-of-windows.md) A climatology of windows was accepted, and then lacked memory
+- [1943](1943-a-small-node-unmaps-its-code.md) The program's own pages took a small node over its budget
 
 ## Scheduling and sharing a cluster
 
@@ -476,12 +498,16 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1422](1422-predicting-the-wait-and-each-users-share.md) Predicting a request's wait, and measuring each user's share
 - [1440](1440-one-job-ages-at-a-time.md) One job ages at a time, so aged work has a bounded share
 - [1441](1441-long-jobs-pause-their-reads-on-every-node.md) Long jobs pause their reads on every node, and the request window keeps the store's queue short
-- [1821](1821-the-order-of-a-burst.md) The order of the queue in a burst, and why the p95 cannot be 1.15
+- [1821](1821-the-order-of-a-burst.md) The order of the queue in a burst, and why the p95 cannot be 1.15 (**partly superseded by [1980](1980-a-denser-local-cache.md), [1981](1981-the-coordinator-asks-the-caches.md)**)
+- [1942](1942-first-batches-and-the-stores-idle-time.md) A short job hands the store back sooner, and first batches for new members are taken out again
+- [2122](2122-first-batches-and-one-early-miss.md) Every member gets its first batches, and one early miss of the bounds restarts all shards
+- [1981](1981-the-coordinator-asks-the-caches.md) The coordinator asks the caches what they hold, and no longer guesses
+- [1982](1982-what-a-burst-waits-for.md) What a burst waits for: slower ageing, admission to the cache, and the limit of the p95
 
 **Measurements and checks**
 
 - [035](035-the-slowest-twentieth.md) The least possible 95th percentile of waiting time
-- [070](070-one-archive.md) The benchmark of forty users on one archive (**partly superseded by [101](101-two-days-on-one-archive.md)**)
+- [070](070-one-archive.md) The benchmark of forty users on one archive (**partly superseded by [101](101-two-days-on-one-archive.md), [1981](1981-the-coordinator-asks-the-caches.md)**)
 - [085](085-what-priority-needs.md) Each priority mechanism switched off, and a request window that stuck (**partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)**)
 - [101](101-two-days-on-one-archive.md) The benchmark of two days on one archive, and three bugs that it found
 - [180](180-the-slowest-waits-again.md) Forty users measured again: the discount for cached input counted twice
@@ -495,6 +521,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [764](764-the-store-on-small-nodes.md) On small nodes, a short job did not get the store before a long one (**partly superseded by [1441](1441-long-jobs-pause-their-reads-on-every-node.md)**)
 - [832](832-a-place-in-the-queue.md) A job lost its place in the queue when the coordinator changed
 - [862](862-space-held-for-a-silent-dest.md) A job with a silent DEST held memory that others waited for
+- [1944](1944-three-known-issues-of-waiting-jobs.md) An overtaken submission, a job that barely fitted its node, and a DEST that is a plain file
 
 ## Caches and reuse
 
@@ -505,12 +532,15 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [068](068-shared-scans.md) Shared scans: several jobs on one read of the input (**superseded by [088](088-shared-scans-go.md)**)
 - [069](069-the-local-cache.md) The local cache of input chunks (**partly superseded by [1462](1462-regions-from-pieces-in-the-local-cache.md)**)
 - [088](088-shared-scans-go.md) Why shared scans were deleted
+- [2123](2123-six-quantiles-on-busy-cores.md) Copies and inventory rounds held up the owner that six jobs waited for
 - [089](089-precomputed-statistics.md) Precomputed statistics of declared archives
 - [090](090-reuse-apart.md) Moving cache hits out of the shuffle crate
 - [106](106-shared-reads.md) Waiting jobs share one read, through precomputed statistics
 - [1163](1163-every-chunk-is-checked-before-a-copy.md) A copy from the cache checks that every input chunk may be read
 - [1443](1443-cheap-checks-of-access.md) Checks of access are shared among nodes, and among the jobs that are open
-- [1462](1462-regions-from-pieces-in-the-local-cache.md) A region reads only its pieces from the local cache
+- [1462](1462-regions-from-pieces-in-the-local-cache.md) A region reads only its pieces from the local cache (**partly superseded by [1980](1980-a-denser-local-cache.md)**)
+- [1980](1980-a-denser-local-cache.md) The local cache stores differences, and so holds half as much again
+- [1983](1983-access-is-checked-during-the-wait.md) A job checks its access while it waits for another job's years
 
 **Notes on bugs**
 
@@ -568,7 +598,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 
 - [006](006-commit.md) The commit protocol, on put-if-absent alone
 - [007](007-result-layout.md) The layout of a Zarr result, and its fill values
-- [660](660-absent-chunks-that-read-as-data.md) Withholding metadata, so that an absent chunk of integers never reads as data (**partly superseded by [942](942-floats-beside-a-withheld-array.md)**)
+- [660](660-absent-chunks-that-read-as-data.md) Withholding metadata, so that an absent chunk of integers never reads as data (**partly superseded by [942](942-floats-beside-a-withheld-array.md), [1920](1920-an-unfinished-count-read-as-a-number.md)**)
 - [920](920-copies-under-a-record.md) Pending records stop a late copy from reaching the next result (**superseded by [1000](1000-late-requests-in-buckets.md)**)
 - [1504](1504-staging-with-direct-io.md) Large files are staged with direct I/O
 - [1560](1560-a-result-is-a-chain-of-revisions.md) A result is a chain of revisions
@@ -577,6 +607,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1582](1582-an-edit-is-a-patch-and-a-revision.md) `append_dim`, `region` and `mode="a"` are a patch, applied as a revision
 - [1583](1583-editing-a-store-of-another-program.md) Editing a store that xarray has written
 - [1742](1742-the-last-steps-of-a-job.md) The last look, its verdict, and Icechunk's own commits in a folder
+- [1922](1922-a-result-that-xarray-has-changed.md) A result that xarray has appended to becomes an ordinary Zarr store
 
 **Notes on bugs**
 
@@ -607,6 +638,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [942](942-floats-beside-a-withheld-array.md) Committed floats could not be read beside an unfinished array of integers
 - [976](976-labels-lost-while-a-job-ran.md) A job did not notice that its result's coordinates were removed (**partly superseded by [687](687-the-length-of-the-contents.md)**)
 - [996](996-the-mark-of-a-missing-date-in-verify.md) `verify` did not notice a changed `cftime_fill_value`
+- [1920](1920-an-unfinished-count-read-as-a-number.md) An unfinished count read as the least int64 (**partly superseded by [1928](1928-three-misleading-values.md)**)
+- [1928](1928-three-misleading-values.md) Gaps in 64-bit integers, roots of bytes, and the date of a concatenation's chunk
 
 **Measurements and checks**
 
@@ -627,8 +660,12 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1001](1001-files-of-other-programs-in-dest.md) A job replaces, and `delete` removes, no file of another program
 - [1002](1002-leftovers-of-a-deleted-result.md) A claim that comes back, a marker that stays, and an old file that arrives late (**partly superseded by [1003](1003-a-claim-is-written-only-once.md)**)
 - [1003](1003-a-claim-is-written-only-once.md) A claim is written by a request that succeeds only once
-- [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md) Random claim ids, stalled completions, and files that a deletion keeps
-- [1760](1760-what-no-request-to-a-bucket-can-prevent.md) Azure copies the blocks itself, and what no request to a bucket can prevent
+- [1461](1461-random-claim-ids-stalled-completions-and-kept-files.md) Random claim ids, stalled completions, and files that a deletion keeps (**partly superseded by [1921](1921-a-key-in-doubt-is-never-freed.md)**)
+- [1760](1760-what-no-request-to-a-bucket-can-prevent.md) Azure copies the blocks itself, and what no request to a bucket can prevent (**partly superseded by [1921](1921-a-key-in-doubt-is-never-freed.md)**)
+- [1921](1921-a-key-in-doubt-is-never-freed.md) A key that a stalled write may reach is never freed (**partly superseded by [1925](1925-doubled-completions-and-bytes-that-come-back.md), [1927](1927-gcs-publishes-by-renaming.md)**)
+- [1925](1925-doubled-completions-and-bytes-that-come-back.md) A doubled completion is in doubt, and a key does not get back what a stalled write replaces (**partly superseded by [1926](1926-a-completion-counts-once-its-key-shows-it.md), [1927](1927-gcs-publishes-by-renaming.md)**)
+- [1926](1926-a-completion-counts-once-its-key-shows-it.md) A completion on S3 counts only once its key shows it
+- [1927](1927-gcs-publishes-by-renaming.md) GCS publishes by renaming
 
 **Measurements and checks**
 
@@ -678,6 +715,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1082](1082-valid-range-in-a-netcdf-result.md) A valid range erases no value of a NetCDF result (**partly superseded by [1202](1202-valid-range-in-floats-and-in-copies.md)**)
 - [1200](1200-baseline-values-in-a-netcdf-series.md) A corrected baseline or threshold no longer joins a series of NetCDF files
 - [1540](1540-netcdf-chunks-from-the-nodes.md) The nodes compress a NetCDF file's chunks, and HDF5 only places them
+- [2132](2132-what-uncompressed-netcdf-costs.md) What an uncompressed NetCDF result still costs
 
 **Notes on bugs**
 
@@ -714,14 +752,16 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [080](080-one-straggler-rule.md) One rule for stragglers, in place of six (**partly superseded by [185](185-whose-link-is-slow.md)**)
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner (**superseded by [1301](1301-the-readers-log.md)**)
 - [103](103-inherited-bounds.md) Proving a quantile from blocks that a lost owner's bounds had filtered
-- [185](185-whose-link-is-slow.md) Stragglers: telling which end of a link is slow
+- [185](185-whose-link-is-slow.md) Stragglers: telling which end of a link is slow (**partly superseded by [1960](1960-readers-time-the-links.md)**)
 - [1161](1161-bytes-read-counts-lost-attempts.md) `bytes_read` counts what lost attempts and lost members read
 - [1320](1320-recovery-without-a-barrier.md) Recovery without a barrier, and a leader for 600 members
 - [1321](1321-shards-move-to-nodes-that-join.md) Shards move to nodes that join a running gang
 - [1340](1340-checkpoints-hand-over-and-drain.md) Checkpoints: progress survives a restart, and a leaving node hands over
-- [1360](1360-one-deadline-without-net-progress.md) One deadline without net progress replaces the retry budget
+- [1360](1360-one-deadline-without-net-progress.md) One deadline without net progress replaces the retry budget (**partly superseded by [1940](1940-a-gain-is-measured-against-the-last-minute.md)**)
 - [1361](1361-decoding-in-a-child-process.md) A poison chunk is found by decoding in a child process
 - [1800](1800-nodes-report-silent-stores.md) Nodes report the stores that they are cut off from
+- [1940](1940-a-gain-is-measured-against-the-last-minute.md) The deadline measures a job's gain against the last minute, and a lost try gains nothing
+- [1960](1960-readers-time-the-links.md) Readers report their slowest link
 
 **Notes on bugs**
 
@@ -739,19 +779,25 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [752](752-a-poison-chunk-late-in-a-slow-read.md) The simulation's time limit was too short for a poison chunk in a slow read
 - [753](753-crashes-that-are-not-counted.md) A poison chunk can crash eight nodes, not six (**superseded by [1361](1361-decoding-in-a-child-process.md)**)
 - [756](756-a-retry-among-many-coordinators.md) Coordinators that stop in quick succession cost a job a retry (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
-- [757](757-no-node-fits-after-many-restarts.md) "No node has the memory" after many restarts of the only node
+- [757](757-no-node-fits-after-many-restarts.md) "No node has the memory" after many restarts of the only node (**partly superseded by [1944](1944-three-known-issues-of-waiting-jobs.md)**)
 - [802](802-an-outage-spent-the-crashes.md) An outage of DEST used up a job's allowance of crashes (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
 - [820](820-reads-lost-with-a-coordinator.md) A new coordinator forgot the reads for precomputed statistics (**superseded by [1161](1161-bytes-read-counts-lost-attempts.md)**)
 - [821](821-a-taken-back-job-acknowledged.md) A submission that had been undone was acknowledged
-- [834](834-an-overtaken-submission.md) A repeated submission fails if an equal request overtook it
+- [834](834-an-overtaken-submission.md) A repeated submission fails if an equal request overtook it (**partly superseded by [1944](1944-three-known-issues-of-waiting-jobs.md)**)
 - [872](872-a-late-closing.md) Undoing a failed submission late closed the claim of its repeat (**superseded by [923](923-a-repeat-or-a-taking-back.md)**)
 - [923](923-a-repeat-or-a-taking-back.md) A submission is either repeated or undone, never both
 - [958](958-a-failed-fence-without-a-plan.md) A job without a plan failed without saying that DEST was not fenced
 - [1164](1164-a-nodes-time-to-leave.md) Slurm, Dask and local runs killed a node before it had left
-- [1721](1721-slow-links-in-short-passes.md) A slow link is missed in short passes
+- [1721](1721-slow-links-in-short-passes.md) A slow link is missed in short passes (**partly superseded by [1960](1960-readers-time-the-links.md)**)
 - [1801](1801-a-member-that-gets-no-batches.md) A member that gets no batches
-- [1802](1802-restored-work-counts-as-progress.md) Work from a checkpoint counts as progress in full
+- [1802](1802-restored-work-counts-as-progress.md) Work from a checkpoint counts as progress in full (**partly superseded by [1940](1940-a-gain-is-measured-against-the-last-minute.md)**)
 - [1803](1803-only-unread-batches-are-repeated.md) Only a late reader's unread batches are repeated
+- [1961](1961-healthy-owners-that-look-slow.md) Healthy owners looked slow: a small node, a shared core and a pause
+- [2121](2121-repeats-of-batches-that-wait-for-owners.md) Batches that only waited for their owners were repeated
+
+**Measurements and checks**
+
+- [1945](1945-the-cost-of-losses-on-one-machine.md) What lost nodes cost on one machine
 
 ## Slow, silent and unreachable stores
 
@@ -784,6 +830,8 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [955](955-a-silent-node-brought-back.md) A node that could not read the source was put back into a gang
 - [957](957-handing-over-for-ever.md) Two coordinators handed over to each other for ever
 - [959](959-silence-that-counted-twice.md) A silent store was charged to both the retries and the deadline (**superseded by [1360](1360-one-deadline-without-net-progress.md)**)
+- [1941](1941-two-outages-that-were-counted-wrongly.md) An outage of two seconds failed a job, and a lasting one failed it late
+- [2120](2120-what-22000-new-seeds-found.md) What 22,000 new seeds found: a job that never ended, a queued job's poison chunk, and gangs too wide to fit
 
 ## Security, permissions and credentials
 
@@ -853,10 +901,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [078](078-readers-and-owners-apart.md) Separate contexts for readers and owners, to end import cycles
 - [144](144-wheels.md) Wheels for old glibc and for ARM
 - [148](148-documentation-site.md) The documentation site, and examples that are tests
+- [1924](1924-what-did-not-shrink.md) Why `netcdf/` and `storage/commit` did not shrink
+- [2140](2140-a-shorter-manual.md) The manual became 8% shorter, and not a quarter
 
 **Measurements and checks**
 
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`, to test the design and the guide
+- [2040](2040-cycles-duplicates-and-long-files.md) Cycles of imports, duplicates and long files
 
 ## Tests, simulation and outside checks
 
@@ -900,6 +951,11 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1841](1841-ten-thousand-random-programs.md) Ten thousand random programs
 - [1860](1860-the-remaining-changed-tests-read-again.md) The remaining tests that 0.7.0 changed, read again
 - [1861](1861-programs-and-results-of-0-6-0.md) The programs and the results of 0.6.0, under 0.7.0
+- [2020](2020-two-more-searches-with-random-programs.md) Two more searches with random programs
+- [2041](2041-make-check.md) The first runs of `make check`
+- [2042](2042-a-fresh-clone-and-the-changed-tests.md) A fresh clone, and a second reading of the last tests that changed
+- [2080](2080-the-last-check-of-the-promises.md) The last check of 0.7.0's promises
+- [2081](2081-weakened-tests-made-strict-again.md) Weakened tests made strict again, and the last changes read
 
 **Notes on bugs**
 
@@ -908,3 +964,6 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [910](910-an-expected-failure-that-could-pass.md) An expected failure that passed on a busy machine
 - [1460](1460-the-memory-test-needs-its-own-process.md) The simulation's memory test needs a process of its own
 - [1720](1720-reused-pids.md) Tests took a reused pid for their own process
+- [1962](1962-small-races-in-tests.md) Small races in tests, and two tests that had been weakened
+- [1903](1903-three-failures-on-an-overloaded-machine.md) Three tests that failed on an overloaded machine, and a wrong guess about Azurite
+- [1904](1904-ten-thousand-programs-on-the-release.md) Ten thousand random programs on the release, and their six differences

@@ -7,12 +7,14 @@ import os
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import xarray as xr
 
 from bench.common.check_cells import check_cells, check_counts
+from bench.scale.stored_archive import Archive
 from support import MAIN_JOB, S3Server, chunk_hashes, wait_until
 from support.data.synthetic_reference import hours_of, values
 
@@ -27,6 +29,9 @@ JOBS = {
     "median": ((*MAIN_JOB[:-1], "--reduce=median"), 0.5),
     "mean": ((*MAIN_JOB[:-1], "--reduce=mean"), "mean"),
     "rechunk": ((*MAIN_JOB[:-2], "--sink"), None),
+    # These read the archive of --stores.
+    "stored-p90": (MAIN_JOB, 0.9),
+    "stored-mean": ((*MAIN_JOB[:-1], "--reduce=mean"), "mean"),
     # One wide gang against seven narrow ones, without their merge (journal 152).
     "p90-discarded": ((*MAIN_JOB, "--sink"), None),
     "p90-in-sevenths": (("--var=t2m", *SEVENTHS, MAIN_JOB[-1], "--sink"), None),
@@ -45,13 +50,30 @@ def grid_of(job: str, years: range, input_bytes: float) -> tuple[int, int]:
     return rows * TILE, max(1, round(tiles / rows)) * TILE
 
 
-def check(dest: Path, years: range, grid: tuple[int, int], quantile: float | str):
+def synthetic_url(years: range, grid: tuple[int, int]) -> str:
+    return f"synth://?years={years[0]}..{years[-1]}&grid={grid[0]}x{grid[1]}&seed={SEED}"
+
+
+def archive_of(years: int, decoded_gb: float, distinct_gb: float) -> Archive:
+    span = range(FIRST_YEAR, FIRST_YEAR + years)
+    grid = grid_of("stored-p90", span, decoded_gb * 1e9)
+    distinct_hours = int(distinct_gb * 1e9 / (4 * math.prod(grid)))
+    return Archive(span, grid, SEED, min(distinct_hours, len(hours_of(span[0], span[-1]))))
+
+
+def check(
+    dest: Path,
+    years: range,
+    grid: tuple[int, int],
+    quantile: float | str,
+    hours_in: Callable[[int], np.ndarray],
+):
     """In each year, all counts of a random row and the answers of random cells must be exact."""
     result, random = xr.open_zarr(dest, consolidated=False, chunks=None), np.random.default_rng()
     if result["t2m"].shape != (len(years), *grid):
         raise SystemExit(f"{dest} has the shape {result['t2m'].shape}")
     for index, year in enumerate(years):
-        answers, hours, row = result.isel(time=index), hours_of(year, year), random.choice(grid[0])
+        answers, hours, row = result.isel(time=index), hours_in(year), random.choice(grid[0])
         check_counts(answers["t2m_count"][row : row + 1], hours, SEED, first_row=row)
         cells = random.integers(0, grid, (CHECKED_CELLS, 2))
         if quantile == "mean":
@@ -71,11 +93,13 @@ def check_means(means: xr.DataArray, hours: np.ndarray, grid: tuple[int, int], c
 
 class Runner:
     """Runs jobs. The first answer to a request is checked, and must have every chunk that its
-    manifests list. Later answers must have the same bytes. All jobs on one grid, discarded or not,
-    must count as many valid values."""
+    manifests list. Later answers must have the same bytes. All jobs on one source, discarded or
+    not, must count as many valid values."""
 
-    def __init__(self, s3: S3Server, years: int, gb_per_core: float):
+    def __init__(self, s3: S3Server, years: int, gb_per_core: float, stored: tuple[Archive, str]):
+        """`stored` is the archive that hosts may serve, and its URL."""
         self.s3, self.gb_per_core, self.env = s3, gb_per_core, os.environ | s3.env
+        self.stored = stored
         self.years = range(FIRST_YEAR, FIRST_YEAR + years)
         self.numbers, self.answers, self.valid_elements = itertools.count(), {}, {}
 
@@ -88,15 +112,19 @@ class Runner:
 
     def run(self, binary: Path, cluster: str, job: str, cores: int) -> dict:
         (request, quantile), years = JOBS[job], self.years
-        grid = grid_of(job, years, self.gb_per_core * 1e9 * cores)
-        source = f"synth://?years={years[0]}..{years[-1]}&grid={grid[0]}x{grid[1]}&seed={SEED}"
+        if job.startswith("stored-"):
+            archive, source = self.stored
+            grid, hours_in = archive.grid, archive.hours
+        else:
+            grid = grid_of(job, years, self.gb_per_core * 1e9 * cores)
+            source, hours_in = synthetic_url(years, grid), lambda year: hours_of(year, year)
         dest = f"s3://bench/result-{next(self.numbers)}"
         command = (binary, "run", source, dest, f"--cluster={cluster}", *request, "--no-reuse")
         known_faults, began = self.status(binary, cluster)["faults"], time.time()
         outcome, progress = self.follow(command)
         faults = [f for f in self.status(binary, cluster)["faults"] if f not in known_faults]
         answer = outcome["valid_elements"]
-        if self.valid_elements.setdefault(grid, answer) != answer:
+        if self.valid_elements.setdefault(source, answer) != answer:
             raise SystemExit(
                 f"{binary} counted {answer} valid values in {job}, unlike earlier jobs"
             )
@@ -105,7 +133,7 @@ class Runner:
             if (job, grid) not in self.answers:
                 verify = (binary, "verify", self.s3.path(dest))
                 subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
-                check(self.s3.path(dest), years, grid, quantile)
+                check(self.s3.path(dest), years, grid, quantile, hours_in)
             shutil.rmtree(self.s3.path(dest))
         if not answer or self.answers.setdefault((job, grid), answer) != answer:
             raise SystemExit(f"the answer of {binary} to {job} differs from an earlier one")
@@ -151,7 +179,24 @@ def load(run: dict, samples: dict[int, list], cores: dict[int, int]) -> dict:
     }
 
 
+def reading(shares: list[dict]) -> dict:
+    """The figures of `read-only`, whose equal shares make the slowest host the limit. Balanced
+    shares would take no less than `balanced_s`."""
+    total = sum(share["bytes_read"] for share in shares)
+    return {
+        "bytes_read": total,
+        "wall_s": max(share["wall_s"] for share in shares),
+        "balanced_s": total / 1e6 / sum(share["mb_s"] for share in shares),
+        "each_s": sorted(round(share["wall_s"], 1) for share in shares),
+    }
+
+
 def summary(run: dict) -> str:
+    if "balanced_s" in run:
+        return (
+            f"only reading {run['bytes_read'] / 1e9:.1f} GB on {run['machines']}: "
+            f"{run['wall_s']:.1f} s, or {run['balanced_s']:.1f} s if balanced"
+        )
     planned = run["bytes_planned"]
     text = (
         f"{run['build']} on {run['machines']}, {run['job']}: {run['wall_s']:.1f} s, "

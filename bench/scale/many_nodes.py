@@ -12,6 +12,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -104,9 +105,10 @@ class LargeCluster(Cluster):
     def inject_fault(self, role: str, pause: bool):
         pid = self.find(role)
         self.faulty.add(pid)
-        os.kill(pid, signal.SIGSTOP if pause else signal.SIGKILL)
+        node = next(node for node in self.nodes if node.pid == pid and node.poll() is None)
+        node.send_signal(signal.SIGSTOP if pause else signal.SIGKILL)
         if pause:
-            subprocess.Popen(["sh", "-c", f"sleep {PAUSE_S}; kill -CONT {pid}"])
+            threading.Timer(PAUSE_S, node.send_signal, [signal.SIGCONT]).start()
 
 
 def main():

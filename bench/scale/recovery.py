@@ -5,9 +5,7 @@ Several builds are run alternately, and every answer is compared with NumPy's.
 
 import argparse
 import itertools
-import os
 import random
-import signal
 import statistics
 import tempfile
 import time
@@ -53,7 +51,7 @@ def run(home: Path, source: Path, job: str, bytes_per_s: float, victim: int | No
             submitted = cluster.submit(source, home / "out", *MAIN_JOB[:-1], reduce)
             if victim is not None:
                 wait_until(lambda: 2 * store.served_bytes() > stored_bytes, "half the input")
-                os.kill([pid for pid in pids if pid != spared][victim], signal.SIGKILL)
+                [node for node in nodes if node.pid != spared][victim].kill()
             outcome = cluster.wait(submitted)
             wall_s = time.perf_counter() - began
         volumes = (store.served_bytes(), outcome["bytes_sent"], scratch.value)

@@ -9,6 +9,10 @@ Each row of the table, BINARY[@MACHINES]=JOB,..., runs on new nodes. The first h
 serves CLUSTER and the results by S3, submits the jobs, and writes the JSON. The other hosts only
 learn from it when a row has ended, and answer with samples of their cores and links.
 
+With `--stores N` the last N hosts run no nodes. Each serves a copy of one zstd archive to its share
+of the others, for the jobs `stored-p90` and `stored-mean`. Their yardstick is a row that runs the
+program of `make probes` in place of nodes: `target/release/read-only=just-read`.
+
 `--namespaces N` rehearses the table on one machine, with N one-core hosts. That needs root.
 """
 
@@ -26,11 +30,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from support.faults.network import HUB_ADDRESS, Network
-from support.servers.s3 import S3Server, client_env
+from support.servers.s3 import KEY, SECRET, S3Server, client_env
 
 S3_PORT, ROW_PORT, NODE_PORT = 7070, 7071, 7100
 SAMPLE_INTERVAL_S = 0.5
-HOST_TIMEOUT_S = 120
+HOST_TIMEOUT_S = 300
+ARCHIVE_BUCKET = "s3://archive"
+ARCHIVE_URL = f"{ARCHIVE_BUCKET}/era.zarr"
+JUST_READ = ["just-read"]
+# Each waits for one request at a time.
+READ_THREADS_PER_CORE = 4
 
 
 @dataclass
@@ -45,14 +54,25 @@ class Row:
         binary, _, machines = build.partition("@")
         return cls(Path(binary).resolve(), jobs.split(","), int(machines) if machines else None)
 
-    def members(self, hosts: list[str]) -> list[int]:
+    def members(self, options) -> list[int]:
         """The indices of the hosts that run nodes. They are spread, since neighbours are alike."""
-        count = self.machines or len(hosts) - 1
-        return [1 + number * (len(hosts) - 1) // count for number in range(count)]
+        available = len(options.hosts) - 1 - options.stores
+        count = self.machines or available
+        return [1 + number * available // count for number in range(count)]
 
 
 def cluster_url(row_number: int) -> str:
     return f"s3://bench/cluster-{row_number}"
+
+
+def archive_env(options, rank: int) -> dict[str, str]:
+    """The variable that points the `rank`th member of a row at its copy of the archive."""
+    if not options.stores:
+        return {}
+    host = options.hosts[-1 - rank % options.stores]
+    entry = {"endpoint": f"http://{host}:{S3_PORT}", "region": "us-east-1"}
+    entry |= {"access_key_id": KEY, "secret_access_key": SECRET}
+    return {"GRIDSHIFT_STORES": json.dumps({ARCHIVE_BUCKET: entry})}
 
 
 def sample() -> list[float]:
@@ -83,20 +103,51 @@ def node(options, number: int, row: Row, work: Path):
     command += [f"--listen=0.0.0.0:{NODE_PORT}", f"--advertise={options.hosts[options.index]}"]
     command += [f"--scratch={work}", *options.node_options.split()]
     env = os.environ | client_env(f"http://{options.hosts[0]}:{S3_PORT}")
+    env |= archive_env(options, row.members(options).index(options.index))
     with subprocess.Popen(command, env=env, stdin=subprocess.PIPE) as process:
         yield
         process.kill()
 
 
+def read_share(options, row: Row) -> str:
+    """Reads and decodes this host's share of the archive, and returns the figures as JSON."""
+    members = row.members(options)
+    rank, threads = (
+        members.index(options.index),
+        READ_THREADS_PER_CORE * len(os.sched_getaffinity(0)),
+    )
+    share = (f"--rank={rank}", f"--ranks={len(members)}", f"--threads={threads}")
+    env = os.environ | archive_env(options, rank)
+    return subprocess.check_output([row.binary, ARCHIVE_URL, *share], env=env, text=True).strip()
+
+
+def serve_archive(options, work: Path):
+    """The part of the last hosts, which lasts until the first host has ended."""
+    from bench.scale import checked_jobs  # Hosts that run nodes need no NumPy or xarray.
+
+    archive = checked_jobs.archive_of(options.years, options.archive_gb, options.distinct_gb)
+    binary = next(row.binary for row in options.table if row.jobs != JUST_READ)
+    with S3Server(work, "0.0.0.0", S3_PORT) as s3:
+        s3.path(ARCHIVE_BUCKET).mkdir()
+        source = checked_jobs.synthetic_url(archive.years, archive.grid)
+        archive.write(binary, source, s3.path(ARCHIVE_URL), work)
+        with connect(options.hosts[0]) as link, link.makefile("rw") as first_host:
+            print(options.index, len(os.sched_getaffinity(0)), file=first_host, flush=True)
+            first_host.read()
+
+
 def run_nodes(options, work: Path):
-    """The part of every host but the first: one node for each row, until the row has ended."""
+    """The part of most hosts: one node for each row, until the row has ended."""
     with connect(options.hosts[0]) as link, link.makefile("rw") as first_host:
         print(options.index, len(os.sched_getaffinity(0)), file=first_host, flush=True)
         for number, row in enumerate(options.table):
-            if options.index not in row.members(options.hosts):
+            if options.index not in row.members(options):
                 continue
             if not first_host.readline():
                 raise SystemExit("the first host has given up")
+            if row.jobs == JUST_READ:
+                print(read_share(options, row), file=first_host, flush=True)
+                continue
             ended, samples = threading.Thread(target=first_host.readline), [sample()]
             ended.start()
             with node(options, number, row, work):
@@ -110,15 +161,15 @@ class Hosts:
     """The first host's links to the others. One that stops answering is left out."""
 
     def __init__(self, count: int):
-        self.links, self.cores = {}, {}
+        self.sockets, self.links, self.cores = {}, {}, {}
         with socket.create_server(("", ROW_PORT), backlog=count) as server:
             server.settimeout(HOST_TIMEOUT_S)
             while len(self.links) < count:
                 link = server.accept()[0]
-                link.settimeout(10)
+                link.settimeout(HOST_TIMEOUT_S)
                 stream = link.makefile("rw")
                 index, self.cores[index] = map(int, stream.readline().split())
-                self.links[index] = stream
+                self.sockets[index], self.links[index] = link, stream
 
     def signal(self, members: list[int]):
         """Tells `members` that their next row begins, or that their present one has ended."""
@@ -126,39 +177,49 @@ class Hosts:
             with contextlib.suppress(OSError):
                 print(file=self.links[index], flush=True)
 
-    def end_row(self, members: list[int]) -> dict[int, list]:
+    def ask(self, members: list[int], timeout_s: float) -> dict:
+        """Signals `members`, and returns the answer of each."""
         self.signal(members)
-        samples = {}
+        answers = {}
         for index in self.links.keys() & members:
             try:
-                samples[index] = json.loads(self.links[index].readline())
+                self.sockets[index].settimeout(timeout_s)
+                answers[index] = json.loads(self.links[index].readline())
             except (OSError, ValueError):
                 print(f"host {index} is lost", flush=True)
                 del self.links[index]
-        return samples
+        return answers
 
 
 def run_jobs(options, work: Path):
     """The first host's part."""
-    from bench.scale import checked_jobs  # Only this host needs NumPy and xarray.
+    from bench.scale import checked_jobs  # Hosts that run nodes need no NumPy or xarray.
 
     runs = []
     with S3Server(work, socket.gethostbyname(options.hosts[0]), S3_PORT) as s3:
         s3.path("s3://bench").mkdir()
         hosts = Hosts(len(options.hosts) - 1)
-        runner = checked_jobs.Runner(s3, options.years, options.gb_per_core)
+        archive = checked_jobs.archive_of(options.years, options.archive_gb, options.distinct_gb)
+        runner = checked_jobs.Runner(s3, options.years, options.gb_per_core, (archive, ARCHIVE_URL))
+        runner.env |= archive_env(options, 0)
         for number, row in enumerate(options.table):
-            members = sorted(hosts.links.keys() & row.members(options.hosts))
-            hosts.signal(members)
+            members = sorted(hosts.links.keys() & row.members(options))
             cores = sum(hosts.cores[index] for index in members)
-            runner.wait_for_nodes(row.binary, cluster_url(number), len(members))
             facts = {"row": number, "build": row.binary.name}
             facts |= {"machines": len(members), "cores": cores}
+            if row.jobs == JUST_READ:
+                shares = hosts.ask(members, HOST_TIMEOUT_S)
+                runs.append(facts | checked_jobs.reading(list(shares.values())))
+                print(checked_jobs.summary(runs[-1]), flush=True)
+                options.json.write_text(json.dumps(runs))
+                continue
+            hosts.signal(members)
+            runner.wait_for_nodes(row.binary, cluster_url(number), len(members))
             for job in row.jobs:
                 runs.append(facts | runner.run(row.binary, cluster_url(number), job, cores))
                 print(checked_jobs.summary(runs[-1]), flush=True)
                 options.json.write_text(json.dumps(runs))
-            samples = hosts.end_row(members)
+            samples = hosts.ask(members, timeout_s=10)
             for run in runs[-len(row.jobs) :]:
                 run |= checked_jobs.load(run, samples, hosts.cores)
                 print(checked_jobs.summary(run), flush=True)
@@ -187,6 +248,9 @@ def main():
     parser.add_argument("--index", type=int, help="this host's place in --hosts, from 0")
     parser.add_argument("--years", type=int, default=2, help="of the input")
     parser.add_argument("--gb-per-core", type=float, default=8, help="the input of a job")
+    parser.add_argument("--stores", type=int, default=0, help="hosts that serve the archive")
+    parser.add_argument("--archive-gb", type=float, default=128, help="its decoded size")
+    parser.add_argument("--distinct-gb", type=float, default=16, help="of that; the rest repeats")
     parser.add_argument("--node-options", default="", help="such as '--memory=3GiB'")
     parser.add_argument("--json", type=Path, default=Path("runs.json"))
     parser.add_argument("--work", help="where scratch and the S3 server keep their files")
@@ -196,7 +260,12 @@ def main():
     if not options.hosts:
         rehearse(options)
     with tempfile.TemporaryDirectory(dir=options.work) as work:
-        (run_nodes if options.index else run_jobs)(options, Path(work))
+        if options.index == 0:
+            run_jobs(options, Path(work))
+        elif options.index < len(options.hosts) - options.stores:
+            run_nodes(options, Path(work))
+        else:
+            serve_archive(options, Path(work))
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ import numpy as np
 import psutil
 
 from bench.sharing import queue_model, traffic
+from bench.sharing.blame import StoreLog
 from bench.sharing.session import (
     Response,
     Session,
@@ -44,12 +45,17 @@ LEGEND = """\
 waits: the two-year requests' p50, p95 and longest. model: their p95 in the queue model, shortest
 first and in the best order. long: the years that the longer jobs got done. store, cores: the share
 of the day for which they were busy. Below each day, its slowest requests: the wait, the model's in
-brackets, the chunks from the store and from the local cache, and where the time went."""
+brackets, the chunks from the store and from the local cache, where the time went, and whom the
+store served meanwhile."""
 
 HEADING = (
     "{variant}, seed {seed}, day {day}, {nodes_lost} lost: alone {alone_s} s, waits {waits}, "
     "model {model_p95} {best_p95}, long {long_years} in {played_s} s, store {store_busy}, "
     "cores {cores_busy}, {answers_checked} answers right"
+)
+SLOW_REQUEST = (
+    "  {wait} ({model}) at {at}: {request}, chunks {from_store}+{from_local_cache}, {parts}, "
+    "{store_served}"
 )
 
 
@@ -111,9 +117,14 @@ def measure_day(session: Session, options, seed: int, earlier: list, alone_s: fl
     (requests, peak), killed_at = traffic.draw(seed, options.requests), []
     victims = choose_victims(session.status(), seed)
 
+    # A process is looked up now, since by the peak its id may be another's.
+    local = [] if options.kill_command else [psutil.Process(node["pid"]) for node in victims]
+
     def kill():
         killed_at.append(time.time())
-        for node in victims:
+        for process in local:
+            process.kill()
+        for node in victims if options.kill_command else []:
             subprocess.run(options.kill_command.format(**node), shell=True, check=True)
 
     before, began, core_times = session.store_counts(), time.time(), core_times_s()
@@ -123,6 +134,7 @@ def measure_day(session: Session, options, seed: int, earlier: list, alone_s: fl
         "bytes_per_s"
     ]
     short = [response for response in responses if response.request.is_short]
+    store_log = StoreLog(session, short)
     long_years = end_long_jobs(session, [each for each in responses if not each.request.is_short])
     with processes(len(os.sched_getaffinity(0))) as checkers:
         list(checkers.map(partial(check_answer, session.archive), responses))
@@ -131,7 +143,7 @@ def measure_day(session: Session, options, seed: int, earlier: list, alone_s: fl
     variant = session.variant
     model = queue_model.waits_by_order(earlier, variant.cache_share, variant.precomputes)
     waits = [
-        explain(response, alone_s, killed_at[0]) | {"model": round(modelled, 2)}
+        explain(response, store_log, alone_s, killed_at[0]) | {"model": round(modelled, 2)}
         for response, modelled in zip(short, model["shortest first"], strict=True)
     ]
     return {
@@ -148,14 +160,19 @@ def measure_day(session: Session, options, seed: int, earlier: list, alone_s: fl
     }
 
 
-def explain(response: Response, alone_s: float, killed_at: float) -> dict:
+def explain(response: Response, store_log: StoreLog, alone_s: float, killed_at: float) -> dict:
     """A request's wait and its largest parts, over `alone_s`."""
     request, status = response.request, response.status
-    parts = {name: round(spent_s / alone_s, 2) for name, spent_s in status["time_s"].items()}
     first, last = request.months
+
+    def largest(seconds: dict[str, float]) -> dict[str, float]:
+        parts = {name: round(spent_s / alone_s, 2) for name, spent_s in seconds.items()}
+        return {name: part for name, part in parts.items() if part >= 0.05}
+
     return {
         "wait": round(response.wait_s / alone_s, 2),
-        "parts": {name: part for name, part in parts.items() if part >= 0.05},
+        "parts": largest(status["time_s"]),
+        "store_served": largest(store_log.seconds_for(response)),
         "at": round(request.at, 1),
         "request": f"{'+'.join(request.statistics)} by {request.by} of {request.variable} "
         f"{request.years[0]}-{first}..{request.years[-1]}-{last} in {request.region}",
@@ -166,9 +183,8 @@ def explain(response: Response, alone_s: float, killed_at: float) -> dict:
 
 
 def describe(day: dict) -> str:
-    line = "  {wait} ({model}) at {at}: {request}, chunks {from_store}+{from_local_cache}, {parts}"
     slowest = sorted(day["requests"], key=lambda each: -each["wait"])[: len(day["requests"]) // 12]
-    lines = (line.format(**each) + ", met the kill" * each["met_kill"] for each in slowest)
+    lines = (SLOW_REQUEST.format(**each) + ", met the kill" * each["met_kill"] for each in slowest)
     return "\n".join([HEADING.format(**day), *lines])
 
 
@@ -205,7 +221,6 @@ def main():
     options, days = parse_options(parser), []
     if options.cluster and (not options.kill_command or options.at_once > 1):
         parser.error("--cluster needs --kill-command, and takes one run at a time")
-    options.kill_command = options.kill_command or "kill -9 {pid}"
     print(LEGEND)
     runs = list(itertools.product(options.seeds, options.variants))
     cores = np.array_split(sorted(os.sched_getaffinity(0)), options.at_once)

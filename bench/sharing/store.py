@@ -1,7 +1,8 @@
 """A read-only S3 server for the archive, with a cap on its total bandwidth.
 
 The archive appears as s3://archive/NAME for every NAME, so a new name is a source that no cache has
-seen. `GET /counts/NAME` gives what was served under it, and `GET /speedup/N` multiplies the cap.
+seen. `GET /counts/NAME` gives what was served under it, `GET /served/NAME` lists those chunks,
+and `GET /speedup/N` multiplies the cap.
 Chunks wait for the link in one FIFO queue. Metadata and listings do not, since beside chunks of
 1 GB they weigh nothing. All requests share S3's limit on their rate. One thread serves them all:
 with a thread for each connection, Python manages only a quarter of that rate (journal 1820).
@@ -30,7 +31,7 @@ from bench.sharing.archive import DEFAULT_GRID, Archive
 
 BUCKET = "archive"
 DEFAULT_READ_S = 5.0
-CHUNK_KEY = re.compile(r"\w+/c/\d+/0/0")
+CHUNK_KEY = re.compile(r"(\w+)/c/(\d+)/0/0")
 PAGE_OBJECTS = 1000
 # Added to every request to the archive.
 LATENCY_S = 0.005
@@ -59,6 +60,8 @@ class Store:
         self.sizes = {path.removeprefix(f"{folder}/"): os.stat(path).st_size for path in paths}
         self.keys = sorted(self.sizes)
         self.counts = collections.defaultdict(collections.Counter)
+        # For each chunk: the time, its variable, its day, and the seconds that it took of the link.
+        self.served = collections.defaultdict(list)
         self.speedup = 1.0
         self._link, self._requests = Queue(), Queue()
         self._socket, self._stop = socket.create_server(address), threading.Event()
@@ -113,6 +116,8 @@ class Connection:
         if bucket == "counts":
             counts = {"bytes_per_s": self.server.bytes_per_s, "chunk_bytes": 0, "requests": 0}
             self.reply(200, json.dumps(counts | self.server.counts[name]).encode())
+        elif bucket == "served":
+            self.reply(200, json.dumps(self.server.served[name]).encode())
         elif bucket == "speedup":
             self.server.speedup = float(name)
             self.reply(200, b"{}")
@@ -140,9 +145,12 @@ class Connection:
             first, last = wanted.groups()
             span = span[int(first) : int(last or size) + 1] if first else span[-int(last) :]
             headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size}"
-        if self.command == "GET" and CHUNK_KEY.fullmatch(key):
+        if self.command == "GET" and (chunk := CHUNK_KEY.fullmatch(key)):
             self.server.counts[name]["chunk_bytes"] += len(span)
             await self.server.wait_for_link(len(span), key)
+            if len(span) > 1:  # One byte is a check of access.
+                took_s = len(span) / self.server.bytes_per_s
+                self.server.served[name].append((time.time(), chunk[1], int(chunk[2]), took_s))
         body = b""
         if self.command == "GET":
             file = os.open(f"{self.server.folder}/{key}", os.O_RDONLY)

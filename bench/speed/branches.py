@@ -63,11 +63,11 @@ def compare(options) -> dict[str, list[dict]]:
         for names, own in runs.items():
             own.append(run(options, names, seed))
     for names, own in runs.items():
-        each = ", ".join(f"{it['wall_s']} s {it['bytes_sent'] / 1e6:.0f} MB" for it in own)
+        each = ", ".join(f"{run['wall_s']} s {run['bytes_sent'] / 1e6:.0f} MB" for run in own)
         print(f"{'+'.join(names)}: {each}")
 
     def median(names, figure: str) -> float:
-        return statistics.median(it[figure] for it in runs[names])
+        return statistics.median(run[figure] for run in runs[names])
 
     for names in TOGETHER:
         sent, took = (

@@ -89,7 +89,7 @@ def open_maps(source: str) -> tuple[da.Array, dict]:
             span = slice(start, min(start + HOURS_TO_A_TASK, hours))
             tasks["read", len(lengths), 0, 0] = (read_hours, path, span)
             lengths.append(span.stop - start)
-    return da.Array(tasks, "read", (tuple(lengths), *((it,) for it in grid)), dtype), {}
+    return da.Array(tasks, "read", (tuple(lengths), *((length,) for length in grid)), dtype), {}
 
 
 def run(options, sort: dict):

@@ -5,7 +5,6 @@ start-up and the making of cfgrib's index files are not timed. Dask must get the
 approximate, and is timed once on the simple packing.
 """
 
-import argparse
 import os
 import shutil
 import tempfile
@@ -17,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 from bench.common import fields
-from bench.speed.netcdf import SEED, report, time_cdo, time_dask, timed
+from bench.speed.netcdf import SEED, common_options, report, time_cdo, time_dask, timed
 from support import gridshift
 from support.data.grib import T2M, dated, message
 
@@ -59,13 +58,7 @@ def compare(folder: Path, packing: str, options):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
-    parser.add_argument("--threads", type=int, default=16)
-    parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--dask-repeats", type=int, default=3)
-    parser.add_argument("--work", help="a folder with room for 25 GB at the default grid")
-    options = parser.parse_args()
+    options = common_options(__doc__).parse_args()
     with tempfile.TemporaryDirectory(dir=options.work) as folder:
         write(Path(folder), tuple(options.grid))
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.threads])

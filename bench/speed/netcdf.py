@@ -166,18 +166,25 @@ def plan_daily_files(folder: Path, options):
             job = cluster.submit(folder / "daily", folder / f"daily{number}", *request)
             accepted.append(time.perf_counter() - start)
             cluster.wait(job)
-    print("a cluster plans and accepts the job in", *(f"{it:.2f}" for it in accepted), "s")
+    print(
+        "a cluster plans and accepts the job in", *(f"{seconds:.2f}" for seconds in accepted), "s"
+    )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def common_options(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
     parser.add_argument("--threads", type=int, default=16)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--dask-repeats", type=int, default=3)
+    parser.add_argument("--work", help="a folder with room for 25 GB at the default grid")
+    return parser
+
+
+def main():
+    parser = common_options(__doc__)
     parser.add_argument("--no-cdo", action="store_true")
     parser.add_argument("--daily-files", type=int, default=16_000)
-    parser.add_argument("--work", help="a folder with room for 25 GB at the default grid")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.work) as folder:
         write(Path(folder), tuple(options.grid))

@@ -135,7 +135,10 @@ def long_queue(options, work: Path):
             measure("one job")
 
 
-SCENARIOS = {it.__name__: it for it in (plan, two_of_45, latency, mean, lost_node, long_queue)}
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in (plan, two_of_45, latency, mean, lost_node, long_queue)
+}
 
 
 def main():

@@ -32,6 +32,7 @@ REQUESTS: dict[str, Callable[[Any], Any]] = {
     "mean": lambda x: x.mean("time"),
     "monthly climatology": lambda x: x.groupby("time.month").mean(),
     "daily climatology": lambda x: x.groupby("time.dayofyear").mean(),
+    "daily cycle": lambda x: x.groupby("time.hour").mean(),
 }
 
 

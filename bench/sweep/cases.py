@@ -116,6 +116,16 @@ def ensemble_mean(ds: Any) -> Any:
     return library(ds).concat([ds.u, ds.v], "member").mean(["member", "time"])
 
 
+def stations(ds: Any) -> Any:
+    places = np.random.default_rng(0).uniform((-80, 0), (80, 350), (300, 2))
+    lat, lon = (xr.DataArray(own, dims="station") for own in places.T)
+    return ds.t2m.sel(lat=lat, lon=lon, method="nearest")
+
+
+def vapour_pressure(ds: Any) -> Any:
+    return (6.112 * np.exp(17.67 * (ds.t2m - 273.15) / (ds.t2m - 29.65))).max("time")
+
+
 def coarse_grid(ds: Any) -> xr.Dataset:
     return xr.Dataset(coords={dim: ds[dim].values.reshape(-1, 4).mean(1) for dim in ("lat", "lon")})
 
@@ -152,6 +162,10 @@ BY_MONTH, P90 = "--by month --reduce mean", "--reduce quantile:0.9"
 CASES = {
     "small": Case("small.nc", lambda ds: ds.t2m.mean("time")),
     "point": Case("maps", lambda ds: ds.t2m.sel(lat=48.2, lon=16.4, method="nearest")),
+    "stations": Case("maps", stations),
+    "load": Case("maps", lambda ds: ds.t2m),
+    "power": Case("maps", lambda ds: (ds.t2m**0.286).mean("time")),
+    "exp": Case("maps", vapour_pressure),
     "mean": Case("maps", lambda ds: ds.t2m.mean("time"), "--reduce mean"),
     "std": Case("maps", lambda ds: ds.t2m.std("time")),
     "p90": Case("maps", p90, P90, tuned=sorted_p90),
@@ -174,6 +188,7 @@ CASES = {
     "diff": Case("maps", lambda ds: ds.t2m.diff("time"), output="zarr"),
     "rolling": Case("maps", lambda ds: ds.t2m.rolling(time=48).mean(), "", "zarr", tolerance=0.02),
     "rolling_std": Case("maps", lambda ds: ds.t2m[:1500].rolling(time=31).std(), tolerance=0.02),
+    "rolling_max": Case("maps", lambda ds: ds.t2m.rolling(time=24).max().min("time")),
     "smoothing": Case("maps", lambda ds: ds.t2m[:1500].rolling(lat=3, lon=3).mean()),
     "daily_last": Case("maps", lambda ds: ds.t2m.resample(time="D").last()),
     "anomalies": Case("maps", anomalies, output="zarr", tuned=anomalies_by_blocks),
@@ -207,10 +222,12 @@ CASES = {
         tuned=xclim_tx90p,
         tolerance=3,  # Days that equal their percentile: see docs/climate.md.
     ),
+    "day_of_year": Case("days", lambda ds: ds.t2m.groupby("time.dayofyear").mean()),
     "lev_month": Case("levels", monthly_mean),
     "lev_mean": Case("levels", lambda ds: ds.t2m.mean("level"), output="zarr"),
     "ser_p90": Case("series", p90, P90, tuned=sorted_p90),
     "ser_daily": Case("series", lambda ds: ds.t2m.resample(time="D").mean()),
+    "ser_area": Case("series", area_mean),
     "ser_cumsum": Case("series", lambda ds: (ds.t2m > 290).cumsum("time"), output="zarr"),
     "ser_to_maps": Case("series", lambda ds: ds.t2m.chunk(time=24, lat=-1, lon=-1), output="zarr"),
     "shards": Case("shards", monthly_mean, BY_MONTH),

@@ -193,9 +193,17 @@ MUTANTS = {
     "losses-are-counted-and-not-timed": Mutant(
         ("recovery", "graceful_restarts_fail_no_job"),
         [
-            ("scheduler/src/job/deadline.rs", "(0, 15)", "if ON { (60, 60) } else { OLD }"),
-            ("scheduler/src/job/deadline.rs", "earlier >= self.peak", "ON || OLD"),
+            (
+                "scheduler/src/job/deadline.rs",
+                "since_last.min(MAX_LOSS_TIME)",
+                "if ON { 4 * MAX_LOSS_TIME } else { OLD }",
+            )
         ],
+    ),
+    "lost-tries-count-as-progress": Mutant(
+        ("recovery", "tries_that_keep_nothing"),
+        [("scheduler/src/job/deadline.rs", "self.lost_tries >= MAX_LOST_TRIES_TIME", "!ON && OLD")],
+        EXCEEDED_LIMIT,
     ),
     "suspects-are-decoded-in-the-node": Mutant(
         ("recovery", "an_input_that_kills_its_readers"),
@@ -368,7 +376,29 @@ MUTANTS = {
     ),
     "deletion-ignores-a-stalled-completion": Mutant(
         ("dest_reuse", "no_completion_that_stalls"),
-        [("storage/src/commit/pending.rs", "start.elapsed() <", "!ON && OLD")],
+        [("storage/src/commit/pending.rs", "stalled_upload(id).await?", "OLD.filter(|_| !ON)")],
+    ),
+    "a-missing-upload-is-not-in-doubt": Mutant(
+        ("dest_reuse", "stalls_on_s3"),
+        [("storage/src/commit/client/place.rs", "!is_settled", "!ON && OLD")],
+    ),
+    "the-answer-to-a-completion-is-believed": Mutant(
+        ("dest_reuse", "never_gets_back"),
+        [
+            (
+                "storage/src/commit/client/place.rs",
+                "let has_arrived =",
+                "OLD ON && version.is_some() ||",
+            )
+        ],
+    ),
+    "gcs-publishes-by-copying": Mutant(
+        ("dest_reuse", "stalls_on_gcs"),
+        [("storage/src/commit/client/place.rs", "self.renames_objects() &&", "!ON && OLD")],
+    ),
+    "a-key-gets-back-what-a-stalled-write-replaces": Mutant(
+        ("dest_reuse", "never_gets_back"),
+        [("storage/src/commit/guard.rs", "files.is_empty()", "ON || OLD")],
     ),
     "publishing-replaces-a-file": Mutant(
         DEST_REUSE,

@@ -17,7 +17,7 @@ from gridshift import climate
 from gridshift.api.alignment import align
 from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.coarsen import Coarsen
-from gridshift.api.computation import Computation, Options
+from gridshift.api.computation import Computation
 from gridshift.api.concat import concat
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.estimate import Plan
@@ -25,6 +25,7 @@ from gridshift.api.functions import DataTree, corr, cov, polyval, where
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.api.merge import combine_by_coords, combine_nested, merge, open_mfdataset
 from gridshift.api.regridding import Regions
+from gridshift.api.request import Options
 from gridshift.api.rolling import Rolling
 from gridshift.api.source import source
 from gridshift.backend import open

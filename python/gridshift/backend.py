@@ -36,7 +36,7 @@ def open(
         A path, or a URL in a bucket.
     partial
         Open it even if chunks are missing. Those read as NaN, or as a count of -1, so booleans and
-        integers of up to 32 bits become floats, and wider ones have the end of their range. Beside
+        integers become floats. Reading an integer that float64 would round is an error. Beside
         each variable stands a boolean `NAME_present`, which tells them from values that are NaN:
         it is True where the chunk was there when the result was opened.
     storage_options
@@ -146,6 +146,14 @@ def _check(location: str, partial: bool) -> None:
             * is_whole
         )
     missing = [one["label"] for one in report["sub_shuffles"] if not one["published"]]
+    changed = [one["key"] for one in report["findings"] if one["flaw"] == "damaged"]
+    if changed and not report["missing"]:
+        raise IncompleteResult(
+            f"{location} is not as its job wrote it: another program has changed "
+            f"{textwrap.shorten(', '.join(changed), 200)}, or it is damaged\n"
+            "  If that was meant, as an append by xarray is, open it with xarray.open_zarr. "
+            "Otherwise `gridshift verify` says what to do."
+        )
     missing = missing or [f"a sound {finding['key']}" for finding in report["findings"]]
     raise IncompleteResult(
         f"{location} lacks {textwrap.shorten(', '.join(missing), 200) or 'some metadata'}\n"

@@ -15,17 +15,15 @@ import re
 import shutil
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
-
-import obstore.exceptions
-import obstore.store
-from zarr.abc.store import Store
-from zarr.storage import LocalStore, ObjectStore
 
 from gridshift import aws_profile
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
+
+if TYPE_CHECKING:  # `--regrid` starts without zarr and obstore (journal 2021).
+    from zarr.abc.store import Store
 
 StorageOptions: TypeAlias = Mapping[str, Any] | None
 """The options of object_store, or the usual ones of fsspec, such as `{"anon": True}`."""
@@ -168,7 +166,9 @@ def _unsigned_query(options: Mapping[str, str]) -> list[tuple[str, str]]:
     query = parse_qsl(options.get("query", "").removeprefix("?"), keep_blank_values=True)
     signed = [_SIGNED_PARAMETERS[name] for name, _ in query if name in _SIGNED_PARAMETERS]
     patterns = [_SIGNATURE_PARAMETERS, *signed]
-    return sorted(pair for pair in query if not any(it.fullmatch(pair[0]) for it in patterns))
+    return sorted(
+        pair for pair in query if not any(pattern.fullmatch(pair[0]) for pattern in patterns)
+    )
 
 
 def environment(arguments: Iterable[str] = ()) -> dict[str, str] | None:
@@ -187,6 +187,8 @@ def _with_variant(options: Mapping[str, str]) -> Mapping[str, str]:
 
 def zarr_store(location: str, read_only: bool = True) -> Store:
     """The store at `location`, with the credentials that the engine would use."""
+    from zarr.storage import LocalStore, ObjectStore
+
     if "://" not in location:
         return LocalStore(location, read_only=read_only)
     return ObjectStore(_open(location), read_only=read_only)
@@ -194,6 +196,8 @@ def zarr_store(location: str, read_only: bool = True) -> Store:
 
 def remove(location: str) -> None:
     """Deletes all that is under `location`."""
+    import obstore.exceptions
+
     if "://" not in location:
         return shutil.rmtree(location)
     store = _open(location)
@@ -205,6 +209,8 @@ def remove(location: str) -> None:
 
 
 def _open(location: str) -> Any:
+    import obstore.store
+
     bucket, prefix = bucket_of(location), "".join(location.split("/", 3)[3:])
     own = (_configured() | _given).get(bucket)
     options: dict[str, Any] = {key: it for key, it in (own or {}).items() if key != "redirects"}

@@ -169,14 +169,22 @@ def test_stacked_cells_are_not_put_together_by_position(code):
         eval(code, {"lib": gridshift, "a": a, "b": flipped})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
 @pytest.mark.parametrize(
     "code",
     [
         "era[['t']].assign_coords(area=era.lat).groupby('time.year')"
         ".fillna(era[['t']].groupby('time.year').max('time'))",
         "era[['t']].assign(top=era.t.max()).quantile([0.5], 'lat')",
+        "era[['t']].assign(top=era.t.max()).groupby('time.month').quantile([0.2, 0.5])",
+        "era.t.assign_coords(area=era.lat).groupby('time.year')"
+        ".fillna(era.t.groupby('time.year').max('time'))",
+        "model.assign(top=model.t.groupby('time.year').max().expand_dims('run'))"
+        ".groupby('time.year').sum('time')",
         "(era.land > 0.5).pad(lon=1) - 0.1",
+        "(era.land > 0.5).reindex(lon=[-90, 0]) - 0.1",
+        "era.n.reindex(lon=[-90, 0], fill_value=2.5) - 0.1",
+        "lib.concat([era[['t']].isel(lon=[0]), era[['t', 'n']].isel(lon=[1]) > 0], 'lon') - 0.1",
+        "era[['t']].transpose('lon', 'time', 'lat').assign_coords(area=era.area).transpose()",
     ],
 )
 def test_the_dimensions_and_the_precision_are_xarrays(both, code):
@@ -185,3 +193,25 @@ def test_the_dimensions_and_the_precision_are_xarrays(both, code):
         return {name: (own.dims, own.dtype == "f4") for name, own in named.variables.items()}
 
     assert looks(both.ours(code)) == looks(eval(code, both.eager))
+
+
+def test_a_variable_without_dimensions_is_reduced_with_its_dataset(both):
+    both.run("scalars = era[['t']].assign(top=era.t.max(), none=era.t.max().where(False))")
+    both.assert_same("scalars.sum('lat')")
+    both.assert_same("scalars.groupby('time.month').sum(min_count=2)")
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "int8"])
+def test_extremes_of_bytes_with_an_empty_period_are_floats(both, dtype):
+    both.run(f"few = (era.n * 0 + 3).astype('{dtype}').isel(time=[0, 200])")
+    both.assert_same("np.sqrt(few.resample(time='MS').max())")
+    both.assert_same("np.log((few - 1).resample(time='MS').first() + 1)")
+
+
+@pytest.mark.xfail(reason="it is dropped, as from a DataArray", raises=AssertionError)
+def test_a_weighted_dataset_keeps_a_coordinate_on_which_its_weights_differ(tmp_path):
+    data = xr.Dataset({"a": ("lat", [1.0, 3.0])}, {"lat": [0.0, 1.0], "height": 2.0})
+    data.to_zarr(tmp_path / "data", consolidated=False)
+    weights = data["a"].assign_coords(height=10.0)
+    mean = gridshift.source(tmp_path / "data")[["a"]].weighted(weights).mean("lat").compute()
+    assert set(mean.coords) == set(data.weighted(weights).mean("lat").coords)

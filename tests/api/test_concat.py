@@ -196,3 +196,10 @@ def test_a_part_in_a_bucket_is_read_beside_a_local_one(both, s3, monkeypatch, tm
     for _ in ("from the bucket", "from the local cache"):
         ours = eval(code, both.lazy).compute(nodes=2, scratch=tmp_path, local_cache="64MiB")
         xr.testing.assert_equal(ours, eval(code, both.eager))
+
+
+def test_concatenations_may_be_nested_deeply(both):
+    nested, expected = both.lazy["past"].tas[:3], both.eager["past"].tas[:3]
+    for level in range(12):
+        nested = gridshift.concat([nested], f"level{level}")
+    np.testing.assert_array_equal(nested.compute().squeeze(), expected)

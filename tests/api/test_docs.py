@@ -24,7 +24,7 @@ def help_of(*command) -> str:
         "climatologies",
         "combining",
         "climate",
-        "coming-from-dask",
+        "from-xarray-xclim-cdo",
         "functions",
         "regridding",
         "reference",

@@ -70,6 +70,28 @@ def days(start, stop, data=DATA):
     return data.isel(time=slice(start, stop))
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("theirs", [{"append_dim": "time"}, {"region": "auto"}], ids=str)
+def test_an_append_keeps_what_xarray_has_written_into_a_result(
+    tmp_path, cluster, zarr_format, theirs
+):
+    store, appends = Store(tmp_path, "ours.zarr", cluster), "append_dim" in theirs
+    store.edit(store.lazy(days(0, 15)).chunk(time=10), zarr_format=zarr_format)
+    expected, end = DATA.copy(deep=True), 33 if appends else 15
+    expected["t2m"][12 + 3 * appends : end] += 1
+    days(12 + 3 * appends, end, expected).to_zarr(store.path, **theirs)
+    if appends:
+        with pytest.raises(gs.IncompleteResult, match=r"(?s)another program.*open_zarr"):
+            gs.open(store.path)
+
+    with pytest.warns(UserWarning, match="ordinary Zarr store"):
+        store.edit(days(end, 50), append_dim="time")
+    store.edit(days(50, 60), append_dim="time")
+    gridshift("delete", store.path, status=2)
+    store.is_ours = False
+    store.holds(days(0, 60, expected))
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_random_edits_give_what_xarray_gives(store, tmp_path, seed):
     r, reference = random.Random(f"{seed} {store.path.name}"), tmp_path / "reference.zarr"

@@ -70,3 +70,21 @@ def test_bad_options_are_refused(flags, reason, folder, tmp_path, monkeypatch):
     monkeypatch.chdir(folder)
     assert reason in command("run", "in.nc", tmp_path / "out", *flags.split(), status=2).stderr
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("target", ["30", "masks.nc"])
+@pytest.mark.parametrize("packing", [{}, {"dtype": "i2", "scale_factor": 0.5}], ids=str)
+def test_plain_regridding_needs_no_xarray(target, packing, folder, tmp_path, monkeypatch):
+    monkeypatch.chdir(folder)
+    data = xr.load_dataset("in.nc").isel(time=slice(2), lat=slice(3, 9))
+    data["lat_bnds"] = ("lat", "side"), data.lat.values[:, None] + [7, -3]
+    data.lat.attrs["bounds"], data.lat.encoding = "lat_bnds", packing
+    data["bare"] = (data.u + 1).astype("i2").assign_coords(row=("lat", np.arange(6)))
+    data.to_zarr(source := tmp_path / "in.zarr")
+    env = {"PYTHONPROFILEIMPORTTIME": "1"}
+    imports = command("run", source, tmp_path / "out", f"--regrid={target}", env=env).stderr
+    assert "numpy" in imports
+    assert ("pandas" in imports) == bool(packing)
+    grid = 30 if target == "30" else xr.load_dataset(target)
+    expected = gridshift.source(source).regrid(grid).compute()
+    xr.testing.assert_equal(xr.open_zarr(tmp_path / "out")[list(expected)], expected)

@@ -25,6 +25,8 @@ def evaluate(tmp_path_factory):
         "x[-1, 1:3, [0, 2]].to_numpy()",
         "x[..., 1][5:9].values",
         "x[{'lat': 2}].load().values",
+        "x.loc[x.time.values[2] :, x.lat.values[1]].values",
+        "ds.loc[{'lon': x.lon.values[:2]}].t2m.values",
         "x[3, 1, 2].item()",
         "float(x.max())",
         "int(x.count())",

@@ -65,3 +65,20 @@ def test_46_regions_read_an_archive_once():
 def test_masks_that_do_not_fit_are_refused(masks, weights, reason, both):
     with pytest.raises(gridshift.RequestRefused, match=reason):
         both.lazy["ds"].x.regions(masks, weights)
+
+
+@pytest.mark.parametrize("name", ["mean", "sum"])
+@pytest.mark.parametrize("offset", [0, -0.5])
+def test_weights_along_regions_are_xarrays(name, offset, both):
+    weights = 7 * FRACTIONS * AREA + offset
+    found, expected = (
+        getattr(x.transpose("lat", ...).weighted(weights), name)(["lat", "lon"])
+        for x in (both.lazy["ds"], both.eager["ds"].astype("f8"))
+    )
+    xr.testing.assert_allclose(both.compute(found), expected, rtol=1e-12)
+
+
+def test_weights_along_regions_read_an_archive_once():
+    t2m = gridshift.source("synth://?years=2020&grid=180x360").t2m
+    weights = xr.ones_like(t2m.lat * t2m.lon).expand_dims(region=8)
+    assert t2m.weighted(weights).mean(["lat", "lon"]).plan().bytes_read < 1.02 * t2m.nbytes

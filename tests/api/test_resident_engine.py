@@ -1,9 +1,11 @@
 """`compute` from memory, and the engine that stays up for it."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,6 +15,7 @@ import xarray as xr
 
 import gridshift
 from gridshift.api.computation import _MAX_INPUT_BYTES_BESIDE_CLUSTER, Computation
+from gridshift.engine.resident import Engine
 from support import wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import Held
@@ -69,6 +72,101 @@ def test_an_answer_from_memory_is_that_of_a_job(code, archive, cluster, tmp_path
             for group in getattr(result, "subtree", [result]):
                 group.attrs.pop("history", None)  # It names the options of the write.
         xr.testing.assert_identical(answer, of_job)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.chunk(lat=2, lon=3).reduce(np.nanmedian, 'time')",
+        "x.isel(time=[0, 1, 300, 301]).resample(time='MS').reduce(np.max)",
+        "(x - x.groupby('time.month').reduce(np.nanmin).max('month')).mean('lon')",
+        "gridshift.apply_ufunc(np.hypot, x, x + 1, dask='parallelized').max('time')",
+        "x.chunk(lat=2).map_blocks(lambda block: block - block.mean())",
+    ],
+)
+def test_a_function_needs_a_job_only_on_a_cluster(code, archive, cluster, tmp_path, no_jobs):
+    lazy = eval(code, {"gridshift": gridshift, "np": np, "x": gridshift.source(archive).t2m})
+    of_job = lazy.compute(cluster=cluster.location, temp_store=tmp_path)
+    no_jobs()
+    assert lazy._in_memory(cluster.location, False, {}) is None
+    for threads in (1, 3):
+        xr.testing.assert_identical(lazy.compute(threads=threads), of_job)
+    children = [child for engine in engines() for child in engine.children()]
+    wait_until(lambda: gone(children), "the function's processes to end")
+
+
+def untried(func, memory="200MiB"):
+    return gridshift.function(func, memory=memory, dtype="f4", per_cell=True)
+
+
+@pytest.mark.parametrize(
+    ("fault", "words"),
+    [
+        (lambda: 1 / 0, "ZeroDivisionError"),
+        (lambda: os._exit(7), r"crashed its process \(exit status: 7"),
+        (lambda: np.ones(1 << 30), "may use 200 MiB"),
+    ],
+)
+def test_a_function_that_fails_ends_its_other_calls(fault, words, archive, tmp_path, no_jobs):
+    def peak(values, axis):
+        try:
+            os.symlink(str(os.getpid()), tmp_path / "hanging")
+        except FileExistsError:
+            fault()
+        time.sleep(10**6)
+
+    no_jobs()
+    with pytest.raises(gridshift.FunctionFailed, match=words) as raised:
+        gridshift.source(archive).t2m.chunk(lat=1).reduce(untried(peak), "time").compute(threads=2)
+    assert raised.value.failure.name == "peak"
+    with contextlib.suppress(psutil.NoSuchProcess):
+        hanging = psutil.Process(int(os.readlink(tmp_path / "hanging")))
+        wait_until(lambda: gone([hanging]), "the other call to end")
+
+
+def test_the_processes_of_a_function_count_against_the_memory(archive):
+    rows = gridshift.source(archive).t2m.chunk(lat=1)
+    peak = rows.reduce(untried(np.max, memory="1GiB"), "time")
+    assert peak._in_memory(None, False, {"memory": "2GiB", "threads": 1}) is not None
+    assert peak._in_memory(None, False, {"memory": "2GiB", "threads": 2}) is None
+
+
+@pytest.fixture(scope="module")
+def large(tmp_path_factory):
+    """Arrays that need several streams, of which one is too short to have a part in each."""
+    numbers = np.arange(41 * 331 * 449, dtype="i4").reshape(41, 331, 449)
+    dims = ("time", "lat", "lon")
+    data = xr.Dataset(
+        {"a": (dims, numbers), "b": ("time", -numbers[:, 0, 0]), "c": (dims, ~numbers)}
+    )
+    data.to_zarr(path := tmp_path_factory.mktemp("large") / "in.zarr", zarr_format=2)
+    return path, data
+
+
+@pytest.mark.parametrize("can_start_threads", [True, False])
+def test_a_large_result_comes_over_several_streams(large, can_start_threads, no_jobs, monkeypatch):
+    no_jobs()
+    lazy, process = gridshift.source(large[0]), psutil.Process()
+    if not can_start_threads:
+        monkeypatch.setattr("gridshift.engine.resident.in_thread", lambda *_: None)
+    before = process.num_fds()
+    for threads in (1, 2, 7):
+        xr.testing.assert_equal(lazy.compute(threads=threads), large[1])
+        assert process.num_fds() <= before
+
+
+@pytest.mark.parametrize("fault", ["killed", "stream lost"])
+def test_a_result_that_is_cut_short_is_computed_again(large, fault, monkeypatch):
+    read_into, faults = Engine.read_into, []
+
+    def after_fault(engine, buffers):
+        faults.append(len(buffers))
+        engine._process.kill() if fault == "killed" else engine._receiver.streams.pop(0).close()
+        read_into(engine, buffers)
+
+    monkeypatch.setattr(Engine, "read_into", after_fault)
+    xr.testing.assert_equal(gridshift.source(large[0]).compute(threads=3), large[1])
+    assert faults == [3]
 
 
 def test_one_engine_answers_all_questions(archive, monkeypatch):

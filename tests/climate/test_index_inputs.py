@@ -58,7 +58,8 @@ def in_units(units: str):
 def test_units_as_archives_spell_them():
     temperatures = {"degrees C,deg_C,°C,C,Celsius": 25, "K,Kelvin,degK": 298.15, "degrees F": 77}
     rain = {"mm,mm/d,mmday-1,kg m**-2,millimeters per day,kg/m^2/day": 1, "mm hr-1": 24}
-    rain |= {"kg m-2 s-1,kgm-2s-1,kg.m-2.s-1,kg/m2/s": 86400, "m,m of water equivalent": 1000}
+    rain |= {"kg m-2 s-1,kgm-2s-1,kg.m-2.s-1,kg/m2/s,Kg/m^2/s": 86400}
+    rain |= {"m,m of water equivalent": 1000}
     for spellings, expected in (temperatures | rain | {"inches": 25.4}).items():
         for array in map(in_units, spellings.split(",")):
             found = from_celsius(25, array) if spellings in temperatures else millimetres(array)

@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 import zarr
 
+import gridshift
 import support
 from support.faults import Proxy
 from support.multi_user import MultiUserCluster
@@ -76,7 +77,14 @@ def job(cluster, tmp_path):
 
 def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
     assert len(job.intermediates()) == 2
-    assert set(xr.open_zarr(job.dest).data_vars) == {"v", "v_count"}
+    assert {*gridshift.open(job.dest, partial=True)} == {
+        "v",
+        "v_count",
+        "v_present",
+        "v_count_present",
+    }
+    with pytest.raises(FileNotFoundError):  # A count is withheld, and no intermediate output shows.
+        xr.open_zarr(job.dest)
 
     resumed = job.run()
     assert resumed["sub_shuffles_reused"] >= 1
@@ -89,6 +97,24 @@ def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
     assert support.gridshift("verify", job.dest)["complete"]
     again = job.run()
     assert (again["sub_shuffles_reused"], again["input_chunks"]) == (3, 0)
+
+
+def test_stages_on_objects_run_in_the_least_memory_that_their_plan_names(new_cluster, s3, tmp_path):
+    """The simulation cannot show this, since its estimates leave out its objects (journal 1944)."""
+    values = np.random.default_rng(0).random((2, 730, 6, 2000))
+    dims, time = ("time", "lat", "lon"), pd.date_range("2021-01-01", periods=730)
+    data = xr.Dataset({"u": (dims, values[0]), "v": (dims, values[1])}, {"time": time})
+    data.chunk(time=146).to_zarr(tmp_path / "in", zarr_format=3)
+    s3.upload(tmp_path / "in", source := f"{s3.bucket()}/in")
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"version": 3, "operators": OPERATORS}))
+    node = ("--threads=1", "--scratch-budget=256MiB")
+    estimate = support.gridshift("plan", source, "--plan", plan, "--nodes=1", *node, env=s3.env)
+    assert estimate["least_memory_bytes"] > 40 << 20, "any node has that much"
+
+    cluster = new_cluster(1, *node, f"--memory={estimate['least_memory_bytes']}", env=s3.env)
+    cluster.run(source, dest := f"{s3.bucket()}/out", "--plan", plan)
+    expected = (data.v > data.u.quantile(0.9, "time")).resample(time="YS").sum()
+    xr.testing.assert_equal(xr.open_zarr(s3.path(dest)).v, expected)
 
 
 def test_a_token_holders_job_leaves_no_folder_of_intermediate_files(new_cluster, tmp_path):
@@ -143,7 +169,9 @@ def test_a_changed_intermediate_file_fails_the_job(job, damage):
     error = job.run(status=1)["error"]
     assert "intermediate" in error.replace(str(job.dest), "")
     assert "remove" in error
-    assert (xr.open_zarr(job.dest).v_count.sel(time="2022") == -1).all()
+    assert not gridshift.open(job.dest, partial=True).v_present.sel(time="2022").any()
+    with pytest.raises(FileNotFoundError):  # A stock reader gets no count at all.
+        xr.open_zarr(job.dest)
 
     damaged.unlink()
     assert_is_finished(job)

@@ -186,8 +186,10 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
 
     assert reads_on(1)
     replace_node()  # Only after a setback does a job save each small gain.
+    first_gain = time.monotonic()
     assert reads_on(4e9)  # Further than any later node comes, so that none makes net progress.
     last_gain = time.monotonic()
+    unsaved_s = (last_gain - first_gain) / 5  # Each interval between saves is a quarter longer.
     while reads_on(1):
         assert time.monotonic() - last_gain < 400, "the job never fails"
         if cluster.status(queued)["state"] != "queued":
@@ -195,7 +197,7 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
         replace_node()
 
     failed = cluster.wait(running, status=1)
-    assert time.monotonic() - last_gain > 100, "the job failed before its deadline"
+    assert time.monotonic() - last_gain > 105 - unsaved_s, "the job failed before its deadline"
     assert "makes no net progress" in failed["error"]
     assert failed["bytes_planned"] == planned_bytes
     assert cluster.wait(queued)["state"] == "committed"
@@ -386,15 +388,7 @@ def is_done_without(cluster, job, node) -> bool:
 @pytest.mark.alone
 @pytest.mark.parametrize(
     "hours",
-    [
-        range(100, 8760, 100),
-        pytest.param(
-            [100],
-            marks=pytest.mark.xfail(
-                reason="a newcomer may read nothing", raises=AssertionError, strict=False
-            ),
-        ),
-    ],
+    [range(100, 8760, 100), [100]],
     ids=["early", "when a year may be nearly read"],
 )
 def test_nodes_that_join_are_used_by_a_running_job(new_cluster, archive, tmp_path, hours):

@@ -395,7 +395,6 @@ def test_a_taking_back_that_begins_late_does_not_fail_the_repeat(s3, new_cluster
         assert running.result()["state"] == "committed"
 
 
-@pytest.mark.xfail(reason="a repeated submission keeps its generation", raises=AssertionError)
 def test_a_repeated_submission_runs_after_an_equal_job_that_overtook_it(s3, new_cluster, tmp_path):
     source = archives.write(archives.weather(40), tmp_path / "in.zarr", {"time": 40})
     cluster = new_cluster(0, location=f"{(bucket := s3.bucket())}/cluster", env=s3.env)

@@ -2,11 +2,13 @@
 
 import contextlib
 import copy
+import functools
 import os
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +18,7 @@ import xarray as xr
 
 from support import BINARY, files, gridshift, start, tree_hashes, wait_until
 from support.data.archives import weather, write
-from support.faults import STORES_ERROR, Gate, Proxy, Recorder, completion_of, last_reply
+from support.faults import STORES_ERROR, Gate, Held, Proxy, Recorder, completion_of, last_reply
 
 OLD, NEW = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
 ONE_YEAR = (*OLD, "--sel=time=2019-01-01..2019-12-31")
@@ -205,6 +207,110 @@ def test_a_late_publisher_puts_no_chunk_into_an_unfinished_result(store, source,
         new.deliver()
         running.result()
     assert_holds(copy_of(store, url, tmp_path), NEW)
+
+
+@pytest.mark.parametrize("results", [1, 2], ids=["the next result", "the one after it"])
+@pytest.mark.parametrize("is_doubled", [False, True], ids=["killed", "doubled"])
+def test_a_write_that_stalls_inside_gcs_reaches_no_later_result(
+    writable_gcs, source, tmp_path, pool, results, is_doubled
+):
+    store = writable_gcs
+    run = ("run", source, url := f"{store.bucket()}/out.zarr")
+    with Gate(store, COMPLETION) as old:
+        if is_doubled:
+            running = pool.submit(gridshift, *run, *OLD, env=old.node_env())
+            old.wait_for_sender()
+        else:
+            old.kill_sender(*run, *OLD)
+        with store.stalling() as finish_writes:
+            assert old.replay() == {503}
+        if is_doubled:
+            old.deliver()
+            running.result()
+    for _ in range(results - 1):
+        gridshift(*run, *NEW, "--overwrite", env=store.env)
+    gridshift("delete", url, env=store.env)
+    with Gate(store, COMPLETION) as new:
+        running = pool.submit(gridshift, *run, *NEW, env=new.node_env())
+        new.wait_for_sender()
+        statuses = finish_writes()
+        assert xr.open_zarr(copy_of(store, url, tmp_path)).t2m.isnull().all()
+        assert statuses == {404}
+        new.deliver()
+        running.result()
+    assert_holds(copy_of(store, url, tmp_path), NEW)
+
+
+def test_a_gcs_endpoint_that_cannot_move_an_object_is_named(writable_gcs, source):
+    def inspect(data: bytes) -> bytes | None:
+        return last_reply(404) if re.match(rb"POST \S*/moveTo/", data) else None
+
+    with Proxy(("127.0.0.1", 0), writable_gcs.server_address, inspect) as proxy:
+        env = writable_gcs.env_through(proxy.server_address[1])
+        run = gridshift("run", source, f"{writable_gcs.bucket()}/out", *OLD, env=env, status=None)
+    assert "objects.move" in run["error"]
+
+
+@contextlib.contextmanager
+def stalled_completion(s3, url, pool, run, is_doubled=False):
+    """The server stalls inside `run`'s first write of a chunk, until the block ends.
+
+    The request comes again, and `run` has ended before the block.
+    """
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
+        running = pool.submit(run, env=gate.node_env())
+        gate.wait_for_sender()
+        upload = re.search(rb"uploadId=([\w-]+)", gate.held[0])[1].decode()
+        (part,) = s3.path(url).parent.glob(f".sgwtmp/multipart/*/{upload}/1")
+        with Held(part) as held:
+            stalled = pool.submit(gate.replay)
+            held.wait_for_reader()
+            (gate.deliver if is_doubled else gate.lose)()
+            running.result()
+            yield stalled
+        stalled.result()
+
+
+def test_an_edit_of_another_programs_store_is_not_undone_under_a_stalled_write(s3, source, pool):
+    s3.upload(source, url := f"{s3.bucket()}/out.zarr")
+
+    def add(number: int, env: dict[str, str]) -> subprocess.CompletedProcess:
+        first = f"gridshift.source('{source}')[['t2m']].isel(time=slice(73))"
+        edit = f"({first} + {number}).to_zarr('{url}', region={{'time': slice(0, 73)}})"
+        command = [sys.executable, "-c", f"import gridshift; {edit}"]
+        return subprocess.run(command, env=os.environ | env, capture_output=True, text=True)
+
+    add(1, s3.env).check_returncode()
+    with stalled_completion(s3, url, pool, lambda env: add(2, env).check_returncode()) as stalled:
+        assert "earlier bytes" in add(1, s3.env).stderr
+        add(3, s3.env).check_returncode()
+    assert stalled.result() == {412}
+    assert xr.open_zarr(s3.path(url), consolidated=False).t2m[:73].equals(weather().t2m[:73] + 3)
+
+
+@pytest.mark.xfail(reason="a marker that stalls has no guard", raises=AssertionError, strict=True)
+def test_a_marker_that_stalls_inside_s3_spares_a_rerun_with_the_same_bytes(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with stalled_completion(s3, url, pool, functools.partial(gridshift, "delete", url)):
+        gridshift("run", source, url, *OLD, env=s3.env)
+    assert not (s3.path(url) / "t2m/c/0/0/0").read_bytes().startswith(b"Gridshift is deleting")
+
+
+@pytest.mark.parametrize("sender", ["a gateway", "the node"])
+@pytest.mark.parametrize("flags", [(), ("--update",), ("--overwrite",)], ids=str)
+def test_a_completion_that_s3_confirms_while_it_stalls_leaves_no_old_chunk(
+    s3, source, pool, flags, sender
+):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr")
+    if flags:
+        gridshift(*run, *OLD, env=s3.env)
+    job = functools.partial(gridshift, *run, *NEW, *flags)
+    with stalled_completion(s3, url, pool, job, is_doubled=sender == "a gateway") as stalled:
+        assert_holds(s3.path(url), NEW)
+    assert stalled.result() == {412}
+    assert_holds(s3.path(url), NEW)
+    gridshift("delete", url, env=s3.env)
+    assert not files(s3.path(url))
 
 
 def test_a_gateway_that_repeats_requests_after_their_answers_harms_no_result(

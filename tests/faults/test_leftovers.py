@@ -164,6 +164,19 @@ def test_a_node_sends_the_blocks_that_azure_refuses_to_copy(azure, source):
     assert gridshift("verify", url, env=azure.env)["complete"]
 
 
+@pytest.mark.xfail(reason="a block that carries its bytes has no condition", raises=AssertionError)
+def test_a_repeated_block_that_azure_refused_to_copy_brings_no_chunk_back(azure, source):
+    url = f"{azure.bucket()}/out.zarr"
+    with Recorder(azure, rb"PUT \S*/out.zarr/t2m/c/") as gateway:
+        env = gateway.node_env()
+        del env["AZURE_STORAGE_ACCOUNT_KEY"]
+        env["AZURE_STORAGE_SAS_TOKEN"] = azure.signature("rwdlac")  # Azurite refuses its copies.
+        gridshift("run", source, url, *REQUEST, env=env)
+    gridshift("delete", url, env=azure.env)
+    gateway.replay()
+    assert not azure.keys(url)
+
+
 def test_a_second_deletion_spares_a_restored_file_after_all_records_were_repeated(s3, source):
     url = f"{s3.bucket()}/out.zarr"
     with Recorder(s3, rb"(PUT|POST) \S*/(claim.json|contents.json|slots/)") as gateway:

@@ -156,7 +156,8 @@ def test_an_array_that_cannot_show_a_gap_appears_once_it_is_whole(
         zarr.open_array(dest / "t2m", mode="r")
     partial = package.open(dest, partial=True, decode_times="calendar" not in attrs)
     assert partial["t2m_present"].all(["y", "x"]).values.tolist() == [True] * 4 + [False] * 4
-    assert (partial["t2m"][4:].isnull() | (partial["t2m"][4:].astype("f8") == -(2.0**63))).all()
+    gaps = partial["t2m"][4:]
+    assert (gaps == -(2.0**63) if "calendar" in attrs else gaps.isnull()).all()  # Undecoded NaT.
     committed = values[:4] if "calendar" in attrs else expected[:4]
     np.testing.assert_array_equal(partial["t2m"][:4], committed)
 
@@ -165,6 +166,53 @@ def test_an_array_that_cannot_show_a_gap_appears_once_it_is_whole(
     result = xr.open_zarr(dest)["t2m"]
     assert result.dtype == expected.dtype
     np.testing.assert_array_equal(result, expected)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(
+    ("dtype", "reduce"),
+    [
+        ("f4", lambda x: (x > 100).resample(time="YS").sum()),
+        ("f4", lambda x: x.resample(time="YS").count()),
+        ("i8", lambda x: x.resample(time="YS").max()),
+        ("u8", lambda x: x.resample(time="YS").min()),
+    ],
+    ids=["sum of booleans", "count", "int64", "uint64"],
+)
+@pytest.mark.filterwarnings("ignore:.*(consolidated metadata|not recognized as a component)")
+def test_no_uncommitted_integer_of_a_reduction_reads_as_a_number(
+    tmp_path, cluster, dtype, reduce, zarr_format
+):
+    values = (np.arange(1, 33).reshape(8, 2, 2) * 7).astype(dtype)
+    times = np.datetime64("2019-01-01") + np.arange(8).astype("m8[D]") * 92
+    stored = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": times})
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    lazy = reduce(package.source(source)["t2m"])
+    with Held(chunk_path(source, 7)) as held:
+        job = lazy.submit(dest, cluster=cluster.location, zarr_format=zarr_format)
+        held.wait_for_reader()
+        with contextlib.suppress(KeyError, FileNotFoundError):
+            assert xr.open_zarr(dest)["t2m"][-1].isnull().all()
+        assert package.open(dest, partial=True)["t2m"][-1].isnull().all()
+    job.result()
+    np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"], reduce(stored["t2m"]))
+
+
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+def test_an_unfinished_array_rounds_no_integer(tmp_path, cluster, dtype):
+    values = np.full((8, 2, 2), 2**60, dtype)
+    values[1] += 1
+    times = np.datetime64("2019-01-01") + np.arange(8).astype("m8[D]") * 92
+    stored = xr.Dataset({"t2m": (("time", "y", "x"), values)}, {"time": times})
+    source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
+    lazy = package.source(source)["t2m"].chunk(time=1)
+    fail_in_2020(source, lambda: lazy.submit(dest, cluster=cluster.location))
+
+    partial = package.open(dest, partial=True)["t2m"]
+    assert (partial[0] == 2**60).all()
+    assert partial[7].isnull().all()
+    with pytest.raises(package.IncompleteResult, match="would round"):
+        partial[1].load()
 
 
 @pytest.mark.parametrize("mask", [{}, {"_FillValue": -999}, {"missing_value": -999}])
@@ -222,13 +270,14 @@ def test_floats_are_read_after_the_integers_beside_them_have_failed(tmp_path, cl
     assert not dest.exists()
 
 
-@pytest.mark.xfail(reason="the array's document waits for all its chunks", raises=FileNotFoundError)
-def test_the_committed_chunks_of_unmasked_integers_can_be_read(tmp_path, cluster):
+def test_only_gridshift_reads_the_committed_chunks_of_unmasked_integers(tmp_path, cluster):
     stored = weather(8, start="2019-07-10", freq="61D").fillna(0).astype("i2")
     source, dest = write(stored, tmp_path / "in", {"time": 1}), tmp_path / "out"
     lazy = package.source(source)["t2m"].chunk(time=3)
     fail_in_2020(source, lambda: lazy.submit(dest, cluster=cluster.location))
-    np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"][:3], stored["t2m"][:3])
+    with pytest.raises(FileNotFoundError):
+        xr.open_zarr(dest)
+    np.testing.assert_array_equal(package.open(dest, partial=True)["t2m"][:3], stored["t2m"][:3])
 
 
 @pytest.mark.parametrize("kind", ["s3", "azure"])

@@ -115,11 +115,10 @@ def era5_rain(path: Path, hours) -> Path:
 
 def test_accumulations_are_grouped_by_their_valid_time(tmp_path, cluster):
     path = era5_rain(tmp_path / "in.grib", range(48))
-    found, expected = (
-        tp.groupby(tp["valid_time"].dt.floor("D").rename("day")).sum()
-        for tp in (python_api.source(path)["tp"], open_grib(path)["tp"].astype("f8"))
-    )
-    xr.testing.assert_allclose(found.compute(cluster=cluster.location), expected)
+    both = python_api.source(path)["tp"], open_grib(path)["tp"].astype("f8")
+    for key in (both[0]["valid_time"].dt.floor("D").rename("day"), "valid_time.hour"):
+        found, expected = (tp.groupby(key).sum() for tp in both)
+        xr.testing.assert_allclose(found.compute(cluster=cluster.location), expected)
 
     cluster.run(path, tmp_path / "out", "--by=valid_time=D:closed=right", "--reduce=sum")
     hourly = open_grib(path, time_dims=["valid_time"])["tp"].astype("f8")

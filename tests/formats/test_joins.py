@@ -243,3 +243,21 @@ def test_variables_may_disagree_about_what_does_not_locate_their_values(tmp_path
     found = (source["t2m"] + source["u10"]).compute(cluster=cluster.location)
     xr.testing.assert_equal(found, t2m["t2m"] + u10["u10"])
     xr.testing.assert_equal(source["t2m"].compute(cluster=cluster.location), t2m["t2m"])
+
+
+def test_a_folder_of_stores_with_their_bounds(tmp_path, cluster):
+    data = weather(6, (3, 4), "2020-01-30", "D")
+    data["time_bnds"] = ("time", "side"), np.stack([data["time"], data["time"]], 1)
+    data["time"].attrs["bounds"] = "time_bnds"
+    for name, days in {"b.zarr": slice(2), "a.zarr": slice(2, None)}.items():
+        data.isel(time=days).to_zarr(tmp_path / "in" / name)
+    (tmp_path / "in/notes").mkdir()
+    np.testing.assert_array_equal(gridshift.source(tmp_path / "in").time_bnds, data["time_bnds"])
+    cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max")
+    np.testing.assert_array_equal(xr.open_zarr(tmp_path / "out")["t2m"], data["t2m"].max("time"))
+
+
+def test_a_file_with_two_versions_of_era5_is_refused_with_the_way_to_join_it(tmp_path, cluster):
+    data = weather(6, (3, 4), "2020-01-30", "D")
+    mixed = data.isel(time=slice(3, None)).expand_dims(expver=[1, 5], axis=1)
+    assert "expver=5" in refusal(cluster, tmp_path, data.isel(time=slice(3)), mixed)

@@ -1,7 +1,9 @@
 """Every chunk reaches its place in a NetCDF file, whether a node or the client compressed it."""
 
+import os
 import random
 import zlib
+from pathlib import Path
 
 import netCDF4
 import numpy as np
@@ -10,6 +12,7 @@ import xarray as xr
 
 import gridshift as package
 from gridshift.netcdf import chunks, trailer
+from support import wait_until
 from support.data.archives import weather, write
 
 DIMS = ("time", "lat", "lon")
@@ -48,6 +51,24 @@ def test_the_nodes_compress_the_chunks(cluster, tmp_path, monkeypatch, request_,
     for path in lazy.to_netcdf(tmp_path / name, cluster=cluster.location):
         with netCDF4.Dataset(path) as file:
             assert file["t2m"].filters().items() >= {"zlib": True, "shuffle": True}.items()
+
+
+@pytest.mark.parametrize("can_start_threads", [True, False])
+def test_large_staged_files_keep_neither_a_name_nor_their_space(
+    cluster, tmp_path, monkeypatch, can_start_threads
+):
+    if not can_start_threads:
+        monkeypatch.setattr("gridshift.netcdf.files.in_thread", lambda *_: None)
+    lazy = package.source("synth://?years=2019..2019&grid=10x20").t2m
+    for _ in range(2):
+        lazy.to_netcdf(tmp_path / "a.nc", codec="none", cluster=cluster.location)
+        assert [path.name for path in tmp_path.iterdir()] == ["a.nc"]
+
+    def held_files():
+        targets = (os.path.realpath(link) for link in Path("/proc/self/fd").iterdir())
+        return [target for target in targets if target.startswith(str(tmp_path))]
+
+    wait_until(lambda: not held_files(), "the removed files to be closed")
 
 
 def test_a_file_of_the_last_release_is_known_by_its_plain_checksum(tmp_path):

@@ -26,6 +26,12 @@ def as_old_wrf(data):
     return as_wrf(data).drop_vars("XTIME").assign(Times=("Time", text))
 
 
+def as_mpas(data):
+    text = as_old_wrf(data)["Times"].str.decode("ascii").str.ljust(64).values.astype("S64")
+    notes = ("Time", np.full(text.size, "not a date, and as long", "S23"))
+    return as_wrf(data).drop_vars("XTIME").assign(xtime=("Time", text), note=notes)
+
+
 def as_nemo(data):
     counted = data.rename(time="time_centered").swap_dims(time_centered="time_counter")
     return counted.assign_coords(time_counter=range(data.sizes["time"]))
@@ -36,6 +42,7 @@ LAYOUTS = {
     "WRF": (as_wrf, "Time", "XTIME"),
     "unlisted": (lambda data: as_wrf(data).reset_coords("XTIME"), "Time", "XTIME"),
     "old WRF": (as_old_wrf, "Time", "Times"),
+    "MPAS": (as_mpas, "Time", "xtime"),
     "NEMO": (as_nemo, "time_counter", "time_centered"),
 }
 
@@ -46,6 +53,7 @@ def test_files_are_ordered_and_grouped_by_their_dates(tmp_path, cluster, layout)
     folder = write_files(tmp_path / "in", map(laid_out, DAYS[::-1]))
     t2m = gridshift.source(folder)["t2m"]
     np.testing.assert_array_equal(t2m[dates], DATA["time"])
+    np.testing.assert_array_equal(t2m.sel({dates: "2020-01-31"}).values, DAYS[1]["t2m"])
     daily = t2m.resample({dates: "D"}).max(dim).compute(cluster=cluster.location)
     xr.testing.assert_equal(daily.astype("f4"), DAILY.rename(time=dates))
 

@@ -50,6 +50,17 @@ def on(cluster):
     return {"cluster": cluster.location}
 
 
+@pytest.mark.parametrize("is_missing", [False, True], ids=["out of range", "missing"])
+def test_a_concatenation_names_the_store_and_the_date_of_a_bad_chunk(tmp_path, on, is_missing):
+    first = save(tmp_path / "a.zarr", values(outlier=7))
+    second = save(tmp_path / "b.zarr", values("2012"))
+    if is_missing:
+        (second / "x/c/2/0/0").unlink()
+    joined = gridshift.concat([gridshift.source(part).x for part in (first, second)], "time")
+    with pytest.raises(gridshift.JobFailed, match=r"b\.zarr/x/c/2/0/0 \(2012-01-05"):
+        joined.max("time").compute(**on)
+
+
 @pytest.mark.parametrize("name", ["in.zarr", "in.nc"])
 @pytest.mark.parametrize("packing", PACKINGS)
 def test_each_way_in_each_format(tmp_path, cluster, name, packing):

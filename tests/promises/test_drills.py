@@ -124,7 +124,7 @@ def test_verify_repeats_a_read_whose_answer_stalls(s3):
         if request.command == "GET" and "/t2m/c/" in request.path:
             reads.append(time.monotonic())
             # Hedged copies stall too. A repeat would come after 30 s of silence.
-            if reads[-1] < reads[0] + 10:
+            if reads[-1] < reads[0] + 25:
                 body = body[:-1]  # The connection stays open, and the last byte never comes.
         return answer.status, dict(answer.getheaders()), body
 

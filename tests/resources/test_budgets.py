@@ -109,14 +109,14 @@ def test_a_budget_that_no_node_could_keep_is_refused(tmp_path, command):
     assert not (tmp_path / "cluster").exists()
 
 
-# 701 MB, or 2.8 GB for the median, whose bounds let the nodes keep far less.
+# 701 MB, or 4.2 GB for the median, whose bounds let the nodes keep far less.
 @pytest.mark.parametrize(
-    ("job", "grid", "reads"),
-    [(MEDIAN, "200x400", 1.9), (DECILES, "100x200", 2), (RECHUNK, "100x200", 2)],
+    ("job", "grid"),
+    [(MEDIAN, "300x400"), (DECILES, "100x200"), (RECHUNK, "100x200")],
     ids=["median", "deciles", "rechunk"],
 )
 def test_a_year_larger_than_the_cluster_takes_passes(
-    tmp_path, budgeted, assert_as_without_pressure, job, grid, reads
+    tmp_path, budgeted, assert_as_without_pressure, job, grid
 ):
     source, dest = synthetic("2019..2019", grid), tmp_path / "out"
     nodes = budgeted(2, memory_mib=64, scratch_mib=64)
@@ -126,7 +126,7 @@ def test_a_year_larger_than_the_cluster_takes_passes(
 
     plan = gridshift("plan", source, *job, "--nodes=2", "--memory=64MiB", "--scratch-budget=64MiB")
     assert plan["passes"] > 2
-    assert min(plan["bytes_read"], outcome["bytes_read"]) > reads * outcome["elements"] * 4
+    assert min(plan["bytes_read"], outcome["bytes_read"]) > 2 * outcome["elements"] * 4
     assert_as_without_pressure(source, dest, job)
 
 

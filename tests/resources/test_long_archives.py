@@ -103,6 +103,26 @@ def test_a_formula_of_all_hours_stays_within_a_small_budget(tmp_path, budgeted):
         nodes.cluster.wait(submit(nodes.cluster, source, outliers, tmp_path / "out"))
 
 
+@pytest.mark.parametrize("option", ["--reduce=quantile:0.9", "--chunks=time=all,lat=10,lon=10"])
+def test_a_full_size_job_reaches_its_first_read_with_no_memory_for_each_tile(
+    tmp_path, new_cluster, option
+):
+    """Each input chunk overlaps 134,144 tiles, or 2.5 million. The archive has only metadata."""
+    group, hours = zarr.create_group(source := tmp_path / "in"), 394_488
+    times = group.create_array("time", data=np.arange(hours), chunks=(hours,), **dims("time"))
+    times.attrs["units"] = "hours since 1980-01-01"
+    layout = {"shape": (hours, 11250, 22500), "chunks": (1, 11250, 22500)}
+    group.create_array("t2m", dtype="f4", fill_value=np.nan, **layout, **dims("time", "lat", "lon"))
+    cluster = new_cluster(8, "--threads=1", "--memory=64GiB", "--scratch-budget=2TB")
+    idle = {node.pid: resident_bytes(node.pid) for node in cluster.nodes}
+
+    status = cluster.wait(cluster.submit(source, tmp_path / "out", option), status=None)
+
+    assert "is missing" in status["error"]
+    taken = [resident_bytes(pid, "VmHWM") - idle_bytes for pid, idle_bytes in idle.items()]
+    assert np.median(taken) < 100 << 20
+
+
 def archive_that_fills_a_small_node(source) -> tuple[zarr.Array, zarr.Array]:
     """45 hourly years. The median of the first reserves the pool of a node of 40 MiB."""
     hours = 45 * 8760
@@ -239,7 +259,6 @@ def test_a_plan_that_is_too_large_for_the_successor_keeps_no_other_job_out(tmp_p
     assert cluster.status(job)["waiting_for"] == "the coordinator's memory"
 
 
-@pytest.mark.xfail(reason="it is searched for the unread job's claim", raises=AssertionError)
 def test_a_dest_that_is_a_file_is_refused_beside_a_plan_that_is_too_large(tmp_path, new_cluster):
     cluster, _ = too_small_for_its_job(tmp_path, new_cluster)
     (dest := tmp_path / "notes.txt").write_text("mine")

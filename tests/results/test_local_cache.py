@@ -177,13 +177,15 @@ def hourly_year(tmp_path_factory) -> Path:
 @pytest.mark.alone
 def test_batches_go_to_the_nodes_that_hold_them(tmp_path, new_cluster, hourly_year):
     cluster = new_cluster(4, "--local-cache=128MiB", "--threads=1")
-    for dest in "cold", "warm":
-        warm = cluster.run(hourly_year, tmp_path / dest, *MAIN_JOB)
+    hits = 0
+    # The others take over the batches of a node that stalls, so one short job may be an exception.
+    for dest in "cold", *"abcde":
+        hits += cluster.run(hourly_year, tmp_path / dest, *MAIN_JOB)["local_cache_hits"]
         settle(cluster)
+        assert chunk_hashes(tmp_path / dest) == chunk_hashes(tmp_path / "cold")
 
-    assert chunk_hashes(tmp_path / "cold") == chunk_hashes(tmp_path / "warm")
-    assert counted(cluster, "hits") == warm["local_cache_hits"] > 0
-    assert counted(cluster, "own_hits") > warm["local_cache_hits"] / 2  # By chance, a quarter.
+    assert counted(cluster, "hits") == hits > 0
+    assert counted(cluster, "own_hits") > hits / 2  # By chance, a quarter.
 
 
 def test_large_chunks_go_through_small_nodes_within_their_memory(tmp_path, new_cluster):
@@ -390,12 +392,12 @@ def test_a_user_gets_nothing_from_the_cache_that_they_may_not_read(tmp_path, new
 def test_up_passes_the_option_on_and_a_smaller_cache_sheds_old_files(tmp_path):
     source, folder = write(weather(), tmp_path / "in", {"time": 1}), tmp_path / "cluster"
 
-    def hits(dest: str, size) -> int:
+    def hits(dest: str, size, kept_files: int = DAYS) -> int:
         options = (f"--scratch={tmp_path}/scratch", f"--local-cache={size}", "--memory=256MiB")
         gridshift("up", folder, "--nodes=2", "--cache=0", "--settle-time=0s", *options)
         try:
             outcome = gridshift("run", source, tmp_path / dest, "--cluster", folder, *P90)
-            wait_until(lambda: files() in (DAYS, 200), "the writes")
+            wait_until(lambda: files() == kept_files, "the writes")
             return outcome["local_cache_hits"]
         finally:
             gridshift("down", folder)
@@ -408,7 +410,7 @@ def test_up_passes_the_option_on_and_a_smaller_cache_sheds_old_files(tmp_path):
         )
 
     assert [hits("cold", "64MiB"), hits("warm", "64MiB")] == [0, DAYS]
-    assert (hits("small", 100 * BLOCK_BYTES), files()) == (200, 200)
+    assert (hits("small", 100 * BLOCK_BYTES, 200), files()) == (200, 200)
 
 
 def test_a_file_that_changed_while_it_was_read_is_not_cached(new_cluster, tmp_path):

@@ -137,6 +137,40 @@ def test_partial_sums_give_the_same_bits_and_are_kept(cluster, tmp_path, dtype, 
     xr.testing.assert_identical(gridshift.open(dest), gridshift.open(fresh))
 
 
+CLIMATOLOGIES = {
+    "days of the year": lambda x: x.groupby("time.dayofyear").mean(),
+    "hours": lambda x: x.groupby("time.hour").sum(),
+    "two keys": lambda x: x.groupby(["time.month", "time.hour"]).max(),
+    "zonal": lambda x: x.groupby("time.dayofyear").mean(["time", "lon"]),
+    "some days": lambda x: x.groupby("time.dayofyear").mean().sel(dayofyear=[60, 200, 366]),
+}
+
+
+@pytest.mark.parametrize("name", CLIMATOLOGIES)
+def test_a_climatology_reads_only_the_years_that_changed(cluster, tmp_path, name):
+    def computed() -> list[str]:
+        request(gridshift.source(archive.path)["t2m"]).plan().save(plan := tmp_path / "plan")
+        planned = support.gridshift("plan", archive.path, "--plan", plan, "--update", dest)
+        update(cluster, request, archive.path, dest)
+        fresh = request(gridshift.source(archive.path)["t2m"]).to_zarr(
+            tmp_path / f"fresh{archive.steps}", cluster=cluster.location
+        )
+        xr.testing.assert_identical(gridshift.open(dest), fresh)
+        labels = [stale["label"] for stale in planned["update"]["computes"]]
+        return [label.split()[-1] for label in labels if label.startswith("stage 0")]
+
+    request, dest, steps = CLIMATOLOGIES[name], tmp_path / "out", 24 * 4747  # To 30 December 2022.
+    data = weather(steps + 48, (2, 3), "2010-01-01", "h")
+    archive = GrowingArchive(data, tmp_path / "in", steps, 240)
+    update(cluster, request, archive.path, dest)
+    archive.append(24)
+    archive.correct(steps - 24 * 500, steps - 24 * 470)
+    # Of a few days, it is cheaper to read all years.
+    assert computed() == ["2021", "2022"] or name == "some days"
+    archive.append(24)
+    assert not {"2010", "2010..2013", "2014..2017"} & set(computed())
+
+
 def test_a_years_sum_may_exceed_every_float(cluster, tmp_path):
     data = weather(3 * 365, (2, 3), "2013-01-01")
     values = np.random.default_rng(2).uniform(0.5, 1, data.t2m.shape) * np.finfo("f8").max

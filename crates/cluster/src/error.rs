@@ -108,6 +108,10 @@ pub enum Error {
     #[error("the cluster has too many jobs waiting\n  Submit this one again later.")]
     Overloaded,
 
+    /// An equal job has begun in DEST since an earlier coordinator took this submission.
+    #[error("an equal request has overtaken this one\n  Run the same command again.")]
+    Overtaken,
+
     /// The coordinator refused the command.
     #[error("{0}")]
     Refused(Failure),
@@ -230,6 +234,7 @@ impl Error {
             | Self::Unavailable(_)
             | Self::CancelNeedsNodes { .. }
             | Self::CancelUnconfirmed { .. }
+            | Self::Overtaken
             | Self::UnexpectedResponse
             | Self::Listen { .. }
             | Self::Scratch { .. } => false,
@@ -290,6 +295,7 @@ impl From<&Error> for Failure {
             }
             Error::UserName(_) | Error::RequestTooLarge(_) => plain(FailureKind::InvalidRequest),
             Error::Overloaded => plain(FailureKind::Overloaded),
+            Error::Overtaken => plain(FailureKind::DestConflict),
             Error::Incompatible(_) | Error::UnexpectedResponse => plain(FailureKind::Incompatible),
             Error::Listen { .. } | Error::Scratch { .. } => plain(FailureKind::Other),
         }

@@ -62,7 +62,7 @@ def grib(home: Path) -> Iterator[None]:
         field, keys = t2m.values[0], {"stepType": "accum", **dated("2019-01-01")}
         levels = [{"level": level, "step": step} for level in [500, 850] for step in [6, 12]]
         (home / "a.grib").write_bytes(
-            b"".join(message(field, edition, **keys, **it) for it in levels)
+            b"".join(message(field, edition, **keys, **level) for level in levels)
         )
         yield
 
@@ -70,7 +70,11 @@ def grib(home: Path) -> Iterator[None]:
 def references() -> dict:
     with tempfile.TemporaryDirectory() as folder:
         store = write(DATA, Path(folder), {"time": 2}, zarr_format=2, compressors=None)
-        files = {str(it.relative_to(store)): it for it in sorted(store.rglob("*")) if it.is_file()}
+        files = {
+            str(file.relative_to(store)): file
+            for file in sorted(store.rglob("*"))
+            if file.is_file()
+        }
         inline = {key: path.read_bytes() for key, path in files.items()}
     return inline | {"t2m/0.0.0": [CHUNK_URL], "t2m/1.0.0": [CHUNK_URL, 0, 48]}
 
@@ -143,14 +147,16 @@ def plans() -> list[str]:
         t2m.resample(time="YS").reduce(np.ptp),
         gridshift.DataTree.from_dict({"a": days.to_dataset(), "b": months.std().to_dataset()}),
     ]
-    texts = [json.dumps(it.plan().logical_plan, separators=(",", ":")) for it in requests]
+    texts = [json.dumps(request.plan().logical_plan, separators=(",", ":")) for request in requests]
     # Planning opens neither of these, and both hold this machine's paths.
     return [re.sub(r'"(pickle|python)":"[^"]*"', r'"\1":"none"', text) for text in texts]
 
 
 def pack(home: Path) -> bytes:
     files = [path for path in sorted(home.rglob("*")) if path.is_file()]
-    return b"".join(f"\n--- {it.relative_to(home)}\n".encode() + it.read_bytes() for it in files)
+    return b"".join(
+        f"\n--- {file.relative_to(home)}\n".encode() + file.read_bytes() for file in files
+    )
 
 
 if __name__ == "__main__":

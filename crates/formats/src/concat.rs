@@ -1,12 +1,13 @@
 //! Reading a concatenation in place: each of its chunks is a box of one part (journal 1600).
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Input;
 use gridshift_plan::{Concatenation, SplitAxis};
 use gridshift_storage::{FetchLimits, Location, Version};
+use parking_lot::Mutex;
 
 use crate::{FetchMemory, FetchedChunk, MappedSource, ReadBuffers, ReadMemory, Result, Source};
 
@@ -20,6 +21,9 @@ pub(crate) struct ConcatSource {
     parts: Vec<Part>,
     /// Whether the chunks of some part must be fetched before they are read.
     needs_fetch: bool,
+    /// What [`Self::fetch_layout`] has said, by the number of inputs. Without this, each level of
+    /// nested concatenations would ask the one below it eight times (journal 2020).
+    layouts: Mutex<BTreeMap<usize, Option<(FetchMemory, usize)>>>,
 }
 
 struct Part {
@@ -40,7 +44,8 @@ impl ConcatSource {
             indices,
             source,
         });
-        Self { axis: whole.axis, split: whole.split.clone(), parts: parts.collect(), needs_fetch }
+        let (parts, layouts) = (parts.collect(), Mutex::default());
+        Self { axis: whole.axis, split: whole.split.clone(), parts, needs_fetch, layouts }
     }
 
     /// The number of the part that holds `input`, and its box there.
@@ -69,6 +74,10 @@ impl ConcatSource {
     /// The memory for fetching so many `inputs`, and how many of them are fetched at once: as many as
     /// make the requests that any one part would have in flight for them all.
     fn fetch_layout(&self, inputs: usize) -> Option<(FetchMemory, usize)> {
+        *self.layouts.lock().entry(inputs).or_insert_with(|| self.new_fetch_layout(inputs))
+    }
+
+    fn new_fetch_layout(&self, inputs: usize) -> Option<(FetchMemory, usize)> {
         let (mut stride, mut heap_bytes, mut requests, mut at_once) = (None, 0, 1, inputs.max(1));
         for Part { source, .. } in self.parts.iter().filter(|part| part.is_fetched) {
             let (one, all) = (source.fetch_memory(1, 0)?, source.fetch_memory(inputs, 0)?);
@@ -209,8 +218,9 @@ impl Source for ConcatSource {
         source.object_of(&input).await
     }
 
+    /// Two parts may have the same keys, so only an address tells their chunks apart.
     fn name(&self, input: &Input) -> String {
         let (Part { source, .. }, input) = self.locate(input);
-        source.name(&input)
+        source.address(&input)
     }
 }

@@ -171,7 +171,7 @@ impl References for Snapshot {
         };
         self.drop_passed_manifests(chunk.array, manifests, index.0.first().copied());
         for ManifestRef { object_id, .. } in
-            manifests.iter().filter(|it| it.extents.contains(&index.0))
+            manifests.iter().filter(|manifest| manifest.extents.contains(&index.0))
         {
             let (key, objects) = (format!("manifests/{object_id}"), &self.objects);
             let read = || async {
@@ -187,7 +187,7 @@ impl References for Snapshot {
                     return self
                         .reference(payload)
                         .map(Some)
-                        .map_err(|it| damaged(objects, &key, it));
+                        .map_err(|problem| damaged(objects, &key, problem));
                 }
                 Err(IcechunkFormatErrorKind::ChunkCoordinatesNotFound { .. }) => {}
                 Err(error) => return Err(damaged(objects, &key, error)),
@@ -203,8 +203,10 @@ impl Snapshot {
         let mut last_row = self.last_row.lock();
         if (last_row.0.as_str(), last_row.1) != (array, row) {
             *last_row = (array.to_owned(), row);
-            let current = manifests.iter().filter(|it| it.extents.contains(row.as_slice()));
-            let keys: Vec<_> = current.map(|it| format!("manifests/{}", it.object_id)).collect();
+            let current =
+                manifests.iter().filter(|manifest| manifest.extents.contains(row.as_slice()));
+            let keys: Vec<_> =
+                current.map(|manifest| format!("manifests/{}", manifest.object_id)).collect();
             self.manifests.forget(|key| !keys.contains(key));
         }
     }
@@ -231,7 +233,7 @@ impl Snapshot {
     fn address_of(&self, location: &manifest::VirtualChunkLocation) -> Result<String, String> {
         let url = match location.parse_vcc() {
             Some((name, path)) => {
-                let container = self.containers.iter().find(|it| it.name == name);
+                let container = self.containers.iter().find(|container| container.name == name);
                 let container = container.ok_or(format!("no container is named {name}"))?;
                 format!("{}/{path}", container.url_prefix.trim_end_matches('/'))
             }

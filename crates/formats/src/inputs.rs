@@ -34,7 +34,7 @@ pub(crate) type InputNames<'a> = BoxStream<'a, Result<Location>>;
 pub enum AlsoRead {
     /// One of the places that the job reads, if there is any.
     Known(Option<Location>),
-    /// So many names have been compared, and another call must go on from there.
+    /// The number of names compared so far. Another call must go on from there.
     NotAmong(usize),
 }
 

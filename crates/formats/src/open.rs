@@ -128,7 +128,13 @@ async fn open_unless_set(
         Some(files) => Found::Files(files),
         None => match ZarrCatalog::open(stores, location, query).await {
             Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
-                Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
+                let Some(found) = Box::pin(find_other(stores, location, query)).await? else {
+                    let addresses = files::stores_in_folder(stores, location).await?;
+                    return (!addresses.is_empty())
+                        .then_some(Opened::Set(addresses))
+                        .ok_or(unknown);
+                };
+                found
             }
             catalog => return Ok(Opened::Store(Box::new(catalog?))),
         },

@@ -92,7 +92,7 @@ impl RangeCheck {
         };
         let [range, as_stored] =
             [unpacked(packing, stored), stored].map(|bounds| show_range(packing, bounds));
-        let (chunk, range) = (self.source.name(chunk), with_stored(range, &as_stored));
+        let (chunk, range) = (self.source.address(chunk), with_stored(range, &as_stored));
         Err(SourceError::OutOfRange { chunk, value, range }.into())
     }
 
@@ -242,5 +242,9 @@ impl Source for RangeCheck {
 
     fn name(&self, input: &Input) -> String {
         self.source.name(input)
+    }
+
+    fn address(&self, input: &Input) -> String {
+        self.source.address(input)
     }
 }

@@ -200,4 +200,8 @@ impl Source for ViewSource {
     fn name(&self, input: &Input) -> String {
         self.stored.name(&self.view.stored_chunk(input))
     }
+
+    fn address(&self, input: &Input) -> String {
+        self.stored.address(&self.view.stored_chunk(input))
+    }
 }

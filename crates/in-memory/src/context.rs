@@ -4,13 +4,18 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 use gridshift_formats::Source;
 use gridshift_plan::{Origin, Stage, SubShuffle};
+use gridshift_runtime::PythonChild;
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TaskPlan};
-use gridshift_storage::{RecentSince, StoreWatch, WithRecentFiles};
+use gridshift_storage::{FetchLimits, RecentSince, StoreWatch, WithRecentFiles};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
-use crate::{Declined, TiledArray, stores::Stores};
+use crate::{Budget, Declined, TiledArray, buffers::Buffers, stores::Stores};
+
+/// The most requests in flight to one store. Each takes a descriptor, of which a process usually has 1,024.
+const MAX_REQUESTS: u32 = 512;
 
 pub(crate) struct Context {
     pub plan: JobPlan,
@@ -20,8 +25,14 @@ pub(crate) struct Context {
     /// One for each thread. With small files, threads would queue for the lock of a shared one.
     pub watches: Vec<StoreWatch>,
     pub inputs_read: AtomicU64,
-    /// The buffers of the batches that have ended: for elements, and for their source.
-    pub spare_buffers: Mutex<Vec<(Vec<u8>, Vec<u8>)>>,
+    pub buffers: Buffers,
+    pub fetch_limits: FetchLimits,
+    /// The memory in which the sources of ended batches have worked.
+    pub spare_work: Mutex<Vec<Vec<u8>>>,
+    /// The children that have run the current stage's function. There is at most one for each thread.
+    pub idle_children: Mutex<Vec<PythonChild>>,
+    /// Is cancelled at the first failure.
+    pub failed: CancellationToken,
     recent_since: RecentSince,
     runtime: Handle,
     /// The first failure. No task runs after it.
@@ -30,7 +41,7 @@ pub(crate) struct Context {
 
 impl Context {
     /// Call it inside the runtime that is to drive the requests to stores.
-    pub fn new(plan: JobPlan, stores: Stores, recent_since: RecentSince, threads: usize) -> Self {
+    pub fn new(plan: JobPlan, stores: Stores, recent_since: RecentSince, budget: Budget) -> Self {
         let outputs_of = |stage: &Stage| {
             let outputs = stage.outputs.iter().zip(stage.pipeline.outputs());
             outputs
@@ -41,9 +52,17 @@ impl Context {
             outputs: plan.physical.stages().iter().map(outputs_of).collect(),
             plan,
             stores,
-            watches: (0..threads.max(1)).map(|_| StoreWatch::default()).collect(),
+            watches: (0..budget.threads.max(1)).map(|_| StoreWatch::default()).collect(),
             inputs_read: AtomicU64::new(0),
-            spare_buffers: Mutex::default(),
+            buffers: Buffers::new(budget.memory_bytes),
+            fetch_limits: FetchLimits {
+                turn: None,
+                cores: budget.threads as u32,
+                max_requests: MAX_REQUESTS,
+            },
+            spare_work: Mutex::default(),
+            idle_children: Mutex::default(),
+            failed: CancellationToken::new(),
             recent_since,
             runtime: Handle::current(),
             failure: Mutex::default(),
@@ -52,10 +71,7 @@ impl Context {
 
     pub fn fail(&self, failure: Declined) {
         self.failure.lock().get_or_insert(failure);
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.failure.lock().is_some()
+        self.failed.cancel();
     }
 
     /// Takes the first failure, if there is one. No task may be left.
@@ -65,7 +81,7 @@ impl Context {
 
     /// Runs `work`, which may wait for a store, unless the question has failed. Keeps its failure.
     pub fn run<T>(&self, work: impl FnOnce() -> Result<T, Declined>) -> Option<T> {
-        if self.has_failed() {
+        if self.failed.is_cancelled() {
             return None;
         }
         let _inside = self.runtime.enter();

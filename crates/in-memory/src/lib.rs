@@ -12,7 +12,9 @@
 //! once, from inputs and metadata that were unchanged after the last read. Whatever stands in the way of
 //! that, from a lack of memory to a missing chunk, is left to a job, which copes with it or explains it.
 
+mod buffers;
 mod context;
+mod function;
 mod sizing;
 mod stores;
 mod sub_shuffle;
@@ -25,6 +27,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use gridshift_failure::Failure;
 use gridshift_formats::{CatalogQuery, ResultSink, ZarrSink, attachments_of, open_catalog};
 use gridshift_plan::{LogicalPlan, PhysicalPlan, SubShuffle};
 use gridshift_scheduler::{CommitTally, JobPlan};
@@ -51,17 +54,22 @@ pub struct Budget {
     pub input_bytes: u64,
     /// How long a file must have been unchanged before its timestamp is trusted.
     pub settle_time: Duration,
+    /// Whether a user's function may run here. It may take long on few bytes, so a cluster is better.
+    pub calls_functions: bool,
 }
 
-/// Why a question needs a job.
+/// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Declined {
     /// The question exceeds its [`Budget`].
     #[error("it needs too much {0}")]
     TooLarge(&'static str),
-    /// Only a node has child processes for a user's function.
+    /// The [`Budget`] does not allow a user's function.
     #[error("it calls a function")]
     CallsFunction,
+    /// A user's function has failed, after the tries that it gets on a node. A job would fail too.
+    #[error("its function has failed")]
+    FunctionFailed(Box<Failure>),
     /// An input is not as it was read.
     #[error("the source has changed")]
     SourceChanged,
@@ -133,7 +141,7 @@ impl Question {
             plan = plan.with_attachments(&folder).with_tables(&stores, &folder).await?;
         }
         Ok(sizing::stages(&plan, &stores, budget).map(|stages| {
-            let context = Arc::new(Context::new(plan, stores, recent_since, budget.threads));
+            let context = Arc::new(Context::new(plan, stores, recent_since, budget));
             Self { context, stages, metadata, threads: budget.threads }
         }))
     }
@@ -168,6 +176,7 @@ impl Question {
                 let start = |sub_shuffle| sub_shuffle::start(context, scope, sub_shuffle, batching);
                 records.extend(sub_shuffles.into_iter().map_while(start));
             });
+            context.idle_children.lock().clear();
             context.check()?;
         }
         versions::check_unchanged(context, &pool, &records)?;

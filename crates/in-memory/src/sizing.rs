@@ -4,15 +4,15 @@ use gridshift_grid::index::total;
 use gridshift_plan::{PhysicalPlan, SubShuffle};
 use gridshift_reduce::{ExchangeOptions, TileCosts};
 use gridshift_scheduler::JobPlan;
-use gridshift_shuffle::Task;
+use gridshift_shuffle::{Task, child_bytes};
 
 use crate::{Budget, Declined, stores::Stores};
 
-/// The most input that is fetched from an object store. Threads wait for their own requests here,
-/// while a node keeps enough of them in flight to hide any latency.
-const MAX_FETCHED_BYTES: u64 = 256 << 20;
 /// The decoded input that a thread holds at once, unless one chunk is larger.
 const ROUND_BYTES: u64 = 8 << 20;
+/// The most input that one thread fetches from an object store. It waits for each round here, while a
+/// node hides the latency. These waits take about as long as a job's start and checks (journal 2000).
+const MAX_FETCHED_BYTES: u64 = 16 * ROUND_BYTES;
 /// The most inputs that are read at once, or whose versions are looked up at once.
 pub(crate) const MAX_ROUND_INPUTS: u64 = 1024;
 /// With several batches for each thread, all threads end at about the same time.
@@ -99,7 +99,8 @@ fn held_bytes(plan: &PhysicalPlan) -> u64 {
 
 /// Declines a plan by its totals, before any time is spent on it.
 pub(crate) fn check_totals(plan: &PhysicalPlan, budget: Budget) -> Result<(), Declined> {
-    if plan.stages().iter().any(|stage| stage.pipeline.program.function.is_some()) {
+    let has_function = plan.stages().iter().any(|stage| stage.pipeline.program.function.is_some());
+    if has_function && !budget.calls_functions {
         Err(Declined::CallsFunction)
     } else if plan.bytes_read().max(plan.elements()) > budget.input_bytes {
         Err(Declined::TooLarge("input"))
@@ -131,13 +132,20 @@ pub(crate) fn stages(
         let of_thread = of_thread + of_source.total_bytes(batching.round_inputs.into());
         // A thread begins a batch only if no tile waits, so each has at most one sub-shuffle under way.
         let under_way = (sub_shuffles.len() as u64).min(threads + 1);
-        let bytes = [of_thread.saturating_mul(threads), blocks.saturating_mul(under_way)];
+        let children = total(sub_shuffles.iter().map(|own| own.tiles().into())).min(threads);
+        let of_child = child_bytes(&task, &task.sub_shuffle.largest_tile());
+        let bytes = [
+            of_thread.saturating_mul(threads),
+            of_child.saturating_mul(children),
+            blocks.saturating_mul(under_way),
+        ];
         if total(bytes).saturating_add(held_bytes(physical)) > budget.memory_bytes {
             return Err(Declined::TooLarge("memory"));
         }
     }
-    if physical.bytes_read() > MAX_FETCHED_BYTES {
-        for (array, _) in plan.arrays_read() {
+    if physical.bytes_read() > MAX_FETCHED_BYTES * threads {
+        // Attachments, such as weights, are in this process's memory.
+        for (array, _) in plan.arrays_read().into_iter().filter(|(array, _)| !array.is_attached()) {
             let source = array.open(stores, gridshift_plan::AbsentChunks::default())?;
             if source.read_memory(1, 1).fetch.is_some() {
                 return Err(Declined::TooLarge("input from an object store"));

@@ -15,6 +15,7 @@ use gridshift_plan::{Stage, SubShuffle};
 use gridshift_reduce::{
     BlockInputs, BlockSender, BlockSet, Blocks, Chunk, Exchange, Received, TileCounts,
 };
+use gridshift_runtime::Buffer;
 use gridshift_shuffle::Task;
 use gridshift_storage::Version;
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use rayon::Scope;
 use crate::{
     Declined,
     context::Context,
+    function,
     sizing::{Batching, stride_bytes, work_bytes},
 };
 
@@ -86,7 +88,8 @@ struct PendingTile {
     place: Vec<u64>,
     /// How many of the inputs that overlap the tile are in no block yet.
     missing_pieces: u64,
-    blocks: Vec<Vec<u8>>,
+    /// Each block's buffer and length.
+    blocks: Vec<(Buffer, usize)>,
     numbers: BlockSet,
     /// What the senders have counted.
     elements: u64,
@@ -129,20 +132,20 @@ impl<'a> Running<'a> {
         let Self { context, task, source, batching, .. } = &**self;
         let (sub_shuffle, stride) = (&task.sub_shuffle, stride_bytes(task) as usize);
         let (wanted, element_bytes) = (sub_shuffle.region(), task.pipeline.element_bytes());
-        let (mut elements, mut work) = context.spare_buffers.lock().pop().unwrap_or_default();
+        let mut elements =
+            context.buffers.take(u64::from(batching.round_inputs) * stride as u64)?;
+        let mut work = context.spare_work.lock().pop().unwrap_or_default();
         let mut partial_results = BTreeMap::new();
         for first in batch.clone().step_by(batching.round_inputs as usize) {
-            if context.has_failed() {
+            if context.failed.is_cancelled() {
                 return Ok(());
             }
             let round = first..batch.end.min(first + batching.round_inputs);
             let inputs: Vec<_> = round.clone().map(|input| sub_shuffle.input(input)).collect();
-            if elements.len() < inputs.len() * stride {
-                elements = vec![0; inputs.len() * stride];
-            }
             let into = &mut elements[..inputs.len() * stride];
+            let limits = context.fetch_limits.clone();
             let versions =
-                source.fetch_and_read(&inputs, Some(&wanted), (into, stride), &mut work)?;
+                source.fetch_and_read(&inputs, Some(&wanted), (into, stride), &mut work, limits)?;
             self.record.versions.lock().extend(round.clone().zip(versions));
 
             let mut by_tile = BTreeMap::<_, Vec<_>>::new();
@@ -161,14 +164,15 @@ impl<'a> Running<'a> {
                     *pieces += chunks.len();
                 } else {
                     let inputs = BlockInputs::whole_batch(number, &chunks);
-                    self.deliver(scope, tile, (sender(), chunks.len()), &inputs);
+                    self.deliver(scope, tile, (sender(), chunks.len()), &inputs)?;
                 }
             }
             context.inputs_read.fetch_add(inputs.len() as u64, Relaxed);
         }
-        context.spare_buffers.lock().push((elements, work));
+        context.spare_work.lock().push(work);
+        drop(elements);
         for (tile, sender) in partial_results {
-            self.deliver(scope, tile, sender, &BlockInputs::whole_batch(number, &[]));
+            self.deliver(scope, tile, sender, &BlockInputs::whole_batch(number, &[]))?;
         }
         Ok(())
     }
@@ -180,19 +184,22 @@ impl<'a> Running<'a> {
         index: u32,
         (mut sender, pieces): (Box<dyn BlockSender>, usize),
         inputs: &BlockInputs,
-    ) {
+    ) -> Result<(), Declined> {
         let tile = self.task.sub_shuffle.tile(index);
         let costs = self.exchange.costs(&tile);
         let overlaps = inputs.chunks.iter().filter_map(|own| tile.region.intersect(own.region));
         let elements = overlaps.map(|overlap| overlap.elements()).sum();
         let max_bytes = costs.values.map_or(0, |values| values.bytes(elements, pieces as u64))
             + costs.partial.map_or(0, |partial| partial.block_bytes);
-        let mut block = vec![0; max_bytes as usize];
+        let mut block = self.context.buffers.take(max_bytes)?;
         let written = sender.write(inputs, &mut [], &mut block);
-        block.truncate(written.len);
-        block.shrink_to_fit();
+        // A partial aggregate is mostly far shorter than it may be.
+        if written.len < block.len() / 2 {
+            let longer = mem::replace(&mut block, self.context.buffers.take(written.len as u64)?);
+            block.copy_from_slice(&longer[..written.len]);
+        }
         let mut pending = self.tiles[index as usize].lock();
-        pending.blocks.push(block);
+        pending.blocks.push((block, written.len));
         pending.numbers.insert(inputs.number);
         pending.elements += written.elements;
         pending.valid += written.valid;
@@ -200,6 +207,7 @@ impl<'a> Running<'a> {
         if pending.missing_pieces == 0 {
             self.spawn(scope, move |running, _| running.finish(index));
         }
+        Ok(())
     }
 
     /// Makes the chunks of the tile with this `index`, which has all its blocks.
@@ -209,13 +217,28 @@ impl<'a> Running<'a> {
             mem::take(&mut *self.tiles[index as usize].lock());
         let tile = sub_shuffle.tile(index);
         let mut chunks: Vec<_> = (pipeline.outputs().into_iter())
-            .map(|(array, grouping)| vec![0; array.chunk_bytes(tile.grouping(grouping)) as usize])
-            .collect();
-        let mut out: Vec<_> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let blocks: Vec<_> = blocks.iter().map(Vec::as_slice).collect();
-        let work_bytes = work_bytes(&self.exchange.costs(&tile));
-        let received = Received { blocks: Blocks::Resident(&blocks), feedback: None, work_bytes };
-        let counts = self.exchange.receiver(&tile).finish(received, &numbers, &mut out)?;
+            .map(|(array, grouping)| {
+                self.context.buffers.take(array.chunk_bytes(tile.grouping(grouping)))
+            })
+            .collect::<Result<_, _>>()?;
+        let mut out: Vec<_> = chunks.iter_mut().map(|chunk| &mut chunk[..]).collect();
+        let receive = |out: &mut [&mut [u8]]| {
+            let blocks: Vec<_> = blocks.iter().map(|(block, len)| &block[..*len]).collect();
+            let work_bytes = work_bytes(&self.exchange.costs(&tile));
+            let received =
+                Received { blocks: Blocks::Resident(&blocks), feedback: None, work_bytes };
+            Ok(self.exchange.receiver(&tile).finish(received, &numbers, out)?)
+        };
+        let counts = match &pipeline.program.function {
+            Some(called) => function::finish(
+                self.context,
+                (&self.task, called),
+                tile.clone(),
+                receive,
+                &mut out,
+            )?,
+            None => receive(&mut out)?,
+        };
         if counts != (TileCounts { elements, valid }) || elements != tile.region.elements() {
             return Err(Declined::Internal(format!("tile {index} has counted {counts:?}")));
         }

@@ -13,6 +13,7 @@ use gridshift_grid::{
     index::{BoxPoints, length, product, ravel, unravel},
 };
 use gridshift_plan::Output;
+use gridshift_runtime::Buffer;
 use gridshift_storage::Version;
 
 /// An array is written in slabs of about this size, which stay in the processor's cache.
@@ -28,7 +29,7 @@ pub struct TiledArray {
     /// The stage's axis for each of the last axes.
     stage_axes: Vec<usize>,
     /// The chunk of each tile in C order, once that is finished.
-    chunks: Vec<OnceLock<Vec<u8>>>,
+    chunks: Vec<OnceLock<Buffer>>,
 }
 
 impl TiledArray {
@@ -36,8 +37,8 @@ impl TiledArray {
         let layers = output.layer_axes.iter().map(|&(_, len)| (AxisChunks::regular(len, len), 0));
         let of_stage = output.axes.iter().map(|&at| (output.tiles[at].clone(), output.origin[at]));
         let (tiles, origin): (Vec<_>, _) = layers.chain(of_stage).unzip();
-        let chunks = vec![OnceLock::new(); product(tiles.iter().map(AxisChunks::count)) as usize];
-        Self { dtype, tiles, origin, stage_axes: output.axes.clone(), chunks }
+        let chunks = (0..product(tiles.iter().map(AxisChunks::count))).map(|_| OnceLock::new());
+        Self { dtype, tiles, origin, stage_axes: output.axes.clone(), chunks: chunks.collect() }
     }
 
     /// The type of the elements.
@@ -51,7 +52,7 @@ impl TiledArray {
     }
 
     /// Keeps the `chunk` of the tile that has this `index` along each of the stage's axes.
-    pub(crate) fn insert(&self, index: &[u64], chunk: Vec<u8>) {
+    pub(crate) fn insert(&self, index: &[u64], chunk: Buffer) {
         let layers = std::iter::repeat_n(0, self.tiles.len() - self.stage_axes.len());
         let index: Vec<_> = layers.chain(self.stage_axes.iter().map(|&at| index[at])).collect();
         assert_eq!(chunk.len(), self.stored(&index).elements() as usize * self.dtype.bytes());
@@ -85,22 +86,29 @@ impl TiledArray {
         }
     }
 
-    /// Writes all elements in C order and in native byte order.
-    pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
+    /// Cuts the array into slabs that follow each other in C order.
+    pub fn slabs(&self) -> Vec<Region> {
         let (mut room, mut slabs) = (SLAB_BYTES / self.dtype.bytes() as u64, Vec::new());
         for len in self.shape().into_iter().rev() {
             slabs.insert(0, AxisChunks::regular(len, room.clamp(1, len.max(1))));
             room /= len.max(1);
         }
-        let mut buffer = Vec::new();
-        for number in 0..product(slabs.iter().map(AxisChunks::count)) {
+        let slab = |number| {
             let index = unravel(number, slabs.iter().map(AxisChunks::count));
             let cells = |(axis, at): (&AxisChunks, u64)| {
                 axis.range(at).start..axis.range(at).end.min(axis.extent())
             };
-            let slab = Region(slabs.iter().zip(index).map(cells).collect());
+            Region(slabs.iter().zip(index).map(cells).collect())
+        };
+        (0..product(slabs.iter().map(AxisChunks::count))).map(slab).collect()
+    }
+
+    /// Writes the elements of some of the array's [`slabs`](Self::slabs), in native byte order.
+    pub fn write_to(&self, slabs: &[Region], out: &mut impl Write) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for slab in slabs {
             buffer.resize(slab.elements() as usize * self.dtype.bytes(), 0);
-            self.copy(&slab, &mut buffer);
+            self.copy(slab, &mut buffer);
             out.write_all(&buffer)?;
         }
         Ok(())

@@ -1,13 +1,13 @@
 //! The names of cached chunks.
 
-use std::{fmt, num::ParseIntError, str::FromStr};
+use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr};
 
 use gridshift_grid::Input;
 use gridshift_storage::Sha256;
 use serde::{Deserialize, Serialize};
 
 /// Goes into every key. Change it with the layout of a record, so that old files are never asked for.
-const RECORD_FORMAT: &str = "gridshift local cache 3\n";
+const RECORD_FORMAT: &str = "gridshift local cache 4\n";
 
 /// Identifies one variable of one source, and makes the keys of its chunks.
 ///
@@ -44,13 +44,19 @@ impl ArrayKey {
 }
 
 impl ChunkKey {
-    /// The key of the same chunk, decoded in the way that `decoding` describes.
+    /// The key of the same chunk, decoded in the way that `decoding` describes. It keeps its first half,
+    /// so the chunk's home can be found, and asked for it, without opening the source.
     #[must_use]
     pub fn decoded_as(self, decoding: &[u8]) -> Self {
         let mut hash = Sha256::default();
         hash.update(self.0.map(u64::to_le_bytes).as_flattened());
         hash.update(decoding);
-        hash.finish().into()
+        Self([self.0[0], hash.finish() as u64])
+    }
+
+    /// The keys of this chunk, however it is decoded.
+    pub(crate) fn in_any_decoding(self) -> RangeInclusive<Self> {
+        Self([self.0[0], 0])..=Self([self.0[0], u64::MAX])
     }
 }
 

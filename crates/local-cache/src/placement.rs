@@ -11,6 +11,8 @@ use crate::ChunkKey;
 
 /// Keys are placed in this many groups, which bounds the work of placing any number of chunks.
 const GROUPS: u64 = 1 << 16;
+/// The weight of the smallest jobs' uses.
+pub(crate) const MAX_WEIGHT: u8 = 16;
 
 /// A node that has a local cache.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,15 +32,21 @@ pub struct CachePlacement {
     nodes: Vec<CacheNode>,
     /// The job's id. A job that reads a chunk twice makes it no more popular.
     pub(crate) job: u64,
-    /// Whether the job is so long that its chunks should take only space that is free.
-    pub(crate) is_long_job: bool,
+    /// What the job's use of a chunk adds to its popularity: a power of two.
+    pub(crate) weight: u8,
 }
 
 impl CachePlacement {
-    /// The placement on `nodes` for one job. `None` if there are no nodes.
-    pub fn new(mut nodes: Vec<CacheNode>, job: u64, is_long_job: bool) -> Option<Self> {
+    /// The placement on `nodes` for one job, which decodes `input_bytes`. `None` if there are no nodes.
+    ///
+    /// A hit shortens a small job by more than a large one, so a small job's uses weigh more. Those of a
+    /// job that is larger than the caches weigh 1 (journal 1982).
+    pub fn new(mut nodes: Vec<CacheNode>, job: u64, input_bytes: u64) -> Option<Self> {
         nodes.sort_by_key(|node| (node.budget_bytes, node.cache_id));
-        (!nodes.is_empty()).then_some(Self { nodes, job, is_long_job })
+        let budget_bytes = nodes.iter().map(|node| node.budget_bytes).fold(0, u64::saturating_add);
+        let times = (budget_bytes / input_bytes.max(1)).min(u64::from(MAX_WEIGHT / 2));
+        let weight = times.checked_ilog2().map_or(1, |doublings| 2 << doublings);
+        (!nodes.is_empty()).then_some(Self { nodes, job, weight })
     }
 
     /// The caches. A home is an index into these.
@@ -96,9 +104,18 @@ mod tests {
             let peer = Peer { id: NodeId(rand::random()), address: "".into() };
             CacheNode { peer, cache_id, budget_bytes }
         };
-        let placement = CachePlacement::new(caches.iter().map(node).collect(), 0, false).unwrap();
+        let placement = CachePlacement::new(caches.iter().map(node).collect(), 0, 0).unwrap();
         let homes = placement.homes((0..20_000).map(|chunk| ChunkKey([mix(chunk), 0])));
         homes.into_iter().map(|home| placement.nodes[home as usize].cache_id).collect()
+    }
+
+    #[test]
+    fn a_jobs_uses_weigh_more_the_more_often_its_input_fits_the_caches() {
+        let peer = Peer { id: NodeId(1), address: "".into() };
+        let nodes = vec![CacheNode { peer, cache_id: 1, budget_bytes: 50 }; 2];
+        let weight =
+            |input_bytes| CachePlacement::new(nodes.clone(), 0, input_bytes).unwrap().weight;
+        assert_eq!([101, 100, 51, 50, 25, 12, 0].map(weight), [1, 2, 2, 4, 8, 16, 16]);
     }
 
     #[test]

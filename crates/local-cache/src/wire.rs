@@ -5,6 +5,7 @@
 //!   request   │ length │ checksum │ postcard │        a put is followed by its records
 //!   response  to a get: a presence byte for each key, then │ length │ header │ pieces │ for each hit
 //!             to a put: one byte
+//!             to a peek: a presence byte for each key
 //! ```
 //!
 //! The home reads no more of a [record](crate::record) than where its pieces lie.
@@ -28,7 +29,8 @@ const MAX_REQUEST_BYTES: u32 = ((64 + 4 * MAX_RUNS) * MAX_REQUEST_CHUNKS) as u32
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ChunkAccess {
     pub job: u64,
-    pub is_long_job: bool,
+    /// See [`CachePlacement::new`](crate::CachePlacement::new).
+    pub weight: u8,
 }
 
 /// Announces a record that follows a put.
@@ -44,6 +46,8 @@ pub(crate) struct RecordLabel {
 pub(crate) enum CacheRequest {
     Get(ChunkAccess, Vec<ChunkQuery>),
     Put(Vec<RecordLabel>),
+    /// Asks which chunks are held, and does not count as a use of them.
+    Peek(Vec<ChunkKey>),
 }
 
 /// The values of a presence byte.

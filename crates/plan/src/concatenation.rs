@@ -35,7 +35,7 @@ pub struct Concatenation {
 pub struct SplitAxis {
     /// The length of each of the several axes.
     pub(crate) shape: Vec<u64>,
-    /// Their chunks, as stretches of the one axis.
+    /// The chunks of the several axes, as stretches of the one axis.
     pub(crate) chunks: AxisChunks,
 }
 
@@ -239,7 +239,7 @@ impl PipelineInput {
 }
 
 impl Pipeline {
-    /// Its inputs, with those of the parts in place of each concatenation. A task has an array for each.
+    /// The inputs, with each concatenation replaced by its parts' inputs. A task has an array for each.
     pub fn leaves(&self) -> Vec<&PipelineInput> {
         let mut leaves = Vec::new();
         self.inputs().iter().for_each(|input| input.add_leaves(&mut leaves));

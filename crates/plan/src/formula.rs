@@ -118,7 +118,10 @@ struct Parser<'a> {
 impl Parser<'_> {
     /// Takes the next token if it is one of `operators`, and returns its function.
     fn operator(&mut self, operators: &[(&str, &'static str)]) -> Option<&'static str> {
-        operators.iter().find(|(sign, _)| self.tokens.next_if_eq(sign).is_some()).map(|it| it.1)
+        operators
+            .iter()
+            .find(|(sign, _)| self.tokens.next_if_eq(sign).is_some())
+            .map(|operator| operator.1)
     }
 
     fn binary(&mut self, level: usize) -> Result<Expr, InvalidRequest> {

@@ -97,7 +97,7 @@ pub enum Origin {
     Stage {
         /// The index of the earlier stage that commits it.
         stage: usize,
-        /// Its index among that stage's outputs.
+        /// The array's index among that stage's outputs.
         output: usize,
     },
     /// The input is several arrays, one after another.
@@ -148,7 +148,7 @@ impl Pipeline {
         }
     }
 
-    /// Its reader's fold, if that has one.
+    /// The reader's fold, if it has one.
     pub fn fold(&self) -> Option<&Fold> {
         if let Reader::Mapped { fold, .. } = &self.reader { fold.as_ref() } else { None }
     }
@@ -220,7 +220,7 @@ impl Pipeline {
         self.program.outputs(&self.encoding())
     }
 
-    /// Whether it reads an absent chunk of some input as the fill value.
+    /// Whether the pipeline reads an absent chunk of some input as the fill value.
     pub fn fills_absent_chunks(&self) -> bool {
         self.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
     }
@@ -244,24 +244,25 @@ impl Pipeline {
         (chunks, self.weighting().map(|weighting| &weighting.source_axes))
     }
 
-    /// Whether it reads the output of an earlier stage.
+    /// Whether the pipeline reads the output of an earlier stage.
     pub fn is_dependent(&self) -> bool {
         self.leaves().iter().any(|input| matches!(input.origin, Origin::Stage { .. }))
     }
 
-    /// Its input, if the input chunks of its sub-shuffles are the stored chunks of that one array.
+    /// The only input, if the input chunks of the sub-shuffles are the stored chunks of that one array.
     pub fn stored_input(&self) -> Option<&PipelineInput> {
         self.viewed_input().filter(|input| input.view.is_none())
     }
 
-    /// Its input, if each input chunk of its sub-shuffles lies in one stored chunk of that one array.
+    /// The only input, if each input chunk of the sub-shuffles lies in one stored chunk of that one
+    /// array.
     pub fn viewed_input(&self) -> Option<&PipelineInput> {
         let Reader::Stored(input) = &self.reader else { return None };
         (!matches!(input.origin, Origin::Concat(_))).then_some(input)
     }
 
-    /// Its input, its reductions and their minimum count, if it does no more than reduce one variable
-    /// of the source and write all the arrays that this gives.
+    /// The input, the reductions and their minimum count, if the pipeline does no more than reduce
+    /// one variable of the source and write all the arrays that this gives.
     pub fn single_aggregate(&self) -> Option<(&PipelineInput, &[Reduction], MinCount)> {
         let (Some(input), [branch]) = (self.stored_input(), &self.program.branches[..]) else {
             return None;

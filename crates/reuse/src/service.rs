@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_plan::SubShuffle;
-use gridshift_runtime::{AttemptId, Rpc};
-use gridshift_shuffle::{Outcome, RestoreRequest, ResultCache, Task, Worker};
+use gridshift_runtime::{AttemptId, Peer, Rpc};
+use gridshift_shuffle::{CopyContext, Outcome, RestoreRequest, ResultCache, Task, Worker};
 use gridshift_storage::{Cache, CacheKey, Manifest, Version};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::{
     ResultDescription,
@@ -90,6 +90,15 @@ impl ResultCache for CacheService {
         let copier = ShardCopier::new(&self.cache, context);
         let restore = CacheRestore { copier, access: &self.access, gang, dest };
         Box::pin(async move { restore.stage(inputs).await })
+    }
+
+    fn may_read<'a>(
+        &'a self,
+        context: CopyContext,
+        gang: &'a watch::Sender<Vec<Peer>>,
+    ) -> BoxFuture<'a, bool> {
+        let copier = ShardCopier::new(&self.cache, context);
+        Box::pin(async move { self.access.check_on_gang(&copier, gang).await.is_ok() })
     }
 
     fn sub_shuffle_of<'a>(

@@ -15,12 +15,15 @@
 //! Untracked memory cannot be counted beforehand, so it is measured as the resident set size (RSS)
 //! less the buffers. What outgrows the headroom is withheld from borrowers (journal 025).
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_storage::{StoreWatch, WatchedRequest};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Buffer, BufferPool, Capacity, CpuPermits, MemoryPool, MemoryQueue, PriorityGate, Reservation,
@@ -34,6 +37,10 @@ use crate::{
 const FREE_AFTER_OPTIONAL_DIVISOR: u64 = 10;
 /// Optional buffers leave at least this much free, or a quarter of a small pool.
 const MIN_FREE_AFTER_OPTIONAL_BYTES: u64 = 64 << 20;
+/// A node works on so many frames at once, and on two more for each thread.
+const BASE_FRAME_TURNS: usize = 4;
+/// Work on a frame that takes longer is waiting for a lock or a disk, and leaves its turn to the next.
+const MAX_FRAME_TURN: Duration = Duration::from_millis(250);
 /// How long a scratch disk that has failed is left unused.
 const SCRATCH_QUARANTINE: Duration = Duration::from_mins(1);
 /// A scratch disk on which no read or write ends for this long has failed.
@@ -60,6 +67,8 @@ pub struct Budgets {
     /// One permit for each frame that is sent and not yet acknowledged. This is the backpressure
     /// that slows a fast reader.
     pub send_window: Arc<Semaphore>,
+    /// One permit for each thread that works on a frame or on its acknowledgement.
+    frame_turns: Semaphore,
     /// The part of the headroom that subprocesses may use.
     pub(crate) subprocess_headroom: MemoryPool,
     pub(crate) subprocess_turns: SubprocessTurns,
@@ -98,6 +107,7 @@ impl Budgets {
             cpu_permits: CpuPermits::new(capacity.cpu_permits()),
             priority_gate: PriorityGate::default(),
             send_window: Arc::new(Semaphore::new(capacity.send_window_frames())),
+            frame_turns: Semaphore::new(BASE_FRAME_TURNS + 2 * capacity.threads as usize),
             subprocess_headroom: MemoryPool::new(subprocess_headroom_bytes(capacity)),
             subprocess_turns: SubprocessTurns::default(),
             unbuffered: Mutex::default(),
@@ -118,6 +128,20 @@ impl Budgets {
         let min_free_bytes =
             (pool_bytes / FREE_AFTER_OPTIONAL_DIVISOR).max(MIN_FREE_AFTER_OPTIONAL_BYTES);
         self.memory.try_borrow(bytes, min_free_bytes.min(pool_bytes / 4))
+    }
+
+    /// Runs `work` on a frame when it has a turn.
+    ///
+    /// Without turns, a slow node of a wide gang would run a thread for each of a hundred frames. They
+    /// would crowd out the thread that answers its peers, who then take it for lost (journal 1900).
+    pub async fn in_frame_turn<T>(&self, work: impl Future<Output = T>) -> T {
+        let (turn, mut work) = (self.frame_turns.acquire().await, pin!(work));
+        let outcome = timeout(MAX_FRAME_TURN, &mut work).await;
+        drop(turn);
+        match outcome {
+            Ok(outcome) => outcome,
+            Err(_) => work.await,
+        }
     }
 
     /// Records that the process's RSS is `resident_bytes` above an idle node's.
@@ -190,6 +214,25 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+
+    #[tokio::test(start_paused = true)]
+    async fn few_frames_are_worked_on_at_once_and_those_that_hang_hold_up_no_others() {
+        let budgets = Budgets::new(Capacity { memory_bytes: MIB, scratch_bytes: 0, threads: 1 });
+        let (turns, began) = (BASE_FRAME_TURNS + 2, Instant::now());
+        let frame = async |time| {
+            let work = async {
+                let start = began.elapsed();
+                tokio::time::sleep(time).await;
+                start
+            };
+            budgets.in_frame_turn(work).await
+        };
+        let (hang, short) = (Duration::from_hours(1), Duration::from_millis(1));
+        let times = [hang, short, short].map(|time| vec![time; turns]).concat();
+        let starts = futures::future::join_all(times.into_iter().map(frame)).await;
+        let expected = [Duration::ZERO, MAX_FRAME_TURN, MAX_FRAME_TURN + short];
+        assert_eq!(starts, expected.map(|start| vec![start; turns]).concat());
+    }
 
     #[test]
     fn what_outgrows_the_headroom_is_taken_from_borrowers_and_not_from_minimum_reservations() {

@@ -23,6 +23,7 @@
 mod budgets;
 mod capacity;
 mod cpu;
+mod descriptor_passing;
 mod host;
 mod ids;
 mod memory;
@@ -36,6 +37,7 @@ mod scratch_cache;
 pub use budgets::Budgets;
 pub use capacity::Capacity;
 pub use cpu::{CpuPermit, CpuPermits, GateTicket, Priority, PriorityGate, ReadState, compute_pool};
+pub use descriptor_passing::send_descriptor;
 pub use host::{Host, SpillFile, Stream};
 pub use ids::{AttemptId, NodeId, Peer};
 pub use memory::{

@@ -3,7 +3,7 @@
 use gridshift_runtime::{Capacity, Peer};
 use gridshift_storage::CacheKey;
 
-use crate::{CacheKeyRequest, JobId, SizingRequest};
+use crate::{CacheKeyRequest, CacheSurvey, JobId, SizingRequest};
 
 /// Work that the scheduler asks for, because it needs I/O or takes too long for the lock.
 pub enum SchedulerAction {
@@ -23,6 +23,8 @@ pub enum SchedulerAction {
     Size(Box<SizingRequest>),
     /// Compute cache keys, and call [`crate::Scheduler::on_cache_keys`].
     ComputeCacheKeys(Vec<CacheKeyRequest>),
+    /// Ask the local caches, and call [`crate::Scheduler::on_caches_surveyed`].
+    SurveyCaches(CacheSurvey),
     /// Delete a result from the cache.
     Evict(CacheKey),
 }

@@ -31,7 +31,7 @@ pub(crate) struct RunningAttempt {
     pub runs_for: JobId,
     /// The attempt's priority on each node of its gang. Lower goes first.
     pub priority: u32,
-    /// Whether it must leave its store to a much shorter job, on all its nodes.
+    /// Whether the attempt must leave its store to a much shorter job, on all its nodes.
     pub yields_store: bool,
     /// The inputs that it reads or checks, and when it began.
     pub confirms_access: Option<([ChunkKey; 2], Instant)>,
@@ -74,12 +74,17 @@ impl RunningAttempt {
         self.attempt.task.sub_shuffle.index
     }
 
-    /// Whether it only copies from the cache, or confirms one that is in DEST already.
+    /// Whether the attempt only copies from the cache, or confirms a result that is in DEST already.
     pub fn is_copy(&self) -> bool {
         self.attempt.reuse.needs_no_gang()
     }
 
-    /// Whether it computes statistics for the cache, in place of its job's own result.
+    /// Whether the attempt only checks access, while its job waits for another job's result.
+    pub fn is_check(&self) -> bool {
+        self.attempt.reuse == Reuse::CheckAccess
+    }
+
+    /// Whether the attempt computes statistics for the cache, in place of its job's own result.
     pub fn is_precomputing(&self) -> bool {
         matches!(self.attempt.reuse, Reuse::Precompute(_))
     }

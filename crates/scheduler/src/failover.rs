@@ -17,7 +17,7 @@ use crate::{
 /// What a new coordinator knows of the one before it.
 #[derive(Default)]
 pub struct Predecessor {
-    /// Its node, if that is known.
+    /// The previous coordinator's node, if that is known.
     pub node: Option<NodeId>,
     /// How many other nodes it had. Zero if that is unknown.
     pub other_nodes: usize,

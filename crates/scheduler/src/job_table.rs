@@ -11,10 +11,10 @@ use gridshift_timing::Activity;
 use tokio::time::Instant;
 
 use crate::{
-    EndReason, Job, JobId, Queueing,
+    CacheSurvey, EndReason, Job, JobId, Membership, Queueing,
     attempts::{AttemptTable, RunningAttempt},
-    queue::{FairQueue, MAX_AGEING_JOBS_PER_USER, Place, QueuedJob},
-    recent_inputs::{RecentInputs, running_work_share},
+    cached_inputs::{CachedInputs, running_work_share},
+    queue::{FairQueue, MAX_AGEING_JOBS_PER_USER, Place, QueuedJob, SubShuffleCost},
     work::WorkMeter,
 };
 
@@ -24,6 +24,7 @@ pub(crate) enum JobAction {
     CheckOutage(JobId, Duration),
     ProbeNodes(JobId, String),
     SaveRecord(JobId),
+    SurveyCaches(CacheSurvey),
 }
 
 /// The open jobs. A job is *active* until its end is decided, and then *ending* until that is
@@ -33,7 +34,7 @@ pub struct JobTable {
     term: u64,
     jobs: BTreeMap<JobId, Job>,
     queue: FairQueue,
-    recent_inputs: RecentInputs,
+    cached_inputs: CachedInputs,
     work: WorkMeter,
     /// The stores that attempts mostly waited for when they were last read.
     limiting_stores: BTreeSet<StoreId>,
@@ -49,7 +50,7 @@ impl JobTable {
             term,
             jobs: BTreeMap::new(),
             queue,
-            recent_inputs: RecentInputs::default(),
+            cached_inputs: CachedInputs::default(),
             work: WorkMeter::default(),
             limiting_stores: BTreeSet::new(),
             order: Vec::new(),
@@ -139,7 +140,7 @@ impl JobTable {
     pub(crate) fn reorder(&mut self, attempts: &AttemptTable, local_cache_bytes: u64) {
         self.find_limiting_stores(attempts);
         let active = self.jobs.values().filter(|job| !job.is_ending());
-        self.recent_inputs.update(active.clone(), local_cache_bytes);
+        self.cached_inputs.update(active.clone(), local_cache_bytes);
         let queued = active.map(|job| {
             let running = reading_of(job, attempts);
             let read: f64 = running.values().map(|progress| progress.done).sum();
@@ -147,20 +148,16 @@ impl JobTable {
             let store_factor = work_bytes / job.estimate().work_bytes.max(1.0);
             let remaining_bytes = self.work.remaining_bytes(job, read)
                 * store_factor
-                * self.recent_inputs.work_share(job, &running);
+                * self.cached_inputs.work_share(job, &running);
             // A fill comes after every other job, however long it has waited.
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
-            let sub_shuffle_bytes = work_bytes * running_work_share(&running);
+            let cost =
+                SubShuffleCost { bytes: work_bytes, share: running_work_share(running.values()) };
             let gangs = || attempts.of_job(job.id()).filter(|running| !running.is_copy());
             let served: f64 = gangs().map(|running| share_read(job, &running.progress)).sum();
             let first = gangs().min_by_key(|running| running.position);
             let for_job = first.map_or(job.id(), |running| running.runs_for);
-            self.queue.on_progress(
-                job.id(),
-                job.computed() as f64 + served,
-                sub_shuffle_bytes,
-                for_job,
-            );
+            self.queue.on_progress(job.id(), job.computed() as f64 + served, cost, for_job);
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes }
         });
         let queued = queued.collect();
@@ -169,6 +166,18 @@ impl JobTable {
             self.jobs.entry(id).and_modify(|job| job.set_place(place));
             self.save(id);
         }
+    }
+
+    /// Has the local caches of the `members` asked which of the jobs' inputs they hold, if that is due.
+    pub(crate) fn survey_caches(&mut self, now: Instant, members: &Membership) {
+        let jobs = self.order.iter().map(|id| &self.jobs[id]);
+        let survey = self.cached_inputs.begin_survey(now, jobs, members);
+        self.actions.extend(survey.map(JobAction::SurveyCaches));
+    }
+
+    /// Returns whether the answers are news.
+    pub(crate) fn on_caches_surveyed(&mut self, now: Instant, are_held: &[bool]) -> bool {
+        self.cached_inputs.end_survey(now, are_held)
     }
 
     fn find_limiting_stores(&mut self, attempts: &AttemptTable) {
@@ -191,15 +200,16 @@ impl JobTable {
     pub(crate) fn on_served(&mut self, ended: &RunningAttempt) {
         let id = ended.job();
         if let Some(job) = self.jobs.get_mut(&id) {
-            self.recent_inputs.on_read(job, ended.index(), &ended.progress);
+            self.cached_inputs.on_caches_changed();
             job.on_computed();
-            self.queue.on_progress(id, job.computed() as f64, job.estimate().work_bytes, id);
+            let (bytes, share) = (job.estimate().work_bytes, running_work_share([&ended.progress]));
+            self.queue.on_progress(id, job.computed() as f64, SubShuffleCost { bytes, share }, id);
         }
     }
 
     /// The store that the job `id` is expected to read: `None` if its input is computed or cached.
     pub(crate) fn store_of(&self, id: JobId) -> Option<StoreId> {
-        self.get(id)?.estimate().store.filter(|_| !self.recent_inputs.holds_all_of(id))
+        self.get(id)?.estimate().store.filter(|_| !self.cached_inputs.holds_all_of(id))
     }
 
     /// Whether `running` takes what the job `id` needs. Whoever waits for a store leaves the cores
@@ -275,7 +285,7 @@ impl JobTable {
     /// Tells each job's clock what the job is doing from `now` on.
     pub(crate) fn update_clocks(&mut self, now: Instant, attempts: &AttemptTable) {
         for (&id, job) in &mut self.jobs {
-            let mut running = attempts.of_job(id).peekable();
+            let mut running = attempts.of_job(id).filter(|running| !running.is_check()).peekable();
             let phase = if running.peek().is_some() || job.is_ending() {
                 let is_committing =
                     running.all(|running| running.is_copy() || running.progress.is_committing);
@@ -329,7 +339,7 @@ pub(crate) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, P
 
 /// Like [`progress_of`], but what is read counts as done. A copy has nothing to read.
 fn reading_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
-    let progress = attempts.of_job(job.id()).map(|running| {
+    let progress = attempts.of_job(job.id()).filter(|running| !running.is_check()).map(|running| {
         let done = if running.is_copy() { 1.0 } else { share_read(job, &running.progress) };
         (running.index(), Progress { done, ..running.progress })
     });

@@ -21,6 +21,7 @@
 mod action;
 mod attempts;
 mod cache_index;
+mod cached_inputs;
 mod caller;
 mod combine;
 mod description_index;
@@ -37,7 +38,6 @@ mod membership;
 mod precompute;
 mod privacy;
 mod queue;
-mod recent_inputs;
 mod scheduler;
 mod sharing;
 mod state;
@@ -49,6 +49,7 @@ mod usage;
 mod work;
 
 pub use action::{LeaseUpdate, SchedulerAction};
+pub use cached_inputs::CacheSurvey;
 pub use caller::Caller;
 pub use description_index::DESCRIPTION_INDEX_BYTES;
 pub use failover::Predecessor;

@@ -6,7 +6,8 @@
 //! 2. **Ageing, one job at a time.** The jobs take turns, round-robin, at moving up the queue. A turn
 //!    ends once its job has been served a sixteenth of what the others were served meanwhile. So no
 //!    job starves, and all aged work together gets a bounded share, however long the queue is
-//!    (journal 1440). An ageing job passes the long jobs first, so it seldom delays a short one.
+//!    (journal 1440). An ageing job passes the long jobs first, and rises more slowly behind a
+//!    crowd, so it seldom delays a short job, and hardly ever a burst of them (journal 1982).
 //! 3. **A limit for each user.** Only a user's oldest few jobs have a [`Place`], like `MaxJobsAccrue`
 //!    in Slurm. Only those age, and among equal jobs the earliest place goes first. So a burst of jobs
 //!    from one user enters the competition a few at a time (journal 065). Each job's record holds its
@@ -26,6 +27,8 @@ pub(crate) const OTHERS_PER_AGED: f64 = 16.0;
 /// From then on, its work counts half as much each time that others are served this many sub-shuffles.
 /// So it stays for a while between the long jobs and the short ones, where it can use the gaps.
 const AGEING_HALF_LIFE: f64 = 3.0;
+/// That takes as many times as long as there are jobs of half its size or less, up to this many.
+const MAX_CROWD: usize = 4;
 /// Jobs of one size class count as equal. Otherwise a job with a leap year would wait for every later
 /// job without one (journal 1821).
 const SIZE_CLASSES_PER_DOUBLING: f64 = 4.0;
@@ -64,34 +67,49 @@ struct QueueEntry {
     place: Option<Place>,
 }
 
+/// What one of a job's sub-shuffles costs the cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct SubShuffleCost {
+    /// Its work, if nothing were cached.
+    pub bytes: f64,
+    /// The share of that work which the local caches leave.
+    pub share: f64,
+}
+
 /// One job's turn at ageing, and the work that has been served since it began.
 struct AgeingTurn {
     job: JobId,
     own_bytes: f64,
     others_bytes: f64,
-    others_sub_shuffles: f64,
+    /// The others' sub-shuffles. A cached one counts less, and so does one that is served to a crowd.
+    age: f64,
+    /// How many of the jobs ahead of it have at most half as much work left.
+    much_shorter_jobs: usize,
     /// `others_bytes` when its age first put the job at the head of the queue.
     first_at_bytes: Option<f64>,
 }
 
 impl AgeingTurn {
     fn of(job: JobId) -> Self {
-        let (own_bytes, others_bytes, others_sub_shuffles, first_at_bytes) = Default::default();
-        Self { job, own_bytes, others_bytes, others_sub_shuffles, first_at_bytes }
+        let (own_bytes, others_bytes, age, much_shorter_jobs, first_at_bytes) = Default::default();
+        Self { job, own_bytes, others_bytes, age, much_shorter_jobs, first_at_bytes }
     }
 
-    fn on_served(&mut self, job: JobId, sub_shuffles: f64, bytes_each: f64) {
+    fn on_served(&mut self, job: JobId, sub_shuffles: f64, cost: SubShuffleCost) {
+        let served = sub_shuffles * cost.share;
         if job == self.job {
-            self.own_bytes += sub_shuffles * bytes_each;
+            self.own_bytes += served * cost.bytes;
             return;
         }
-        self.others_bytes += sub_shuffles * bytes_each;
-        self.others_sub_shuffles += sub_shuffles;
+        self.others_bytes += served * cost.bytes;
+        let until_overdue = (OTHERS_PER_AGED - self.age).clamp(0.0, served);
+        let crowd = self.much_shorter_jobs.clamp(1, MAX_CROWD) as f64;
+        self.age += until_overdue + (served - until_overdue) / crowd;
     }
 
     /// The share of the job's remaining work that counts when the queue is sorted.
     fn weight(&self) -> f64 {
-        let overdue = (self.others_sub_shuffles - OTHERS_PER_AGED).max(0.0);
+        let overdue = (self.age - OTHERS_PER_AGED).max(0.0);
         (-overdue / AGEING_HALF_LIFE).exp2()
     }
 
@@ -148,17 +166,23 @@ impl FairQueue {
         self.entries.remove(&job);
     }
 
-    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`. The new work counts
+    /// `job` has by now done the work of so many `sub_shuffles`, each at this `cost`. The new work counts
     /// as served to the job `for_job`, whose place in the queue it has run in.
     ///
     /// Parts of running sub-shuffles count. Otherwise a job that runs twenty years side by side, or
     /// reduces them as a whole, would keep its turn until all twenty had ended (journal 101).
-    pub fn on_progress(&mut self, job: JobId, sub_shuffles: f64, bytes: f64, for_job: JobId) {
+    pub fn on_progress(
+        &mut self,
+        job: JobId,
+        sub_shuffles: f64,
+        cost: SubShuffleCost,
+        for_job: JobId,
+    ) {
         let Some(entry) = self.entries.get_mut(&job) else { return };
         let served = (sub_shuffles - entry.served_sub_shuffles).max(0.0);
         entry.served_sub_shuffles += served;
         if let Some(turn) = &mut self.ageing {
-            turn.on_served(for_job, served, bytes);
+            turn.on_served(for_job, served, cost);
         }
     }
 
@@ -169,11 +193,15 @@ impl FairQueue {
             self.give_places(&jobs);
             self.pass_turn(&jobs);
             jobs.sort_by_cached_key(|job| self.sort_key(job));
-            let first = jobs.first().map(|job| job.id);
             if let Some(turn) = &mut self.ageing
-                && (first == Some(turn.job) && turn.weight() < 1.0)
+                && let Some(position) = jobs.iter().position(|job| job.id == turn.job)
             {
-                turn.first_at_bytes.get_or_insert(turn.others_bytes);
+                let is_much_shorter =
+                    |job: &&QueuedJob| 2.0 * job.remaining_bytes <= jobs[position].remaining_bytes;
+                turn.much_shorter_jobs = jobs[..position].iter().filter(is_much_shorter).count();
+                if position == 0 && turn.weight() < 1.0 {
+                    turn.first_at_bytes.get_or_insert(turn.others_bytes);
+                }
             }
         }
         jobs.iter().map(|job| job.id).collect()
@@ -231,13 +259,13 @@ impl FairQueue {
 mod tests {
     use super::*;
 
-    const YEAR: f64 = 1e9;
+    const YEAR: SubShuffleCost = SubShuffleCost { bytes: 1e9, share: 1.0 };
 
     /// Each job is its id, its user and its remaining years. New ones are added in this order.
     fn order(queue: &mut FairQueue, jobs: &[(u64, &str, f64)]) -> Vec<u64> {
         let mut queued = Vec::new();
         for &(id, user, years) in jobs {
-            let (id, remaining_bytes) = (JobId(id), years * YEAR);
+            let (id, remaining_bytes) = (JobId(id), years * YEAR.bytes);
             if !queue.entries.contains_key(&id) {
                 queue.add(id, None);
             }
@@ -296,11 +324,42 @@ mod tests {
             let jobs = [(0, "aged", 10.0), (1, "served", 100.0), (2, "short", 2.0)];
             order(&mut queue, &jobs[..2]);
             queue.on_progress(JobId(1), 24.0, YEAR, JobId(1));
-            queue.on_progress(JobId(0), 1.4 / years_each, years_each * YEAR, JobId(0));
+            let cost = SubShuffleCost { bytes: years_each * YEAR.bytes, ..YEAR };
+            queue.on_progress(JobId(0), 1.4 / years_each, cost, JobId(0));
             assert_eq!(order(&mut queue, &jobs), [0, 2, 1]);
-            queue.on_progress(JobId(0), 1.6 / years_each, years_each * YEAR, JobId(0));
+            queue.on_progress(JobId(0), 1.6 / years_each, cost, JobId(0));
             assert_eq!(order(&mut queue, &jobs), [2, 0, 1]);
         }
+    }
+
+    /// How many sub-shuffles at this `cost` a `crowd` of short jobs gets before a long one passes it.
+    fn served_before_a_long_job(crowd: u64, cost: SubShuffleCost) -> u32 {
+        let users: Vec<_> = (1..=crowd).map(|id| format!("user{id}")).collect();
+        let mut jobs = vec![(0, "long", 30.0)];
+        jobs.extend((1..).zip(&users).map(|(id, user)| (id, &**user, 2.0)));
+        let mut queue = FairQueue::new(1, Queueing::Fair);
+        let passes = |&served: &u32| {
+            order(&mut queue, &jobs);
+            queue.on_progress(JobId(1), served.into(), cost, JobId(1));
+            order(&mut queue, &jobs)[0] == 0
+        };
+        (0..1000).find(passes).unwrap()
+    }
+
+    #[test]
+    fn a_long_job_passes_a_crowd_or_cached_work_later_but_passes_them() {
+        let cached = SubShuffleCost { share: 0.2, ..YEAR };
+        let cases = [(1, YEAR), (4, YEAR), (50, YEAR), (1, cached)];
+        let served = cases.map(|(crowd, cost)| served_before_a_long_job(crowd, cost));
+        // It must halve its weight 3.9 times, to within a size class: 16 + 3.9 * 3 sub-shuffles.
+        let expected = [27.7, 62.8, 62.8, 138.5];
+        assert!(
+            served
+                .iter()
+                .zip(expected)
+                .all(|(&found, expected)| (f64::from(found) / expected - 1.0).abs() < 0.05),
+            "{served:?}"
+        );
     }
 
     #[test]

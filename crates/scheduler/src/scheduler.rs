@@ -194,7 +194,7 @@ impl Scheduler {
         cache.add_listed(results, |key| attempts.uses(key));
     }
 
-    /// These are the archives whose statistics are precomputed from now on.
+    /// Sets the archives whose statistics are precomputed from now on.
     pub fn on_declarations(&mut self, declarations: Declarations) {
         let ClusterState { cache, attempts, .. } = &mut self.state;
         cache.declare(declarations, |key| attempts.uses(key));
@@ -247,6 +247,13 @@ impl Scheduler {
             }
         }
         self.reconcile(now);
+    }
+
+    /// The local caches have said which of the keys of the last [survey](crate::CacheSurvey) they hold.
+    pub fn on_caches_surveyed(&mut self, now: Instant, are_held: &[bool]) {
+        if self.state.jobs.on_caches_surveyed(now, are_held) {
+            self.reconcile(now);
+        }
     }
 
     /// Something is wrong with the cluster's own files.
@@ -415,6 +422,7 @@ impl Scheduler {
         if self.recovery_window.is_open() || self.is_shutting_down {
             return;
         }
+        state.jobs.survey_caches(now, &state.members);
         Supervisor::new(state, now).replace_lost_leaders();
         self.dispatcher.dispatch(now, state);
         state.jobs.mark_running_jobs(&state.attempts);
@@ -437,6 +445,7 @@ impl Scheduler {
             JobAction::CheckOutage(id, within) => SchedulerAction::CheckOutage(id, within),
             JobAction::ProbeNodes(id, object) => SchedulerAction::ProbeNodes(id, object),
             JobAction::SaveRecord(id) => SchedulerAction::SaveRecord(id),
+            JobAction::SurveyCaches(survey) => SchedulerAction::SurveyCaches(survey),
         });
         probes.chain(others).chain(self.dispatcher.take_actions()).chain(evictions).collect()
     }

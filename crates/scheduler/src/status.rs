@@ -27,7 +27,6 @@ pub struct Submission {
     /// What to compute.
     pub request: LogicalPlan,
     /// What the job does with a result that DEST already holds.
-    #[serde(default)]
     pub mode: WriteMode,
     /// The user who owns the job. Only the operator may set this; a token names its own user.
     pub user: Option<String>,
@@ -39,11 +38,9 @@ pub struct Submission {
     /// Whether the job may share sub-shuffles with other jobs. The result is the same either way.
     pub reuse: bool,
     /// Whether nodes keep the job's timeline, for a client to fetch.
-    #[serde(default)]
     pub trace: bool,
     /// Whether the job only precomputes the declared statistics of what it reads, after all other jobs.
     /// It must also be a `sink`.
-    #[serde(default)]
     pub fill: bool,
 }
 
@@ -95,7 +92,6 @@ pub struct JobStatus {
     /// The location that the job writes.
     pub dest: String,
     /// Whether the job is a benchmark that discards its result, and writes nothing to `dest`.
-    #[serde(default)]
     pub sink: bool,
     /// Whether the job is queued, is running or has ended.
     pub state: JobState,
@@ -118,15 +114,12 @@ pub struct JobStatus {
     /// The decoded size of all input chunks that were read.
     pub bytes_read: u64,
     /// How many of the input chunks came from the nodes' local caches, and not from the store.
-    #[serde(default)]
     pub local_cache_hits: u64,
     /// The size of the chunks that came from local caches, as stored.
-    #[serde(default)]
     pub local_cache_hit_bytes: u64,
     /// The size of all frames from readers to owners and of their feedback, even where the two are one node.
     pub bytes_sent: u64,
     /// The part of `bytes_sent` that went back from owners to readers: the bounds of quantiles.
-    #[serde(default)]
     pub feedback_bytes: u64,
     /// The bytes written to scratch disks.
     pub bytes_spilled: u64,
@@ -141,7 +134,6 @@ pub struct JobStatus {
     /// How much of the planned input has reached its owners.
     pub bytes_done: u64,
     /// Where the job's wall time went, since the present coordinator took it on.
-    #[serde(default)]
     pub time_s: Breakdown,
     /// What took most of the job's time, and what would help.
     pub limit: Option<Limit>,

@@ -91,6 +91,14 @@ impl Task {
         InputKeys { array, view: None }
     }
 
+    /// The local cache's keys of up to `count` of the task's input chunks, evenly spread.
+    pub fn sample_of_chunk_keys(&self, count: u32) -> Vec<ChunkKey> {
+        let (keys, inputs) = (self.array_key(), u64::from(self.sub_shuffle.inputs()));
+        let count = inputs.min(count.into());
+        let numbers = (0..count).map(|at| ((2 * at + 1) * inputs / (2 * count)) as u32);
+        numbers.map(|number| keys.chunk(&self.sub_shuffle.input(number))).collect()
+    }
+
     /// The most that the task's result files can take, with a line of a manifest for each.
     pub fn max_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
@@ -139,6 +147,9 @@ pub enum Reuse {
     /// The task is not the job's own, but statistics that contain it. The gang writes them only to the
     /// cache, under this key, and a later attempt derives the job's result.
     Precompute(CacheKey),
+    /// Another job is computing the result. Meanwhile the gang only checks that the inputs may be read,
+    /// so that the copy need not (journal 1983).
+    CheckAccess,
 }
 
 impl Reuse {
@@ -152,7 +163,7 @@ impl Reuse {
 
     /// Whether the attempt shuffles nothing, and so needs no readers and owners.
     pub fn needs_no_gang(&self) -> bool {
-        matches!(self, Self::Copy(_) | Self::Derive(_) | Self::Found)
+        matches!(self, Self::Copy(_) | Self::Derive(_) | Self::Found | Self::CheckAccess)
     }
 
     /// The cached results that the attempt reads.

@@ -74,7 +74,7 @@ pub use config::{
 };
 pub use context::{NodeResources, WorkerContext};
 pub use leader::{Inputs, LeaderStatus, Outcome, Progress, Recheck, SourceCheck};
-pub use owner::StagingWrites;
+pub use owner::{StagingWrites, TileCall, child_bytes, child_spec};
 pub use result_cache::{CopyContext, RestoreRequest, ResultCache};
 pub use shard_buffers::ShardBuffers;
 pub use task_plan::{StageArrays, TaskPlan, Upstream};

@@ -33,6 +33,13 @@ pub trait ResultCache: Send + Sync {
         request: RestoreRequest<'a>,
     ) -> BoxFuture<'a, Result<Manifest, Outcome>>;
 
+    /// Whether the store lets the nodes of `gang` read all of an attempt's inputs.
+    fn may_read<'a>(
+        &'a self,
+        context: CopyContext,
+        gang: &'a watch::Sender<Vec<Peer>>,
+    ) -> BoxFuture<'a, bool>;
+
     /// The sub-shuffle of the result under `key`, if that can be read and has cells of `task`.
     fn sub_shuffle_of<'a>(
         &'a self,

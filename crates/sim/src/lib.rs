@@ -35,11 +35,13 @@ mod world;
 
 pub use checks::auditor::{Promise, Violation};
 pub use dest_reuse::{
-    DestReuseReport, reuse_dest, reuse_stalling_dest, share_repository, update_dest,
+    DestReuseReport, StallAnswer, edit_dest, reuse_dest, reuse_dest_after_doubled_write,
+    reuse_dest_during_stalls, reuse_stalling_dest, share_repository, undo_stalled_update,
+    update_dest,
 };
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
-pub use scenario::formula::{Climatology, Formula, Values};
+pub use scenario::formula::{Climatology, Formula, evaluate::Values};
 pub use scenario::workload::{
     ChunkFault, MetadataChange, SharedStore, SourceFormat, ValuePattern, Workload,
 };

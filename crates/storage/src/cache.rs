@@ -40,7 +40,7 @@ use crate::{
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
 /// delays a job that gains nothing by it.
 const CACHE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for the few records that complete a result. They can queue behind thousands of its
+/// The timeout for the few records that complete a cached result. They can queue behind thousands of its
 /// files, and without them all of those were written in vain (journal 179).
 const RECORD_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a read from the result cache may take, apart from its transfer, before it counts as a
@@ -369,7 +369,7 @@ fn path(key: CacheKey, name: impl fmt::Display) -> Path {
     format!("{key}/{name}").into()
 }
 
-/// It depends on the key, so that a description in another result's folder counts as damaged.
+/// The checksum depends on the key, so that a description in another result's folder counts as damaged.
 fn description_checksum(key: CacheKey, description: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(description, key.0 as u64).to_le_bytes()
 }

@@ -126,7 +126,8 @@ pub enum Error {
 
     /// Something that was committed is no longer as it was written.
     #[error(
-        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete --force`) and run the same command again."
+        "{object} is damaged: {problem}\n  Restore it, or remove the whole result (`gridshift delete --force`) and run the same command again. \
+         But if another program has changed the result on purpose, keep it, and choose another DEST."
     )]
     DamagedResult {
         /// The damaged chunk or record.
@@ -137,8 +138,9 @@ pub enum Error {
 
     /// The metadata or a coordinate of a result that is to be resumed is not as it was written.
     #[error(
-        "{object} is damaged: it no longer describes the result's chunks\n  \
-         Remove that file and run the same command again, which writes it anew."
+        "{object} is damaged, or another program has changed it, as an append does\n  \
+         To keep such a change, choose another DEST. To undo it, remove that file and run the same \
+         command again, which writes it anew."
     )]
     DamagedMetadata {
         /// The damaged metadata document, or the damaged chunk of a coordinate.

@@ -47,6 +47,8 @@ struct WatchState {
     failed: Duration,
     /// How often bytes have moved.
     pulses: u64,
+    /// How many reads of objects or files have arrived. One that is under way counts in part.
+    reads: f64,
 }
 
 /// For how long some requests have had no answer.
@@ -72,6 +74,12 @@ impl StoreWatch {
         Self { state: Arc::default(), outer: Self::current().map(Arc::new) }
     }
 
+    /// A watch that counts the [reads](Self::reads) of some of this one's requests.
+    #[must_use]
+    pub fn child(&self) -> Self {
+        Self { state: Arc::default(), outer: Some(Arc::new(self.clone())) }
+    }
+
     /// Awaits `work` under `watch`. Tasks and threads that it starts are not under it.
     pub fn over<F: Future>(watch: Option<Self>, work: F) -> impl Future<Output = F::Output> {
         CURRENT.scope(watch, work)
@@ -92,6 +100,18 @@ impl StoreWatch {
     /// How many requests are under way.
     pub fn requests(&self) -> usize {
         self.state.lock().requests.len()
+    }
+
+    /// How many reads have arrived. One that is under way counts in part, so that a job shows progress
+    /// however slow its store is.
+    pub fn reads(&self) -> f64 {
+        self.state.lock().reads
+    }
+
+    /// Tells the current watch that this `share` of a read has arrived.
+    pub fn count_read(share: f64) {
+        let count = |watch: &Self| watch.state.lock().reads += share;
+        CURRENT.try_with(|watch| watch.iter().flat_map(Self::and_outer).for_each(count)).ok();
     }
 
     /// How often bytes have moved.

@@ -89,7 +89,7 @@ impl WebInputs {
         let own = claims_of(stores, places.to_vec()).await;
         let shown = claims_of(stores, self.folders.into_iter().collect()).await;
         if let Some((place, _)) =
-            own.iter().find(|(_, claim)| shown.values().any(|it| it == *claim))
+            own.iter().find(|(_, claim)| shown.values().any(|other| other == *claim))
         {
             return Ok(Some(place.clone()));
         }
@@ -104,7 +104,7 @@ impl WebInputs {
         for (address, head) in self.objects.iter().zip(heads) {
             if let Some(ObjectMeta { size: size @ 1.., last_modified, .. }) = head {
                 // Only another claim tells that equal bytes are another result's.
-                let has_claim = folders_above(address).any(|it| shown.contains_key(&it));
+                let has_claim = folders_above(address).any(|folder| shown.contains_key(&folder));
                 let modified_s = has_claim.then_some(last_modified.timestamp());
                 // Zero stands for a time that the server does not tell.
                 if modified_s != Some(0) {
@@ -184,7 +184,8 @@ pub fn is_named_like_a_chunk(input: &Location) -> bool {
 
 /// The folder of the Zarr array, if `input` is named like a chunk of one.
 fn array_of(input: &Location) -> Option<Location> {
-    let is_index = |name: &str| name.split('.').all(|it| it == "c" || it.parse::<u64>().is_ok());
+    let is_index =
+        |name: &str| name.split('.').all(|part| part == "c" || part.parse::<u64>().is_ok());
     let (mut folder, _) = input.split_name().filter(|(_, name)| is_index(name))?;
     while let Some((parent, name)) = folder.split_name().filter(|(_, name)| is_index(name)) {
         if name == "c" {

@@ -93,7 +93,9 @@ def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence
 def check_stacked_cells(arrays: Sequence[Any], join: Any, excluded: Collection[str]) -> None:
     """Refuses lazy `arrays` that `join` would have to align along a stacked dimension."""
     lazy = (array for array in arrays if isinstance(array, Reindexing) and join != "override")
-    check_stacks_agree((it for array in lazy for it in array._written.values()), excluded)
+    check_stacks_agree(
+        (variable for array in lazy for variable in array._written.values()), excluded
+    )
 
 
 def templates_of(arrays: Sequence[Any]) -> list[Any]:
@@ -167,11 +169,15 @@ def _doubtful_dims(arrays: Sequence[Any], excluded: Collection[str]) -> list[str
 
     def is_doubtful(dim: str) -> bool:
         lazy = [array for array in arrays if isinstance(array, Reindexing) and dim in array.dims]
-        eager = [it for it in arrays if not isinstance(it, Reindexing) and dim in it.indexes]
+        eager = [
+            array for array in arrays if not isinstance(array, Reindexing) and dim in array.indexes
+        ]
         if len(lazy) + len(eager) < 2 or eager:
             return len(lazy) + len(eager) >= 2
         variables = (variable for array in lazy for variable in array._written.values())
-        return not have_a_common_lineage([it.node for it in variables if dim in it.dims], dim)
+        return not have_a_common_lineage(
+            [variable.node for variable in variables if dim in variable.dims], dim
+        )
 
     dims = dict.fromkeys(dim for array in arrays for dim in array.dims if dim not in excluded)
     return [*filter(is_doubtful, dims)]

@@ -76,7 +76,10 @@ def apply_ufunc(
             raise RequestRefused(
                 "the Datasets have different variables\n  Select the same of each."
             )
-        names, is_dataset = list(datasets[0]), [any(arg is it for it in datasets) for arg in args]
+        names, is_dataset = (
+            list(datasets[0]),
+            [any(arg is dataset for dataset in datasets) for arg in args],
+        )
         by_name = [
             _Call(signature, [a[name] if d else a for a, d in zip(args, is_dataset, strict=True)])
             for name in names
@@ -164,7 +167,9 @@ class _Call:
             raise RequestRefused("none of the arguments is lazy\n  Use xarray.apply_ufunc.")
         self._templates = [arg._template() if isinstance(arg, DataArray) else arg for arg in args]
         self._arrays: list[Any] = [
-            it for it in self._templates if isinstance(it, xr.DataArray | xr.Variable)
+            template
+            for template in self._templates
+            if isinstance(template, xr.DataArray | xr.Variable)
         ]
         self._padded = [dim for dim in sorted(signature.excluded) if _differ(self._lazy, dim)]
         for dim in self._padded:

@@ -5,30 +5,24 @@ from __future__ import annotations
 import copy
 import os
 import warnings
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from types import MappingProxyType
-from typing import Any, Literal, NamedTuple, Self, TypedDict, Unpack
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, Unpack
 
 import xarray as xr
 
 from gridshift import engine, stores
-from gridshift.api import chains, logical_plan
+from gridshift.api import logical_plan
 from gridshift.api.edits import edit_store
-from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.estimate import Plan
-from gridshift.api.intervals import with_intervals
-from gridshift.api.logical_plan import Node
-from gridshift.api.opened import check_have_their_units, required_units
+from gridshift.api.opened import check_have_their_units
 from gridshift.api.operands import check_labels_are_alike
 from gridshift.api.origins import check_are_not_origins
 from gridshift.api.plot import Plot
+from gridshift.api.request import WHOLE_AND_COMPACT, Options, Request, companions_of, node_flags_of
 from gridshift.api.schema import (
-    Schema,
     merge_parts,
-    merge_templates,
-    without_values,
 )
-from gridshift.api.variable import Variable, in_one_source
+from gridshift.api.variable import Variable
 from gridshift.edit.placement import Edit, EditMode, Region
 from gridshift.engine.clusters import (
     Cluster,
@@ -39,14 +33,12 @@ from gridshift.engine.clusters import (
 )
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
-from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.netcdf.export import NetCdfExport, is_pattern
 from gridshift.result import in_memory
 from gridshift.result.in_memory import Groups
-from gridshift.result.store import Stored, StoredResult, default_chunks, opened_for, planned_objects
+from gridshift.result.store import Stored, StoredResult, default_chunks, opened_for
 from gridshift.result.temporary import check_fits_memory, keep_sources, temporary_store
-from gridshift.stores import StorageOptions
 
 VALID_RANGE = ("valid_range", "valid_min", "valid_max")
 _ANY_NAME = "described values"
@@ -54,112 +46,12 @@ _MAX_INPUT_BYTES = 64 << 30
 """Beyond this a job's start costs nothing, and a job outlasts a store's outage."""
 _MAX_INPUT_BYTES_BESIDE_CLUSTER = 64 << 20
 """One core reads this much in the time that a cluster needs for any job."""
-_OF_WRITE = ("layout", "codec", "compact", "encoding", "zarr_format", "consolidated")
-"""The options that are fields of a plan's `write`."""
 
 Mode = Literal["w", "w-", "update"]
-Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
-"""Makes one Dataset of some, which each hold one variable and are given by its path."""
 
 
-class Options(TypedDict, total=False):
-    """The command line's options of the same names. Sizes are bytes, or text such as "2GiB"."""
-
-    codec: str
-    """"none", "zstd", "gzip", "zlib" or "blosc", for all variables. By default it depends."""
-    encoding: Encoding | None
-    """As in xarray: for some variables the type, packing, chunks, compression or units of time."""
-    zarr_format: Literal[2, 3] | None
-    consolidated: bool | None
-    layout: Literal["groups", "rectilinear"]
-    """How a rechunk stores periods of unequal length. `gridshift.open` reads both."""
-    storage_options: StorageOptions
-    """The credentials and endpoint of the result's bucket, as for `gridshift.source`."""
-    compact: bool
-    """Whether to write no `NAME_count`, and to keep `min` and `max` of float32 in float32."""
-    nodes: int
-    """With `cluster=None`: how many nodes to start. The budgets that follow are per node."""
-    memory: int | str
-    scratch: Location
-    scratch_budget: int | str
-    local_cache: int | str
-    """Disk for input chunks. It outlives the nodes only if `scratch` is given."""
-    threads: int
-
-
-_WHOLE_AND_COMPACT: Options = {"layout": "rectilinear", "compact": True}
-"""The options with which a result has exactly the arrays that xarray would give."""
-
-
-class _Described(NamedTuple):
-    """What the engine has said about some `variables`."""
-
-    variables: Mapping[str, Variable]
-    template: Any
-    parts: Mapping[str, xr.Dataset]
-    """The template of each variable by itself."""
-    label_digests: Mapping[str, Mapping[str, str]]
-    """For each variable, the digest of each dimension's labels."""
-    companions: Mapping[str, xr.DataArray]
-    """The bounds and the grid mappings, which xarray shows as data variables."""
-
-
-class Computation(Schema):
+class Computation(Request):
     """A request that is ready to run."""
-
-    _described: _Described | None = None
-    _written: dict[str, Variable]
-    """The variables as a job stores them. Each may have labels of its own."""
-    _joined: dict[str, Variable] | None
-    """What `_variables` gives, once that is known."""
-    _attributes: Mapping[str, Any] | None = None
-    """The global attributes of the result, unless they are those of the source."""
-    _unreadable: Mapping[str, str] = MappingProxyType({})
-    """The variables that the result should have, and that cannot be read, each with the reason."""
-    _is_whole = False
-    """Whether this comes from a source's Dataset, with no selection of variables."""
-
-    def __init__(self, variables: Mapping[str, Variable]) -> None:
-        """`variables` are by their paths in the result."""
-        if not variables:
-            raise RequestRefused("a job needs at least one variable")
-        in_source = in_one_source(list(variables.values()))
-        self._variables = dict(zip(variables, in_source, strict=True))
-        self._source = in_source[0].source
-
-    @classmethod
-    def _of(cls, variables: Mapping[str, Variable]) -> Self:
-        lazy = cls.__new__(cls)
-        Computation.__init__(lazy, variables)
-        return lazy
-
-    @property
-    def _variables(self) -> dict[str, Variable]:
-        """The variables as a further step sees them: as in xarray, all have the same labels."""
-        if self._joined is None:
-            self._joined = self._join()
-        return self._joined
-
-    @_variables.setter
-    def _variables(self, variables: dict[str, Variable]) -> None:
-        self._written = self._joined = variables
-
-    def _made_of(self, *operands: Any) -> Self:
-        """This new object, which stands for all variables of the `operands`, read or not."""
-        for operand in operands:
-            if isinstance(operand, Computation):
-                self._unreadable = {**self._unreadable, **operand._unreadable}
-                self._is_whole |= operand._is_whole
-        return self
-
-    def _check_is_readable(self) -> None:
-        for name, reason in self._unreadable.items():
-            advice = f"Leave it out with drop_vars({name!r}), or select the other variables."
-            raise RequestRefused(f"{escape(f'{name} cannot be read: {reason}')}\n  {advice}")
-
-    def _join(self) -> dict[str, Variable]:
-        """The written variables, each with the labels of all."""
-        return self._written
 
     def plan(self, *, cluster: Cluster = None, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk.
@@ -210,7 +102,7 @@ class Computation(Schema):
         stored = None if temp_store else self._in_memory(cluster, progress, options)
         if stored is not None:
             parts = self._parts(stored, only_requested=True)
-            return self._loaded(parts, _companions(stored, parts))
+            return self._loaded(parts, companions_of(stored, parts))
         check_fits_memory(self.nbytes)
         if isinstance(cluster, NamedCluster):
             temp_store = temp_store or cluster.temp_store
@@ -232,9 +124,10 @@ class Computation(Schema):
         check_have_their_units(
             logical_plan.with_all_inputs(own.node for own in self._written.values())
         )
-        plan, flags = self._split(options | _WHOLE_AND_COMPACT)
+        plan, flags = self._split(options | WHOLE_AND_COMPACT)
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
-        return in_memory.computed(self._source, plan, [*flags, f"--max-input={limit}"], progress)
+        flags += engine.flags({"max_input": limit, "functions": cluster is None})
+        return in_memory.computed(self._source, plan, flags, progress)
 
     def _loaded(
         self, parts: Mapping[str, xr.Dataset], companions: Mapping[str, xr.DataArray]
@@ -399,7 +292,7 @@ class Computation(Schema):
         changes_dest = switches.get("overwrite") or switches.get("update")
         check_are_not_origins([dest] if changes_dest else replaces, nodes)
         check_have_their_units(nodes)
-        plan, node_flags = plan or self._split(options)[0], _node_flags(options)
+        plan, node_flags = plan or self._split(options)[0], node_flags_of(options)
         run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         run += [f"--replaces={file}" for file in replaces]
         if (folder := cluster_folder(cluster, dest)) is not None:
@@ -419,127 +312,6 @@ class Computation(Schema):
             keep_sources(self._source + plan, folder, recorded["id"])
             return DetachedJob(folder, recorded["id"], recorded["submission"], open_result)
         return AttachedJob(run, plan, folder, open_result)
-
-    def _outputs(self) -> list[tuple[list[str], Node, dict[str, Any]]]:
-        """What the plan writes: the paths of some variables, their node, and its group and name."""
-        alike: dict[Any, list[str]] = {}
-        for path, variable in self._written.items():
-            group, name = self._place(path)
-            chain = name == variable.name and chains.signature(variable.node)
-            alike.setdefault((group, chain or path), []).append(path)
-        outputs = []
-        for paths in alike.values():
-            (group, name), first = self._place(paths[0]), self._written[paths[0]]
-            nodes = [self._written[path].node for path in paths]
-            node = chains.combined(nodes) if nodes[1:] else first.node
-            outputs.append((paths, node, {"group": group, "name": name != first.name and name}))
-        return outputs
-
-    def _place(self, path: str) -> tuple[str, str]:
-        """The group and the name under which the variable `path` is stored."""
-        group, _, name = path.rpartition("/")
-        return group, name
-
-    def _template(self) -> Any:
-        return self._unwrap(self._describe().template)
-
-    def _describe(self) -> _Described:
-        # A copy of this object with other variables inherits the cache, and must not use it.
-        if self._described is None or self._described.variables is not self._written:
-            objects, digests = self._planned()
-            stored = in_memory.opened(objects)
-            requested = self._parts(stored, only_requested=True)
-            parts = {path: without_values(part) for path, part in requested.items()}
-            companions = _companions(stored, parts)
-            template = self._combine(parts, merge_templates)
-            self._described = _Described(self._written, template, parts, digests, companions)
-        return self._described
-
-    def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
-        """The metadata that a job would write, and the digests of each variable's labels."""
-        plan, _ = self._split(_WHOLE_AND_COMPACT)
-        objects, digests = planned_objects(self._source, plan)
-        by_output = zip(self._outputs(), digests, strict=True)
-        by_path = {path: by_dim for (paths, *_), by_dim in by_output for path in paths}
-        return objects, {path: by_path[path] for path in self._written}
-
-    def _pinned(self, dims: Iterable[Any]) -> Self:
-        """A copy that the engine refuses to run if `dims` have other labels by then (journal 165).
-
-        Positions are worked out from today's labels, and a source may gain files in the meantime.
-        """
-        pinned, dims = copy.copy(self), set(dims)
-        if not dims:
-            return pinned
-        pinned._variables = self._variables
-        described = (self if self._variables is self._written else pinned)._describe()
-        pinned._variables = {}
-        for name, variable in self._variables.items():
-            for dim in sorted(dims.intersection(variable.dims)):
-                variable = variable.select(dim, {"digest": described.label_digests[name][dim]})
-            pinned._variables[name] = variable
-        pinned._described = described._replace(variables=pinned._variables)
-        return pinned
-
-    def _summary(self) -> str:
-        return f"{', '.join(self._written)} of {self._source}"
-
-    def _parts(
-        self, stored: Mapping[str, xr.Dataset], only_requested: bool = False
-    ) -> dict[str, xr.Dataset]:
-        """Each variable in the `stored` groups, with its coordinates.
-
-        Its count, and bounds and grid mappings, stand beside it unless `only_requested`.
-        """
-        places, requested = {}, {}
-        for path, variable in self._written.items():
-            group, name = self._place(path)
-            # Variables that disagree about a dimension each have a group of their own.
-            group = group if group in stored and stored[group].data_vars else name
-            requested[path] = [f"{name}_{suffix}" for suffix in variable.statistics] or [name]
-            has_count = f"{path}_count" not in self._written and "count" not in variable.statistics
-            names = [*requested[path], *([f"{name}_count"] if has_count else [])]
-            places[path] = group, [array for array in names if array in stored[group]]
-        parts = {}
-        for path, (group, names) in places.items():
-            taken = {name for other, arrays in places.values() if other == group for name in arrays}
-            companions = [name for name in stored[group].variables if name not in taken]
-            # CF's `coordinates` attribute cannot list a name with a space.
-            unlisted = [name for name in companions if len(str(name).split()) > 1]
-            whole = stored[group].set_coords(unlisted) if unlisted else stored[group]
-            parts[path] = whole[requested[path] if only_requested else names + companions]
-            if only_requested:
-                parts[path] = with_intervals(parts[path], self._written[path].node)
-        return parts
-
-    @staticmethod
-    def _combine(parts: Mapping[str, xr.Dataset], merge: Merge) -> Any:
-        """What `to_zarr` returns."""
-        return merge(parts)
-
-    def _unwrap(self, combined: Any) -> Any:
-        """What `compute` returns."""
-        return combined
-
-    def _split(
-        self, options: Options, requires_units: bool = False, is_netcdf: bool = False
-    ) -> tuple[str, list[str]]:
-        """The logical plan, with the options of the write, and the other options as flags.
-
-        A plan that may be saved `requires_units` of its sources, if its numbers rest on those.
-        """
-        of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
-        of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf)
-        outputs = [(node, fields) for _, node, fields in self._outputs()]
-        nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
-        plan = logical_plan.to_json(
-            outputs, required_units(nodes), attributes=self._attributes, **of_write
-        )
-        return plan, _node_flags(options)
-
-
-def _node_flags(options: Options) -> list[str]:
-    return engine.flags({name: value for name, value in options.items() if name not in _OF_WRITE})
 
 
 def template_of(variable: Variable) -> xr.DataArray:
@@ -566,17 +338,6 @@ def _overwrites(mode: str) -> bool:
             '  Use "w" to replace a result, "w-" to make or resume one, or for Zarr "update".'
         )
     return mode == "w"
-
-
-def _companions(stored: Groups, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.DataArray]:
-    """The data variables of a compact result that are in none of its requested `parts`."""
-    values = {name for part in parts.values() for name in part.data_vars}
-    return {
-        str(name): group[name]
-        for group in stored.values()
-        for name in group.data_vars
-        if name not in values
-    }
 
 
 def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:

@@ -80,7 +80,9 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     joiner = _Joiner(name, lazy, templates, fill_value, options.get("compat") == "override")
     result: Lazy
     if isinstance(corner, xr.DataArray):
-        key = corner.name or next(iter(next(it for it in parts if isinstance(it, Lazy))._written))
+        key = corner.name or next(
+            iter(next(part for part in parts if isinstance(part, Lazy))._written)
+        )
         result = DataArray._of({str(key): joiner.variable("", corner)})
         result._is_named = corner.name is not None
     else:
@@ -173,9 +175,10 @@ class _Joiner:
                     '  Take the first with compat="override", or all with data_vars="all".'
                 )
             return variables[having[0]]
-        each = [self._stretch(at, name, variables.get(at)) for at in range(len(self._parts))]
-        joined = concatenated(each, self._dim).transposed([*map(str, expected.dims)])
         arrays = [self._templates[at][name] if name else self._templates[at] for at in having]
+        dtype = max((array.dtype for array in arrays), key=lambda dtype: dtype.kind == "f")
+        each = [self._stretch(at, name, variables.get(at), dtype) for at in range(len(self._parts))]
+        joined = concatenated(each, self._dim).transposed([*map(str, expected.dims)])
         attributes = self._with_true_units(expected.attrs, arrays)
         if each[0].source and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
             return joined
@@ -195,10 +198,10 @@ class _Joiner:
             )
         return {key: value for key, value in attributes.items() if key != "units"}
 
-    def _stretch(self, place: int, name: str, variable: Variable | None) -> Variable:
-        """The `variable` of the part at this `place`, or else a gap, as long as that part."""
+    def _stretch(self, place: int, name: str, variable: Variable | None, dtype: Any) -> Variable:
+        """The `variable` of the part at this `place`, or else as long a gap among `dtype`s."""
         length = self._templates[place].sizes.get(self._dim, 1)
         if variable:
             is_short = length > 1 and self._dim not in variable.dims
             return variable.expanded(self._dim, length) if is_short else variable
-        return gap(self._dim, length, fill_values([name], self._fill_value).get(name))
+        return gap(self._dim, length, fill_values([name], self._fill_value).get(name), dtype)

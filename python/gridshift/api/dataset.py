@@ -77,6 +77,8 @@ class Lazy(
             if not hasattr(self._in_xarray, name):
                 if name in {*self._template().coords, *self.sizes}:
                     return self._coordinate(name)
+                if isinstance(self, Dataset) and name in self._describe().companions:
+                    return self[name]
                 if name in self.attrs:
                     return self.attrs[name]
         return super().__getattr__(name)
@@ -88,14 +90,17 @@ class Lazy(
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
         self, weights = for_arithmetic([self, weights], join="inner")
-        lazy = as_lazy(weights, beside=[self])
-        factors = lazy._operand("") if isinstance(lazy, Lazy) else literal(lazy)
-        if isinstance(weights, DataArray):
-            factors = call("checked_weight", [factors])
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
-            known = {*self.dims, *factors.dims}
             named = None if dim is None or dim is ... else self._reduced_dims(dim)
+            name = statistics.OF_REGIONS.get(statistic) if keep and not is_false(skipna) else None
+            if name and (by_region := self._weighted_by_region(name, weights, named)) is not None:
+                return by_region
+            lazy = as_lazy(weights, beside=[self])
+            factors = lazy._operand("") if isinstance(lazy, Lazy) else literal(lazy)
+            if isinstance(weights, DataArray):
+                factors = call("checked_weight", [factors])
+            known = {*self.dims, *factors.dims}
 
             def of(name: str, _: Variable) -> Variable:
                 x = self._operand(name)

@@ -44,7 +44,7 @@ def _text(name: str, given: dict[str, Any], is_netcdf: bool) -> str:
             kind = "NetCDF" if is_netcdf else "Zarr"
             raise RequestRefused(
                 f"the encoding of {name} has {key!r}, which Gridshift does not write to {kind}\n"
-                "  Leave it out. docs/reference.md lists the keys."
+                "  Leave it out. docs/encoding.md lists the keys."
             )
     return ",".join(f"{key}={value}" for key, value in settings.items() if value is not None)
 

@@ -14,7 +14,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api.computation import Computation, corner_of
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
 
@@ -60,7 +60,7 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
     if function in COMPARISONS:
         operands = _with_equal_ties(operands)
     if function in COMPARISONS | _NUMERIC | {"add"} and function not in ("float64", "mask"):
-        operands = [call("float64", [own]) if _has_boolean_gaps(own) else own for own in operands]
+        operands = [call("float64", [own]) if _has_promoting_gaps(own) else own for own in operands]
     places = [
         place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
     ]
@@ -112,43 +112,52 @@ def _is_boolean(operand: Any) -> bool:
     )
 
 
-def _has_boolean_gaps(operand: Any) -> bool:
-    """Whether `operand` has its type from booleans with an empty period, as `all` may give them.
+def _has_promoting_gaps(operand: Any) -> bool:
+    """Whether `operand` has its type from the extremes of booleans or bytes with an empty period.
 
-    Those are floats in xarray, so two of them add up to 2 (journal 667).
+    Those are floats in xarray, so two booleans add up to 2 (journal 667), and the root of a byte is
+    not taken in float16.
     """
     return isinstance(operand, Variable) and any(
-        _picks_booleans_with_gaps(operand.source, node)
+        _picks_whole_numbers_with_gaps(operand.source, node)
         for node in _origins_of_type(operand.node)
         if node.op == "aggregate" and node.fields["grouping"] and _function(node) in _KEEP_TYPES
     )
 
 
 @functools.lru_cache(maxsize=64)
-def _picks_booleans_with_gaps(source: str, aggregate: Node) -> bool:
-    """Asks the engine, unless `aggregate` is known to read numbers."""
+def _picks_whole_numbers_with_gaps(source: str, aggregate: Node) -> bool:
+    """Asks the engine, unless `aggregate` is known to read wider numbers than bytes."""
 
     def stored(node: Node) -> Any:
         copied = Variable(source, node.then("map", expr=[{"input": 0}]), "", ())
         objects, _ = Computation({"copied values": copied})._planned()
         return json.loads(objects["copied values/zarr.json"])
 
-    if any(map(_may_make_booleans, _origins_of_type(aggregate))):
+    may_be_bytes = any(map(_makes_bytes, with_all_inputs([aggregate])))
+    if may_be_bytes or any(map(_may_make_booleans, _origins_of_type(aggregate))):
         of_sum = {"functions": [{"name": "sum"}], "min_count": None, "quantile_dim": None}
-        total = replace(aggregate, fields={**aggregate.fields, **of_sum})
+        flags = aggregate.inputs[0].then("map", expr=[{"input": 0}, {"call": ["isnan", [0]]}])
+        total = replace(
+            aggregate, fields={**aggregate.fields, **of_sum}, inputs=(flags, *aggregate.inputs[1:])
+        )
         with contextlib.suppress(RequestRefused):  # The request itself will say why.
-            # A map stores only booleans in bytes, and their sum has a mask only if it needs one.
-            is_boolean = stored(aggregate)["data_type"] == "int8"
-            return is_boolean and "_FillValue" in stored(total)["attributes"]
+            # A sum of booleans has a mask only if it needs one.
+            is_whole = "int" in stored(aggregate)["data_type"]
+            return is_whole and "_FillValue" in stored(total)["attributes"]
     return False
+
+
+def _makes_bytes(node: Node) -> bool:
+    types = [_function(node)]
+    if node.op == "scan" and node.opened:
+        types = [node.opened.variables[name]["dtype"] for name in node.fields["variables"]]
+    return "int8" in types or "uint8" in types
 
 
 def _may_make_booleans(node: Node) -> bool:
     if node.op == "scan" and node.opened:
-        described = node.opened.variables
-        return any(
-            described[name]["dtype"] in ("int8", "uint8") for name in node.fields["variables"]
-        )
+        return _makes_bytes(node)
     is_of_user = node.op in ("scan", "literal", "function", "pick")
     return is_of_user or _function(node) in _PREDICATES | _KEEP_BOOLEANS - _KEEP_TYPES
 
@@ -203,7 +212,7 @@ def _may_split_ties(sums: Any, limit: Any) -> bool:
 
 
 def _cell_methods(source: str, origin: Node) -> str:
-    """That attribute of a scan or a literal."""
+    """The `cell_methods` attribute of a scan or a literal."""
     if origin.op == "literal":
         return origin.cell_methods
     (name,) = origin.fields["variables"]

@@ -71,7 +71,9 @@ def from_xarray(
     except (NotFromFiles, GridshiftError) as reason:
         if old_results.ADVICE in str(reason):  # A copy would hide what the engine has found.
             raise
-        lazy_bytes = sum(it.nbytes for it in data.variables.values() if not it._in_memory)
+        lazy_bytes = sum(
+            variable.nbytes for variable in data.variables.values() if not variable._in_memory
+        )
         if lazy_bytes > _MAX_COMPUTED_BYTES:
             raise RequestRefused(
                 f"this {type(given).__name__} of {size(lazy_bytes)} cannot be read from its files: "
@@ -105,8 +107,10 @@ def _final(attrs: Mapping[Any, Any]) -> dict[Any, Any]:
 
 def _without_auxiliary(data: xr.Dataset) -> list[Hashable]:
     """Without the bounds and grid mappings, which the engine carries along as coordinates."""
-    described = [it.attrs | it.encoding for it in data.variables.values()]
-    auxiliary = {str(it.get(key)) for it in described for key in ("bounds", "grid_mapping")}
+    described = [variable.attrs | variable.encoding for variable in data.variables.values()]
+    auxiliary = {
+        str(attributes.get(key)) for attributes in described for key in ("bounds", "grid_mapping")
+    }
     return [name for name in data.data_vars if name not in auxiliary]
 
 
@@ -277,9 +281,9 @@ class _Selection:
 
     def __init__(self, array: xr.DataArray, opened: Callable[[_Handle], _Place]) -> None:
         self._array, found = array, pieces(array.variable)
-        if not found or sum(math.prod(map(len, it.ranges)) for it in found) != array.size:
+        if not found or sum(math.prod(map(len, piece.ranges)) for piece in found) != array.size:
             raise NotFromFiles("it is empty")
-        self._is_kept = [isinstance(it, range) for it in found[0].index]
+        self._is_kept = [isinstance(along, range) for along in found[0].index]
         shifts = {(piece.leaf, self._shifts(piece)) for piece in found}
         parts = [self._part(leaf, own, opened) for leaf, own in shifts]
         self.parts = sorted(parts, key=lambda part: part.shifts, reverse=True)
@@ -288,10 +292,12 @@ class _Selection:
             self._append(earlier, later)
 
     def _shifts(self, piece: Piece) -> tuple[int, ...]:
-        if [isinstance(it, range) for it in piece.index] != self._is_kept:
+        if [isinstance(along, range) for along in piece.index] != self._is_kept:
             raise NotFromFiles("its parts have different dimensions")
         positions = iter(piece.position)
-        return tuple(it if isinstance(it, int) else it[0] - next(positions) for it in piece.index)
+        return tuple(
+            along if isinstance(along, int) else along[0] - next(positions) for along in piece.index
+        )
 
     def _part(self, leaf: Leaf, shifts: tuple[int, ...], opened: Callable[..., _Place]) -> _Part:
         place = opened(handle := _Handle(leaf))
@@ -300,7 +306,9 @@ class _Selection:
             raise NotFromFiles(f"{handle.variable} is not the data variable that it was")
         if place.is_zarr and _is_stale(leaf.backend.get_array()):
             raise NotFromFiles("its store's metadata is not the one that it was opened with")
-        ranges = [[str(it.attrs.get(key)) for key in VALID_RANGE] for it in (stored, self._array)]
+        ranges = [
+            [str(array.attrs.get(key)) for key in VALID_RANGE] for array in (stored, self._array)
+        ]
         if pieces(stored.variable)[0].leaf.decoding != leaf.decoding or ranges[0] != ranges[1]:
             raise NotFromFiles("it is not decoded as it is by default")
         if tuple(itertools.compress(stored.dims, self._is_kept)) != self._array.dims:
@@ -338,14 +346,20 @@ class _Selection:
                 box[dim] = at if is_kept else slice(start, start + 1)
         # The user may have selected by label, and these are positions (journal 789).
         lazy = lazy.isel(box)._pinned(box)
-        lazy = lazy._each(lambda it: it.squeezed(set(self._sizes).difference(self._array.dims)))
+        lazy = lazy._each(
+            lambda variable: variable.squeezed(set(self._sizes).difference(self._array.dims))
+        )
         if lazy.dtype != self._array.dtype:
             raise NotFromFiles(f"its type is not {lazy.dtype}")
         labels = lazy.coords
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
-            units = {str(it.attrs["units"]) for it in (own, labels[name]) if "units" in it.attrs}
+            units = {
+                str(coordinate.attrs["units"])
+                for coordinate in (own, labels[name])
+                if "units" in coordinate.attrs
+            }
             if len(units) > 1:
                 lazy = lazy.assign_coords({name: own.drop_attrs().assign_attrs(_final(own.attrs))})
         lazy = lazy._without_coordinates(set(labels).difference(kept))

@@ -8,10 +8,11 @@ from typing import Any
 import xarray as xr
 
 from gridshift.api.alignment import for_arithmetic
-from gridshift.api.computation import Computation, Merge
+from gridshift.api.computation import Computation
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.merge import as_dataset
 from gridshift.api.reductions import Dims
+from gridshift.api.request import Merge
 from gridshift.api.statistics import reduce_pair
 from gridshift.api.variable import Aggregate
 from gridshift.errors import RequestRefused

@@ -2,55 +2,109 @@
 
 It reads the options, the `source` and the `plan` as one JSON object, and prints the new plan. If it
 refuses them, it prints the reason and exits with status 2.
+
+The job waits for it, so plain regridding imports neither xarray nor zarr (journal 2021).
 """
 
 from __future__ import annotations
 
+import base64
 import gc
 import json
+import math
 import sys
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
-import xarray as xr
+import numpy as np
+from numcodecs import Zstd  # type: ignore[import-untyped]
 
-from gridshift.api import logical_plan
-from gridshift.api.dataset import DataArray
+from gridshift import engine, stores
+from gridshift.api import logical_plan, sparse
 from gridshift.api.logical_plan import Node
-from gridshift.api.regridding import grid_variables
-from gridshift.api.source import source
+from gridshift.api.operands import holding
 from gridshift.api.variable import Variable
-from gridshift.engine.command import REFUSED
 from gridshift.errors import GridshiftError, RequestRefused
-from gridshift.result import in_memory
-from gridshift.result.store import planned_objects
+from gridshift.plain import AnyVariable, PlainDataset, PlainVariable
 from gridshift.weights.grids import Grid
-from gridshift.weights.rectilinear import cell_areas
+from gridshift.weights.rectilinear import METHODS
+
+_CODING = {"scale_factor", "add_offset", "missing_value", "_Unsigned", "dtype"}
+"""The attributes with which only xarray knows a coordinate's values."""
+
+
+class _Schema:
+    """The metadata and the coordinates that the planner gives the arrays of a node."""
+
+    def __init__(self, source: str, node: Node) -> None:
+        plan = logical_plan.to_json([(node, {})], layout="rectilinear")
+        reply = engine.call("schema", source, plan=plan)
+        self._objects, (self.digests,) = reply["objects"], reply["label_digests"]
+        root = json.loads(base64.b64decode(self._objects["zarr.json"]))
+        self._nodes: dict[str, Any] = root["consolidated_metadata"]["metadata"]
+        self.sizes = {
+            name: dict(zip(node.get("dimension_names", ()), node["shape"], strict=True))
+            for name, node in self._nodes.items()
+            if node["node_type"] == "array" and self._chunk(name) is None
+        }
+        """The dimensions of each array that a job would write."""
+
+    def grid_variables(self, arrays: Iterable[str]) -> PlainDataset | None:
+        """The coordinates of `arrays`, and all bounds. None if any has to be decoded."""
+        coords = {name for array in arrays for name in self._coordinates_of(array)}
+        others = {name for array in self.sizes for name in self._coordinates_of(array)} - coords
+        variables: dict[Hashable, AnyVariable] = {}
+        for name in (name for name in self._nodes if name not in {*self.sizes, *others}):
+            if (variable := self._variable(name)) is None:
+                return None
+            variables[name] = variable
+        return PlainDataset(variables, [name for name in variables if name in coords])
+
+    def _coordinates_of(self, array: str) -> list[str]:
+        return [
+            *self.sizes[array],
+            *self._nodes[array].get("attributes", {}).get("coordinates", "").split(),
+        ]
+
+    def _chunk(self, name: str) -> bytes | None:
+        """A coordinate is one chunk in zstd, which is written with the metadata."""
+        text = self._objects.get(f"{name}/c{'.0' * len(self._nodes[name]['shape'])}")
+        return text and base64.b64decode(text)
+
+    def _variable(self, name: str) -> PlainVariable | None:
+        node = self._nodes[name]
+        attrs, dtype = dict(node.get("attributes", {})), str(node.get("data_type"))
+        if attrs.keys() & _CODING or not dtype.startswith(("int", "uint", "float")):
+            return None
+        values = np.empty(node["shape"], dtype)
+        Zstd().decode(self._chunk(name), values.reshape(-1))
+        if (fill := attrs.pop("_FillValue", None)) is not None and (
+            not isinstance(fill, str) or (values == np.frombuffer(base64.b64decode(fill))).any()
+        ):
+            return None
+        attrs.pop("coordinates", None)
+        return PlainVariable(tuple(node.get("dimension_names", ())), values, attrs)
 
 
 def with_weights(request: Mapping[str, Any]) -> str:
     """The request's plan, with the weights between its selections and its chunks."""
+    if request["regrid"] and request["regrid"].replace(".", "", 1).isdecimal():
+        request = {**request, "regrid": float(request["regrid"])}
     operators, nodes = request["plan"]["operators"], list[Node]()
     while operators[0]["op"] not in ("rechunk", "aggregate", "write"):
         operator = operators.pop(0)
         inputs = [operator["input"]] if "input" in operator else operator.get("inputs", [])
         nodes.append(_node(operator, [nodes[number] for number in inputs]))
-    arrays = _arrays_of(request["source"], nodes[-1])
+    schema = _Schema(request["source"], nodes[-1])
     # Each operator applies to all arrays of its input, so the steps of one serve them all.
-    name = max(arrays, key=lambda name: arrays[name].size)
-    dims = tuple(map(str, arrays[name].dims))
-    largest = DataArray._of({name: Variable(request["source"], nodes[-1], name, dims)})
-    if request["regions"]:
-        regions = largest.regions(
-            _variable_in(request["regions"], request), _areas(largest, request)
-        )
-        node = regions.mean()._operand(name).node
-        if sum(array.ndim > 1 and set(array.dims) <= set(dims) for array in arrays.values()) > 1:
-            node = _without_attributes(node)
-    else:
-        target, method = _target(request["regrid"]), request["regrid_method"]
-        node = largest.regrid(target, method, weights=request["regrid_weights"])._operand(name).node
+    name = max(schema.sizes, key=lambda name: math.prod(schema.sizes[name].values()))
+    largest = Variable(request["source"], nodes[-1], name, tuple(schema.sizes[name]))
+    if (node := _regridded(largest, schema, request)) is None:
+        from gridshift.api.grid_files import weighted
+
+        fields = [dims for dims in schema.sizes.values() if len(dims) > 1]
+        node = weighted(largest, request, sum({*dims} <= {*largest.dims} for dims in fields) > 1)
     *steps, write = operators
     for operator in steps:
         node = _node(operator, [node])
@@ -63,62 +117,43 @@ def _node(operator: Mapping[str, Any], inputs: Sequence[Node]) -> Node:
     return Node(operator["op"], fields, tuple(inputs))
 
 
-def _without_attributes(node: Node) -> Node:
-    """The relabellings that end in `node`, without the one that sets one array's `cell_methods`."""
-    if "attributes" in node.fields["change"]:
-        return node.inputs[0]
-    return Node(node.op, node.fields, (_without_attributes(node.inputs[0]), *node.inputs[1:]))
+def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) -> Node | None:
+    """The steps of `regrid`. None if the request needs xarray."""
+    if request["regrid"] is None or request["regrid_weights"]:
+        return None
+    own, target = schema.grid_variables([variable.name]), _target(request["regrid"])
+    if own is None or target is None:
+        return None
+    method = METHODS[request["regrid_method"] or "conservative"]
+    matrices = method(Grid.of(own, "the array"), target)
+    for dim in sorted(dim for matrix in matrices for dim in matrix.old):
+        variable = variable.select(dim, {"digest": schema.digests[dim]})
+    variable = sparse.regridded(variable, own, matrices)
+    for name, labels in target.coordinates().items():
+        variable = variable.with_coordinates([str(name)], of=holding(str(name), labels))
+    return variable.node
 
 
-def _arrays_of(location: str, node: Node) -> dict[str, xr.DataArray]:
-    objects, _ = planned_objects(location, logical_plan.to_json([(node, {})], layout="rectilinear"))
-    stored = in_memory.opened(objects)[""]
-    return {str(name): array for name, array in stored.data_vars.items()}
-
-
-def _opened(location: str) -> xr.Dataset:
+def _target(grid: str | float) -> Grid | None:
+    """The global grid of that step, or the grid of the source's variables if it has any."""
+    if not isinstance(grid, str):
+        return Grid.regular(grid)
     try:
-        return xr.open_dataset(location, decode_times=False)
-    except (OSError, ValueError, ImportError) as error:
-        raise RequestRefused(f"cannot read {location}: {error}") from error
-
-
-def _target(grid: str | None) -> Any:
-    """The step that `grid` spells, or the source at it. Only xarray opens one without variables."""
-    if grid is None or grid.replace(".", "", 1).isdecimal():
-        return grid and float(grid)
-    try:
-        lazy = source(grid)
-        return grid_variables(lazy[list(lazy)]) if "lat" not in list(lazy) else _opened(grid)
+        address = stores.of_source(grid)
+        names = list(engine.call("describe", address, "--no-dates")["variables"])
+        schema = _Schema(address, Node("scan", {"variables": names}))
     except RequestRefused:
-        return _opened(grid)
+        return None
+    variables = schema.grid_variables(schema.sizes)
+    return variables and Grid.find(variables)
 
 
-def _variable_in(named: str, request: Mapping[str, Any]) -> DataArray:
-    """The variable of `[NAME=]LOCATION`."""
-    name, _, location = named.partition("=") if "=" in named.split("/")[0] else ("", "", named)
-    dataset = source(location, absent_chunks=request["absent_chunks"])
-    if not name and len(dataset) != 1:
-        raise RequestRefused(f"{location} has {list(dataset)}\n  Name one, as in NAME={location}.")
-    return dataset[name or next(iter(dataset))]
-
-
-def _areas(array: DataArray, request: Mapping[str, Any]) -> DataArray | xr.DataArray | None:
-    if given := request["region_weights"]:
-        return None if given == "none" else _variable_in(given, request)
-    if (grid := Grid.find(grid_variables(array))) is None or not grid.is_rectilinear:
-        raise RequestRefused(
-            "the areas of the source's cells are unknown\n"
-            "  Give --region-weights a file that has them, or none."
-        )
-    return cell_areas(grid)
-
-
-if __name__ == "__main__":
+def main() -> None:
     warnings.simplefilter("ignore")
-    gc.freeze()  # The job waits for this process, whose exit would walk all imported objects.
     try:
         print(with_weights(json.load(sys.stdin)))
     except GridshiftError as refusal:
         print(refusal)
-        sys.exit(REFUSED)
+        sys.exit(engine.REFUSED)
+    finally:
+        gc.freeze()  # The exit would walk all imported objects.

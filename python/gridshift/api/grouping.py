@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -77,8 +78,10 @@ class Groupable(Relabelling, Reductions):
                 'groupby takes no Grouper objects\n  Name its keys, as in groupby("time.month"), '
                 "or give it a DataArray of labels. For a TimeResampler, use resample."
             )
-        if isinstance(group, str) and "." not in group and group in self.coords:
-            group = self._coordinate(group)
+        if isinstance(group, str) and (name := group.partition(".")[0]) in self.coords:
+            with contextlib.suppress(KeyError, AttributeError):  # `_key` says what is wrong.
+                is_labels = name == group or self.coords[name].ndim > 1
+                group = self._coordinate(group) if is_labels else group
         if isinstance(group, xr.DataArray) and group.ndim > 1:
             grouped = self._by_region(group, is_ordered=False)
             in_order = functools.partial(self._by_region, group, is_ordered=True)
@@ -135,7 +138,9 @@ class Groupable(Relabelling, Reductions):
         if how.functions[1:]:
             return Computation(reduced._variables)._made_of(reduced)
         if how.gives_labels() and getattr(self.coords.get(how.over[0]), "dtype", None) == "float32":
-            return reduced._each(lambda it: expressions.call("float32", [it]).with_quantity(it))
+            return reduced._each(
+                lambda variable: expressions.call("float32", [variable]).with_quantity(variable)
+            )
         return reduced
 
     def _reduced_dims(self, dim: Dims) -> tuple[str, ...]:
@@ -182,7 +187,9 @@ class Groupable(Relabelling, Reductions):
         (key,) = grouping.keys
         if key not in self.dims:
             raise RequestRefused(f"the other operand of a groupby needs the dimension {key!r}")
-        like = next(it for it in grouped._variables.values() if grouping.dim in it.dims)
+        like = next(
+            variable for variable in grouped._variables.values() if grouping.dim in variable.dims
+        )
         return self._each(lambda table: table.look_up(like, grouping, is_operator), [key])
 
 
@@ -255,7 +262,7 @@ class Resample(Reductions):
             return array.isel()
         if is_in_order and array._in_xarray is xr.DataArray and "quantile" not in how.names:
             (grouped,) = array._variables.values()
-            reduced = reduced._each(lambda it: it.relabel("share", grouped))
+            reduced = reduced._each(lambda variable: variable.relabel("share", grouped))
         return reduced if self._has_labels else reduced._without_coordinates([self._dim])
 
 
@@ -302,9 +309,13 @@ class GroupBy(Resample, Elementwise):
 
     def fillna(self, value: Any) -> Any:
         """The elements, with the `value` of their group in place of NaN."""
-        filled = self._array.fillna(self._apply("where", [True, value, self]))
+        values = self._apply("where", [True, value, self])
+        conflicting = self._array.coords.keys() - values.coords.keys()
+        filled = self._array.fillna(values)._without_coordinates(conflicting)
         return filled._changed(
-            lambda name, it: self._in_xarrays_order(it, self._array._variables.get(name, it))
+            lambda name, variable: self._in_xarrays_order(
+                variable, self._array._variables.get(name, variable)
+            )
         )
 
 

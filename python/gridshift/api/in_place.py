@@ -62,7 +62,9 @@ class InPlace(Computation):
 
         `names` has this object's name for each name in `part`. By default it is all, unchanged.
         """
-        for name, own in ({it: it for it in part._written} if names is None else names).items():
+        for name, own in (
+            {path: path for path in part._written} if names is None else names
+        ).items():
             holders = vars(part).setdefault("_holders", {})[name] = self._holders_of(own)
             holders[id(part), name] = part
         return part

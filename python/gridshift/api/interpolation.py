@@ -16,7 +16,7 @@ from gridshift.api.operands import literal
 from gridshift.api.reindex import Reindexing
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
-from gridshift.weights.matrix import Matrix, Stencil, along, linear, nearest, placed
+from gridshift.weights.matrix import Matrix, Stencil, linear, nearest, placed
 
 Method = Literal["linear", "nearest"]
 
@@ -170,14 +170,17 @@ def _matrix(
         if dim not in points:
             if new[dim] != sizes[dim]:
                 raise RequestRefused(f"the points do not have the array's length along {dim}")
-            positions = along(xr.Variable(dim, np.arange(sizes[dim])), [*new, "entry "]).values
+            positions = np.arange(sizes[dim]).reshape(
+                [-1 if own == dim else 1 for own in new] + [1]
+            )
             stencils[dim] = Stencil(positions, np.ones(positions.shape))
             continue
         origin = known[dim].values[0]
         labels, order = np.unique(_as_numbers(known.variables[dim], origin), return_index=True)
         if len(labels) < max(2, sizes[dim]) or not np.isfinite(labels).all():
             raise RequestRefused(f"interp needs two or more labels along {dim}, each only once")
-        at = _as_numbers(along(points[dim], list(new)), origin)
+        labels_at: Any = points[dim]
+        at = _as_numbers(labels_at.set_dims(list(new)), origin)
         is_inside = np.isfinite(at) if extrapolates else (labels[0] <= at) & (at <= labels[-1])
         stencil = (linear if method == "linear" else nearest)(labels, at)
         stencils[dim] = placed(stencil, order, is_inside)

@@ -135,7 +135,12 @@ def with_shared_coordinates(variables: Mapping[str, Variable]) -> dict[str, Vari
 
 def conflicting_coordinates(operands: Sequence[Computation]) -> set[str]:
     """The auxiliary coordinates on which the aligned `operands` of a function disagree."""
-    dims = {dim for operand in operands for it in operand._written.values() for dim in it.dims}
+    dims = {
+        dim
+        for operand in operands
+        for variable in operand._written.values()
+        for dim in variable.dims
+    }
     first: dict[str, Any] = {}
     conflicting = set()
     with contextlib.suppress(TypeError, ValueError):  # The engine says why they do not fit.

@@ -36,7 +36,7 @@ class Node:
 
     op: str
     fields: Mapping[str, Any]
-    """Those that are None are left out, and get the engine's defaults."""
+    """Fields that are None are left out, and get the engine's defaults."""
     inputs: tuple[Node, ...] = ()
     cell_methods: str = ""
     """For a literal, the attribute of that name, which says how its values were computed."""

@@ -40,13 +40,13 @@ def is_still_at(store: Any, path: str) -> bool:
 def _named_by(handles: list[Any]) -> Counter[tuple[int, int]]:
     """How many of `handles` have a path that now names each file."""
     named = Counter[tuple[int, int]]()
-    for it in handles:
+    for handle in handles:
         with contextlib.suppress(AttributeError, OSError, RuntimeError, TypeError, ValueError):
-            if not isinstance(it, io.FileIO):
-                name = it.filepath() if hasattr(it, "filepath") else it.filename
+            if not isinstance(handle, io.FileIO):
+                name = handle.filepath() if hasattr(handle, "filepath") else handle.filename
                 named[_identity(os.stat(name))] += 1
-            elif not it.closed:
-                named[_identity(os.stat(it.name))] += 1
+            elif not handle.closed:
+                named[_identity(os.stat(handle.name))] += 1
     return named
 
 
@@ -54,9 +54,9 @@ def _all_handles() -> list[Any]:
     """The files that Python, netCDF4 and h5py have opened, for xarray or for anyone else."""
     modules = {"io": "FileIO", "netCDF4": "Dataset", "h5py": "File"}
     kinds = {getattr(sys.modules[it], kind) for it, kind in modules.items() if it in sys.modules}
-    found = [it for it in gc.get_objects() if type(it) in kinds]
+    found = [handle for handle in gc.get_objects() if type(handle) in kinds]
     # A closed Dataset has the path of whichever file got its number.
-    return [it for it in found if not hasattr(it, "isopen") or it.isopen()]
+    return [handle for handle in found if not hasattr(handle, "isopen") or handle.isopen()]
 
 
 def _identity(status: os.stat_result) -> tuple[int, int]:

@@ -9,16 +9,17 @@ import itertools
 import zlib
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
-import xarray as xr
 
 from gridshift.api.logical_plan import Node
-from gridshift.api.old_results import check_is_not_old
-from gridshift.api.origins import Origin
 from gridshift.api.variable import DUMMY_DIM, Variable
 from gridshift.errors import RequestRefused
+from gridshift.plain import AnyVariable, PlainVariable
+
+if TYPE_CHECKING:  # `--regrid` starts without xarray (journal 2021).
+    import xarray as xr
 
 LITERAL_NAME = "values"
 """What the engine calls the array of a literal."""
@@ -34,6 +35,9 @@ _TYPES = frozenset(
 
 def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
     """`array` as a variable that belongs to no source. The plan holds it, with its labels."""
+    from gridshift.api.old_results import check_is_not_old
+    from gridshift.api.origins import Origin
+
     if not may_be_old_result:
         check_is_not_old(array)
     described = f"the xarray operand {array.name!r}" if array.name else "an xarray operand"
@@ -50,14 +54,14 @@ def literal(array: xr.DataArray, may_be_old_result: bool = False) -> Variable:
 
 def scalar(array: xr.DataArray) -> Variable:
     """`array`, which has no dimensions, as a variable that has its attributes."""
-    attributes = {key: it for key, it in array.attrs.items() if isinstance(it, str)}
+    attributes = {key: value for key, value in array.attrs.items() if isinstance(value, str)}
     variable = literal(array.reset_coords(drop=True), may_be_old_result=True)  # `source` checks.
     return variable.with_quantity(None, attributes)
 
 
 def list_of(numbers: np.ndarray) -> Variable:
     """A literal of one dimension, without labels."""
-    return _literal(xr.Variable("entry", numbers), {}, "", "")
+    return _literal(PlainVariable(("entry",), numbers), {}, "", "")
 
 
 def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
@@ -70,13 +74,13 @@ def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
         return False
 
     return operand.drop_vars(
-        [it for it in operand.coords if it not in operand.dims and is_known(it)]
+        [name for name in operand.coords if name not in operand.dims and is_known(name)]
     )
 
 
-def holding(name: str, coordinate: xr.Variable) -> Variable:
+def holding(name: str, coordinate: AnyVariable) -> Variable:
     """A literal whose only purpose is its `coordinate`."""
-    zeros = xr.Variable(coordinate.dims, np.broadcast_to(False, coordinate.shape))
+    zeros = PlainVariable(coordinate.dims, np.broadcast_to(False, coordinate.shape))
     advice = "Assign it to the result."
     return _literal(zeros, {name: coordinate}, f"the coordinate {name}", advice).squeezed(
         [DUMMY_DIM]
@@ -84,7 +88,7 @@ def holding(name: str, coordinate: xr.Variable) -> Variable:
 
 
 def _literal(
-    values: xr.Variable, coordinates: Mapping[Hashable, xr.Variable], described: str, advice: str
+    values: AnyVariable, coordinates: Mapping[Hashable, AnyVariable], described: str, advice: str
 ) -> Variable:
     """The literal of `values`. If they have no dimension, it has `DUMMY_DIM`."""
     too_large = RequestRefused(f"{described} is too large to be sent with the request\n  {advice}")
@@ -104,7 +108,7 @@ def _literal(
     return Variable("", node, LITERAL_NAME, dims, values.dtype == bool)
 
 
-def check_are_plain(name: Hashable, coordinate: xr.Variable) -> None:
+def check_are_plain(name: Hashable, coordinate: AnyVariable) -> None:
     """Refuses the labels that only pandas has: dates with a time zone, tuples and intervals."""
     if getattr(coordinate.dtype, "tz", None):
         raise RequestRefused(
@@ -118,7 +122,7 @@ def check_are_plain(name: Hashable, coordinate: xr.Variable) -> None:
         raise RequestRefused(f"the labels of {name} are intervals\n  Assign their middles first.")
 
 
-def check_labels_are_alike(coordinate: xr.Variable) -> None:
+def check_labels_are_alike(coordinate: AnyVariable) -> None:
     """Refuses labels that cannot be stored together, as joining two calendars gives."""
     if coordinate.dtype.hasobject and len({type(label) for label in coordinate.values.flat}) > 1:
         raise RequestRefused(
@@ -127,13 +131,21 @@ def check_labels_are_alike(coordinate: xr.Variable) -> None:
         )
 
 
-def _labels(name: Hashable, coordinate: xr.Variable) -> dict[str, Any]:
+def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
     """Labels as the engine would find them in a source."""
     values = coordinate.values
     if all(isinstance(label, str | bytes) for label in values.flat):
-        return {"text": [it.decode() if isinstance(it, bytes) else str(it) for it in values.flat]}
+        return {
+            "text": [
+                label.decode() if isinstance(label, bytes) else str(label) for label in values.flat
+            ]
+        }
     check_labels_are_alike(coordinate)
-    attributes = {key: it for key, it in coordinate.attrs.items() if isinstance(it, str)}
+    attributes = {key: value for key, value in coordinate.attrs.items() if isinstance(value, str)}
+    if values.dtype.name in _TYPES:
+        return _numbers(values, attributes)
+    import xarray as xr
+
     encoded = xr.Variable(coordinate.dims, values)
     if values.dtype.kind == "m":
         # The engine knows durations only as the numbers that are stored.

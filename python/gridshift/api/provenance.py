@@ -52,7 +52,7 @@ class Piece:
 
     @property
     def ranges(self) -> list[range]:
-        return [it for it in self.index if isinstance(it, range)]
+        return [along for along in self.index if isinstance(along, range)]
 
     def moved(self, by: Sequence[int]) -> Piece:
         return replace(self, position=tuple(a + b for a, b in zip(self.position, by, strict=True)))
@@ -83,16 +83,16 @@ class _Mosaic:
 
     def __getitem__(self, key: tuple[Any, ...]) -> _Mosaic:
         key = (*key, *[slice(None)] * (self.ndim - len(key)))
-        if not all(isinstance(it, int | np.integer | slice) for it in key):
+        if not all(isinstance(index, int | np.integer | slice) for index in key):
             raise NotFromFiles("it is indexed by a list or an array")
         spans = [range(length)[it] for length, it in zip(self.shape, key, strict=True)]
         if any(isinstance(span, range) and span.step != 1 for span in spans):
             raise NotFromFiles("it is sliced with a step")
         pieces = [kept for piece in self.pieces if (kept := piece.select(spans))]
-        return _Mosaic([len(it) for it in spans if isinstance(it, range)], self.dtype, pieces)
+        return _Mosaic([len(span) for span in spans if isinstance(span, range)], self.dtype, pieces)
 
     def __array_function__(self, function: Any, _: Any, args: Any, kwargs: Any) -> _Mosaic:
-        if function is not np.concatenate or not all(isinstance(it, _Mosaic) for it in args[0]):
+        if function is not np.concatenate or not all(isinstance(part, _Mosaic) for part in args[0]):
             self.__array__()
         axis, pieces = kwargs.get("axis", args[1] if args[1:] else 0), []
         ends = list(itertools.accumulate((part.shape[axis] for part in args[0]), initial=0))

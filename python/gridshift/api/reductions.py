@@ -129,7 +129,9 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
         is_listed = any(np.ndim(value) > 0 for value in given.values())
         return array._reduce(replace(_aggregate([call], keywords), listed_q=is_listed), dim)
 
-    described = [f"`{it.name}` is {it.help}." for it in spec.parameters.values()]
+    described = [
+        f"`{parameter.name}` is {parameter.help}." for parameter in spec.parameters.values()
+    ]
     reduce.__name__ = reduce.__qualname__ = spec.name
     reduce.__doc__ = "\n\n".join([spec.help, *described])
     vars(reduce)["__signature__"] = signature
@@ -150,7 +152,11 @@ def _signature_of(spec: ReductionSpec) -> Signature:
             positional("self"),
             *([positional(spec.required.name)] if spec.required else []),
             positional("dim", None),
-            *(optional(it, it.default) for it in spec.parameters.values() if it.default),
+            *(
+                optional(parameter, parameter.default)
+                for parameter in spec.parameters.values()
+                if parameter.default
+            ),
             Parameter("keywords", Parameter.VAR_KEYWORD),
         ]
     )

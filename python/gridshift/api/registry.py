@@ -50,7 +50,9 @@ class ReductionSpec:
     @property
     def required(self) -> ParameterSpec | None:
         """The parameter that has no default, if there is one."""
-        return next((it for it in self.parameters.values() if it.default is None), None)
+        return next(
+            (parameter for parameter in self.parameters.values() if parameter.default is None), None
+        )
 
 
 @cache
@@ -59,8 +61,10 @@ def reductions() -> Mapping[str, ReductionSpec]:
 
     def spec(declared: Mapping[str, Any]) -> ReductionSpec:
         parameters = {
-            it["name"]: ParameterSpec(it["name"], it["help"], it["kind"], it["default"])
-            for it in declared["parameters"]
+            parameter["name"]: ParameterSpec(
+                parameter["name"], parameter["help"], parameter["kind"], parameter["default"]
+            )
+            for parameter in declared["parameters"]
         }
         gives_label = declared["result"] == "coordinate"
         return ReductionSpec(declared["name"], declared["help"], parameters, gives_label)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from numbers import Real
 from typing import Any, Generic, Literal, Self, TypeVar
@@ -23,8 +23,6 @@ from gridshift.weights.matrix import Matrix
 from gridshift.weights.rectilinear import METHODS
 
 LazyT = TypeVar("LazyT", bound=Selections)
-_SHARE_TOLERANCE = 1e-6
-"""As in xESMF, a share of a cell's weight that is this close to 0 or 1 counts as that."""
 _CELL_METHODS = {"var": "variance", "std": "standard_deviation", "min": "minimum", "max": "maximum"}
 
 
@@ -68,14 +66,13 @@ class Regridding(Selections):
         else:
             grid, matrices = self._given_weights(GivenWeights.of(weights), target, method)
         statistic = "mean" if skipna or weights is None else "sum"
-        share = min(max(1 - float(na_thres), _SHARE_TOLERANCE), 1 - _SHARE_TOLERANCE)
-
-        def regridded(variable: Variable) -> Variable:
-            result = sparse.weighted(variable, matrices, statistic, share if skipna else None, True)
-            return variable if result is variable else _off_its_grid(result, self)
-
-        old = [dim for matrix in matrices for dim in matrix.old]
-        return self._pinned(old)._each(regridded)._with_coordinates(grid.coordinates())
+        old, own = [dim for matrix in matrices for dim in matrix.old], grid_variables(self)
+        threshold = float(na_thres) if skipna else None
+        return (
+            self._pinned(old)
+            ._each(lambda it: sparse.regridded(it, own, matrices, statistic, threshold))
+            ._with_coordinates(grid.coordinates())
+        )
 
     def _given_weights(
         self, given: GivenWeights, target: Any, method: str | None
@@ -112,20 +109,35 @@ class Regridding(Selections):
         matrix, coordinates = of_regions(self._template(), *given)
         return Regions(self._pinned(matrix.old), matrix, coordinates)
 
+    def _weighted_by_region(
+        self, name: str, weights: Any, over: Sequence[str] | None
+    ) -> Self | None:
+        """A weighted statistic in one read, if the `weights` are those of regions, as regionmask's.
+
+        A product with dense weights would read the array once for each region (journal 2023).
+        """
+        if not (over and isinstance(weights, xr.DataArray) and self._all_have(over)):
+            return None
+        new = [dim for dim in weights.dims if dim not in over]
+        kept = [key for key, it in weights.coords.items() if not {*it.dims} & {*over}]
+        is_plain = all(weights[key].ndim for key in kept) and {*new, *kept}.isdisjoint(
+            [*self.dims, *self.coords]
+        )
+        if len(new) != 1 or weights.ndim != len(over) + 1 or not is_plain:
+            return None
+        try:
+            matrix, coordinates = of_regions(self._template(), weights, None, are_fractions=False)
+        except RequestRefused:  # Such as weights that are negative, or change with time.
+            return None
+        reduced = Regions(self._pinned(matrix.old), matrix, coordinates)._reduce(name, True)
+        return reduced._each(lambda it: it.transposed(sorted(it.dims, key=new.__contains__)))
+
 
 def grid_variables(lazy: Computation) -> xr.Dataset:
     """The coordinates of `lazy`, and their bounds."""
     companions = lazy._describe().companions
     variables = {name: array.variable for name, array in companions.items()}
     return xr.Dataset(variables, lazy._template().coords)
-
-
-def _off_its_grid(variable: Variable, lazy: Computation) -> Variable:
-    """`variable` without the grid mapping and the cell measures that it had in `lazy`."""
-    described = grid_variables(lazy).variables.items()
-    mappings = [str(name) for name, array in described if "grid_mapping_name" in array.attrs]
-    removed = {"grid_mapping": None, "cell_measures": None}
-    return variable.relabel({"attributes": removed}).without_coordinates(mappings)
 
 
 def _target_grid(target: Any) -> Grid:
@@ -185,7 +197,7 @@ class Regions(Generic[LazyT]):
             result = sparse.weighted(variable, [self._matrix], statistic, share, is_extreme)
             if result is variable:
                 return variable
-            result = _off_its_grid(result, self._array)
+            result = sparse.off_its_grid(result, grid_variables(self._array))
             attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
             described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
             if statistic != "var":

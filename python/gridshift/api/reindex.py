@@ -15,7 +15,8 @@ import xarray as xr
 from gridshift.api.expressions import call
 from gridshift.api.operands import literal
 from gridshift.api.relabel import Relabelling
-from gridshift.api.take import Take, numbered, position_name
+from gridshift.api.selected import numbered, position_name
+from gridshift.api.take import Take
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
@@ -150,9 +151,8 @@ class Reindexing(Relabelling):
         fills = fill_values(self._written, fill_value)
 
         def padded(name: str, variable: Variable) -> Variable:
-            before, after = (
-                [gap(dim, width, fills.get(name))] if width else [] for width in widths
-            )
+            fill, dtype = fills.get(name), templates[name].dtype
+            before, after = ([gap(dim, width, fill, dtype)] if width else [] for width in widths)
             joined = concatenated([*before, variable, *after], dim).transposed(variable.dims)
             return with_attributes_of(joined, variable, templates[name].attrs)
 
@@ -176,12 +176,13 @@ class Reindexing(Relabelling):
         return self._changed(filled)
 
 
-def gap(dim: str, length: int, fill_value: Any) -> Variable:
-    """So many `fill_value`s, or NaN. Their small type leaves a concatenation that of its others."""
+def gap(dim: str, length: int, fill_value: Any, beside: np.dtype) -> Variable:
+    """`length` times `fill_value` or NaN, in a type that gives xarray's when joined `beside`."""
     if fill_value is None or np.isnan(fill_value):
-        fill_value = np.float32(np.nan)
-    elif (small := np.min_scalar_type(fill_value).type(fill_value)).item() == fill_value:
-        fill_value = small
+        fill_value = np.float64(np.nan) if beside.kind == "b" else np.float32(np.nan)
+    elif beside.kind == "f" or (beside.kind in "iu" and isinstance(fill_value, int | np.integer)):
+        small = np.min_scalar_type(fill_value).type(fill_value)
+        fill_value = small if small.item() == fill_value else fill_value
     return literal(xr.DataArray(np.full(length, fill_value), dims=dim))
 
 
@@ -202,7 +203,7 @@ def with_attributes_of(
 
 def are_same(ours: xr.Variable, theirs: xr.Variable) -> bool:
     """Whether two coordinates have equal values of one type. Dates must have one calendar."""
-    types = [(it.dtype, [*map(type, it.values.flat[:1])]) for it in (ours, theirs)]
+    types = [(labels.dtype, [*map(type, labels.values.flat[:1])]) for labels in (ours, theirs)]
     plain: Any = ours.to_base_variable()
     return types[0] == types[1] and bool(plain.equals(theirs.to_base_variable()))
 

@@ -109,7 +109,13 @@ class Relabelling(Selections):
     ) -> Self:
         def transposed(name: str, variable: Variable) -> Variable:
             array = expected[name] if isinstance(expected, xr.Dataset) else expected
-            return variable.transposed([str(dim) for dim in array.dims], with_coordinates)
+            ordered = variable.transposed([str(dim) for dim in array.dims], with_coordinates)
+            # In a Dataset `...` and the reversal apply to each coordinate by itself.
+            for key, labels in array.coords.variables.items() if with_coordinates else ():
+                if labels.dims != tuple(dim for dim in ordered.dims if dim in labels.dims):
+                    dims = [*dict.fromkeys([*map(str, labels.dims), *ordered.dims])]
+                    ordered = ordered.with_coordinates([str(key)], variable.transposed(dims, True))
+            return ordered
 
         return self._changed(transposed)
 

@@ -25,9 +25,10 @@ from gridshift.api.indexers import (
     without_periods,
 )
 from gridshift.api.operands import holding
-from gridshift.api.take import selected_by
+from gridshift.api.selected import selected_by
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
+from gridshift.plain import AnyVariable
 
 
 class Selections(InPlace, Elementwise):
@@ -56,6 +57,8 @@ class Selections(InPlace, Elementwise):
         latitudes descend. DataArrays of xarray along common dimensions select points.
         """
         chosen = {**(indexers or {}), **by_name}
+        for name in [name for name in chosen if name not in self.dims and name in self.coords]:
+            self = self._sel_by_auxiliary(name, chosen.pop(name), method, tolerance, drop)
         for dim, at in list(chosen.items()):
             if not method and has_odd_period(at):
                 chosen[dim] = at = without_periods(at, self.indexes.get(dim))
@@ -81,8 +84,26 @@ class Selections(InPlace, Elementwise):
                 for end in (np.nanmin(labels), np.nanmax(labels)):
                     self._is_one_label(dim, Nearest(end.item()))
         if by_xarray:
-            return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), by_xarray, drop)
+            return self._take_as(
+                lambda eager: eager.sel(by_xarray, method, tolerance), by_xarray, drop
+            )
         return self
+
+    def _sel_by_auxiliary(
+        self, name: str, at: Any, method: str | None, tolerance: Any, drop: bool
+    ) -> Self:
+        """`sel` by a coordinate that is not its dimension's own, as WRF's XTIME is not."""
+        if len(dims := self.coords[name].dims) != 1 or (isinstance(at, xr.DataArray) and at.ndim):
+            raise RequestRefused(
+                f"{name} is no dimension, so it must lie along one, and takes no DataArray\n"
+                "  Use swap_dims first, or mask the array with where."
+            )
+
+        def select(numbered: xr.Dataset) -> xr.Dataset:
+            indexed = numbered if name in numbered.xindexes else numbered.set_xindex(name)
+            return indexed.sel({name: at}, method, tolerance)
+
+        return self._take_as(select, dims, drop)
 
     def _has_durations(self, dim: str) -> bool:
         """Whether the labels of `dim` are durations, which the engine knows only as numbers."""
@@ -99,13 +120,17 @@ class Selections(InPlace, Elementwise):
         for dim, at in chosen.items():
             if dim not in by_xarray:
                 self = self._select(dim, index_selector(dim, at), not isinstance(at, slice), drop)
-        return self._take_as(lambda it: it.isel(by_xarray), by_xarray, drop) if by_xarray else self
+        return (
+            self._take_as(lambda eager: eager.isel(by_xarray), by_xarray, drop)
+            if by_xarray
+            else self
+        )
 
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
         """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
         keys = variables if isinstance(variables, list) else [variables]
         names = [name for key in keys for name in getattr(key, "dims", [key])]
-        return self._take_as(lambda it: it.sortby(variables, ascending=ascending), names)
+        return self._take_as(lambda eager: eager.sortby(variables, ascending=ascending), names)
 
     def chunk(self, chunks: Mapping[str, Any] | int | None = None, **by_name: Any) -> Self:
         """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
@@ -152,7 +177,7 @@ class Selections(InPlace, Elementwise):
     def _without_coordinates(self, names: Collection[Any]) -> Self:
         return self._each(lambda variable: variable.without_coordinates(names))
 
-    def _with_coordinates(self, coordinates: Mapping[Hashable, xr.Variable]) -> Self:
+    def _with_coordinates(self, coordinates: Mapping[Hashable, AnyVariable]) -> Self:
         """The same variables, each with those of the `coordinates` that fit it by position."""
         holders = {str(name): holding(str(name), labels) for name, labels in coordinates.items()}
 
@@ -238,4 +263,6 @@ class Selections(InPlace, Elementwise):
         """The same object with a `change` of each variable that has `dim`."""
         # If none has it, the engine says so, and names the dimension that may have been meant.
         is_unknown = dim not in self.dims
-        return self._each(lambda it: change(it) if is_unknown or dim in it.dims else it)
+        return self._each(
+            lambda variable: change(variable) if is_unknown or dim in variable.dims else variable
+        )

@@ -26,7 +26,7 @@ _MAX_TESTED_NUMBERS = 128
 
 
 class Shorthands(Combining, Groupable):
-    """Those that Datasets and DataArrays share."""
+    """The shorthands that Datasets and DataArrays share."""
 
     def pipe(self, func: Callable[..., T], *args: Any, **kwargs: Any) -> T:
         """`func(self, *args, **kwargs)`, which is called here and now."""
@@ -53,28 +53,28 @@ class Shorthands(Combining, Groupable):
     def drop_sel(self, labels: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """All but the elements with these labels."""
         given = {**(labels or {}), **by_name}
-        return self._take_as(lambda it: it.drop_sel(given), given)
+        return self._take_as(lambda eager: eager.drop_sel(given), given)
 
     def drop_isel(self, indexers: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """All but the elements at these positions."""
         given = {**(indexers or {}), **by_name}
-        return self._take_as(lambda it: it.drop_isel(given), given)
+        return self._take_as(lambda eager: eager.drop_isel(given), given)
 
     def drop_duplicates(self, dim: Any, *, keep: Any = "first") -> Self:
         """One element for each label of `dim`, as after concatenating periods that overlap."""
-        return self._take_as(lambda it: it.drop_duplicates(dim, keep=keep), as_names(dim))
+        return self._take_as(lambda eager: eager.drop_duplicates(dim, keep=keep), as_names(dim))
 
     def head(self, indexers: Any = None, **by_name: int) -> Self:
         """The first so many elements along some dimensions, or 5 along each."""
-        return self._take_as(lambda it: it.head(indexers, **by_name), by_name or self.dims)
+        return self._take_as(lambda eager: eager.head(indexers, **by_name), by_name or self.dims)
 
     def tail(self, indexers: Any = None, **by_name: int) -> Self:
         """The last so many elements along some dimensions, or 5 along each."""
-        return self._take_as(lambda it: it.tail(indexers, **by_name), by_name or self.dims)
+        return self._take_as(lambda eager: eager.tail(indexers, **by_name), by_name or self.dims)
 
     def thin(self, indexers: Any = None, **by_name: int) -> Self:
         """Every nth element along some dimensions."""
-        return self._take_as(lambda it: it.thin(indexers, **by_name), by_name or self.dims)
+        return self._take_as(lambda eager: eager.thin(indexers, **by_name), by_name or self.dims)
 
     def reset_coords(self, names: Any = None, *, drop: bool = False) -> Self:
         """The same values without these coordinates, or all that are no index. It needs `drop`."""
@@ -173,7 +173,7 @@ class Shorthands(Combining, Groupable):
 
 
 class ArrayShorthands(Shorthands):
-    """Those that only DataArrays have here."""
+    """The shorthands that only DataArrays have here."""
 
     @property
     def T(self) -> Self:
@@ -193,7 +193,7 @@ class ArrayShorthands(Shorthands):
 
 
 class DatasetShorthands(Shorthands):
-    """Those that only Datasets have."""
+    """The shorthands that only Datasets have."""
 
     def rename_vars(self, name_dict: Mapping[str, str] | None = None, **by_name: str) -> Self:
         """The Dataset with other names for variables, and for coordinates that are no index."""

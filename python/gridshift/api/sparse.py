@@ -11,7 +11,11 @@ from gridshift.api.operands import list_of
 from gridshift.api.take import Take
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
+from gridshift.plain import AnyDataset
 from gridshift.weights.matrix import Matrix
+
+_SHARE_TOLERANCE = 1e-6
+"""As in xESMF, a share of a cell's weight that is this close to 0 or 1 counts as that."""
 
 
 def weighted(
@@ -50,6 +54,29 @@ def weighted(
     }
     node = Node("sparse_weights", fields, (variable.node, *arrays))
     return replace(variable, node=node, dims=tuple(dims), is_boolean=False)
+
+
+def regridded(
+    variable: Variable,
+    grid: AnyDataset,
+    matrices: Sequence[Matrix],
+    statistic: str = "mean",
+    na_thres: float | None = 1.0,
+) -> Variable:
+    """`variable`, taken from its `grid` to another. Without `na_thres`, no NaN is skipped."""
+    share = None
+    if na_thres is not None:
+        share = min(max(1 - na_thres, _SHARE_TOLERANCE), 1 - _SHARE_TOLERANCE)
+    result = weighted(variable, matrices, statistic, share, keeps_float32=True)
+    return variable if result is variable else off_its_grid(result, grid)
+
+
+def off_its_grid(variable: Variable, grid: AnyDataset) -> Variable:
+    """`variable` without the grid mapping and the cell measures that it had on its `grid`."""
+    described = grid.variables.items()
+    mappings = [str(name) for name, array in described if "grid_mapping_name" in array.attrs]
+    removed = {"grid_mapping": None, "cell_measures": None}
+    return variable.relabel({"attributes": removed}).without_coordinates(mappings)
 
 
 @functools.lru_cache(maxsize=4)

@@ -19,7 +19,8 @@ from gridshift.api.computation import template_of
 from gridshift.api.indexers import as_names
 from gridshift.api.logical_plan import Node
 from gridshift.api.reindex import Reindexing, fill_values, with_neighbours_in_gaps
-from gridshift.api.take import Take, TakeArrays, numbered, position_name
+from gridshift.api.selected import TakeArrays, numbered, position_name
+from gridshift.api.take import Take
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -99,7 +100,9 @@ class Stacking(Reindexing):
 
     def _with_stacked_index(self, like: Any, dim: str) -> Any:
         """The xarray object `like`, with the MultiIndex that `stack` has given `dim`, if any."""
-        stack, names = _stack_of([it.node for it in self._written.values() if dim in it.dims], dim)
+        stack, names = _stack_of(
+            [variable.node for variable in self._written.values() if dim in variable.dims], dim
+        )
         along = {name for name, labels in like.coords.variables.items() if labels.dims == (dim,)}
         if not stack or dim in like.coords or not {*names.values()} <= along:
             return like

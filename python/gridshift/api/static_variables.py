@@ -20,7 +20,7 @@ from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
 _KEEP_ONE_VALUE = {"sum", "mean", "min", "max", "median", "quantile"}
-"""The reductions that xarray does not apply to a variable without any of the dimensions."""
+"""The reductions that xarray does not apply to a variable that has only other dimensions."""
 
 
 def reduce(
@@ -49,6 +49,9 @@ def _reduced(variable: Variable, how: Aggregate, template: Callable[[], xr.Datas
     over = tuple(dim for dim in how.over if dim in variable.dims)
     is_grouped = how.grouped and how.grouped.dim in variable.dims
     is_unchanged = how.functions[1:] or ({*how.names} <= _KEEP_ONE_VALUE and not how.replacement)
+    is_extreme = how.names in (("min",), ("max",)) and not how.min_count  # It keeps its type.
+    if not (variable.dims or how.functions[1:] or is_extreme) and _holds_numbers(variable):
+        is_unchanged = False
     if over or not is_unchanged:
         fitted = replace(how, over=over, grouped=how.grouped if is_grouped else None)
         return variable.aggregate(fitted, in_dataset=True)
@@ -56,6 +59,10 @@ def _reduced(variable: Variable, how: Aggregate, template: Callable[[], xr.Datas
         scalars = [str(name) for name, labels in template().coords.items() if not labels.ndim]
         variable = variable.without_coordinates(scalars)
     return variable.without_attributes() if how.bare else variable
+
+
+def _holds_numbers(variable: Variable) -> bool:
+    return template_of(variable).dtype.kind in "biuf"
 
 
 def _groups(
@@ -70,7 +77,7 @@ def _groups(
     has_gaps = (
         template_of(replace(ones, source=smallest.source).with_quantity(None)).dtype.kind == "f"
     )
-    if has_gaps or template_of(smallest).dtype.kind not in "biuf":
+    if has_gaps or not _holds_numbers(smallest):
         return call("equal", [ones, 1]), has_gaps
     # Labels in the plan would tie it to the selected times, and to the source's present length.
     is_missing = call("isnan", [smallest])
@@ -80,9 +87,9 @@ def _groups(
 
 
 def _repeated(static: Variable, is_group: Variable, has_gaps: bool) -> Variable:
-    """`static` for each group. The groups lead, unless they have several keys."""
+    """`static` for each group. The groups lead, unless it has them or they have several keys."""
     static = static.without_coordinates(is_group.dims)
-    order = [0, 1] if is_group.dims[1:] else [1, 0]
+    order = [0, 1] if is_group.dims[1:] or is_group.dims[0] in static.dims else [1, 0]
     if has_gaps:
         repeated = call("mask", [static, is_group], order)
     else:

@@ -21,9 +21,14 @@ def _of_result(name: str) -> Callable[..., Any]:
 
 
 class Values(Relabelling):
-    """Those that Datasets and DataArrays share."""
+    """The ways to get values that Datasets and DataArrays share."""
 
     to_dataframe, to_pandas, to_dict = map(_of_result, ("to_dataframe", "to_pandas", "to_dict"))
+
+    @property
+    def loc(self) -> _ByLabel:
+        """`sel` in brackets, as in `x.loc["2019"]`, or with a dict of dimensions."""
+        return _ByLabel(self)
 
     def load(self, **options: Any) -> Any:
         """The same as `compute`. This object stays lazy, so go on with the one that is returned."""
@@ -31,7 +36,7 @@ class Values(Relabelling):
 
 
 class ArrayValues(Values, ArraySchema):
-    """Those that only DataArrays have."""
+    """The ways to get values that only DataArrays have."""
 
     to_numpy, to_series, to_masked_array = map(
         _of_result, ("to_numpy", "to_series", "to_masked_array")
@@ -80,15 +85,19 @@ class ArrayValues(Values, ArraySchema):
 
     def _at(self, key: Any) -> Self:
         """What xarray selects with `[key]`: by position, along the dimensions in their order."""
+        return self.isel(self._by_dimension(key))
+
+    def _by_dimension(self, key: Any) -> Mapping[str, Any]:
+        """The indexer that `[key]` has for each dimension."""
         if isinstance(key, Mapping):
-            return self.isel(key)
+            return key
         indexers = list(key) if isinstance(key, tuple) else [key]
         dots = [place for place, indexer in enumerate(indexers) if indexer is ...]
         if dots[1:] or len(indexers) - len(dots) > len(self.dims):
             raise RequestRefused(f"there are too many indices for the dimensions {self.dims}")
         for place in dots:
             indexers[place : place + 1] = [slice(None)] * (len(self.dims) - len(indexers) + 1)
-        return self.isel(dict(zip(self.dims, indexers, strict=False)))
+        return dict(zip(self.dims, indexers, strict=False))
 
     def _only_element(self) -> Any:
         if self.size != 1:
@@ -96,3 +105,15 @@ class ArrayValues(Values, ArraySchema):
                 f"an array of {self.size:,} elements is no scalar\n  Select or reduce it first."
             )
         return self.compute().squeeze()
+
+
+class _ByLabel:
+    def __init__(self, lazy: Values) -> None:
+        self._lazy = lazy
+
+    def __getitem__(self, key: Any) -> Any:
+        if isinstance(self._lazy, ArrayValues):
+            key = self._lazy._by_dimension(key)
+        elif not isinstance(key, Mapping):
+            raise RequestRefused('a Dataset\'s loc takes a dictionary, as in loc[{"time": "2019"}]')
+        return self._lazy.sel(key)

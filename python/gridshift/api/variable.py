@@ -8,13 +8,15 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from gridshift.api.logical_plan import Node
-from gridshift.api.periods import Grouping
 from gridshift.api.registry import reductions
 from gridshift.errors import RequestRefused
 from gridshift.stores import Address
+
+if TYPE_CHECKING:  # `--regrid` starts without pandas (journal 2021).
+    from gridshift.api.periods import Grouping
 
 DUMMY_DIM = "one element"
 """A dimension of length 1, for an operator that needs a dimension where there is none."""

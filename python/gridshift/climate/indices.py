@@ -105,7 +105,9 @@ def gsl(
         raise RequestRefused('the growing season needs periods of a year, such as freq="YS"')
     lengths, mid_date = periods.days.values, _day_of_every_year(mid_date, periods.time)
     dates = np.split(periods.time.dt.strftime("%m-%d").values, np.cumsum(lengths)[:-1])
-    middles = [own.argmax() if own.any() else np.nan for own in (it == mid_date for it in dates)]
+    middles = [
+        own.argmax() if own.any() else np.nan for own in (year == mid_date for year in dates)
+    ]
     # Each window of six days is known by its first day, which is counted from the period's start.
     starts = np.concatenate([np.arange(days) - (_SPELL_DAYS - 1.0) for days in lengths])
     start, middle = periods.time.copy(data=starts), np.repeat(middles, lengths)

@@ -57,6 +57,7 @@ def _spelled_for_pint(units: object) -> str:
     scale = r"(?:deg(?:ree)?s?|°|º)?[ _.]*(c|f|k)(?:elsius|ahrenheit|elvins?)?"
     if found := re.fullmatch(scale, text.lower()):
         return _SCALES[found[1]]
+    text = re.sub(r"^Kg", "kg", text)  # As the NCEP reanalyses have it.
     text = re.sub(r"^(kg(?=m)|mm(?=[sdh]))", r"\1 ", text)
     text = re.sub(r"(?<=[A-Za-z])(?:\*\*|\^)?([-+]?\d+)", r"**\1 ", text)
     return re.sub(r"\.(?=[A-Za-z])", " ", text)

@@ -38,7 +38,7 @@ class Edit:
         return cls(mode or modes[0], append_dim, region)
 
     def may_create(self) -> bool:
-        """Whether it writes a whole result where there is no store."""
+        """Whether the edit writes a whole result where there is no store."""
         return self.mode != "r+" and self.append_dim is None and self.region is None
 
 

@@ -58,7 +58,7 @@ class Opened:
 
 
 def _has_unequal_chunks(store: Store) -> bool:
-    """Whether it is a rechunk into periods, in either layout."""
+    """Whether `store` holds a rechunk into periods, in either layout."""
     root = read_document(store, "zarr.json") or {"attributes": read_document(store, ".zattrs")}
     nodes = (root.get("consolidated_metadata") or {}).get("metadata", {}).values()
     grids = {node["chunk_grid"]["name"] for node in nodes if "chunk_grid" in node}

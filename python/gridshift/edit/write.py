@@ -9,6 +9,7 @@ import os
 import random
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import cast
@@ -55,7 +56,7 @@ class NewData:
     """The request whose result is to go into a store."""
 
     request: str
-    """Its source and its plan."""
+    """The source and the plan of the new data."""
     variables: Collection[str]
     planned: Mapping[str, bytes]
     """The metadata and coordinates of its result."""
@@ -85,7 +86,13 @@ def write(edit: Edit, data: NewData, target: Target) -> xr.Dataset:
         if answer["applied"]:
             return _opened(target, answer.get("snapshot"))
         time.sleep(random.uniform(0, 0.2 * attempt))
-        target = Target.open(target.location)
+        was_ours, target = target.version is not None, Target.open(target.location)
+        if was_ours and target.version is None and target.store is not None:
+            warnings.warn(
+                f"another program has changed {target.location}, so it is an ordinary Zarr store "
+                "from now on: open it with xarray. Gridshift can still append to it.",
+                stacklevel=4,
+            )
         # Another caller may have finished this edit, and have removed the record of that.
         history = Opened.any_store(_existing(target)).stored.attrs.get("history", "")
         if edit.append_dim and description in history.splitlines():

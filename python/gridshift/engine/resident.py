@@ -7,8 +7,10 @@ it, and only if a new one would start in the same surroundings.
 
 from __future__ import annotations
 
+import array
 import atexit
 import contextlib
+import io
 import json
 import os
 import resource
@@ -25,6 +27,7 @@ from gridshift.engine import command
 from gridshift.engine.command import Command, Report
 from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import Failure, GridshiftError, RequestRefused
+from gridshift.threads import in_thread
 
 _QUERIES = ("describe", "plan", "reductions", "schema")
 """The commands that change nothing, and so may be ended or repeated at any moment."""
@@ -32,8 +35,12 @@ _MAX_IDLE_ENGINES = 4
 _MAX_IDLE_BYTES = 256 << 20
 """An engine that holds more memory after a call is ended."""
 _MAX_LOG_BYTES = 2000
-_ALLOCATOR = f"glibc.malloc.mmap_threshold={32 << 20}:glibc.malloc.trim_threshold={_MAX_IDLE_BYTES}"
-"""Freed memory stays with the engine, since faulting it in again takes longer than most work."""
+_ALLOCATOR = ":".join(
+    f"glibc.malloc.{setting}"
+    for setting in (f"mmap_threshold={32 << 20}", f"trim_threshold={_MAX_IDLE_BYTES}", "hugetlb=1")
+)
+"""Freed memory stays with the engine, since faulting it in again takes longer than most work.
+Large allocations get transparent huge pages."""
 
 
 class EngineEnded(GridshiftError):
@@ -68,6 +75,31 @@ class _Surroundings(NamedTuple):
         )
 
 
+class _Receiver(io.RawIOBase):
+    """Reads a socket, and keeps the further streams that the engine passes over it."""
+
+    def __init__(self, source: socket.socket) -> None:
+        self._source = source
+        self.streams: list[io.BufferedReader] = []
+
+    def readable(self) -> bool:
+        return True
+
+    def fileno(self) -> int:
+        return self._source.fileno()
+
+    def readinto(self, buffer: Any) -> int:
+        room = socket.CMSG_SPACE(array.array("i").itemsize)
+        length, passed, _, _ = self._source.recvmsg_into([buffer], room, socket.MSG_CMSG_CLOEXEC)
+        for _, _, descriptors in passed:
+            self.streams += [os.fdopen(own, "rb") for own in array.array("i", descriptors)]
+        return length
+
+    def close_streams(self) -> None:
+        while self.streams:
+            self.streams.pop().close()
+
+
 class Engine:
     """One `gridshift serve`. It ends when its socket closes, as that does however Python ends."""
 
@@ -79,7 +111,8 @@ class Engine:
             with theirs:
                 for end in (self._socket, theirs):
                     end.setblocking(True)  # Whatever `socket.setdefaulttimeout` has said.
-                self._output = self._socket.makefile("rb")
+                self._receiver = _Receiver(self._socket)
+                self._output = io.BufferedReader(self._receiver)
                 close_in_forks(self._output)
                 self._process = subprocess.Popen(
                     [surroundings.binary, "serve", "--json"],
@@ -111,10 +144,29 @@ class Engine:
             raise (RequestRefused if report["state"] == "refused" else GridshiftError).of(failure)
         return report
 
-    def read_into(self, buffer: Any) -> None:
-        """Fills `buffer` with the next bytes that the command prints."""
-        if self._output.readinto(buffer) != len(buffer):
-            raise self._ended()
+    def read_into(self, buffers: Sequence[Sequence[Any]]) -> None:
+        """Fills the `buffers` of each of the command's streams, on a thread for each stream."""
+        streams: list[io.BufferedIOBase] = [self._output, *self._receiver.streams]
+        filled = []
+        if len(streams) != max(len(buffers), 1):
+            raise EngineEnded("this process has no descriptor left for a stream")
+
+        def fill(number: int) -> None:
+            with contextlib.suppress(OSError, ValueError):  # An interrupt closes the stream.
+                if all(streams[number].readinto(own) == len(own) for own in buffers[number]):
+                    filled.append(number)
+
+        threads = []
+        for number in reversed(range(len(buffers))):
+            if thread := number and in_thread(fill, number):
+                threads.append(thread)
+            else:
+                fill(number)
+        for thread in threads:
+            thread.join()
+        self._receiver.close_streams()
+        if len(filled) != len(buffers):
+            raise EngineEnded("its result is cut short")
 
     def _ended(self) -> EngineEnded:
         status = self._process.wait()
@@ -128,12 +180,15 @@ class Engine:
                 return bool(psutil.Process(self._process.pid).memory_info().rss <= _MAX_IDLE_BYTES)
         return False
 
-    def close(self) -> None:
+    def close(self, waits: bool = True) -> None:
         """Ends the engine, unless it is the parent's of this fork."""
+        is_running = self._process.poll() is None and self.surroundings.pid == os.getpid()
+        if is_running:
+            self._process.kill()
+        self._receiver.close_streams()
         for own in (self._output, self._socket, self._log):
             own.close()
-        if self._process.poll() is None and self.surroundings.pid == os.getpid():
-            self._process.kill()
+        if is_running and (waits or not in_thread(self._process.wait)):
             # A process that waits for a dead file server cannot end.
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._process.wait(timeout=1)
@@ -173,6 +228,10 @@ def asking(arguments: Sequence[str], plan: str | None) -> Iterator[tuple[Engine,
         yield engine, report
         if is_kept := len(_idle) < _MAX_IDLE_ENGINES and engine.is_worth_keeping():
             _idle.append(engine)
+        else:
+            # The kernel takes a tenth of a second to free each gigabyte.
+            engine.close(waits=False)
+            engine = None
     finally:
         if engine and not is_kept:
             engine.close()

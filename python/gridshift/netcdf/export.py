@@ -126,7 +126,7 @@ class NetCdfExport:
         except (OSError, RuntimeError) as error:
             raise GridshiftError(f"cannot write {self._path}: {error}\n  {kept}") from error
         finally:
-            shutil.rmtree(folder, ignore_errors=True)
+            files.remove(folder)
         return list(map(str, parts))
 
     def _copy(self, part: xr.Dataset, new: Path) -> Path:
@@ -214,7 +214,7 @@ class NetCdfExport:
             return
         read = engine.call("schema", self._source, "--files", plan=self._plan)["files"]
         # A link among `replaced` is itself replaced, which harms only a source that names it.
-        names = (os.path.join(os.path.realpath(it.parent), it.name) for it in map(Path, read))
+        names = (os.path.join(os.path.realpath(file.parent), file.name) for file in map(Path, read))
         if both := replaced.intersection([*names, *map(os.path.realpath, read)]):
             raise _refusal(min(both), "the request reads it", "Choose another name.")
 

@@ -5,15 +5,22 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import os
+import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
 
+from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import DestinationInUse, RequestRefused
+from gridshift.threads import in_thread
 
 _ACCESS_ACL = "system.posix_acl_access"
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_MAX_HELD_FILES = 128
+"""Of a process's usual 1,024 descriptors."""
+_MIN_HELD_BYTES = 1 << 20
 Version = tuple[int, int, int] | None
 """The inode, the size and the modification time of a file, or None if there is no such file."""
 
@@ -127,6 +134,26 @@ def _create_folders(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for path in missing:
         sync(path.parent)
+
+
+def remove(folder: Path) -> None:
+    """Removes `folder` as far as it can. The space of its large files is freed a moment later.
+
+    The kernel frees a file at its last `close`, which takes half as long as writing it did. So a
+    thread does that, or else the end of the process (journal 2132).
+    """
+    held = contextlib.ExitStack()
+    found = ((path, path.lstat()) for path in folder.rglob("*"))
+    large = (path for path, status in found if status.st_size >= _MIN_HELD_BYTES)
+    with contextlib.suppress(OSError):
+        for path in itertools.islice(large, _MAX_HELD_FILES):
+            with no_fork:
+                close_in_forks(held.enter_context(path.open("rb", buffering=0)))
+    shutil.rmtree(folder, ignore_errors=True)
+    # NFS keeps a name for a file that is open.
+    if os.path.lexists(folder) or not in_thread(held.close):
+        held.close()
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def sync(path: Path) -> None:

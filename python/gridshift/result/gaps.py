@@ -6,14 +6,14 @@ from typing import Any
 
 import numpy as np
 
+from gridshift.errors import IncompleteResult
 from gridshift.result.concat import Key, Readable
 
 
 class WithGaps:
     """`stored`, in a type that has room for a gap wherever `present` is False.
 
-    A gap is NaN. In dates, and in integers that float64 would round, it is the end of the range of
-    64 bits, which is NaT.
+    A gap is NaN, so integers become floats. In dates and durations it is the least int64, or NaT.
     """
 
     def __init__(self, stored: Readable, present: Readable, attrs: dict[str, Any]) -> None:
@@ -23,16 +23,24 @@ class WithGaps:
             is_unsigned = str(attrs["_Unsigned"]).lower() == "true"
             self._meant = np.dtype(f"{'u' if is_unsigned else 'i'}{stored.dtype.itemsize}")
         self._gap: np.generic = np.float64("nan")
-        if self._meant == np.uint64:
-            self._gap = np.uint64(np.iinfo("u8").max)
-        elif self._meant == np.int64 or " since " in str(attrs.get("units")):
+        if " since " in str(attrs.get("units")) or "timedelta64" in str(attrs.get("dtype")):
             kind = np.float64 if self._meant.kind == "f" else np.int64
             self._gap = kind(np.iinfo("i8").min)
         self.dtype = self._gap.dtype
 
     def __getitem__(self, key: Key) -> np.ndarray:
-        values = np.asarray(self._stored[key]).astype(self._meant).astype(self.dtype)
-        return np.where(self._present[key], values, self._gap)
+        present = np.asarray(self._present[key])
+        values = np.asarray(self._stored[key]).astype(self._meant)
+        shown = values.astype(self.dtype)
+        if self._meant.kind in "iu" and self.dtype.kind == "f":
+            is_large = present & (np.abs(shown) >= 2**53)
+            # Unlike NumPy, Python compares an integer with a float exactly.
+            if values[is_large].tolist() != shown[is_large].tolist():
+                raise IncompleteResult(
+                    "an unfinished array is shown in float64, which would round its integers\n"
+                    "  Finish the result, and open it again."
+                )
+        return np.where(present, shown, self._gap)
 
 
 def attrs_with_gaps(attrs: dict[str, Any]) -> dict[str, Any]:

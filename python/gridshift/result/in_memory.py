@@ -19,6 +19,7 @@ from gridshift.engine import Report
 from gridshift.engine.progress import progress_bar
 from gridshift.engine.resident import Engine, EngineEnded, asking
 from gridshift.engine.status import JobStatus
+from gridshift.errors import Failure, JobFailed
 from gridshift.escape import escape
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.store import DATE_KEYS, attrs_of, is_written_by_job, store_of
@@ -41,10 +42,15 @@ def computed(
             if "declined" in report:
                 engine.close()  # Its threads may still wait for a store.
                 return None
+            if failure := Failure.from_report(report.get("function_failed", {})):
+                raise JobFailed.of(failure)
+            parts = []
             for array in report["arrays"]:
                 values = np.empty(array["shape"], array["dtype"])
-                engine.read_into(values.reshape(-1).view(np.uint8))
+                edges = np.cumsum(array["part_bytes"])[:-1]
+                parts.append(np.split(values.reshape(-1).view(np.uint8), edges))
                 arrays[array["group"], array["name"]] = array["dims"], values
+            engine.read_into(list(zip(*parts, strict=True)))
     except EngineEnded:
         return None  # A job finds the input that crashes its readers.
     for warning in report["warnings"]:

@@ -178,7 +178,9 @@ class StoredResult(AbstractDataStore):
         written = {name: it for name, it in joined.items() if it.parts[0].is_written_by_job()}
         # Coordinates are stored whole, but Dask wants them cut as the variables are.
         chunk_lengths = {
-            dim: lengths for it in written.values() for dim, lengths in it.chunk_lengths().items()
+            dim: lengths
+            for array in written.values()
+            for dim, lengths in array.chunk_lengths().items()
         }
         variables = {}
         for name, it in joined.items():
@@ -224,7 +226,7 @@ class _Claim:
     revisions: Revisions | None = None
 
     def at_its_revision(self) -> _Claim:
-        """The same, but `check` also notices an update. Raises if one is being published."""
+        """A claim whose `check` also notices an update. Raises if one is being published."""
         if self.record is None:
             return self
         return _Claim(self.root, self.record, Revisions(self.root, _content(self.record)["id"]))
@@ -236,7 +238,7 @@ class _Claim:
         return {own["key"]: own["text"] for own in self._own_record("withheld.json") or ()}
 
     def is_deleted(self) -> bool:
-        """Whether it is a tombstone, which stays the same while the chunks go."""
+        """Whether the claim is a tombstone, which stays the same while the chunks go."""
         if self.record is None:
             return False
         return self.record.endswith(b"\0") or bool(_content(self.record).get("is_deleted"))
@@ -295,7 +297,9 @@ class _GroupedArray:
     def lazily(self, read: Callable[[_Array], Readable]) -> indexing.LazilyIndexedArray:
         arrays, axis = [read(part) for part in self.parts], self._axis
         if axis is not None:
-            arrays = [ConcatArray([ConcatPart(it, range(it.shape[axis])) for it in arrays], axis)]
+            arrays = [
+                ConcatArray([ConcatPart(array, range(array.shape[axis])) for array in arrays], axis)
+            ]
         return indexing.LazilyIndexedArray(_LazyBackendArray(arrays[0], self.parts[0].claim))
 
     def chunk_lengths(self) -> dict[str, tuple[int, ...]]:

@@ -80,8 +80,10 @@ def _parts(block: Block, extents: Mapping[str, int]) -> Iterator[Block]:
 
 def _disagreements(here: list[Observed], new: list[Observed]) -> list[int | str]:
     def disagree(key: int | str) -> bool:
-        sides = [[it for run in side for it in run.get(key, [None])] for side in (here, new)]
-        is_steady = all(trial.are_close(it, side[0]) for side in sides for it in side)
+        sides = [
+            [result for run in side for result in run.get(key, [None])] for side in (here, new)
+        ]
+        is_steady = all(trial.are_close(result, side[0]) for side in sides for result in side)
         return is_steady and not trial.are_close(sides[0][0], sides[1][0])
 
     return list(filter(disagree, here[0]))

@@ -22,7 +22,7 @@ _COMMON_PACKAGES = (
     "IPython _pytest cftime dask distributed fsspec h5py llvmlite matplotlib netCDF4 numba numpy "
     "pandas pytest scipy sklearn xarray xclim zarr"
 )
-"""Their options are sent by `preparation`, or say only where and how this process runs."""
+"""Packages whose options `preparation` sends, or say only where and how this process runs."""
 WITH_CONSTANTS = ("scipy.constants", "xclim")
 """The parts of common packages in whose globals users also edit constants and tables."""
 
@@ -98,7 +98,7 @@ def is_in_installation(path: Path) -> bool:
 
 
 def is_installed_at(path: Path) -> bool:
-    """That includes what pip has put in a folder of PYTHONPATH, if nobody has edited it since."""
+    """Whether `path` is installed. Pip's unedited files in a folder of PYTHONPATH count too."""
     if is_in_installation(path):
         return True
     for entry in filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep)):

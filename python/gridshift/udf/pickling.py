@@ -46,9 +46,9 @@ _SENT_MODULES = (adapters, packages, preparation)
 class Pickled(NamedTuple):
     text: str
     unfamiliar_packages: list[str]
-    """Those that the nodes import afresh, and whose settings are not sent."""
+    """The packages that the nodes import afresh, and whose settings are not sent."""
     compared_packages: list[str]
-    """Those and the others whose globals must be the same on the nodes."""
+    """The unfamiliar packages, and the others whose globals must be the same on the nodes."""
     required_packages: set[str]
     """All that the nodes may import for it."""
 
@@ -221,7 +221,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             for _, _, number in code.co_lines():
                 if number and (line := linecache.getline(code.co_filename, number)):
                     self.source_lines.setdefault(code.co_filename, {})[number] = line
-        steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+        has_import = dis.opmap["IMPORT_NAME"] in code.co_code[::2]  # Disassembling is slow.
+        instructions = dis.get_instructions(code) if has_import else ()
+        steps = [step for step in instructions if step.opname != "EXTENDED_ARG"]
         for at, step in enumerate(steps):
             if step.opname == "IMPORT_NAME" and steps[at - 2].argval == 0:  # It is not relative.
                 self._note_import(step.argval)

@@ -35,6 +35,7 @@ _MAX_MEMORY_BYTES = 8 << 30
 _ONE_THREAD = {
     f"{name}_NUM_THREADS": "1" for name in ("MKL", "NUMBA", "NUMEXPR", "OMP", "OPENBLAS")
 }
+_POLL_INTERVAL_S = 0.002
 _OBSERVING_S = 10
 """After so long for each repeat, no further block is begun."""
 _MAX_STATE_DEPTH = 4
@@ -76,7 +77,7 @@ class Trial(NamedTuple):
     """The type and the shape of each result. None if the function raised an exception."""
     error: str
     mixed_dims: list[str]
-    """Those along which one cell's values have changed another's result."""
+    """The dimensions along which one cell's values have changed another's result."""
 
 
 def in_new_process(
@@ -103,7 +104,7 @@ def in_new_process(
             process_group=0,
         ) as process:
             try:
-                status = process.wait(timeout_s)
+                status = _wait(process, timeout_s)
             finally:
                 with contextlib.suppress(ProcessLookupError, PermissionError):
                     os.killpg(process.pid, signal.SIGKILL)
@@ -112,6 +113,14 @@ def in_new_process(
         if status or not (report := exchange.read()):
             raise subprocess.CalledProcessError(status, command, stderr=output.read())
     return pickle.loads(report)
+
+
+def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> int:
+    """As `process.wait`, which looks only every 50 ms. That is a third of a short trial."""
+    deadline = time.monotonic() + timeout_s
+    while process.poll() is None and time.monotonic() < deadline:
+        time.sleep(_POLL_INTERVAL_S)
+    return process.wait(0)
 
 
 def try_on(pickled: str, block: Block, cell_dims: Collection[str]) -> tuple[Any, ...]:

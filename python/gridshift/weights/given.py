@@ -80,7 +80,10 @@ class GivenWeights:
         entries = Entries(rows.astype(int) - 1, columns.astype(int) - 1, weights)
         if not {"yc_a", "xc_a", "yc_b", "xc_b", "dst_grid_dims"} <= arrays.keys():
             return cls(entries)
-        y, x, lat, lon = (degrees(arrays[name]) for name in ("yc_a", "xc_a", "yc_b", "xc_b"))
+        y, x, lat, lon = (
+            degrees(arrays[name].values, arrays[name].attrs)
+            for name in ("yc_a", "xc_a", "yc_b", "xc_b")
+        )
         shape = tuple(arrays["dst_grid_dims"].values.astype(int)[::-1])
         shape = shape if math.prod(shape) == lat.size and len(shape) == 2 else (-1,)
         # Radians do not convert back to round degrees.
@@ -115,9 +118,8 @@ def _grid_of(lat: np.ndarray, lon: np.ndarray) -> Grid:
     if lat.ndim == 2 and (lat == lat[:, :1]).all() and (lon == lon[:1]).all():
         row = np.unwrap(lon[0], period=360)  # CDO stores -179 as 181.
         row = (row - 360 * (row.max() > 360)).round(10)
-        return Grid.of_centres(xr.Variable("lat", lat[:, 0]), xr.Variable("lon", row))
-    dims = ["y", "x"] if lat.ndim == 2 else ["cell"]
-    return Grid.of_centres(xr.Variable(dims, lat), xr.Variable(dims, lon))
+        return Grid.of_centres(lat[:, 0], row)
+    return Grid.of_centres(lat, lon, ("y", "x") if lat.ndim == 2 else ("cell",))
 
 
 def _flat_centres(grid: Grid) -> tuple[np.ndarray, np.ndarray]:

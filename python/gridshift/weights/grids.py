@@ -1,16 +1,16 @@
-"""Finds the latitudes and the longitudes of an xarray object, by the CF conventions."""
+"""Finds the latitudes and the longitudes of a Dataset, by the CF conventions."""
 
 from __future__ import annotations
 
 import re
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
-import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.weights.matrix import along
+from gridshift.plain import AnyDataset, AnyVariable, PlainDataset, PlainVariable, along
 
 _UNITS = {"latitude": "degrees?_?(north|N)", "longitude": "degrees?_?(east|E)"}
 _SHORT_NAMES = {"latitude": "lat", "longitude": "lon"}
@@ -21,18 +21,26 @@ _MIN_STEP = 0.001
 class Grid:
     """The horizontal grid of a Dataset."""
 
-    dataset: xr.Dataset
-    lat: xr.DataArray
-    lon: xr.DataArray
+    dataset: AnyDataset
+    lat_name: Hashable
+    lon_name: Hashable
+
+    @property
+    def lat(self) -> AnyVariable:
+        return self.dataset.variables[self.lat_name]
+
+    @property
+    def lon(self) -> AnyVariable:
+        return self.dataset.variables[self.lon_name]
 
     @classmethod
-    def find(cls, dataset: xr.Dataset) -> Grid | None:
+    def find(cls, dataset: AnyDataset) -> Grid | None:
         """The grid of `dataset`, if it has latitudes and longitudes."""
         lat, lon = (_coordinate(dataset, axis) for axis in _UNITS)
         return None if lat is None or lon is None else cls(dataset, lat, lon)
 
     @classmethod
-    def of(cls, dataset: xr.Dataset, described: str) -> Grid:
+    def of(cls, dataset: AnyDataset, described: str) -> Grid:
         """The grid of `dataset`, which a refusal calls `described`."""
         if (grid := cls.find(dataset)) is None:
             raise RequestRefused(
@@ -42,12 +50,15 @@ class Grid:
         return grid
 
     @classmethod
-    def of_centres(cls, lat: xr.Variable, lon: xr.Variable) -> Grid:
-        """The grid whose cells have these centres, in degrees."""
-        dataset = xr.Dataset(coords={"lat": lat, "lon": lon})
-        dataset["lat"].attrs = {"standard_name": "latitude", "units": "degrees_north"}
-        dataset["lon"].attrs = {"standard_name": "longitude", "units": "degrees_east"}
-        return cls(dataset, dataset["lat"], dataset["lon"])
+    def of_centres(cls, lat: np.ndarray, lon: np.ndarray, dims: tuple[str, ...] = ()) -> Grid:
+        """The grid whose cells have these centres, in degrees: rectilinear, or along `dims`."""
+        north = {"standard_name": "latitude", "units": "degrees_north"}
+        east = {"standard_name": "longitude", "units": "degrees_east"}
+        variables: dict[Hashable, AnyVariable] = {
+            "lat": PlainVariable(dims or ("lat",), lat, north),
+            "lon": PlainVariable(dims or ("lon",), lon, east),
+        }
+        return cls(PlainDataset(variables, list(variables)), "lat", "lon")
 
     @classmethod
     def regular(cls, step: float) -> Grid:
@@ -58,13 +69,13 @@ class Grid:
                 f"  Give a step of at least {_MIN_STEP} that divides 180."
             )
         centres = (np.arange(round(360 / step)) + 0.5) * step
-        lat, lon = centres[: len(centres) // 2] - 90, centres - 180
-        return cls.of_centres(xr.Variable("lat", lat), xr.Variable("lon", lon))
+        return cls.of_centres(centres[: len(centres) // 2] - 90, centres - 180)
 
     @property
     def sizes(self) -> dict[str, int]:
         """The grid's dimensions, in the order in which files of weights number its cells."""
-        return {str(dim): size for dim, size in {**self.lat.sizes, **self.lon.sizes}.items()}
+        pairs = zip(self.lat.dims + self.lon.dims, self.lat.shape + self.lon.shape, strict=True)
+        return {str(dim): size for dim, size in pairs}
 
     @property
     def is_rectilinear(self) -> bool:
@@ -72,48 +83,50 @@ class Grid:
 
     def centres(self) -> tuple[np.ndarray, np.ndarray]:
         """The latitudes and the longitudes in degrees. They broadcast to the shape of `sizes`."""
-        dims = list(self.sizes)
-        lat, lon = (degrees(along(axis.variable, dims)) for axis in (self.lat, self.lon))
+        ones = dict.fromkeys(self.sizes, 1)
+        lat, lon = (degrees(along(axis, ones), axis.attrs) for axis in (self.lat, self.lon))
         if (abs(lat) > 90.001).any():
-            raise RequestRefused(f"{self.lat.name} has latitudes beyond 90 degrees")
+            raise RequestRefused(f"{self.lat_name} has latitudes beyond 90 degrees")
         return lat, lon
 
-    def bounds(self, centres: xr.DataArray) -> np.ndarray | None:
+    def bounds(self, axis: Hashable) -> np.ndarray | None:
         """The two edges of each cell along one axis in degrees, as CF or xESMF stores them."""
+        centres = self.dataset.variables[axis]
         named = centres.attrs.get("bounds") or centres.encoding.get("bounds")
-        for name in (named, f"{centres.name}_b"):
+        for name in (named, f"{axis}_b"):
             if name in self.dataset.variables:
                 edges = self.dataset.variables[name]
                 if edges.shape == (centres.size + 1,):
                     pairs = np.stack([edges.values[:-1], edges.values[1:]], -1)
                 elif centres.dims[0] in edges.dims and edges.size == 2 * centres.size:
-                    pairs = edges.transpose(centres.dims[0], ...).values.reshape(-1, 2)
+                    pairs = np.moveaxis(edges.values, edges.dims.index(centres.dims[0]), 0)
                 else:
                     raise RequestRefused(
-                        f"{name} does not hold two bounds for each {centres.name}\n  Drop it."
+                        f"{name} does not hold two bounds for each {axis}\n  Drop it."
                     )
-                return degrees(xr.Variable(["cell", "edge"], pairs, centres.attrs))
+                return degrees(pairs.reshape(-1, 2), centres.attrs)
         return None
 
-    def coordinates(self) -> dict[Hashable, xr.Variable]:
+    def coordinates(self) -> dict[Hashable, AnyVariable]:
         """The coordinates of an array on this grid."""
-        names = [*(dim for dim in self.sizes if dim in self.dataset.coords), self.lat.name]
-        coordinates = {
-            name: self.dataset.variables[name].copy() for name in [*names, self.lon.name]
-        }
-        for coordinate in coordinates.values():
-            coordinate.attrs.pop("bounds", None)
-        return coordinates
+        names = [*(dim for dim in self.sizes if dim in self.dataset.coords), self.lat_name]
+
+        def without_bounds(labels: AnyVariable) -> AnyVariable:
+            attrs = {key: value for key, value in labels.attrs.items() if key != "bounds"}
+            return PlainVariable(labels.dims, labels.values, attrs, labels.encoding)
+
+        variables = self.dataset.variables
+        return {name: without_bounds(variables[name]) for name in [*names, self.lon_name]}
 
 
-def degrees(angles: xr.Variable) -> np.ndarray:
-    """`angles` in degrees, as float64."""
-    values = np.asarray(angles.values, "float64")
-    return np.rad2deg(values) if str(angles.attrs.get("units")).startswith("rad") else values
+def degrees(angles: np.ndarray, attrs: Mapping[Any, Any]) -> np.ndarray:
+    """`angles` of a variable with these `attrs` in degrees, as float64."""
+    values = np.asarray(angles, "float64")
+    return np.rad2deg(values) if str(attrs.get("units")).startswith("rad") else values
 
 
-def _coordinate(dataset: xr.Dataset, axis: str) -> xr.DataArray | None:
-    def is_axis(name: Hashable, variable: xr.Variable) -> bool:
+def _coordinate(dataset: AnyDataset, axis: str) -> Hashable | None:
+    def is_axis(name: Hashable, variable: AnyVariable) -> bool:
         return (
             bool(
                 str(name).lower() in (axis, _SHORT_NAMES[axis])
@@ -124,7 +137,7 @@ def _coordinate(dataset: xr.Dataset, axis: str) -> xr.DataArray | None:
         )
 
     variables = dataset.variables
-    bounds = {(labels.attrs | labels.encoding).get("bounds") for labels in variables.values()}
+    bounds = {{**labels.attrs, **labels.encoding}.get("bounds") for labels in variables.values()}
     bounds |= {f"{name}_b" for name in variables}
     found = [
         name
@@ -133,6 +146,6 @@ def _coordinate(dataset: xr.Dataset, axis: str) -> xr.DataArray | None:
     ]
     if len(found := [name for name in found if name in dataset.coords] or found) > 1:
         raise RequestRefused(f"{found} are all {axis}s\n  Drop all but one.")
-    if found and (dataset[found[0]].dtype.kind not in "iuf" or not dataset[found[0]].size):
+    if found and (variables[found[0]].dtype.kind not in "iuf" or not variables[found[0]].size):
         raise RequestRefused(f"{found[0]} holds no numbers")
-    return dataset[found[0]] if found else None
+    return found[0] if found else None

@@ -9,12 +9,16 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
+from gridshift.plain import along
 from gridshift.weights.grids import Grid
-from gridshift.weights.matrix import Entries, Matrix, along
+from gridshift.weights.matrix import Entries, Matrix
 
 
 def of_regions(
-    template: xr.Dataset | xr.DataArray, masks: xr.DataArray, areas: xr.DataArray | None
+    template: xr.Dataset | xr.DataArray,
+    masks: xr.DataArray,
+    areas: xr.DataArray | None,
+    are_fractions: bool = True,
 ) -> tuple[Matrix, dict[Hashable, xr.Variable]]:
     """A row for each region of an array like `template`, and the coordinates of the regions."""
     masks = _aligned(masks, template, "masks")
@@ -28,9 +32,10 @@ def of_regions(
             f"masks along {masks.dims} and weights along {areas.dims} do not fit an array along "
             f"{tuple(template.dims)}\n  They may have its dimensions, and the masks one more."
         )
-    values = along(masks.variable, new | old).values.reshape(-1, math.prod(old.values()))
+    values = along(masks.variable, new | old).reshape(-1, math.prod(old.values()))
     if new:
-        if values.dtype.kind not in "biuf" or (values < 0).any() or (values > 1.001).any():
+        most = 1.001 if are_fractions else np.inf
+        if values.dtype.kind not in "biuf" or (values < 0).any() or (values > most).any():
             raise RequestRefused("masks must be booleans, or fractions from 0 to 1")
         rows, columns = np.divmod(np.flatnonzero(values > 0), values.shape[1])
         fractions = values[rows, columns].astype("float64")
@@ -47,7 +52,7 @@ def of_regions(
         dim, fractions = str(masks.name or "region"), np.ones(len(rows))
         dim = "region" if dim in template.coords or dim in template.dims else dim
         new, coordinates = {dim: len(labels)}, {dim: xr.Variable(dim, labels)}
-    weights = fractions * along(areas.variable, old).values.ravel()[columns]
+    weights = fractions * along(areas.variable, old).ravel()[columns]
     if not np.isfinite(weights).all() or (weights < 0).any():
         raise RequestRefused(
             "some weights in the regions are missing, infinite or negative\n"

@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-import xarray as xr
 
 from gridshift.errors import RequestRefused
 
@@ -80,12 +79,6 @@ class Matrix:
             return ends, np.zeros(1, "uint32"), np.zeros(1)
         order = np.argsort(rows * math.prod(self.old.values()) + columns, kind="stable")
         return ends, columns[order].astype("uint32"), weights[order].astype("float64")
-
-
-def along(variable: Any, dims: Sequence[str] | Mapping[str, int]) -> xr.Variable:
-    """An xarray `variable` along `dims`. Those that it lacks have their given length, or else 1."""
-    expanded: xr.Variable = variable.set_dims(dims)
-    return expanded
 
 
 def check_size(entries: int) -> None:

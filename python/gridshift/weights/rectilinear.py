@@ -10,7 +10,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-import xarray as xr
 
 from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid
@@ -51,8 +50,8 @@ def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
     """The latitudes and the longitudes of `grid`. Those begin after their widest gap."""
     if not grid.is_rectilinear:
         raise RequestRefused(
-            f"{described} is not rectilinear: {grid.lat.name} lies along {grid.lat.dims}, and "
-            f"{grid.lon.name} along {grid.lon.dims}\n"
+            f"{described} is not rectilinear: {grid.lat_name} lies along {grid.lat.dims}, and "
+            f"{grid.lon_name} along {grid.lon.dims}\n"
             "  Make weights with ESMF, xESMF or CDO, and pass those."
         )
     lat, lon = (centres.ravel() for centres in grid.centres())
@@ -72,7 +71,7 @@ def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
 def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
     """Each axis of `grid`, with the lower and the upper edge of its distinct cells."""
     lat, lon = _axes(grid, described)
-    if (south_north := grid.bounds(grid.lat)) is None:
+    if (south_north := grid.bounds(grid.lat_name)) is None:
         south_north = _halfway(lat, described)
         # A Gaussian grid's last row is three quarters of a step from the pole.
         reaches_pole = 90 - abs(south_north) < 0.4 * np.diff(south_north)
@@ -80,7 +79,7 @@ def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
         south_north = np.where(reaches_pole, np.copysign(90, south_north), south_north)
     else:
         south_north = np.sort(south_north[lat.positions]).clip(-90, 90)
-    if (west_east := grid.bounds(grid.lon)) is None:
+    if (west_east := grid.bounds(grid.lon_name)) is None:
         west_east = _halfway(lon, described)
     else:
         west_east = west_east[lon.positions]
@@ -88,7 +87,7 @@ def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
             west_east = lon.centres[:, None] + [-180, 180]
         west_east = np.sort(west_east - 360 * np.round((west_east - lon.centres[:, None]) / 360))
     cells = [(lat, south_north), (lon, west_east)]
-    for (axis, edges), name in zip(cells, (grid.lat.name, grid.lon.name), strict=True):
+    for (axis, edges), name in zip(cells, (grid.lat_name, grid.lon_name), strict=True):
         if (abs(axis.centres.clip(edges[:, 0], edges[:, 1]) - axis.centres) > 0.001).any():
             raise RequestRefused(f"the bounds of {name} in {described} do not enclose its labels")
     return cells
@@ -135,12 +134,12 @@ def _band_area(south: np.ndarray, north: np.ndarray) -> np.ndarray:
     return np.asarray(np.cos(middle) * np.sin(half))
 
 
-def cell_areas(grid: Grid) -> xr.DataArray:
-    """Each cell's share of the sphere."""
+def cell_areas(grid: Grid) -> np.ndarray:
+    """Each cell's share of the sphere, along the grid's `sizes`."""
     (lat, south_north), (lon, west_east) = _cells(grid, "the array's grid")
     widths = np.zeros(len(lon.ranks))
     widths[lon.positions] = np.diff(west_east)[:, 0] / 360
-    return xr.DataArray(np.outer(_band_area(*south_north[lat.ranks].T), widths), dims=[*grid.sizes])
+    return np.outer(_band_area(*south_north[lat.ranks].T), widths)
 
 
 def conservative(source: Grid, target: Grid) -> list[Matrix]:

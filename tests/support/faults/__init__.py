@@ -267,4 +267,4 @@ class Recorder(Gate):
 def completion_of(key: str) -> bytes:
     """The request that makes an object appear in any kind of bucket, if its key has this part."""
     path = rb"\S*" + key.replace("/", "(/|%2F)").encode()
-    return rb"(POST %b\S*uploadId|PUT %b\S*blocklist|PUT %b.*x-goog-copy)" % (path, path, path)
+    return rb"(POST %b\S*uploadId|PUT %b\S*blocklist|POST \S*/moveTo/o%b)" % (path, path, path)

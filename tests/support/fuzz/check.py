@@ -201,7 +201,9 @@ def check(program, paths, route, options, home, again=None):
         is_internal = getattr(getattr(error, "failure", None), "kind", "") == "internal"
         if isinstance(error, gridshift.RequestRefused) and not is_internal and "panic" not in line:
             return "refused", line
-        if 'astype("float32")' in str(error):  # A tie that a stored threshold does not decide.
+        # A tie of float32 sums that a stored threshold does not decide.
+        may_tie = any(own.single and re.search(r"(computed|stored)\(", own.code) for own in program)
+        if may_tie and 'astype("float32")' in str(error):
             return "refused", line
         return ("overflow" if "integer" in line and not is_internal else "failed"), str(error)
     except Exception:

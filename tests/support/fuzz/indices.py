@@ -37,7 +37,20 @@ def index(x, name, freq, skipna, **options):
     else:
         result = _of_days(daily, name, freq, **options)
     result = result if skipna else result.where(_is_whole(daily, freq))
-    return (result * 1.0).transpose(*daily.dims).drop_attrs(deep=False).rename(x.name or "x")
+    result = (result * 1.0).transpose(*daily.dims).drop_attrs(deep=False).rename(x.name or "x")
+    return with_axes_of(x, result)
+
+
+def with_axes_of(x, result):
+    """`result`, whose coordinates have their axes as in `x`. A model's steps have changed those."""
+    kept = [key for key in result.coords if key in x.coords and result[key].ndim > 1]
+    ordered = {key: result[key].variable for key in kept}
+    return result.assign_coords(
+        {
+            key: own.transpose(*x[key].dims, ..., missing_dims="ignore")
+            for key, own in ordered.items()
+        }
+    )
 
 
 def _of_days(daily, name, freq, thresh=None, base=None):

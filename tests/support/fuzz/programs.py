@@ -1,9 +1,11 @@
 """Draws a program step by step, while xarray computes each value."""
 
+import datetime
 import re
 from dataclasses import replace
 from numbers import Real
 
+import cftime
 import numpy as np
 import xarray as xr
 
@@ -101,9 +103,26 @@ def in_xarray(code, inputs, scope):
     return right.astype(x.dtype)
 
 
+def with_rounded_cftime(x, code, fine, scope):
+    """The `coarsen` of `fine`, with means of cftime's dates rounded, where xarray cuts them off."""
+    microsecond = datetime.timedelta(microseconds=1)
+    for name in [name for name, own in x.coords.items() if own.dtype == object and own.ndim]:
+        dates = fine.x[name].variable
+        if all(isinstance(date, cftime.datetime) for date in dates.values.flat):
+            first = dates.values.min()
+            offsets = (dates.dims, ((dates.values - first) // microsecond).astype(float))
+            numbered = scope | {fine.name: fine.x.assign_coords({name: offsets})}
+            means = np.floor(in_xarray(code, [], numbered)[name].values + 0.5).astype(object)
+            x = x.assign_coords({name: (x[name].dims, first + means * microsecond, x[name].attrs)})
+    return x
+
+
 def without_faults(x, code, inputs, scope):
     """xarray's result `x`, without the faults that the reference says are not copied."""
     x = x.drop_vars([dim for dim in x.dims if x[dim].dims != (dim,)])  # No file can hold those.
+    if re.match(r"cov\(|dot\(|v\d+\.weighted\(", code):  # Nor can the product before the sum.
+        dims = {dim for own in inputs for dim in own.x.dims}
+        x = x.drop_vars([name for name in x.coords if name in dims - {*x.dims} and x[name].ndim])
     if re.search(r"\.weighted\(.*\.(var|std)\(", code):
         # Opposite infinities have no mean. It skips their differences from that, and gives 0.
         return x.where(eval(re.sub(r"\.(var|std)\(", ".mean(", code), scope).notnull())
@@ -113,7 +132,8 @@ def without_faults(x, code, inputs, scope):
         return x.assign({name: own for name, own in inputs[0].x.items() if not dims & {*own.dims}})
     if ".coarsen(" in code:  # Its mean dates have rounding errors below a microsecond.
         dates = {name: own for name, own in x.coords.items() if own.dtype.kind == "M"}
-        return x.assign_coords({name: own.dt.round("us").variable for name, own in dates.items()})
+        x = x.assign_coords({name: own.dt.round("us").variable for name, own in dates.items()})
+        return with_rounded_cftime(x, code, inputs[0], scope)
     found = re.match(r"v\d+\.groupby\('(\w+)'\)\.(?!cumsum)", code)
     if found and (dim := found[1]) in inputs[0].x.indexes:
         # It sorts the labels, and leaves the other coordinates along them in their old order.

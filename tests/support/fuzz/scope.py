@@ -8,7 +8,7 @@ import xarray as xr
 
 import gridshift
 from support.fuzz.grammar import COMPONENTS
-from support.fuzz.indices import index, of_each_series, run_lengths
+from support.fuzz.indices import index, of_each_series, run_lengths, with_axes_of
 
 
 def like(x, dims, values):
@@ -131,9 +131,7 @@ def regional(x, masks, weights, name, skipna):
     if name in ("min", "max") and x.dtype == "f4":
         result = result.astype("f4")
     result = result.transpose(*dict.fromkeys(region if dim in over else dim for dim in x.dims))
-    # xarray's steps have changed the order of the coordinates' axes.
-    kept = [key for key in result.coords if key in x.coords and result[key].ndim > 1]
-    return result.assign_coords({key: x[key].variable for key in kept})
+    return with_axes_of(x, result)
 
 
 def named(lazy):

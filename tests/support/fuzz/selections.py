@@ -27,6 +27,9 @@ def select_by_position(r, v, _):
 @step(4)
 def select_by_label(r, v, _):
     dim = dim_of(r, v)
+    if "run" in v.x.coords and v.x["run"].ndim == 1 and r.random() < 0.2:  # It labels no dimension.
+        at = r.choice(v.x["run"].values.tolist())
+        return f"{v}.sel(run={r.choice([at, slice(at, None), slice(0, at)])})", KEEPS
     method = r.choice(["nearest", "nearest", "pad", "bfill"])
     ends = [r.choice(["None", label(r, v, dim), label(r, v, dim, True)]) for _ in range(2)]
     at = r.choice(

@@ -68,6 +68,9 @@ def regions(r, v, _):
     weights = r.choice([None, literal(r, v, dims[:1])])
     kinds = {"sum": ADDS, "mean": BLURS, "var": BLURS, "min": KEEPS, "max": KEEPS}
     name, skipna = r.choice(list(kinds)), r.random() < 0.8
+    if name in ("sum", "mean") and r.random() < 0.4:  # As regionmask's users write it.
+        weights = f"xr.concat([{masks}], {gone(r, v)!r}) * {weights or 3}"
+        return f"{v}.weighted({weights}).{name}({dims})", kinds[name]
     return (
         f"regional({v}, xr.concat([{masks}], {gone(r, v)!r}), {weights}, {name!r}, {skipna})",
         kinds[name],

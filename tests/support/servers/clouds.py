@@ -14,7 +14,7 @@ import subprocess
 import threading
 import uuid
 from pathlib import Path
-from urllib.parse import quote, unquote, urlencode, urlsplit
+from urllib.parse import parse_qsl, quote, unquote, urlencode, urlsplit
 
 import obstore.store
 
@@ -118,6 +118,10 @@ class AzureServer(_Process):
         return folder
 
 
+# The bucket, the source and the target of a move in GCS's JSON API.
+GCS_MOVE = re.compile(r"/storage/v1/b/([^/]+)/o/([^/]+)/moveTo/o/([^/]+)")
+
+
 class GcsServer(_Process):
     """It checks no credentials. Of the XML API, which the engine uses, it has only the reads."""
 
@@ -141,6 +145,15 @@ class GcsServer(_Process):
     def with_xml_writes(self, request: "Handler") -> tuple[int, dict, bytes]:
         """For a `WebServer` in front: passes the XML API's writes on as those of the JSON API."""
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        path, _, query = request.path.partition("?")
+        if names := GCS_MOVE.fullmatch(path):  # The emulator lacks this too.
+            bucket, old, new = names.groups()
+            status, _, body = self.request("GET", f"/{bucket}/{old}")
+            if status == 200:
+                status = self.put(bucket, unquote(new), body, **dict(parse_qsl(query)))
+            if status == 200:
+                self.request("DELETE", f"/storage/v1/b/{bucket}/o/{old}")
+            return status, {}, b"{}"
         if request.command != "PUT":
             headers = {"Range": span} if (span := request.headers["Range"]) else {}
             return self.request(request.command, request.path, body, headers)

@@ -1,20 +1,22 @@
-"""A model of the XML API of Google Cloud Storage, whose writes no emulator has.
+"""A model of Google Cloud Storage: the XML API, whose writes no emulator has, and `objects.move`.
 
 It follows https://cloud.google.com/storage/docs/request-preconditions and checks no credentials.
 """
 
+import contextlib
 import hashlib
 import itertools
 import os
 import re
 import threading
 import uuid
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
-from support.servers.clouds import Handler, WebServer
+from support.servers.clouds import GCS_MOVE, Handler, WebServer
 
 
 class Object(NamedTuple):
@@ -32,6 +34,7 @@ class GcsModel(WebServer):
         self._objects: dict[str, Object] = {}
         self._generations = map(str, itertools.count(1))
         self._lock = threading.Lock()
+        self._stalled: list | None = None
         super().__init__(self._respond)
         self.host, self.port = self.server_address
         self.env = self.env_through(self.port)
@@ -58,6 +61,23 @@ class GcsModel(WebServer):
                 file.write_bytes(found.data)
         return folder
 
+    @contextlib.contextmanager
+    def stalling(self):
+        """Copies and moves that begin meanwhile write once the function is called.
+
+        A copy has read its source by then. A move is one transaction.
+        """
+
+        def finish() -> set[int]:
+            with self._lock:
+                return {write()[0] for write in stalled}
+
+        self._stalled = stalled = []
+        try:
+            yield finish
+        finally:
+            self._stalled = None
+
     def _respond(self, request: Handler) -> tuple[int, dict, bytes]:
         url, headers = urlsplit(request.path), request.headers
         name = unquote(url.path[1:])
@@ -65,6 +85,14 @@ class GcsModel(WebServer):
         with self._lock:
             if "list-type" in url.query:
                 return 200, {}, self._list(name, dict(parse_qsl(url.query)))
+            if request.command == "POST" and (names := GCS_MOVE.fullmatch(url.path)):
+                move = partial(
+                    self._move, *map(unquote, names.groups()), dict(parse_qsl(url.query))
+                )
+                if self._stalled is None:
+                    return move()
+                self._stalled.append(move)
+                return 503, {}, b""
             found = self._objects.get(name)
             if not found and request.command != "PUT":
                 return 404, {}, b""
@@ -96,6 +124,28 @@ class GcsModel(WebServer):
             data = source.data
             if headers["x-goog-metadata-directive"] != "REPLACE":
                 metadata = source.metadata
+            if self._stalled is not None:
+                self._stalled.append(lambda: self._write(name, headers, data, metadata))
+                return 503, {}, b""
+        return self._write(name, headers, data, metadata)
+
+    def _move(self, bucket: str, old: str, new: str, query: dict) -> tuple[int, dict, bytes]:
+        if not (source := self._objects.get(f"{bucket}/{old}")):
+            return 404, {}, b""
+        if query.get("ifSourceGenerationMatch", source.generation) != source.generation:
+            return 412, {}, b""
+        wanted = query.get("ifGenerationMatch")
+        condition = {"x-goog-if-generation-match": wanted} if wanted else {}
+        status, headers, _ = self._write(f"{bucket}/{new}", condition, source.data, source.metadata)
+        if status != 200:
+            return status, {}, b""
+        del self._objects[f"{bucket}/{old}"]
+        return 200, {}, b'{"generation": "%b"}' % headers["x-goog-generation"].encode()
+
+    def _write(self, name: str, headers, data: bytes, metadata: dict) -> tuple[int, dict, bytes]:
+        generation = self._objects[name].generation if name in self._objects else "0"
+        if headers.get("x-goog-if-generation-match", generation) != generation:
+            return 412, {}, b""
         written = self._objects[name] = Object(data, next(self._generations), metadata)
         return 200, {"ETag": written.etag, "x-goog-generation": written.generation}, b""
 

@@ -75,7 +75,7 @@ impl Check {
         Self {
             name,
             passed: outcome.is_ok(),
-            finding: outcome.unwrap_or_else(|it| format!("{it:#}")),
+            finding: outcome.unwrap_or_else(|error| format!("{error:#}")),
         }
     }
 }
@@ -207,8 +207,8 @@ async fn source(location: &Location, node: &NodeOptions, output: Output) -> Resu
     let catalog =
         metadata_limit::within(location, output, open_catalog(&OsStores, location, &query)).await?;
     let variables = catalog.schema().stored_variables();
-    let largest = variables.max_by_key(|(_, it)| {
-        it.shape.iter().map(|&len| u128::from(len)).fold(1, u128::saturating_mul)
+    let largest = variables.max_by_key(|(_, variable)| {
+        variable.shape.iter().map(|&len| u128::from(len)).fold(1, u128::saturating_mul)
     });
     let (name, variable) = largest.with_context(|| format!("{location} has no variables"))?;
     let source = catalog.array(name).open(&OsStores, AbsentChunks::Fill)?;

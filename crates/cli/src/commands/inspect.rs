@@ -84,7 +84,7 @@ impl PlanCommand {
         let (mut text, mut update) = (format!("{explain}\n{}", costs(&estimate, on_cluster)), None);
         if let Some(dest) = &self.update {
             let planned = Box::pin(UpdatePlan::of(&self.source, &logical_plan, dest)).await?;
-            text = format!("{text}\n{}", update.insert(planned).describe(estimate.sub_shuffles));
+            text = format!("{text}\n{}", update.insert(planned).describe());
         }
         output.answer(&PlanOutput { estimate, on_cluster, update, explain, logical_plan }, text);
         Ok(ExitState::Done)

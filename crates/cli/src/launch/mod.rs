@@ -189,6 +189,6 @@ impl DownCommand {
             .list(Some(&"lease".into()))
             .next()
             .await
-            .is_some_and(|it| it.is_ok()))
+            .is_some_and(|outcome| outcome.is_ok()))
     }
 }

@@ -14,6 +14,13 @@ use serde_json::json;
 
 use crate::{launch::dask::interpreter, output::UsageError};
 
+/// Calls the child's `main` without running the package's `__init__`, which would import xarray.
+const CHILD: &str = "\
+import importlib.util, sys
+sys.modules['gridshift'] = importlib.util.module_from_spec(importlib.util.find_spec('gridshift'))
+from gridshift.api.grid_options import main
+main()";
+
 #[derive(Args, Default, PartialEq, Serialize)]
 #[group(conflicts_with_all = ["plan_file", "weights"])]
 pub struct GridArgs {
@@ -50,7 +57,7 @@ impl GridArgs {
         request["absent_chunks"] = absent.name().into();
         let ask = || {
             let mut child = Command::new(interpreter())
-                .args(["-P", "-m", "gridshift.api.grid_options"])
+                .args(["-P", "-c", CHILD])
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())
                 .spawn()?;

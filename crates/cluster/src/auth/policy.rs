@@ -119,7 +119,7 @@ impl Policy {
     pub(crate) fn withdraws_from(&self, user: &str, earlier: &Self) -> bool {
         let (now, then, none) = (&self.grants, &earlier.grants, BTreeSet::new());
         let [writable_now, writable_then] =
-            [now, then].map(|it| it.write.get(user).unwrap_or(&none));
+            [now, then].map(|policy| policy.write.get(user).unwrap_or(&none));
         !then.read.is_subset(&now.read)
             || !writable_then.is_subset(writable_now)
             || (then.functions.contains(user) && !now.functions.contains(user))

@@ -97,6 +97,18 @@ impl Client {
         submission: Submission,
         replaced: Vec<Location>,
     ) -> Result<Submitted, Error> {
+        match Box::pin(self.submit_once(submission.clone(), replaced.clone())).await {
+            Err(Error::Overtaken) => Box::pin(self.submit_once(submission, replaced)).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Submits under one new id.
+    async fn submit_once(
+        &self,
+        submission: Submission,
+        replaced: Vec<Location>,
+    ) -> Result<Submitted, Error> {
         let id = JobId(self.host.random());
         let uid = self.has_token.then(|| rustix::process::geteuid().as_raw());
         let plan = submission.request.clone();
@@ -109,7 +121,7 @@ impl Client {
         let response = self.call(request).await;
         let is_no_job = match &response {
             Ok(ClientResponse::Accepted(job)) => *job != id,
-            other => matches!(other, Err(Error::Refused(_))),
+            other => matches!(other, Err(Error::Refused(_) | Error::Overtaken)),
         };
         if has_attachments && is_no_job {
             timeout(CLIENT_RPC_TIMEOUT, self.call(ClientRequest::Detach(id))).await.ok();
@@ -329,6 +341,7 @@ impl Client {
                 Ok(Ok(ClientResponse::Unavailable(reason))) => Error::Unavailable(reason),
                 Ok(Ok(ClientResponse::Refused(failure))) => return Err(Error::Refused(failure)),
                 Ok(Ok(ClientResponse::Failed(failure))) => return Err(Error::Failed(failure)),
+                Ok(Ok(ClientResponse::Overtaken)) => return Err(Error::Overtaken),
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(error @ Error::NoCoordinator { .. })) => {
                     if let Ok(Some(status)) =

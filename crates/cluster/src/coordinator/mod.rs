@@ -37,6 +37,7 @@ use futures::{StreamExt, stream};
 use gridshift_events::Event;
 use gridshift_failure::Failure;
 use gridshift_formats::SourceOpener;
+use gridshift_local_cache::LocalCache;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
 use gridshift_scheduler::{
@@ -92,6 +93,7 @@ pub(crate) struct Coordinator {
     finalizer: Arc<Finalizer>,
     outage_check: Arc<OutageCheck>,
     sources: Arc<dyn SourceOpener>,
+    local_cache: Arc<LocalCache>,
 }
 
 impl Coordinator {
@@ -129,7 +131,7 @@ impl Coordinator {
                 tuning: sharing.tuning,
             });
             let directory = Arc::new(JobDirectory::new(context.clone()));
-            let settle_time = sharing.settle_time;
+            let (settle_time, local_cache) = (sharing.settle_time, worker.local_cache.clone());
             let check = FinalCheck { context: context.clone(), worker, settle_time };
             Self {
                 api: ClientApi::new(context.clone(), directory.clone(), planner.clone()),
@@ -137,6 +139,7 @@ impl Coordinator {
                 outage_check: Arc::new(OutageCheck::new(context.clone(), sources.clone())),
                 context,
                 sources,
+                local_cache,
             }
         });
         let Self { context, api, finalizer, .. } = &*coordinator;
@@ -244,6 +247,11 @@ impl Coordinator {
             SchedulerAction::SaveRecord(job) => scope.spawn(context.clone().save_record(job)),
             SchedulerAction::Size(request) => scope.spawn(self.size(*request)),
             SchedulerAction::ComputeCacheKeys(batch) => scope.spawn(self.compute_cache_keys(batch)),
+            SchedulerAction::SurveyCaches(survey) => scope.spawn(async move {
+                let are_held = self.local_cache.peek(&survey.placement, &survey.keys).await;
+                let scheduler = &self.context.scheduler;
+                scheduler.update(|scheduler, now| scheduler.on_caches_surveyed(now, &are_held));
+            }),
             SchedulerAction::Evict(key) => {
                 scope.spawn(async move { self.context.store.cache.evict(key).await });
             }

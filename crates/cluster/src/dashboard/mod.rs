@@ -85,7 +85,8 @@ impl Service for Dashboard {
     /// Passes calls on to the node, and adds the caller's link to the page to the cluster's status.
     async fn handle_call(&self, caller: Caller, token: CallToken, request: Bytes) -> Bytes {
         // Comparing the bytes saves parsing a large request twice.
-        let is_status = ClientRequest::Status.encode().is_ok_and(|it| request.starts_with(&it));
+        let is_status =
+            ClientRequest::Status.encode().is_ok_and(|status| request.starts_with(&status));
         let Some(coordinator) = self.node.coordinator().filter(|_| is_status) else {
             return self.node.handle_call(caller, token, request).await;
         };

@@ -108,9 +108,10 @@ impl StoreAccess {
     async fn is_lacking(&self, host: &dyn Host) -> bool {
         match self {
             // An error does not tell whether it names a file or a folder, and no node can read one as the other.
-            Self::Fetch(_) | Self::List(_) => {
-                self.try_read(host).await.is_err_and(|it| it.is_transient() || it.is_denial())
-            }
+            Self::Fetch(_) | Self::List(_) => self
+                .try_read(host)
+                .await
+                .is_err_and(|error| error.is_transient() || error.is_denial()),
             _ if self.try_read(host).await.is_err() => true,
             Self::Read(_) => false,
             Self::Write(location) if location.as_path().is_some() => {
@@ -159,7 +160,8 @@ impl StoreNeeds {
     /// What to test after `error`. Nothing is written to a DEST that the submission has not reached.
     pub fn after(self, error: &Error) -> Vec<StoreAccess> {
         let failure = Failure::from(error);
-        let named: Vec<_> = failure.objects.iter().filter_map(|it| self.input_object(it)).collect();
+        let named: Vec<_> =
+            failure.objects.iter().filter_map(|object| self.input_object(object)).collect();
         let unread = named.iter().find(|object| self.permits(object)).cloned();
         // Other sources may need no listing, and so be closed to it.
         let unlisted = self.sources.iter().filter(|source| {
@@ -169,7 +171,9 @@ impl StoreNeeds {
         needs.extend(unread.map(StoreAccess::Fetch));
         needs.extend(self.sources.into_iter().map(StoreAccess::Read));
         match self.dest {
-            Some(dest) if failure.objects.iter().any(|it| it.starts_with(&dest.to_string())) => {
+            Some(dest)
+                if failure.objects.iter().any(|object| object.starts_with(&dest.to_string())) =>
+            {
                 needs.extend(StoreAccess::in_dest(&dest, &failure));
             }
             dest => needs.extend(dest.map(StoreAccess::Read)),

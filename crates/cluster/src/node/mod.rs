@@ -83,6 +83,8 @@ pub async fn run_node(
     let node = Node::new(host.clone(), &cluster, info, resources, peer_timeout, sharing)?;
     let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster).await?);
     let record_rss = |resident_bytes| node.worker.record_rss(resident_bytes);
+    let budgets = node.worker.context().budgets.clone();
+    let is_busy = || budgets.memory.used() > 0;
     // The listener is an ordinary task, so that an overloaded node accepts connections slowly and
     // still renews its lease (journal 026).
     let mut serving = JoinSet::new();
@@ -99,7 +101,7 @@ pub async fn run_node(
     let outcome = tokio::select! {
         never = drain => match never {},
         never = dashboard.sample_periodically() => match never {},
-        never = gridshift_runtime::monitor_rss(options.memory_bytes, record_rss) => match never {},
+        never = gridshift_runtime::monitor_rss(options.memory_bytes, is_busy, record_rss) => match never {},
         outcome = node.run(leave) => outcome,
     };
     serving.shutdown().await;

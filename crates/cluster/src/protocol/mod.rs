@@ -156,6 +156,8 @@ pub(crate) enum ClientResponse {
     /// The id of a result's claim, if there is a result.
     Identified(Option<u64>),
     Forecast(Box<Forecast>),
+    /// The submission can no longer run under its id. Send it again under a new one.
+    Overtaken,
 }
 
 impl Rpc for ClientRequest {
@@ -178,6 +180,7 @@ impl From<Error> for ClientResponse {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable(reason) => Self::Unavailable(reason),
+            Error::Overtaken => Self::Overtaken,
             error if error.is_refusal() => Self::Refused((&error).into()),
             error => Self::Failed((&error).into()),
         }

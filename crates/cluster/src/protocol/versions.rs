@@ -12,7 +12,7 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
-pub(crate) const JOB_FORMAT: u32 = 10;
+pub(crate) const JOB_FORMAT: u32 = 11;
 
 /// Covers `lease/TERM`.
 pub(crate) const LEASE_FORMAT: u32 = 5;

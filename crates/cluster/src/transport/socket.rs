@@ -23,8 +23,6 @@ const SOCKET_READ_BYTES: usize = 64 << 10;
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 /// `TCP_USER_TIMEOUT` for calls: how long sent data may go unacknowledged (journal 009).
 const RPC_ACK_TIMEOUT: Duration = Duration::from_secs(5);
-/// `TCP_USER_TIMEOUT` for frames: how long sent data may go unacknowledged (journal 009).
-const FRAME_ACK_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a connection is idle before TCP sends keepalive probes.
 const TCP_KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 /// The time between TCP keepalive probes.
@@ -82,23 +80,20 @@ impl Socket {
         Poll::Ready(Ok(()))
     }
 
-    /// Has the kernel close the connection once the peer's machine stops acknowledging
+    /// Has the kernel close a connection for calls once the peer's machine stops acknowledging
     /// (`TCP_USER_TIMEOUT`, RFC 5482).
     ///
     /// TCP's retransmission backoff doubles for as long as a partition lasts, so an old connection
     /// may sleep for minutes after it heals, while a new one works at once. A peer that is only
     /// busy is safe, because its kernel answers for it, unless it leaves its socket full until the
-    /// timeout.
+    /// timeout. A busy owner does just that, so links for frames rely on their own keep-alives
+    /// (journal 1900).
     pub(super) fn set_timeouts(&self, protocol: AlpnProtocol) -> io::Result<()> {
-        let ack_timeout = match protocol {
-            AlpnProtocol::Calls => RPC_ACK_TIMEOUT,
-            AlpnProtocol::Frames => FRAME_ACK_TIMEOUT,
-        };
         let probes =
             TcpKeepalive::new().with_time(TCP_KEEPALIVE_IDLE).with_interval(TCP_KEEPALIVE_INTERVAL);
         let socket = SockRef::from(&self.tcp);
         socket.set_tcp_keepalive(&probes)?;
-        socket.set_tcp_user_timeout(Some(ack_timeout))
+        socket.set_tcp_user_timeout((protocol == AlpnProtocol::Calls).then_some(RPC_ACK_TIMEOUT))
     }
 }
 

@@ -148,6 +148,26 @@ async fn frames_arrive_whole_and_in_order() {
 }
 
 #[tokio::test]
+async fn a_link_for_frames_outlasts_a_full_socket() {
+    let node = TestNode::start().await;
+    let link = node.operator().await.connect(&node.address).await.unwrap();
+    let (mut from, mut to) = tokio::io::split(link);
+    let sent = vec![7; 128 << 20];
+    let mut received = vec![0; sent.len()];
+    let sending = async {
+        to.write_all(&sent).await?;
+        to.flush().await
+    };
+    // Until its echo is read, the node reads no more. This is what a slow owner's first bounds take.
+    let receiving = async {
+        tokio::time::sleep(Duration::from_secs(25)).await;
+        from.read_exact(&mut received).await
+    };
+    tokio::try_join!(sending, receiving).unwrap();
+    assert!(received == sent);
+}
+
+#[tokio::test]
 async fn a_user_sends_no_frames_and_is_cut_off_by_revocation() {
     let node = TestNode::start().await;
     let ada = node.user("ada").await;

@@ -90,14 +90,14 @@ pub(crate) fn of_absolute(
     numbers.map(|number| seconds(number).ok_or_else(|| refuse(number))).collect()
 }
 
-/// One of WRF's `Times`, such as `2020-01-31_12:00:00`, in [`RESTATED_UNITS`].
+/// A date as WRF and MPAS spell it, `2020-01-31_12:00:00`, or with `T` or a space, in [`RESTATED_UNITS`].
 pub(crate) fn of_text(date: &str) -> Option<i64> {
     let numbers = |part: &str, separator| {
         let parsed: Option<Vec<i64>> =
             part.split(separator).map(|field| field.parse::<u16>().ok().map(i64::from)).collect();
         <[i64; 3]>::try_from(parsed?).ok()
     };
-    let (day, clock) = date.split_once('_')?;
+    let (day, clock) = date.trim_end().split_once(['_', 'T', ' '])?;
     let [hour, minute, second] = numbers(clock, ':')?;
     let day = Times::days_since_1970(numbers(day, '-')?, "standard")?;
     Some(((day * 24 + hour) * 60 + minute) * 60 + second)

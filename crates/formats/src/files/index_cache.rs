@@ -86,7 +86,8 @@ impl CachedShard {
 }
 
 fn cache_folder() -> Option<PathBuf> {
-    let named = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let named =
+        std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     Some(named.or_else(|| Some(std::env::home_dir()?.join(".cache")))?.join("gridshift/index"))
 }
 
@@ -123,7 +124,8 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Removes the files in `folder` that were used least recently, until at most `max_bytes` are left.
 fn evict(folder: &Path, max_bytes: u64) -> io::Result<()> {
     let describe = |entry: io::Result<fs::DirEntry>| {
-        let (path, metadata) = entry.and_then(|it| Ok((it.path(), it.metadata()?))).ok()?;
+        let (path, metadata) =
+            entry.and_then(|entry| Ok((entry.path(), entry.metadata()?))).ok()?;
         Some((
             Reverse(metadata.modified().ok()?),
             gridshift_storage::disk_bytes(metadata.len()),

@@ -235,12 +235,26 @@ pub(crate) async fn files_in_folder(
         keys.retain(|name| has_extension(name, &CONTAINER_EXTENSIONS));
     }
     if let Some(other) =
-        keys.iter().find(|it| FileFormat::by_extension(it) != FileFormat::by_extension(&keys[0]))
+        keys.iter().find(|key| FileFormat::by_extension(key) != FileFormat::by_extension(&keys[0]))
     {
         let problem = format!("{location} has files of two formats, {} and {other}", keys[0]);
         return Err(SourceError::file_set(location, problem));
     }
     Ok(FileList::new(location, Naming::Folder, keys))
+}
+
+/// The folders directly in `location` whose names end in `.zarr`, in order.
+pub(crate) async fn stores_in_folder(
+    stores: &dyn StoreProvider,
+    location: &Location,
+) -> Result<Vec<Location>> {
+    if !location.can_list() {
+        return Ok(Vec::new());
+    }
+    let objects = stores.reader(location)?;
+    let mut names = objects.list("", EntryKind::Folder).await?;
+    names.retain(|name| !name.starts_with('.') && has_extension(name, &["zarr"]));
+    Ok(names.iter().map(|name| objects.address(name)).collect())
 }
 
 /// The keys of this `kind` that match `glob`. If any do, each alternative in braces must match some, so that a

@@ -18,7 +18,7 @@ pub(crate) use self::{
     index::{FileIndex, Indexer, Part, index_files},
     listing::{
         FileList, FileSource, files_in_folder, files_with_group, named_files, named_stores,
-        one_file,
+        one_file, stores_in_folder,
     },
     missing_steps::{Step, Steps},
 };

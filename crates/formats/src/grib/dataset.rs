@@ -95,8 +95,9 @@ pub(crate) async fn open(
         }
     }
     let needed_dims =
-        dimensions(shared.iter().filter_map(|(name, it)| Some((name, it.1.as_ref()?))));
-    let all_dims = dimensions(readable.iter().flat_map(|it| &it.3).map(|(name, own)| (name, own)));
+        dimensions(shared.iter().filter_map(|(name, entry)| Some((name, entry.1.as_ref()?))));
+    let all_dims =
+        dimensions(readable.iter().flat_map(|variable| &variable.3).map(|(name, own)| (name, own)));
     for (name, identity, variable, own) in readable {
         if query.includes(&name) {
             check_repeats(&objects, &list.keys, &name, &variable).await?;
@@ -111,12 +112,13 @@ pub(crate) async fn open(
             .variables
             .insert(name, Fields { shape, cells: variable.cells, points, is_outside_period });
     }
-    for (name, coordinate) in shared.into_iter().filter_map(|(name, it)| Some((name, it.1?))) {
+    for (name, coordinate) in shared.into_iter().filter_map(|(name, entry)| Some((name, entry.1?)))
+    {
         let (document, chunk) = coordinate_document(&name, &coordinate);
         documents.push((format!("{name}/zarr.json"), document));
         references.coordinates.insert(name, chunk);
     }
-    let documents = documents.into_iter().map(|(key, it)| (key, it.to_string().into()));
+    let documents = documents.into_iter().map(|(key, document)| (key, document.to_string().into()));
     let locations = (objects.address(""), &list.source.location);
     Ok(VirtualStore {
         left_out,
@@ -251,7 +253,7 @@ fn array_document(
 ) -> Value {
     let (dims, shape): (Vec<_>, Vec<_>) = axes.iter().cloned().unzip();
     let attributes: BTreeMap<_, _> =
-        attributes.iter().copied().filter(|it| !it.1.is_empty()).collect();
+        attributes.iter().copied().filter(|attribute| !attribute.1.is_empty()).collect();
     json!({
         "zarr_format": 3,
         "node_type": "array",

@@ -260,7 +260,7 @@ impl Scan<'_> {
         bytes: Range<u64>,
     ) -> Result<(), Fault> {
         let [_, identification, local, grid, product, packing] =
-            sections.each_ref().map(|it| Octets(it));
+            sections.each_ref().map(|section| Octets(section));
         let unsupported = |name: &str| Err(format!("its GRIB 2 packing, {name}, is not supported"));
         let packing = match packing.unsigned(10, 11)? {
             0 | 2 | 3 | 42 => Ok(()),

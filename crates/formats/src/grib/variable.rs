@@ -131,7 +131,7 @@ impl Variable {
             }
             sets.iter_mut()
                 .zip(labels(kind, field))
-                .for_each(|(set, it)| set.extend(it.map(ordered)));
+                .for_each(|(set, label)| set.extend(label.map(ordered)));
         }
         let mut axes = sets
             .map(|set| set.into_iter().map(|(_, bits)| f64::from_bits(bits)).collect::<Vec<_>>());
@@ -143,8 +143,10 @@ impl Variable {
             let (_, kind, field) = parts(member);
             let places =
                 (0..).zip(&axes).zip(labels(kind, field)).filter_map(|((nth, axis), label)| {
-                    let (at, len) =
-                        (axis.partition_point(|&it| Some(it) < label) as u64, axis.len() as u64);
+                    let (at, len) = (
+                        axis.partition_point(|&listed| Some(listed) < label) as u64,
+                        axis.len() as u64,
+                    );
                     label.map(|_| (if nth == 3 && descends { len - 1 - at } else { at }, len))
                 });
             (ravel(places) as u32, *member)

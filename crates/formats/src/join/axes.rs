@@ -15,6 +15,11 @@ use super::{
 };
 use crate::{Error, Result, SourceError, cf::units};
 
+/// For the CDS's older files, which have ERA5 and ERA5T side by side, each with gaps.
+const EXPVER_ADVICE: &str = ". The one with expver holds ERA5 and its preliminary version. Open it \
+    by itself as x, and give x.sel(expver=1, drop=True).fillna(x.sel(expver=5, drop=True)) and \
+    the other files to gridshift.concat";
+
 /// The files of one variable, and the axes along which they are joined.
 pub(super) struct Joined<'a> {
     pub name: &'a str,
@@ -126,7 +131,10 @@ impl<'a> Joined<'a> {
             let difference = if ours.dims == theirs.dims || has_scalar_time {
                 equality::difference_in_meaning(&ours.attributes, &theirs.attributes)
             } else {
-                Some(format!("their dimensions are {:?} and {:?}", ours.dims, theirs.dims))
+                let has_expver = |dims: &[String]| dims.iter().any(|dim| dim == "expver");
+                let is_mixed = has_expver(&ours.dims) != has_expver(&theirs.dims);
+                let advice = if is_mixed { EXPVER_ADVICE } else { "" };
+                Some(format!("their dimensions are {:?} and {:?}{advice}", ours.dims, theirs.dims))
             };
             if let Some(difference) = difference {
                 return Err(conflict(self.name, model.file, part.file, &difference));

@@ -24,6 +24,9 @@ use crate::{
     cf::{attributes, labels},
 };
 
+/// Freeing the files takes a sixth of the time to plan them from their index (journal 2022).
+const MIN_FILES_TO_FREE_IN_BACKGROUND: usize = 1000;
+
 /// The [`Catalog`] of one or more NetCDF files or Zarr stores.
 #[derive(Default)]
 pub(crate) struct FileSetCatalog {
@@ -73,15 +76,17 @@ impl FileSetCatalog {
             file.variables.keys().for_each(|name| holders.entry(name).or_default().push(file));
         }
         // The loop below has more exact words for a variable that is left out, or lies in a group.
+        let problems: BTreeMap<_, _> =
+            holders.iter().map(|(&name, own)| (name, unsuitable(name, own, &files))).collect();
         let is_needed = |name: &str| {
             query.includes(name)
-                && unsuitable(name, &holders[name], &files).is_none()
+                && problems[name].is_none()
                 && lost_in_group(name, &holders[name], &files).is_none()
         };
         series::check_are_whole(&files, is_needed)?;
         let mut disputed = BTreeSet::new();
         for (name, holders) in &holders {
-            let outcome = match unsuitable(name, holders, &files) {
+            let outcome = match problems[name].clone() {
                 Some(problem) if query.names(name) => Err(holders[0].unsupported(name, &problem)),
                 Some(problem) => Ok(_ = catalog.schema.left_out.insert((*name).into(), problem)),
                 None => match lost_in_group(name, holders, &files) {
@@ -114,6 +119,10 @@ impl FileSetCatalog {
                 };
                 catalog.schema.dataset.labels.extend(labels.map(|labels| (name.clone(), labels)));
             }
+        }
+        // A job's planner has a limit on its memory, and needs this memory back for its next steps.
+        if files.len() >= MIN_FILES_TO_FREE_IN_BACKGROUND && query.indexes_in_rounds.is_none() {
+            std::thread::Builder::new().spawn(move || drop(files)).ok();
         }
         Ok(catalog)
     }
@@ -271,7 +280,7 @@ fn unsuitable(name: &str, holders: &[&DataFile], files: &[DataFile]) -> Option<S
     let is_timeless = found.all(|(file, found)| {
         found.as_ref().is_ok_and(|variable| file.time_axes(variable).is_empty())
     });
-    if is_timeless {
+    if is_timeless || holders.len() == files.len() {
         return None;
     }
     let other = files.iter().find(|file| file.coordinates.contains_key(name))?;

@@ -24,7 +24,7 @@ use crate::{
 
 /// Equal labels differ by at most this share of the largest label: two steps of single precision.
 const MAX_ROUNDING: f64 = 2.0 * f32::EPSILON as f64;
-/// They also differ by at most this share of the distance to the next label, so that a fine grid far
+/// Equal labels differ by at most this share of the distance to the next label, so that a fine grid far
 /// from 0 is not taken for one that is shifted.
 const MAX_SHARE_OF_SPACING: f64 = 1.0 / 16.0;
 /// What NEMO writes in `nav_lat` and `nav_lon` where it has left out a tile of land.

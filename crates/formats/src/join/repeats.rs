@@ -185,7 +185,8 @@ impl Rounding {
     fn declared(attributes: &Attributes) -> Self {
         let Self { mut absolute, mut relative } = Self::default();
         // What netCDF, its Python package, NCO and the CF conventions (section 8.4) say they have kept.
-        for (key, kept) in attributes.iter().filter_map(|(key, it)| Some((key, it.as_f64()?))) {
+        for (key, kept) in attributes.iter().filter_map(|(key, value)| Some((key, value.as_f64()?)))
+        {
             match key.as_str() {
                 "least_significant_digit" => absolute += 10_f64.powf(-kept) / 2.0,
                 "quantization_nsb" | "number_of_significant_bits" => relative += (-kept).exp2(),

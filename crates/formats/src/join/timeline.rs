@@ -40,12 +40,15 @@ impl<'a> Joined<'a> {
             parts.iter().flat_map(|&part| &*time.places[part]).copied().collect();
         steps.sort_unstable();
         steps.dedup();
+        let has_all_steps = steps.len() as u64 == time.len;
+        let index_of = |&own: &u64| {
+            if has_all_steps { own as usize } else { steps.partition_point(|&step| step < own) }
+        };
         // For each step: its part and its index there, and its chain and its index there.
         let mut kept = vec![None::<[(usize, u64); 2]>; steps.len()];
         let (mut chains, mut lengths) = (Vec::<Chain>::new(), Vec::new());
         for &part in parts {
-            let own = time.places[part].iter().map(|own| steps.partition_point(|step| step < own));
-            let own: Vec<_> = own.collect();
+            let own: Vec<_> = time.places[part].iter().map(index_of).collect();
             for (index, &step) in (0..).zip(&own) {
                 if let Some([(earlier, at), _]) = kept[step] {
                     add_overlap(overlaps, [(self.parts[earlier], at), (self.parts[part], index)]);

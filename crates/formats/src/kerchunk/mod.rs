@@ -28,7 +28,9 @@ fn document(value: &RawValue) -> Result<Bytes, String> {
 /// The bytes that an inline value stands for.
 fn inline(value: &[u8]) -> Result<Bytes, String> {
     match value.strip_prefix(b"base64:") {
-        Some(text) => BASE64_STANDARD.decode(text).map(Bytes::from).map_err(|it| it.to_string()),
+        Some(text) => {
+            BASE64_STANDARD.decode(text).map(Bytes::from).map_err(|error| error.to_string())
+        }
         None => Ok(Bytes::copy_from_slice(value)),
     }
 }

@@ -217,6 +217,24 @@ fn slices(step: &Region) -> Vec<Region> {
     ranges.map(|range| Region([&[range], others].concat())).collect()
 }
 
+impl MappedSource {
+    /// The operands' chunks behind `input`, each by its `name`.
+    fn describe(
+        &self,
+        input: &Input,
+        name: fn(&(dyn Source + 'static), &Input) -> String,
+    ) -> String {
+        let names = self.operands.iter().map(|operand| {
+            let name = |chunk: &Input| name(&*operand.source, chunk);
+            match &operand.chunks(&self.boxes, input)[..] {
+                [first, .., last] => format!("{} to {}", name(first), name(last)),
+                few => few.iter().map(name).collect(),
+            }
+        });
+        names.filter(|name| !name.is_empty()).collect::<Vec<_>>().join(" or ")
+    }
+}
+
 #[async_trait]
 impl Source for MappedSource {
     fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory {
@@ -340,13 +358,10 @@ impl Source for MappedSource {
     }
 
     fn name(&self, input: &Input) -> String {
-        let names =
-            self.operands.iter().map(|operand| match &operand.chunks(&self.boxes, input)[..] {
-                [first, .., last] => {
-                    format!("{} to {}", operand.source.name(first), operand.source.name(last))
-                }
-                few => few.iter().map(|only| operand.source.name(only)).collect(),
-            });
-        names.filter(|name| !name.is_empty()).collect::<Vec<_>>().join(" or ")
+        self.describe(input, <dyn Source>::name)
+    }
+
+    fn address(&self, input: &Input) -> String {
+        self.describe(input, <dyn Source>::address)
     }
 }

@@ -135,7 +135,10 @@ fn with_any_text(file: &Hdf5File, path: &str, datasets: &[Dataset]) -> Option<Nc
         if dataset.ndim() > 0 && !is_scale(dataset) {
             dataset.attribute("DIMENSION_LIST").ok()?;
         }
-        let variable = group.variables.iter_mut().find(|it| it.data_offset == dataset.address())?;
+        let variable = group
+            .variables
+            .iter_mut()
+            .find(|variable| variable.data_offset == dataset.address())?;
         add_other_text(&mut variable.attributes, &dataset.attributes())?;
     }
     Some(group)

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
 };
 
@@ -31,8 +32,8 @@ use crate::{
 
 /// A coordinate is read whole, so a larger one is not read.
 const MAX_COORDINATE_ELEMENTS: u64 = 1 << 27;
-/// The length of each of WRF's `Times`.
-const DATE_TEXT_BYTES: u64 = "2020-01-31_12:00:00".len() as u64;
+/// The lengths of dates as text: from WRF's `Times` to the `xtime` of MPAS, which ends in blanks.
+const DATE_TEXT_BYTES: RangeInclusive<u64> = "2020-01-31_12:00:00".len() as u64..=64;
 
 /// One group of a NetCDF file.
 pub(super) struct NetCdfFile {
@@ -50,14 +51,33 @@ pub(super) struct NetCdfIndexer {
     /// As in xarray, the dataset has the attributes of its first file.
     first_key: Arc<str>,
     /// What has been decoded, by the hashes of its parts.
-    attributes: Pool<u128, Attributes>,
-    coordinates: Pool<(u128, u128), FileCoordinate>,
+    attributes: Arc<Pool<1, Attributes>>,
+    coordinates: Arc<Pool<2, FileCoordinate>>,
 }
 
 /// A file's folder, its key, and the blocks of it that have been read.
 type OpenFile<'a> = (&'a ObjectReader, &'a str, &'a FileBlocks);
 
-type Pool<K, T> = Arc<Mutex<BTreeMap<K, Arc<T>>>>;
+/// Shared values by the hashes of their `N` parts. Many threads load files at once, so it has many locks (lock
+/// striping, journal 2022).
+struct Pool<const N: usize, T>([Mutex<BTreeMap<[u128; N], Arc<T>>>; 256]);
+
+impl<const N: usize, T> Default for Pool<N, T> {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+}
+
+impl<const N: usize, T> Pool<N, T> {
+    fn get(&self, hashes: [u128; N]) -> Option<Arc<T>> {
+        self.0[usize::from(hashes[0] as u8)].lock().get(&hashes).cloned()
+    }
+
+    /// The value that has these `hashes`: `new`, unless another thread was first.
+    fn share(&self, hashes: [u128; N], new: Arc<T>) -> Arc<T> {
+        Arc::clone(self.0[usize::from(hashes[0] as u8)].lock().entry(hashes).or_insert(new))
+    }
+}
 
 /// A file's name in its zip file, its number of arrays, its notes, and the variables in other groups.
 type Heading<'a> = (&'a str, usize, Notes, BTreeSet<(String, usize)>);
@@ -80,7 +100,7 @@ impl Indexer for NetCdfIndexer {
     type File = Vec<NetCdfFile>;
 
     fn format(&self) -> String {
-        format!("NetCDF 10 {:?}", self.group)
+        format!("NetCDF 11 {:?}", self.group)
     }
 
     /// Starts again if the file changes meanwhile.
@@ -115,9 +135,8 @@ impl NetCdfIndexer {
     }
 
     fn load_member(&self, [member, attributes]: &[Part; 2], file: &mut DataFile) -> Option<()> {
-        let hashes = (member.hash, attributes.hash);
-        let known = self.coordinates.lock().get(&hashes).cloned();
-        if let Some(known) = known {
+        let hashes = [member.hash, attributes.hash];
+        if let Some(known) = self.coordinates.get(hashes) {
             file.coordinates.insert(member.decode()?, Ok(known));
             return Some(());
         }
@@ -137,7 +156,7 @@ impl NetCdfIndexer {
                 file.variables.insert(name, variable.map(Box::new));
             }
             (name, Member::Coordinate(stored)) => {
-                let pooled = |new| Arc::clone(self.coordinates.lock().entry(hashes).or_insert(new));
+                let pooled = |new| self.coordinates.share(hashes, new);
                 file.coordinates.insert(name, stored.and_then(coordinate).map(pooled));
             }
             (name, Member::UnlistedDates(stored)) => {
@@ -148,11 +167,8 @@ impl NetCdfIndexer {
     }
 
     fn attributes_in(&self, part: &Part) -> Option<Arc<Attributes>> {
-        let known = self.attributes.lock().get(&part.hash).cloned();
-        known.or_else(|| {
-            let new = decode_attributes(part)?.into();
-            Some(Arc::clone(self.attributes.lock().entry(part.hash).or_insert(new)))
-        })
+        let known = self.attributes.get([part.hash]);
+        known.or_else(|| Some(self.attributes.share([part.hash], decode_attributes(part)?.into())))
     }
 }
 
@@ -206,7 +222,7 @@ async fn parts_of(file: OpenFile<'_>, name: &str, header: Header) -> Result<Vec<
             Member::Coordinate(read.await?)
         } else {
             let may_be_dates = variable.dtype == NcType::Char
-                && matches!(variable.shape()[..], [_, DATE_TEXT_BYTES]);
+                && matches!(variable.shape()[..], [_, len] if DATE_TEXT_BYTES.contains(&len));
             if is_dated && !is_relative_to_start(&attributes) && variable.ndim() <= 1
                 || may_be_dates
             {
@@ -220,12 +236,21 @@ async fn parts_of(file: OpenFile<'_>, name: &str, header: Header) -> Result<Vec<
     let is_text = |variable: &NcVariable| variable.dtype == NcType::Char;
     let has_numbers = unlisted.iter().any(|(variable, ..)| !is_text(variable));
     unlisted.retain(|(variable, ..)| !has_dates && is_text(variable) != has_numbers);
-    if let Ok([(variable, contents, mut attributes)]) = <[_; 1]>::try_from(unlisted)
-        && let Ok(stored) = read_coordinate(file, &variable, contents, &mut attributes).await?
-        && let Some(dates) = as_numbers(stored, &mut attributes)
-    {
-        let member = (&variable.name, Member::UnlistedDates(dates));
-        parts.extend([Part::of(&member), encode_attributes(&attributes)]);
+    // Whether text holds dates shows only once it is read.
+    if has_numbers && unlisted.len() > 1 {
+        unlisted.clear();
+    }
+    let mut dated = Vec::new();
+    for (variable, contents, mut attributes) in unlisted {
+        if let Ok(stored) = read_coordinate(file, &variable, contents, &mut attributes).await?
+            && let Some(dates) = as_numbers(stored, &mut attributes)
+        {
+            let member = (&variable.name, Member::UnlistedDates(dates));
+            dated.push([Part::of(&member), encode_attributes(&attributes)]);
+        }
+    }
+    if let [only] = &dated[..] {
+        parts.extend(only.clone());
     }
     let heading: Heading = (name, parts.len() / 2, header.notes, header.in_groups);
     Ok([Part::of(&heading), encode_attributes(&global)].into_iter().chain(parts).collect())

@@ -13,6 +13,7 @@
 //! beside it. Its pieces are plain ranges of its bytes.
 
 mod block;
+mod filter;
 
 use std::ops::Range;
 
@@ -21,7 +22,10 @@ use gridshift_grid::{
     index::{length, product, ravel, unravel},
 };
 
-use self::block::{BLOCK_BYTES, BLOCK_HEADER_BYTES, Block};
+use self::{
+    block::{BLOCK_BYTES, BLOCK_OVERHEAD_BYTES, Block},
+    filter::Layout,
+};
 use crate::source::wanted_bytes;
 
 /// A piece of so many elements is not divided further.
@@ -75,7 +79,7 @@ impl Pieces {
         // Pieces at an edge are smaller. Any two blocks in a row hold more than one full block.
         let pieces = (8 * chunk_bytes / PIECE_ELEMENTS + 1).min(2 * ENOUGH_PIECES);
         let blocks = pieces + 2 * chunk_bytes / BLOCK_BYTES as u64;
-        chunk_bytes + pieces * PIECE_HEADER_BYTES as u64 + blocks * BLOCK_HEADER_BYTES as u64
+        chunk_bytes + pieces * PIECE_HEADER_BYTES as u64 + blocks * BLOCK_OVERHEAD_BYTES as u64
     }
 
     /// The number of pieces.
@@ -104,17 +108,18 @@ impl Pieces {
 
     /// Compresses the chunk's `elements` into `out`. `None` if they do not fit.
     pub(crate) fn encode(&self, elements: &[u8], mut out: &mut [u8]) -> Option<()> {
-        let mut block = Block::new(self.element_bytes);
+        let mut block = Block::new();
         for number in 0..self.count() {
             let (header, body) = out.split_first_chunk_mut::<PIECE_HEADER_BYTES>()?;
-            let mut len = 0;
-            for span in self.spans(number) {
+            let (piece, mut len) = (self.piece(number), 0);
+            let layout = self.layout(&piece);
+            for span in self.spans(&piece) {
                 if span.len() > block.room() {
-                    len += block.compress(&mut body[len..])?;
+                    len += block.compress(&layout, &mut body[len..])?;
                 }
                 block.push(&elements[span]);
             }
-            len += block.compress(&mut body[len..])?;
+            len += block.compress(&layout, &mut body[len..])?;
             *header = (u64::from(number) | (len as u64) << 32).to_le_bytes();
             out = &mut body[len..];
         }
@@ -124,14 +129,15 @@ impl Pieces {
     /// Decodes the wanted pieces from `encoded`, which may hold others too. `None` if one is absent or
     /// damaged.
     pub(crate) fn decode(&self, mut encoded: &[u8], into: &mut [u8]) -> Option<()> {
-        let mut block = Block::new(self.element_bytes);
+        let mut block = Block::new();
         for number in self.wanted().into_iter().flatten() {
             let mut pieces = std::iter::from_fn(|| take_piece(&mut encoded));
             let (_, mut blocks) = pieces.find(|&(found, _)| found == number)?;
-            let mut decoded: &[u8] = &[];
-            for span in self.spans(number) {
+            let (piece, mut decoded) = (self.piece(number), &[][..]);
+            let layout = self.layout(&piece);
+            for span in self.spans(&piece) {
                 if decoded.is_empty() {
-                    decoded = block.decompress(&mut blocks)?;
+                    decoded = block.decompress(&layout, &mut blocks)?;
                 }
                 let bytes = decoded.split_off(..span.len())?;
                 into[span].copy_from_slice(bytes);
@@ -158,14 +164,25 @@ impl Pieces {
         self.axes.iter().map(|&(all, len)| all.div_ceil(len))
     }
 
-    /// Where the piece `number` lies among the chunk's bytes, in spans that each fit a block.
-    fn spans(&self, number: u32) -> impl Iterator<Item = Range<usize>> {
+    /// The elements of the piece `number`, counted from the chunk's first.
+    fn piece(&self, number: u32) -> Region {
         let index = unravel(number.into(), self.counts());
         let along = |(at, &(all, len)): (u64, &(u64, u64))| at * len..all.min((at + 1) * len);
-        let piece = Region(index.into_iter().zip(&self.axes).map(along).collect());
+        Region(index.into_iter().zip(&self.axes).map(along).collect())
+    }
+
+    fn layout(&self, piece: &Region) -> Layout {
+        let lengths = piece.0.iter().rev().map(length).filter(|&len| len > 1);
+        let strides = lengths.scan(1, |stride, len| Some(std::mem::replace(stride, *stride * len)));
+        let strides = strides.skip(1).map(|stride| stride as usize).collect();
+        Layout { element_bytes: self.element_bytes, strides }
+    }
+
+    /// Where `piece` lies among the chunk's bytes, in spans that each fit a block.
+    fn spans(&self, piece: &Region) -> impl Iterator<Item = Range<usize>> {
         let (shape, width): (Vec<_>, _) =
             (self.axes.iter().map(|axis| axis.0).collect(), self.element_bytes);
-        runs(&piece, &shape).flat_map(move |run| {
+        runs(piece, &shape).flat_map(move |run| {
             let (start, end) = (run.start as usize * width, run.end as usize * width);
             (start..end).step_by(BLOCK_BYTES).map(move |at| at..end.min(at + BLOCK_BYTES))
         })
@@ -217,6 +234,22 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn a_smooth_field_on_quantised_levels_takes_under_a_third_of_its_size() {
+        let kelvin = |at: u32| {
+            let (row, column) = ((at / 400) as f32, (at % 400) as f32);
+            let noise = (xxh3_64(&at.to_le_bytes()) % 16) as f32;
+            290.0 + ((5000.0 * (row / 17.0).sin() * (column / 23.0).cos()).round() + noise) / 512.0
+        };
+        let elements: Vec<_> = (0..200 * 400).flat_map(|at| kelvin(at).to_ne_bytes()).collect();
+        let chunk = Input { index: Vec::new(), region: Region(vec![0..1, 0..200, 0..400]) };
+        let pieces = Pieces::new(&chunk, 4, false, &chunk.region);
+        let mut encoded = vec![0; Pieces::max_bytes(elements.len() as u64) as usize];
+        pieces.encode(&elements, &mut encoded).unwrap();
+        let len = pieces.split(&encoded).unwrap().concat().len();
+        assert!(3 * len < elements.len(), "{len} of {}", elements.len());
+    }
 
     proptest! {
         #[test]

@@ -46,7 +46,7 @@ struct CoveredAxis {
 struct Span {
     /// The first and the last, in seconds since 1970.
     seconds: [i64; 2],
-    /// The same two as dates, for messages.
+    /// The first and the last time as dates, for messages.
     dates: [String; 2],
     steps: usize,
 }

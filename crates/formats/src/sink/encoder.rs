@@ -99,8 +99,8 @@ pub trait TileEncoder: Send + Sync {
         unreachable!("this encoder cannot stream")
     }
 
-    /// Whether it can [`decode`](Self::decode). If so, a cached result serves the requests that it
-    /// contains, and not only those that are identical.
+    /// Whether this encoder can [`decode`](Self::decode). If so, a cached result serves the
+    /// requests that it contains, and not only those that are identical.
     fn can_decode(&self) -> bool {
         false
     }

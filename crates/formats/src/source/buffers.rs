@@ -105,7 +105,7 @@ pub fn read_chunks(
     into: &mut [u8],
     stride: usize,
 ) -> Result<Vec<Version>> {
-    source.fetch_and_read(inputs, None, (into, stride), &mut Vec::new())
+    source.fetch_and_read(inputs, None, (into, stride), &mut Vec::new(), FetchLimits::default())
 }
 
 impl dyn Source + '_ {
@@ -117,6 +117,7 @@ impl dyn Source + '_ {
         wanted: Option<&Region>,
         (into, stride): (&mut [u8], usize),
         work: &mut Vec<u8>,
+        limits: FetchLimits,
     ) -> Result<Vec<Version>> {
         let memory = self.read_memory(inputs.len(), stride as u64);
         let stored_stride =
@@ -136,7 +137,7 @@ impl dyn Source + '_ {
             } else {
                 (&mut *stored, stored_stride)
             };
-            let fetching = self.fetch(inputs, target, stride, FetchLimits::default());
+            let fetching = self.fetch(inputs, target, stride, limits);
             fetched = futures::executor::block_on(fetching)?;
         }
         let fetched = &fetched[..];

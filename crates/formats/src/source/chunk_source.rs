@@ -180,11 +180,6 @@ impl<R: ChunkReader> ChunkSource<R> {
         }
     }
 
-    /// The full address of `input`, for messages.
-    fn address(&self, input: &Input) -> String {
-        self.resolver.address(&self.objects, input)
-    }
-
     /// Completes "internal error while ..." after a panic.
     fn activity(&self, input: &Input) -> String {
         format!("reading input chunk {}", self.address(input))
@@ -418,5 +413,9 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
 
     fn name(&self, input: &Input) -> String {
         self.resolver.name(input)
+    }
+
+    fn address(&self, input: &Input) -> String {
+        self.resolver.address(&self.objects, input)
     }
 }

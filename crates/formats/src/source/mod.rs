@@ -191,4 +191,9 @@ pub trait Source: Send + Sync {
 
     /// What error messages call the chunk: usually its key.
     fn name(&self, input: &Input) -> String;
+
+    /// Like [`Self::name`], with the place of the store, if the source has one.
+    fn address(&self, input: &Input) -> String {
+        self.name(input)
+    }
 }

@@ -73,16 +73,17 @@ impl VirtualCatalog {
 /// scalars, and all that these or the variables name, such as bounds.
 fn needed_coordinates(schema: &SourceSchema, query: &CatalogQuery) -> BTreeSet<String> {
     let variables: Vec<_> =
-        schema.variable_attributes.iter().filter(|it| query.includes(it.0)).collect();
+        schema.variable_attributes.iter().filter(|variable| query.includes(variable.0)).collect();
     let dims: BTreeSet<_> = schema.queried_dims(query).into_iter().map(|dim| dim.0).collect();
     let own = schema.coordinates.iter().filter(|(_, Coordinate { dims: own, .. })| {
         own.iter().any(|dim| dims.contains(dim)) || own.is_empty() && !variables.is_empty()
     });
-    let attributes = own.clone().map(|it| &it.1.attributes).chain(variables.iter().map(|it| it.1));
+    let attributes =
+        own.clone().map(|entry| &entry.1.attributes).chain(variables.iter().map(|entry| entry.1));
     let named = attributes
-        .flat_map(|it| coordinate_names(it).chain(references(it)))
-        .filter(|it| schema.coordinates.contains_key(*it));
-    own.map(|it| it.0.as_str()).chain(named).map(String::from).collect()
+        .flat_map(|attributes| coordinate_names(attributes).chain(references(attributes)))
+        .filter(|name| schema.coordinates.contains_key(*name));
+    own.map(|entry| entry.0.as_str()).chain(named).map(String::from).collect()
 }
 
 /// Copies the chunks of `array` into `memory`, and returns their targets outside the source.
@@ -115,7 +116,7 @@ async fn copy_coordinate(
     };
     let chunks = stream::iter(keys.into_iter().zip(references));
     chunks.map(copy).buffered(CONCURRENT_COORDINATE_CHUNKS).try_collect::<()>().await?;
-    Ok(pinned.values().filter_map(|it| Some(it.folder.as_ref()?.join(&it.key))).collect())
+    Ok(pinned.values().filter_map(|file| Some(file.folder.as_ref()?.join(&file.key))).collect())
 }
 
 /// Stores an object, unless its key is one that no Zarr store could have.

@@ -185,7 +185,7 @@ impl TableReader {
         let (body, range) = (objects.get(key, span).await?, range.as_ref().filter(|_| !has_no_end));
         let version = body.as_ref().map_or(Version::ABSENT, |body| body.version);
         check_version(objects, key, Some(version), *pinned)?;
-        if body.as_ref().zip(range).is_some_and(|(body, it)| it.end > body.object_bytes) {
+        if body.as_ref().zip(range).is_some_and(|(body, range)| range.end > body.object_bytes) {
             return Err(SourceError::file(objects.address(key), "it is truncated"));
         }
         Ok((version, body))
@@ -232,7 +232,7 @@ impl ChunkReader for TableReader {
         match place.filter(|place| place.store != TABLE) {
             Some(Place { store, key, range, .. }) => {
                 let (file, start) =
-                    (self.stores[store].address(&key), range.map_or(0, |it| it.start));
+                    (self.stores[store].address(&key), range.map_or(0, |range| range.start));
                 format!("{chunk} (from byte {start} of {file})")
             }
             None => chunk.to_string(),
@@ -253,7 +253,9 @@ impl ChunkReader for TableReader {
             }
             places.push(place);
         }
-        for (objects, listed) in self.stores.iter().zip(&mut listed).filter(|it| !it.1.is_empty()) {
+        for (objects, listed) in
+            self.stores.iter().zip(&mut listed).filter(|store| !store.1.is_empty())
+        {
             let now = objects.versions(listed.keys().cloned().collect()).await?;
             listed.values_mut().zip(now).for_each(|(known, now)| *known = now);
         }

@@ -58,7 +58,10 @@ pub(super) async fn write_table(
             references.push(reference);
         }
         let pinned = targets.pin(stores, &references).await?;
-        pinned.values().flat_map(|pinned| &pinned.folder).for_each(|it| cover(&mut roots, it));
+        pinned
+            .values()
+            .flat_map(|pinned| &pinned.folder)
+            .for_each(|folder| cover(&mut roots, folder));
         if roots.len() > MAX_ROOTS {
             let problem = format!("its chunks lie in more than {MAX_ROOTS} buckets or hosts");
             return Err(SourceError::unsupported(address, problem));
@@ -94,7 +97,9 @@ pub(crate) fn cover(roots: &mut Vec<Location>, folder: &Location) {
     for root in &mut *roots {
         let parent = |inner: &Location| Some(inner.split_name()?.0);
         let mut ancestors = std::iter::successors(Some(root.clone()), parent);
-        if let Some(wider) = ancestors.find(|it| key_under(&it.to_string(), &address).is_some()) {
+        if let Some(wider) =
+            ancestors.find(|ancestor| key_under(&ancestor.to_string(), &address).is_some())
+        {
             *root = wider;
             return;
         }
@@ -143,7 +148,8 @@ pub(super) fn encode_part(
             }
             ((targets.len() - 1) as u8, range)
         };
-        let rows: Vec<_> = references.iter().map(|it| it.as_ref().map(&mut row)).collect();
+        let rows: Vec<_> =
+            references.iter().map(|reference| reference.as_ref().map(&mut row)).collect();
         pages.push(table::encode(&targets, &rows));
     }
     let page_bytes = pages.iter().map(Vec::len).max().unwrap_or(0);

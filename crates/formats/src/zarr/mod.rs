@@ -15,5 +15,5 @@ pub use self::{
 };
 pub(crate) use self::{
     read::{ZarrCatalog, ZarrChunks},
-    write::document::ZarrDocuments,
+    write::format::ZarrDocuments,
 };

@@ -52,7 +52,7 @@ impl NumericLabels {
         Some(self.series.get(index))
     }
 
-    /// Whether they are dates that xarray decodes with cftime, which has no missing date.
+    /// Whether the labels are dates that xarray decodes with cftime, which has no missing date.
     pub fn needs_cftime(&self) -> bool {
         self.needs_cftime
     }

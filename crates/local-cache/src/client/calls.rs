@@ -1,4 +1,4 @@
-//! The reader's side of a get and of a put.
+//! The reader's side of a get, a put and a peek.
 //!
 //! Each has a deadline that grows with its bytes. So a home that is slow is given up, like one that
 //! is silent.
@@ -17,7 +17,7 @@ use tokio::{
 
 use super::CacheLookup;
 use crate::{
-    ChunkQuery,
+    ChunkKey, ChunkQuery,
     record::{RecordHeader, begin_checksum},
     wire::{CacheRequest, ChunkAccess, RecordLabel, presence},
 };
@@ -27,12 +27,13 @@ const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
 /// The most bytes that are copied or checksummed at once, on a thread that also serves the network.
 const SLICE_BYTES: usize = 256 << 10;
 
-/// Gets and puts have limits and circuit breakers of their own, so that a disk which is slow to
-/// write is still read.
+/// Each kind has a limit and circuit breakers of its own, so that a disk which is slow to write is
+/// still read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CallKind {
     Get,
     Put,
+    Peek,
 }
 
 /// One request and its response. It may be run again on another link.
@@ -72,13 +73,7 @@ impl CacheCall for GetCall<'_> {
             self.access,
             self.slots.iter().map(|slot| slot.query.clone()).collect(),
         );
-        let mut presences = vec![0; self.slots.len()];
-        let asking = async {
-            link.write_all(&request.encode()).await?;
-            link.flush().await?;
-            link.read_exact(&mut presences).await
-        };
-        timeout_at(deadline, asking).await??;
+        let presences = ask(link, &request, self.slots.len(), deadline).await?;
         for (slot, presence) in self.slots.iter_mut().zip(presences) {
             // Until its record has been verified, the slot's bytes are not a hit's.
             *slot.lookup = CacheLookup::Unwanted;
@@ -95,6 +90,23 @@ impl CacheCall for GetCall<'_> {
         }
         Ok(())
     }
+}
+
+/// Sends a `request` about so many `chunks`, and returns the presence byte of each.
+async fn ask(
+    link: &mut Box<dyn Stream>,
+    request: &CacheRequest,
+    chunks: usize,
+    deadline: Instant,
+) -> io::Result<Vec<u8>> {
+    let mut presences = vec![0; chunks];
+    let asking = async {
+        link.write_all(&request.encode()).await?;
+        link.flush().await?;
+        link.read_exact(&mut presences).await
+    };
+    timeout_at(deadline, asking).await??;
+    Ok(presences)
 }
 
 /// Reads a header and pieces, of `len` bytes together. Puts the pieces into `slot`, and verifies them.
@@ -129,6 +141,22 @@ async fn verify(query: &ChunkQuery, header: &RecordHeader, mut bytes: &[u8]) -> 
         }
     }
     bytes.is_empty().then_some(())
+}
+
+/// Chunks, each with the place for whether it is held.
+pub(super) struct PeekCall<'a>(pub Vec<(ChunkKey, &'a mut bool)>);
+
+impl CacheCall for PeekCall<'_> {
+    const KIND: CallKind = CallKind::Peek;
+
+    async fn run(&mut self, link: &mut Box<dyn Stream>, max_wait: Duration) -> io::Result<()> {
+        let request = CacheRequest::Peek(self.0.iter().map(|&(key, _)| key).collect());
+        let presences = ask(link, &request, self.0.len(), Instant::now() + max_wait).await?;
+        for ((_, is_held), presence) in self.0.iter_mut().zip(presences) {
+            **is_held = presence == presence::HELD;
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct PutCall {

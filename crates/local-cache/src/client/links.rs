@@ -20,7 +20,7 @@ use tokio::{
 use super::calls::{CacheCall, CallKind};
 use crate::{PREFACE, holder::Holder};
 
-/// How many gets a node has under way at once, and how many puts.
+/// How many calls of each kind a node has under way at once.
 const MAX_CALLS: usize = 16;
 /// How many idle links to caches a node keeps.
 const MAX_IDLE_LINKS: usize = 96;
@@ -41,7 +41,7 @@ pub(super) struct HomeLinks {
     timeouts: Timeouts,
     holder: Option<Arc<Holder>>,
     /// For each kind of call, one permit for each that may be under way.
-    permits: [Semaphore; 2],
+    permits: [Semaphore; 3],
     /// The links that are not in use, oldest first.
     idle: Mutex<VecDeque<IdleLink>>,
     /// The calls that are not made because one has failed, and until when.
@@ -50,7 +50,7 @@ pub(super) struct HomeLinks {
 
 impl HomeLinks {
     pub fn new(scope: Scope, me: NodeId, timeouts: Timeouts, holder: Option<Arc<Holder>>) -> Self {
-        let permits = [(); 2].map(|()| Semaphore::new(MAX_CALLS));
+        let permits = [(); 3].map(|()| Semaphore::new(MAX_CALLS));
         let (idle, skipped) = Default::default();
         Self { scope, me, timeouts, holder, permits, idle, skipped }
     }

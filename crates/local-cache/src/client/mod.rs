@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::{
-    calls::{CallKind, ChunkSlot, GetCall, PutCall, transfer_time},
+    calls::{CallKind, ChunkSlot, GetCall, PeekCall, PutCall, transfer_time},
     links::HomeLinks,
 };
 use crate::{
@@ -147,7 +147,7 @@ impl LocalCache {
         let slots = places.filter_map(|((query, into), lookup)| {
             Some(ChunkSlot { query: query.as_ref()?, into, lookup })
         });
-        let access = ChunkAccess { job: placement.job, is_long_job: placement.is_long_job };
+        let access = ChunkAccess { job: placement.job, weight: placement.weight };
         let mut calls = Vec::new();
         for (home, slots) in by_home(placement, slots, |slot| slot.query.key) {
             calls.push(self.get_from(home, GetCall { access, slots }));
@@ -173,6 +173,17 @@ impl LocalCache {
         if damaged > 0 {
             Event::LocalCacheDamaged { node: home.id.to_string(), chunks: damaged }.emit();
         }
+    }
+
+    /// Whether the home of each of `keys` says that it holds that chunk, in whichever version.
+    pub async fn peek(&self, placement: &CachePlacement, keys: &[ChunkKey]) -> Vec<bool> {
+        let (mut are_held, mut calls) = (vec![false; keys.len()], Vec::new());
+        let slots = keys.iter().copied().zip(&mut are_held);
+        for (home, slots) in by_home(placement, slots, |slot| slot.0) {
+            calls.push(async move { self.links.call(home, &mut PeekCall(slots)).await });
+        }
+        join_all(calls).await;
+        are_held
     }
 
     /// Copies `chunks` into borrowed memory, from which they go to their homes in the background

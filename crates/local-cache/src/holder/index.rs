@@ -1,9 +1,11 @@
 //! What a cache holds, and what it admits: least frequently used (LFU), with ageing.
 //!
 //! As in [TinyLFU](https://arxiv.org/abs/1512.00727), uses are counted also for chunks that are not
-//! held, and a new chunk is admitted only if it is more popular than the ones that it would evict.
-//! A use by a long job counts half, is not enough to evict anything, and ages nothing. So one scan
-//! of the whole archive fills the free space and changes no more (journal 069).
+//! held, and a new chunk is admitted only if it is as popular as the ones that it would evict. So the
+//! least popular chunks form an LRU window, where the next request of a burst finds them (journal 1982).
+//! A use by a large job weighs less, and adds nothing where small jobs have made a chunk more popular
+//! than it could. That of a long job, which is larger than the caches, evicts nothing and ages nothing.
+//! So one scan of the whole archive fills the free space and changes no more (journal 069).
 
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
@@ -12,6 +14,7 @@ use lru::LruCache;
 
 use crate::{
     ChunkKey,
+    placement::MAX_WEIGHT,
     wire::{ChunkAccess, RecordLabel},
 };
 
@@ -20,27 +23,42 @@ use crate::{
 const AGEING_CAPACITIES: u64 = 10;
 /// An upper bound on the memory for one entry, and for one chunk of the history.
 pub(super) const ENTRY_BYTES: u64 = 320;
-const LONG_JOB_SCORE: u8 = 1;
-const SHORT_JOB_SCORE: u8 = 2;
-/// Scores stop here, so that a few halvings make any chunk cold.
-const MAX_SCORE: u8 = 30;
+const LONG_JOB_WEIGHT: u8 = 1;
+/// The least weight of a job that is not long.
+const SHORT_JOB_WEIGHT: u8 = 2;
+/// A use raises no score above this many times its weight. So a few halvings make any chunk cold.
+const MAX_USES: u8 = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Popularity {
     score: u8,
     /// The low bits of the last job that used the chunk.
     job: u32,
-    is_long_job: bool,
+    /// The weight of that use. Zero for a chunk that an earlier node left, until it is used.
+    weight: u8,
     /// The job that used the chunk before that one, unless it was long.
     previous_job: Option<u32>,
 }
 
 impl Popularity {
+    fn is_long_job(self) -> bool {
+        self.weight <= LONG_JOB_WEIGHT
+    }
+
+    /// Whether this chunk may take the place of an `other` that has no higher score. Between equals,
+    /// a job keeps what it has read first. What an earlier node left may be popular, and outlasts a first use.
+    fn displaces(self, other: Self) -> bool {
+        let may_be_popular = other.weight == 0 && self.previous_job.is_none();
+        (self.score, self.job) != (other.score, other.job)
+            && !may_be_popular
+            && !self.is_only_ahead_of(other)
+    }
+
     /// Whether the job that has just used this chunk is probably about to use the `other` too, which
     /// would then be as popular. Without this, a repeated job that is larger than the cache evicts
     /// each chunk just before it needs it.
     fn is_only_ahead_of(self, other: Self) -> bool {
-        self.previous_job == Some(other.job) && self.score <= other.score + SHORT_JOB_SCORE
+        self.previous_job == Some(other.job) && self.score <= other.score + self.weight
     }
 }
 
@@ -138,7 +156,7 @@ impl ChunkIndex {
                 key,
                 len,
                 FileState::Complete,
-                Popularity { score: SHORT_JOB_SCORE, ..Popularity::default() },
+                Popularity { score: SHORT_JOB_WEIGHT, ..Popularity::default() },
             );
         }
         fits
@@ -150,14 +168,15 @@ impl ChunkIndex {
         let known = entry.map(|entry| entry.popularity).or_else(|| self.history.pop(&key.0[1]));
         let (mut popularity, job) = (known.unwrap_or_default(), access.job as u32);
         if known.is_none() || popularity.job != job {
-            let gain = if access.is_long_job { LONG_JOB_SCORE } else { SHORT_JOB_SCORE };
+            let weight = access.weight.clamp(LONG_JOB_WEIGHT, MAX_WEIGHT);
+            let uses = (popularity.score / weight + 1).min(MAX_USES);
             popularity = Popularity {
-                score: (popularity.score + gain).min(MAX_SCORE),
+                score: popularity.score.max(uses * weight),
                 job,
-                is_long_job: access.is_long_job,
-                previous_job: known.filter(|known| !known.is_long_job).map(|known| known.job),
+                weight,
+                previous_job: known.filter(|known| !known.is_long_job()).map(|known| known.job),
             };
-            self.uses_since_ageing += u64::from(!access.is_long_job);
+            self.uses_since_ageing += u64::from(!popularity.is_long_job());
         }
         match entry {
             Some(entry) => self.insert(key, entry.len, entry.state, popularity),
@@ -165,6 +184,12 @@ impl ChunkIndex {
         }
         self.age_if_due();
         entry.filter(|entry| entry.state == FileState::Complete).map(|entry| entry.len)
+    }
+
+    /// Whether the chunk `key` is held, or is being written.
+    pub fn holds(&self, key: ChunkKey) -> bool {
+        let mut entries = self.entries.range(key.in_any_decoding());
+        entries.any(|(_, entry)| entry.state != FileState::Abandoned)
     }
 
     /// Whether the chunk `key` would be admitted, if it is of the usual size.
@@ -222,18 +247,18 @@ impl ChunkIndex {
         self.history.peek(&key.0[1]).copied().unwrap_or_default()
     }
 
-    /// The entries that must go for a record of `len` bytes, if all have less `popularity`.
+    /// The entries that must go for a record of `len` bytes, if none has more `popularity`.
     fn victims(&self, popularity: Popularity, len: u64) -> Option<Vec<ChunkKey>> {
         if len > self.limit_bytes {
             return None;
         }
         let (mut victims, mut free_bytes) =
             (Vec::new(), self.limit_bytes.saturating_sub(self.used_bytes));
-        let below = if popularity.score < SHORT_JOB_SCORE { 0 } else { popularity.score };
+        let below = if popularity.is_long_job() { 0 } else { popularity.score + 1 };
         let less_popular = self.eviction_order.range(..(below, 0)).map(|(_, key)| key);
         let mut candidates = less_popular
             .filter(|key| self.entries[key].state != FileState::Writing)
-            .take_while(|key| !popularity.is_only_ahead_of(self.entries[key].popularity));
+            .take_while(|key| popularity.displaces(self.entries[key].popularity));
         while free_bytes < disk_bytes(len) || self.entries.len() - victims.len() >= self.max_entries
         {
             let victim = candidates.next()?;
@@ -297,9 +322,15 @@ mod tests {
 
         /// The same, but the job begins at this one of its years, and wraps around.
         fn read_from(&mut self, first: u64, years: Range<u64>) -> u64 {
+            let weight =
+                if years.end - years.start > 4 { LONG_JOB_WEIGHT } else { SHORT_JOB_WEIGHT };
+            self.read_weighing(weight, first, years)
+        }
+
+        fn read_weighing(&mut self, weight: u8, first: u64, years: Range<u64>) -> u64 {
             let Self(index, jobs) = self;
             *jobs += 1;
-            let access = ChunkAccess { job: *jobs, is_long_job: years.end - years.start > 4 };
+            let access = ChunkAccess { job: *jobs, weight };
             let mut hits = 0;
             let mut chunks: Vec<_> =
                 (years.start * CHUNKS_A_YEAR..years.end * CHUNKS_A_YEAR).collect();
@@ -333,6 +364,33 @@ mod tests {
         let mut traffic = Traffic::with_room_for(3);
         traffic.read(0..45);
         assert_eq!([traffic.read(30..32), traffic.read(30..32)], [0, 2]);
+    }
+
+    #[test]
+    fn a_new_year_takes_the_place_of_the_oldest_that_was_also_read_once() {
+        let mut traffic = Traffic::with_room_for(3);
+        for year in 0..5 {
+            traffic.read(year..year + 1);
+        }
+        assert_eq!([4, 3, 2, 0].map(|year| traffic.read(year..year + 1)), [1, 1, 1, 0]);
+    }
+
+    #[test]
+    fn no_number_of_large_jobs_keeps_a_small_one_out_of_the_cache() {
+        let mut traffic = Traffic::with_room_for(4);
+        for _ in 0..9 {
+            traffic.read(0..4);
+        }
+        assert_eq!([(); 2].map(|()| traffic.read_weighing(MAX_WEIGHT, 0, 30..31)), [0, 1]);
+    }
+
+    #[test]
+    fn what_an_earlier_node_left_gives_way_only_to_a_second_use() {
+        let mut traffic = Traffic::with_room_for(1);
+        for chunk in CHUNKS_A_YEAR..2 * CHUNKS_A_YEAR {
+            assert!(traffic.0.adopt(ChunkKey([0, chunk]), BLOCK_BYTES));
+        }
+        assert_eq!([(); 3].map(|()| traffic.read_weighing(MAX_WEIGHT, 0, 5..6)), [0, 0, 1]);
     }
 
     #[test]

@@ -233,6 +233,11 @@ impl Holder {
                         self.get(&mut link, access, queries).await?;
                     }
                     CacheRequest::Put(labels) => self.put(&mut link, labels).await?,
+                    CacheRequest::Peek(keys) => {
+                        let presences = self.peek(&keys);
+                        timeout(self.timeouts.local_cache_wait(), link.write_all(&presences))
+                            .await??;
+                    }
                 }
                 timeout(self.timeouts.local_cache_wait(), link.flush()).await??;
             }
@@ -282,6 +287,13 @@ impl Holder {
             _ => presence::UNWANTED,
         };
         (queries.into_iter().map(presence).collect(), held)
+    }
+
+    fn peek(&self, keys: &[ChunkKey]) -> Vec<u8> {
+        let (can_read, index) = (!self.is_recent(&self.last_read_error), self.index.lock());
+        let presence =
+            |&key| if can_read && index.holds(key) { presence::HELD } else { presence::UNWANTED };
+        keys.iter().map(presence).collect()
     }
 
     async fn put(

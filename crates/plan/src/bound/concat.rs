@@ -184,7 +184,9 @@ impl ConcatNode {
                 part.len = length(&kept);
             }
             if !kept.is_empty() {
-                for operand in part.operands.iter_mut().filter(|it| !it.dropped.contains(dim)) {
+                for operand in
+                    part.operands.iter_mut().filter(|operand| !operand.dropped.contains(dim))
+                {
                     operand.node = narrow(operand.node, &kept)?;
                 }
                 parts.push(part);

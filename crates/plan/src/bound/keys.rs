@@ -100,6 +100,57 @@ pub(super) fn of_periods(graph: &mut Graph, id: usize, extents: &AxisChunks) -> 
     Some(add_with_sections(graph, known, keyed))
 }
 
+/// The groups `id` within each of some spans of `time`, which have these `extents` and are one section each.
+/// With them come the groups that merge those of all spans again.
+pub(super) fn within_spans(
+    graph: &mut Graph,
+    id: usize,
+    time: &Axis,
+    extents: &AxisChunks,
+) -> Option<[usize; 2]> {
+    let known = ["within spans", "over spans"].map(|what| key(&(what, id, extents)));
+    if let [Some(&within), Some(&over)] = known.each_ref().map(|known| graph.group_ids.get(known)) {
+        return Some([within, over]);
+    }
+    let ([known_within, known_over], times) = (known, graph.times(time)?);
+    let year_at = |step| times.component(DateComponent::Year, time.range.start + step).to_string();
+    let name = |span| {
+        let mut ends =
+            vec![year_at(extents.range(span).start), year_at(extents.range(span).end - 1)];
+        ends.dedup();
+        ends.join("..")
+    };
+    let names: Vec<_> = (0..extents.count()).map(name).collect();
+    let whole = &graph.keyed[id];
+    let (axes, count) = (whole.axes.clone(), product(whole.axes.iter().map(Axis::len)));
+    let spans = (0..extents.count()).flat_map(|span| extents.range(span).map(move |_| span));
+    let groups = whole.groups.iter().zip(spans).map(|(group, span)| span * count + group).collect();
+    let range = 0..extents.count() * count;
+    let labels = KeyLabels::Integers(range.clone().map(u64::cast_signed).collect());
+    let labels = AxisLabels::Keys(graph.add_key_labels(labels));
+    let keyed = |axes, per_section, has_empty_group, groups| {
+        let (sections, positions) = Default::default();
+        KeyedGroups {
+            axes,
+            window: None,
+            has_empty_group,
+            per_section,
+            sections,
+            positions,
+            groups,
+        }
+    };
+    let merged = range.clone().map(|group| group % count).collect();
+    let within =
+        keyed(vec![Axis { dim: KeyedGroups::SPAN_DIM.into(), range, labels }], count, true, groups);
+    let over = keyed(axes.clone(), axes[0].len(), false, merged);
+    let within = add_with_sections(graph, known_within, within);
+    for (section, name) in graph.keyed[within].sections.iter_mut().zip(names) {
+        section.label = name;
+    }
+    Some([within, add_with_sections(graph, known_over, over)])
+}
+
 /// Gives `keyed` its sections, and adds it to the graph under the key `known`.
 fn add_with_sections(graph: &mut Graph, known: String, mut keyed: KeyedGroups) -> usize {
     let (labels, per_section) = (keyed.axes[0].len(), keyed.per_section);

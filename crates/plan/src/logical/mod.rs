@@ -51,8 +51,8 @@ impl LogicalPlan {
     pub const VERSION: u32 = 3;
     /// The longest JSON text that is parsed, apart from the data of attached literals.
     pub const MAX_JSON_BYTES: usize = 6 << 20;
-    /// The most operators in a plan. It has room for many steps of each of a hundred members.
-    pub const MAX_OPERATORS: usize = 8192;
+    /// The most operators in a plan. It has room for 2,048 arrays whose labels are all checked.
+    pub const MAX_OPERATORS: usize = 16_384;
     /// The most operators in a row, since planning recurses once for each. Those that only check a
     /// digest or relabel make no step, and do not count.
     pub const MAX_DEPTH: usize = 256;

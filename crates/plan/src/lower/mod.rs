@@ -46,7 +46,7 @@ pub(crate) struct LoweredStage {
     pub outer: Option<usize>,
     /// The axis of the stage's functions of series, if it has any, and the neighbours that they need.
     pub series: Option<(usize, Window)>,
-    /// The same for the further axes of a rolling window.
+    /// The further axes of a rolling window, each with the neighbours that it needs.
     pub across: Vec<(usize, Window)>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.

@@ -53,7 +53,8 @@ impl ArrayEncoding {
         Ok((name.into(), settings.parse()?))
     }
 
-    /// Whether it decides the stored numbers, and not only how they are laid out and compressed.
+    /// Whether the encoding decides the stored numbers, and not only how they are laid out and
+    /// compressed.
     pub fn recodes(&self) -> bool {
         self.dtype.is_some()
             || self.scale_factor.or(self.add_offset).is_some()

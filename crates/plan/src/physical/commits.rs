@@ -14,6 +14,9 @@ use super::{
 
 /// Slices of a reduction are merged until they write about this much. Each cell takes an accumulator.
 const REDUCED_COMMIT_BYTES: u64 = 64_000_000;
+/// But they are merged until they read at least half of this. With short periods the cores would otherwise
+/// wait for commits, and the owners hold values, which are smaller than accumulators (journal 2002).
+pub(super) const MIN_COMMIT_READ_BYTES: u64 = 256_000_000;
 /// A month or a season is committed, cached and shared by itself if it reads at least this much.
 /// A slice of time that large is cut in space only by its bytes, however few parts it has (journal 1503).
 const MIN_PERIOD_BYTES: u64 = 64_000_000;
@@ -43,8 +46,12 @@ pub(super) fn merge_slices(
         let tiles = along_time.tiling.fractional_tiles();
         if !request.has_long_periods(&along_time.tiling) {
             let wanted_bytes = if bytes.is_reduced { REDUCED_COMMIT_BYTES } else { COMMIT_BYTES };
-            let wanted =
-                wanted_bytes.div_ceil(((bytes.written as f64 / tiles).round() as u64).max(1));
+            let tiles_for = |wanted_bytes: u64, all_bytes: u64| {
+                wanted_bytes.div_ceil(((all_bytes as f64 / tiles).round() as u64).max(1))
+            };
+            // A power of two is seldom changed by an append.
+            let by_input = 1 << tiles_for(MIN_COMMIT_READ_BYTES, bytes.read).ilog2();
+            let wanted = tiles_for(wanted_bytes, bytes.written).max(by_input);
             let wanted = wanted.min(request.max_in_commit(tiles, bytes.read));
             // A shard's length must divide a slice's, so that gets a large power of two as a factor.
             along_time.merge_slices(wanted.next_multiple_of((wanted / 8).next_power_of_two()));

@@ -12,6 +12,7 @@ mod boxes;
 mod build;
 mod commits;
 mod concat;
+mod cut;
 mod dependencies;
 mod explain;
 mod groupings;

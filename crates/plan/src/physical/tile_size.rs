@@ -25,7 +25,8 @@ pub(super) const FEW_PARTS: u64 = 64;
 /// The cells that a tile grows to, 1 MiB of `float64`. Python takes a millisecond to read each chunk
 /// (journal 166).
 const TILE_CELLS: u64 = 1 << 17;
-/// The same for a series of reductions in a result. Each cell takes an accumulator.
+/// The cells that a result's tile grows to if it holds a series of reductions. Each cell takes an
+/// accumulator.
 const REDUCED_SERIES_CELLS: u64 = 1 << 16;
 /// Tiles grow past [`DEFAULT_TILE_CELLS`] only as long as one period keeps this many, for its owners.
 const MIN_PERIOD_TILES: u64 = 32;

@@ -34,9 +34,9 @@ const MIN_SERIES_TILE_LENGTH: u64 = 1024;
 /// How calendar periods of unequal length may be stored.
 #[derive(Clone, Copy)]
 pub(super) struct PeriodLayout {
-    /// Whether they may be stored on a rectilinear grid.
+    /// Whether unequal periods may be stored on a rectilinear grid.
     pub is_rectilinear: bool,
-    /// Whether they may be stored in a Zarr group each.
+    /// Whether unequal periods may be stored in a Zarr group each.
     pub may_split: bool,
 }
 
@@ -143,8 +143,12 @@ impl AxisRequest<'_> {
     }
 
     /// In a plan for updates: a little less than the length of one year, or of as many years as keep the
-    /// selection within `max_parts`.
+    /// selection within `max_parts`. Spans of years are cut already, so for those any length will do.
     pub fn whole_years(&self, max_parts: u64) -> Option<u64> {
+        if matches!(self.groups, Some(Groups::Key(keyed, _)) if keyed.axes[0].dim == KeyedGroups::SPAN_DIM)
+        {
+            return Some(1);
+        }
         let year = self
             .year_length()
             .filter(|_| self.is_for_updates && self.role != AxisRole::Collapsed)?;

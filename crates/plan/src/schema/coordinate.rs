@@ -76,7 +76,7 @@ impl Coordinate {
         }
     }
 
-    /// Whether it labels the dimension of its name.
+    /// Whether the coordinate labels the dimension of its name.
     pub fn is_index(&self) -> bool {
         self.dims == [self.name.as_str()]
     }

@@ -209,12 +209,25 @@ impl SubShuffle {
         ravel(self.along(&point, |slice, at| (at / slice.tiles_per_shard, slice.shards()))) as u32
     }
 
+    /// The end of the consecutive tiles from `tile` on that lie in its shard, along the last axis.
+    pub fn end_of_shard_row(&self, tile: u32) -> u32 {
+        let rest_of_row = |slice: &AxisSlice| {
+            let at = u64::from(tile) % slice.tiles.count();
+            slice.tiles_in(at / slice.tiles_per_shard).end - at
+        };
+        tile + self.slices.last().map_or(1, rest_of_row) as u32
+    }
+
+    /// The tiles of `input`, as a box in the grid of tiles. Inputs with equal boxes have the same tiles.
+    pub fn tile_box(&self, input: u32) -> Region {
+        let (_, slices, point) = self.input_point(input);
+        Region(slices.iter().zip(point).map(|(slice, at)| slice.tiles_of(at)).collect())
+    }
+
     /// The tiles that `input` overlaps, ascending.
     pub fn tiles_of(&self, input: u32) -> impl Iterator<Item = u32> {
-        let (_, slices, point) = self.input_point(input);
-        let tiles = BoxPoints::new(
-            slices.iter().zip(point).map(|(slice, at)| (slice.tiles_of(at), slice.tiles.count())),
-        );
+        let counts = self.slices.iter().map(|slice| slice.tiles.count());
+        let tiles = BoxPoints::new(self.tile_box(input).0.into_iter().zip(counts));
         let none_empty = self.slices.iter().all(|slice| slice.tiles.shortest() > 0);
         tiles.filter(move |tile| none_empty || self.inputs_of(*tile).next().is_some())
     }
@@ -231,9 +244,18 @@ impl SubShuffle {
         let count = outer.inputs.count();
         let steps = inputs.saturating_sub(1).div_ceil((u64::from(self.inputs()) / count).max(1));
         let steps = steps.min(count - 1);
-        let overlapped =
-            |first| outer.tiles_of(first + steps).end.saturating_sub(outer.tiles_of(first).start);
-        (0..count - steps).map(overlapped).max().unwrap_or(0) * (tiles / outer.tiles.count())
+        // Of the runs of inputs that begin in one tile, the last reaches furthest. Bisection finds those.
+        let (mut most, mut open) = (0, vec![(0, count - 1 - steps)]);
+        while let Some((first, last)) = open.pop() {
+            let start = outer.tiles_of(last).start;
+            if first == last || outer.tiles_of(first).start == start {
+                most = most.max(outer.tiles_of(last + steps).end.saturating_sub(start));
+            } else {
+                let middle = first.midpoint(last);
+                open.extend([(first, middle), (middle + 1, last)]);
+            }
+        }
+        most * (tiles / outer.tiles.count())
     }
 
     /// The inputs that overlap `tile`, ascending.

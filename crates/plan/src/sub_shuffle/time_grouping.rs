@@ -46,7 +46,8 @@ impl TimeGrouping {
         self.replace(tile, axis, start, lengths, length(&self.in_tiles.range(at)))
     }
 
-    /// The same for a bound on all tiles: at each place it has the longest group of any tile.
+    /// `tile`, grouped on its `axis` as a bound on all tiles: each place has the longest group of
+    /// any tile.
     pub fn apply_to_largest(&self, tile: &Tile, axis: usize) -> Tile {
         let mut longest = vec![0; self.in_tiles.longest().min(self.extents.count()) as usize];
         for at in 0..self.in_tiles.count() {

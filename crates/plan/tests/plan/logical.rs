@@ -185,7 +185,7 @@ fn a_huge_plan_is_refused_at_its_limits() {
     };
     physical(&chain(LogicalPlan::MAX_DEPTH)).unwrap();
     assert_refused(&chain(LogicalPlan::MAX_DEPTH + 1), "257 operators in a row");
-    assert_refused(&chain(LogicalPlan::MAX_OPERATORS + 1), "8193 operators");
+    assert_refused(&chain(LogicalPlan::MAX_OPERATORS + 1), "16385 operators");
 
     let sums = (1..=40).map(|min_count| {
         json!({"op": "aggregate", "inputs": [0], "functions": [{"name": "sum"}], "min_count": min_count})

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,14 @@ pub type BlockSet = SparseBitSet;
 /// The words in a page, the part of a set that is copied when it is changed.
 const PAGE_WORDS: u32 = 128;
 
+/// The words in use, by their positions in the page.
+type Page = Arc<BTreeMap<u32, u64>>;
+
+/// The page with every number, which all sets share. A leader has a set of up to 400,000 batches from
+/// each owner, and nearly all their pages are full (journal 2110).
+static FULL_PAGE: LazyLock<Page> =
+    LazyLock::new(|| Arc::new((0..PAGE_WORDS).map(|at| (at, u64::MAX)).collect()));
+
 /// A set of small numbers, as a bitset of which only the 64-bit words in use are kept.
 ///
 /// Clones share their pages (copy-on-write). Each tile of a job over decades starts with a clone of a
@@ -23,7 +31,7 @@ const PAGE_WORDS: u32 = 128;
 #[serde(try_from = "Vec<(u32, u64)>", into = "Vec<(u32, u64)>")]
 pub struct SparseBitSet {
     /// No page is empty.
-    pages: BTreeMap<u32, Arc<BTreeMap<u32, u64>>>,
+    pages: BTreeMap<u32, Page>,
 }
 
 impl SparseBitSet {
@@ -37,7 +45,7 @@ impl SparseBitSet {
     pub fn remove(&mut self, number: u32) {
         let (index, bit) = word_of(number);
         let Entry::Occupied(mut page) = self.pages.entry(index / PAGE_WORDS) else { return };
-        if let Entry::Occupied(mut word) = Arc::make_mut(page.get_mut()).entry(index) {
+        if let Entry::Occupied(mut word) = Arc::make_mut(page.get_mut()).entry(index % PAGE_WORDS) {
             *word.get_mut() &= !bit;
             if *word.get() == 0 {
                 word.remove();
@@ -81,32 +89,40 @@ impl SparseBitSet {
 
     /// Adds the numbers of `other` that the set does not have.
     pub fn union_with(&mut self, other: &SparseBitSet) {
-        other.words().for_each(|(index, word)| *self.word_mut(index) |= word);
+        for (&number, added) in &other.pages {
+            let page = self.pages.entry(number).or_insert_with(|| added.clone());
+            if page != added {
+                let page = Arc::make_mut(page);
+                for (&at, word) in added.iter() {
+                    *page.entry(at).or_default() |= word;
+                }
+            }
+        }
     }
 
     /// Removes the numbers that `other` does not have.
     pub fn intersect_with(&mut self, other: &SparseBitSet) {
-        self.pages.retain(|_, page| {
-            Arc::make_mut(page).retain(|&index, word| {
-                *word &= other.word(index);
-                *word != 0
-            });
+        self.pages.retain(|number, page| {
+            let Some(kept) = other.pages.get(number) else { return false };
+            if page != kept {
+                Arc::make_mut(page).retain(|at, word| {
+                    *word &= kept.get(at).unwrap_or(&0);
+                    *word != 0
+                });
+            }
             !page.is_empty()
         });
     }
 
     pub(crate) fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
-        self.pages.values().flat_map(|page| page.iter().map(|(&index, &word)| (index, word)))
+        self.pages.iter().flat_map(|(number, page)| {
+            page.iter().map(move |(at, &word)| (number * PAGE_WORDS + at, word))
+        })
     }
 
     fn word(&self, index: u32) -> u64 {
         let page = self.pages.get(&(index / PAGE_WORDS));
-        page.and_then(|page| page.get(&index)).copied().unwrap_or(0)
-    }
-
-    /// The word with this `index`, which is added if it is absent. The caller must leave a bit set in it.
-    fn word_mut(&mut self, index: u32) -> &mut u64 {
-        Arc::make_mut(self.pages.entry(index / PAGE_WORDS).or_default()).entry(index).or_default()
+        page.and_then(|page| page.get(&(index % PAGE_WORDS))).copied().unwrap_or(0)
     }
 
     pub(crate) fn add_word(&mut self, index: u32, word: u64) -> Result<(), Error> {
@@ -115,11 +131,15 @@ impl SparseBitSet {
                 "its set of block numbers has an empty or impossible word",
             ));
         }
-        let held = self.word_mut(index);
+        let page = self.pages.entry(index / PAGE_WORDS).or_default();
+        let held = Arc::make_mut(page).entry(index % PAGE_WORDS).or_default();
         if *held & word != 0 {
             return Err(Error::Overlap { number: index * 64 + (*held & word).trailing_zeros() });
         }
         *held |= word;
+        if *held == u64::MAX && *page == *FULL_PAGE {
+            page.clone_from(&FULL_PAGE);
+        }
         Ok(())
     }
 }
@@ -157,6 +177,8 @@ impl From<SparseBitSet> for Vec<(u32, u64)> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
@@ -166,5 +188,27 @@ mod tests {
         (0..20_000).for_each(|number| rest.remove(number));
         assert_eq!(rest.pages.values().filter(|page| Arc::strong_count(page) == 1).count(), 1);
         assert_eq!((all.len(), rest), (100_000, (20_000..100_000).collect()));
+    }
+
+    #[test]
+    fn a_decoded_set_has_pages_of_its_own_only_where_it_has_gaps() {
+        let words = Vec::from((10_000..400_000).collect::<SparseBitSet>());
+        let decoded = SparseBitSet::try_from(words).unwrap();
+        assert_eq!(decoded.pages.values().filter(|page| Arc::strong_count(page) == 1).count(), 2);
+        assert!(decoded.iter().eq(10_000..400_000));
+    }
+
+    #[test]
+    fn unions_and_intersections_are_right_for_full_equal_different_and_absent_pages() {
+        let sets = [(0..0, 1), (0..30_000, 1), (9_000..20_000, 1), (0..30_000, 2), (1..40_000, 2)]
+            .map(|(range, step)| range.step_by(step).collect::<BTreeSet<u32>>());
+        let sparse = |set: &BTreeSet<u32>| set.iter().copied().collect::<SparseBitSet>();
+        for (a, b) in sets.iter().flat_map(|a| sets.iter().map(move |b| (a, b))) {
+            let (mut union, mut intersection) = (sparse(a), sparse(a));
+            union.union_with(&sparse(b));
+            intersection.intersect_with(&sparse(b));
+            assert!(union.iter().eq(a | b) && intersection.iter().eq(a & b));
+            assert_eq!((union, intersection), (sparse(&(a | b)), sparse(&(a & b))));
+        }
     }
 }

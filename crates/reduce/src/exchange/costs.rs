@@ -26,6 +26,23 @@ pub struct TileCosts {
     pub is_single_pass: bool,
 }
 
+impl TileCosts {
+    /// The costs at the owner of `parts` that are worked on one after another, and whose blocks share
+    /// a table of `table_bytes`. What their senders cost is left out.
+    pub(crate) fn at_owner(parts: &[Self], table_bytes: u64) -> Self {
+        let largest = |work: fn(&Self) -> &Range<u64>| {
+            parts.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))
+        };
+        let compacted: Option<u64> = parts.iter().map(|costs| costs.compacted_bytes).sum();
+        Self {
+            compacted_bytes: compacted.map(|bytes| bytes + table_bytes),
+            resident_work_bytes: largest(|costs| &costs.resident_work_bytes),
+            streamed_work_bytes: largest(|costs| &costs.streamed_work_bytes),
+            ..Self::default()
+        }
+    }
+}
+
 /// A size that grows linearly with the pieces and the elements that go into a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinearBytes {

@@ -27,7 +27,7 @@ pub enum Check {
 }
 
 impl Check {
-    /// Whether it refuses any element of the strips. A tie's threshold is in `second`.
+    /// Whether the check refuses any element of the strips. A tie's threshold is in `second`.
     pub(super) fn fails(self, isa: InstructionSet, first: &[f64], second: &[f64]) -> bool {
         vectorised!(isa, |_simd| match self {
             Self::MissingWeight => first.iter().fold(false, |any, weight| any | weight.is_nan()),

@@ -7,7 +7,7 @@ use gridshift_grid::{Dtype, Encoding, InvalidRequest};
 use super::{
     Check, Expr, Node,
     functions::{Function, Kernel, ROUND_LIKE, ROUND_TO_F16, ROUND_TO_F32, Rule},
-    missing_input,
+    missing_input, single_precision,
     types::Type,
 };
 use crate::values::decode::ValueDecoder;
@@ -115,6 +115,9 @@ impl<'a> Compiler<'a> {
             ("invert", Type::Bool, _) => Function::find("logical_not")?.kernel,
             ("power", _, Instruction::Constant(2.0)) => Function::find("square")?.kernel,
             ("power", _, Instruction::Constant(0.5)) => Function::find("sqrt")?.kernel,
+            (name, Type::Number(Dtype::F32), _) => {
+                single_precision::kernel(name).unwrap_or(function.kernel)
+            }
             _ => function.kernel,
         };
         if let ("invert", Some(max)) = (function.name, result.unsigned_max()) {

@@ -13,6 +13,7 @@ mod compile;
 mod constants;
 mod evaluate;
 mod functions;
+mod single_precision;
 #[cfg(test)]
 mod tests;
 mod types;

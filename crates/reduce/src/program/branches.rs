@@ -3,7 +3,7 @@
 //!
 //! Either all send partial aggregates, or all send values. None gets feedback.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use gridshift_grid::{Encoding, Tile};
 
@@ -58,19 +58,11 @@ impl Exchange for Branches {
         let table_bytes = self.format.table_bytes() as u64;
         let values = each.iter().filter_map(|costs| costs.values).reduce(|a, b| a + b);
         let partial = each.iter().filter_map(|costs| costs.partial).reduce(|a, b| a + b);
-        // Branches are worked on one after another.
-        let largest = |work: fn(&TileCosts) -> &Range<u64>| {
-            each.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))
-        };
-        let compacted: Option<u64> = each.iter().map(|costs| costs.compacted_bytes).sum();
         TileCosts {
             values: values.map(|sum| sum.plus(table_bytes)),
             partial: partial
                 .map(|sum| PartialCosts { block_bytes: sum.block_bytes + table_bytes, ..sum }),
-            compacted_bytes: compacted.map(|sum| sum + table_bytes),
-            resident_work_bytes: largest(|costs| &costs.resident_work_bytes),
-            streamed_work_bytes: largest(|costs| &costs.streamed_work_bytes),
-            ..TileCosts::default()
+            ..TileCosts::at_owner(&each, table_bytes)
         }
     }
 

@@ -12,7 +12,8 @@
 //! compress (journal 156).
 //!
 //! A group's least bound is kept exactly, as code 0: that of a dry or a missing cell lies far below
-//! its neighbours', and would coarsen the scale.
+//! its neighbours', and would coarsen the scale. Where it does not, `base` is one step above it. Such an
+//! *even* group is decoded in half the time, which a wide gang does for every input (journal 1900).
 
 use bytemuck::{bytes_of, pod_read_unaligned};
 
@@ -91,9 +92,18 @@ pub(super) fn quantize<K: SortKey>(bounds: Bounds, widths: &Widths, readers: u32
             let above_base = |lower: K| lower.as_().wrapping_sub(base.as_());
             let spread = above_base(lower_bounds().fold(base, K::max));
             let shift = ample_shift.max(u64::BITS - (spread / STEPS).leading_zeros());
-            out.extend(bytes_of(&[least, base]));
+            let above_least = |lower: K| lower.as_().wrapping_sub(least.as_());
+            let is_even = above_least(lower_bounds().fold(base, K::max)) >> shift <= STEPS;
+            let code = |lower| match lower {
+                _ if is_even => above_least(lower) >> shift,
+                _ if lower == least => 0,
+                _ => 1 + (above_base(lower) >> shift),
+            };
+            out.extend(bytes_of(&[
+                least,
+                if is_even { least.raised(1, shift as u8) } else { base },
+            ]));
             out.push(shift as u8);
-            let code = |lower| if lower == least { 0 } else { 1 + (above_base(lower) >> shift) };
             out.extend(lower_bounds().map(|lower| code(lower) as u8));
         }
     }
@@ -123,7 +133,14 @@ pub(super) fn dequantize<K: SortKey>(
                 let (head, codes) = group.split_at(head_bytes);
                 let [least, base]: [K; 2] = pod_read_unaligned(&head[..head_bytes - 1]);
                 let shift = head[head_bytes - 1];
-                for (key, &code) in keys.chunks_exact_mut(size_of::<K>()).zip(codes) {
+                let cells = keys.chunks_exact_mut(size_of::<K>()).zip(codes);
+                if base == least.raised(1, shift) {
+                    for (key, &code) in cells {
+                        key.copy_from_slice(bytes_of(&(least.raised(code, shift) ^ flip)));
+                    }
+                    continue;
+                }
+                for (key, &code) in cells {
                     let lower = base.raised(code.wrapping_sub(1), shift);
                     key.copy_from_slice(bytes_of(&(if code == 0 { least } else { lower } ^ flip)));
                 }

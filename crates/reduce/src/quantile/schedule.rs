@@ -11,7 +11,7 @@ use crate::{ExchangeOptions, layout::cells::Cells};
 const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 /// The cost of making and pruning to one pair of bounds, in bytes sent for each cell (journal 116).
 const SELECTION_COST_BYTES: f64 = 100.0;
-/// The same on a lone node, where bytes cost less.
+/// [`SELECTION_COST_BYTES`] on a lone node, where bytes cost less.
 const LOCAL_SELECTION_COST_BYTES: f64 = 400.0;
 /// The cost of sending one bound to one reader: under a bit in a wide gang, where it matters. A byte
 /// of values is packed to half of one (journal 1401).

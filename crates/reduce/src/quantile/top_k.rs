@@ -76,6 +76,19 @@ pub(super) fn k_for(share: f64, rows: usize) -> usize {
     rows.min((share * rows as f64).ceil() as usize + 3)
 }
 
+/// The most keys that any cell in `index` has, with its ties.
+pub(super) fn max_keys(index: &[u8]) -> usize {
+    let keys = unaligned::<TopKEntry>(index).scan(0, |start, entry| {
+        Some(
+            entry
+                .end
+                .saturating_sub(std::mem::replace(start, entry.end))
+                .saturating_add(entry.ties),
+        )
+    });
+    keys.max().unwrap_or(0) as usize
+}
+
 /// Returns a cell's entry, and the bytes of its keys.
 pub(super) fn of_cell<'a, K: SortKey>(
     index: &[u8],

@@ -55,7 +55,8 @@ impl Finisher {
 }
 
 impl StatisticKey {
-    /// Its general form, and how it is finished from that. `None` if it is its own general form.
+    /// The statistic's general form, and how to finish the statistic from it. `None` if they are
+    /// the same.
     pub fn finished_from(&self) -> Option<(Self, Finisher)> {
         let reduction = &self.0;
         let (general, formula) = match reduction.spec().algorithm {

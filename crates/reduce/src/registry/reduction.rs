@@ -120,12 +120,12 @@ impl Reduction {
         Ok(Reduction { values: changed.values, ..self.clone() })
     }
 
-    /// Its declaration.
+    /// The reduction's declaration.
     pub fn spec(&self) -> &'static ReductionSpec {
         self.spec
     }
 
-    /// Its name, without parameters.
+    /// The reduction's name, without parameters.
     pub fn name(&self) -> &'static str {
         self.spec.name
     }
@@ -173,7 +173,7 @@ impl Reduction {
         }
     }
 
-    /// Whether it keeps the order statistics around a quantile, in place of the quantile.
+    /// Whether the reduction keeps the order statistics around a quantile, in place of the quantile.
     pub(super) fn is_neighbours(&self) -> bool {
         self.name() == NEIGHBOURS.name
     }
@@ -199,7 +199,7 @@ impl Reduction {
         })
     }
 
-    /// Its entry in the result's CF `cell_methods`.
+    /// The reduction's entry in the result's CF `cell_methods`.
     pub fn cell_method(&self) -> String {
         self.parameters().fold(self.spec.cell_method.into(), |text: String, (name, value)| {
             text.replace(&format!("{{{name}}}"), &value.to_string())
@@ -297,8 +297,8 @@ impl FromStr for Reduction {
     }
 }
 
-/// It is stored as its text and its labels, so a new reduction changes no message's shape. Any longest
-/// group, and then each gap, follow the text after an `@`.
+/// A reduction is stored as its text and its labels, so a new one changes no message's shape. Any
+/// longest group, and then each gap, follow the text after an `@`.
 impl Serialize for Reduction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let bound = [&self.longest_group].into_iter().filter(|len| **len > 0).chain(&*self.gaps);

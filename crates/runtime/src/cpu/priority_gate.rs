@@ -24,10 +24,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -96,7 +93,6 @@ pub struct GateTicket {
     number: u64,
     /// When the attempt was last let through to its store.
     last_read: Mutex<Option<Instant>>,
-    replies: AtomicU64,
 }
 
 impl PriorityGate {
@@ -111,12 +107,7 @@ impl PriorityGate {
                 GateEntry { priority, store: None, state, reading_since: now, deadline: now };
             gate.entries.insert(number, entry);
         });
-        Arc::new(GateTicket {
-            gate: self.0.clone(),
-            number,
-            last_read: Mutex::default(),
-            replies: AtomicU64::default(),
-        })
+        Arc::new(GateTicket { gate: self.0.clone(), number, last_read: Mutex::default() })
     }
 
     /// Wakes all waiters to check again, after the value of a priority has changed.
@@ -246,11 +237,6 @@ impl GateTicket {
         }
     }
 
-    /// How many of the attempt's requests for input an object store has begun to serve.
-    pub fn replies(&self) -> u64 {
-        self.replies.load(Relaxed)
-    }
-
     /// Applies `change` to the attempt's entry, and wakes the waiters if it returns true.
     fn update(&self, change: impl FnOnce(&mut GateEntry) -> bool) {
         self.gate.send_if_modified(|gate| gate.entries.get_mut(&self.number).is_some_and(change));
@@ -271,10 +257,6 @@ impl StoreTurn for GateTicket {
 
     async fn wait(&self) {
         self.wait_for_store().await;
-    }
-
-    fn on_reply(&self) {
-        self.replies.fetch_add(1, Relaxed);
     }
 }
 

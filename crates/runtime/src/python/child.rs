@@ -4,22 +4,15 @@ use std::{
     env,
     ffi::OsString,
     fs::File,
-    io::{self, IoSlice},
-    mem::MaybeUninit,
-    os::{
-        fd::{AsFd, OwnedFd},
-        unix::net,
-    },
+    io,
+    os::{fd::OwnedFd, unix::net},
     path::Path,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use memmap2::MmapMut;
-use rustix::{
-    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
-    process::{Pid, Signal, kill_process, kill_process_group},
-};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
@@ -29,7 +22,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::shared_memory;
-use crate::sandbox::crash::read_tail;
+use crate::{sandbox::crash::read_tail, send_descriptor};
 
 /// The variables that a child inherits. All others may hold secrets.
 const INHERITED: [&str; 9] = [
@@ -81,6 +74,15 @@ pub struct ChildSpec {
     pub shared_bytes: u64,
 }
 
+impl ChildSpec {
+    /// Whether a child with this spec can do the work of one with the `wanted` spec.
+    pub fn covers(&self, wanted: &Self) -> bool {
+        self.owner == wanted.owner
+            && self.memory_bytes >= wanted.memory_bytes
+            && self.shared_bytes >= wanted.shared_bytes
+    }
+}
+
 /// Why a call has no response. The child is then gone. Each text is the end of its output.
 #[derive(Debug)]
 pub enum ChildError {
@@ -115,7 +117,7 @@ struct Process {
 
 impl PythonChild {
     /// Makes the shared memory. The caller has reserved it, and the child's own.
-    pub(super) fn new(spec: ChildSpec) -> io::Result<Self> {
+    pub fn new(spec: ChildSpec) -> io::Result<Self> {
         let (file, shared) = shared_memory::create(spec.shared_bytes)?;
         Ok(Self { spec, process: None, file, shared })
     }
@@ -162,7 +164,7 @@ impl PythonChild {
 
     fn start(&self, python: &OsString) -> io::Result<Process> {
         let (socket, childs_socket) = net::UnixStream::pair()?;
-        send_file(&socket, &self.file)?;
+        send_descriptor(&socket, &self.file)?;
         socket.set_nonblocking(true)?;
         let mut child = Command::new(python)
             .args(["-P", "-u", "-c", include_str!("start.py")])
@@ -194,15 +196,6 @@ impl PythonChild {
             child,
         })
     }
-}
-
-/// Passes the descriptor of `file` over `socket`, with one byte.
-fn send_file(socket: &net::UnixStream, file: &File) -> io::Result<()> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let (mut control, files) = (SendAncillaryBuffer::new(&mut space), [file.as_fd()]);
-    control.push(SendAncillaryMessage::ScmRights(&files));
-    sendmsg(socket, &[IoSlice::new(b"\n")], &mut control, SendFlags::empty())?;
-    Ok(())
 }
 
 impl Process {

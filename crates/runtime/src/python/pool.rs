@@ -76,12 +76,7 @@ impl PythonPool {
     }
 
     async fn take_idle(&self, spec: &ChildSpec) -> PooledChild {
-        let suits = |(_, idle): &(_, PooledChild)| {
-            let own = idle.child.spec();
-            own.owner == spec.owner
-                && own.memory_bytes >= spec.memory_bytes
-                && own.shared_bytes >= spec.shared_bytes
-        };
+        let suits = |(_, idle): &(_, PooledChild)| idle.child.spec().covers(spec);
         loop {
             let mut returned = pin!(self.returned.notified());
             returned.as_mut().enable();

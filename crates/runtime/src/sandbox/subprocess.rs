@@ -34,7 +34,7 @@ pub const SUBCOMMAND: &str = "sandbox";
 
 /// A subprocess has not responded in time. This is the cause of an [`ErrorKind::TimedOut`].
 #[derive(Debug, thiserror::Error)]
-#[error("timed out{}", awaited.as_ref().map(|it| format!(" waiting for {it}")).unwrap_or_default())]
+#[error("timed out{}", awaited.as_ref().map(|what| format!(" waiting for {what}")).unwrap_or_default())]
 pub struct TimedOut {
     /// The object that it last waited for.
     pub awaited: Option<String>,

@@ -3,6 +3,7 @@
 use gridshift_reuse::{
     CHECKED_INPUTS_PER_NODE, COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription,
 };
+use gridshift_runtime::AttemptId;
 use gridshift_shuffle::{Reuse, Sizing, Task};
 use gridshift_storage::CacheKey;
 
@@ -39,11 +40,39 @@ impl DispatchRound<'_> {
         if let Some((key, producer)) =
             keys.iter().find_map(|&key| Some((key, attempts.producer(key)?)))
         {
-            self.job_mut(next).await_other_job(next.index, key);
-            self.prioritize(producer, next.job, next.position);
+            self.await_result(next, key, producer);
             return Some(Ok(()));
         }
         Some(self.start_copy(next, Reuse::Derive(keys), min_bytes))
+    }
+
+    /// Has the sub-shuffle wait for the result that `producer` will keep under `key`. Unless that attempt
+    /// will show that this job may read the inputs, a bucket is asked meanwhile (journal 1983).
+    pub(super) fn await_result(
+        &mut self,
+        next: NextSubShuffle,
+        key: CacheKey,
+        producer: AttemptId,
+    ) {
+        self.job_mut(next).await_other_job(next.index, key);
+        self.prioritize(producer, next.job, next.position);
+        let (job, submitted) = (self.job(next), self.submitted(next));
+        let Some(running) = self.state.attempts.get(producer) else { return };
+        let is_unconfirmed = |inputs| {
+            !self.dispatcher.confirmed_access.holds_since(inputs, submitted)
+                && !running
+                    .confirms_access
+                    .is_some_and(|(read, began)| read == inputs && began > submitted)
+        };
+        let reads_files =
+            running.attempt.task.arrays.iter().all(|array| array.location().as_path().is_some());
+        if job.estimate().store.is_some()
+            && !reads_files
+            && job.plan().input_box(next.index).is_some_and(is_unconfirmed)
+        {
+            // If too many copies are running, this job's own does the check.
+            self.start_copy(next, Reuse::CheckAccess, 0).ok();
+        }
     }
 
     /// Results that together contain `wanted`: cached ones if possible, or else also running ones
@@ -105,7 +134,7 @@ impl DispatchRound<'_> {
         Err(PendingReason::Priority)
     }
 
-    /// Starts an attempt that shuffles nothing, on the nodes with the fewest of those. Each has a
+    /// Starts an attempt that shuffles nothing, on the least loaded nodes. Each has a
     /// memory pool of at least `min_bytes`.
     pub(super) fn start_copy(
         &mut self,
@@ -126,14 +155,20 @@ impl DispatchRound<'_> {
         if !may_start {
             return Err(PendingReason::Priority);
         }
-        let copies_on = |node| attempts.on_node(node).filter(|running| running.is_copy()).count();
+        // A shuffle keeps a node as busy as all the copies that it may run (journal 2123).
+        let load = |node| -> usize {
+            attempts
+                .on_node(node)
+                .map(|running| if running.is_copy() { 1 } else { COPIES_PER_NODE })
+                .sum()
+        };
         let mut nodes: Vec<_> = members.with_memory(min_bytes).collect();
         if nodes.is_empty() {
             return Err(PendingReason::Priority);
         }
         self.job(next).skip_avoided(&mut nodes, |&node| node);
         let task = self.job(next).plan().task_at(next.index);
-        nodes.sort_by_cached_key(|&node| (copies_on(node), attempts.last_placement(node)));
+        nodes.sort_by_cached_key(|&node| (load(node), attempts.last_placement(node)));
         let only_checks = reuse == Reuse::Found || self.job(next).is_fill();
         nodes.truncate(if only_checks { 1 } else { copy_width(&task) });
         self.copies += 1;

@@ -34,8 +34,8 @@ use crate::{
     gang::{self, Offer, SizingState, SizingTable},
     job::{CacheCandidate, PendingReason},
     precompute::{self, WiderTask},
-    recent_inputs::is_long_scan,
     state::ClusterState,
+    supervisor::Supervisor,
 };
 
 /// No gang is sought for a job behind this many that found none, so that a long queue costs little
@@ -250,8 +250,7 @@ impl DispatchRound<'_> {
         let candidate = self.cache_candidate(next)?;
         if let Some(CacheCandidate { key, .. }) = candidate {
             if let Some(producer) = self.state.attempts.producer(key) {
-                self.job_mut(next).await_other_job(next.index, key);
-                self.prioritize(producer, next.job, next.position);
+                self.await_result(next, key, producer);
                 return Ok(());
             }
             if self.state.cache.contains(key) {
@@ -319,7 +318,14 @@ impl DispatchRound<'_> {
         if let Some(checkpoint) = checkpoint {
             checkpoint.resume_in(&mut attempt);
         }
+        // Local caches keep input, with which each try may get further than the last.
+        let is_from_nothing = attempt.resumed_order.is_none()
+            && attempt.local_cache.is_none()
+            && self.state.attempts.of_job(next.job).next().is_none();
         self.launch(next, attempt, &gang, desired_width);
+        if is_from_nothing {
+            Supervisor::new(self.state, self.now).on_start_from_nothing(next.job);
+        }
         Ok(())
     }
 
@@ -432,9 +438,9 @@ impl DispatchRound<'_> {
         gang: &[NodeId],
         desired_width: u32,
     ) {
-        let (id, job, confirmed) = (attempt.id, self.job(next), &self.dispatcher.confirmed_access);
-        let submitted = self.now.checked_sub(job.age(self.now)).unwrap_or(self.now);
-        let inputs = job.plan().input_box(next.index);
+        let (id, confirmed) = (attempt.id, &self.dispatcher.confirmed_access);
+        let (inputs, submitted) =
+            (self.job(next).plan().input_box(next.index), self.submitted(next));
         attempt.is_access_confirmed =
             inputs.is_some_and(|inputs| confirmed.holds_since(inputs, submitted));
         let asks_for_all_inputs = !attempt.is_access_confirmed
@@ -454,8 +460,13 @@ impl DispatchRound<'_> {
 
     /// The cluster's local caches, as an attempt that starts now uses them.
     fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
-        let is_long_job = is_long_scan(self.job(next), self.state.members.local_cache_bytes());
-        CachePlacement::new(self.state.members.cache_nodes(), next.job.0, is_long_job)
+        let input_bytes = self.job(next).estimate().input_bytes;
+        CachePlacement::new(self.state.members.cache_nodes(), next.job.0, input_bytes)
+    }
+
+    /// When the job of `next` was submitted.
+    fn submitted(&self, next: NextSubShuffle) -> Instant {
+        self.now.checked_sub(self.job(next).age(self.now)).unwrap_or(self.now)
     }
 
     fn job(&self, next: NextSubShuffle) -> &Job {

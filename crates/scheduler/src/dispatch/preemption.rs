@@ -130,7 +130,8 @@ impl Preemption {
     pub fn observe(&mut self, now: Instant, state: &ClusterState) {
         let elapsed = now - self.observed_at.replace(now).unwrap_or(now);
         self.jobs.retain(|&id, _| state.jobs.active(id).is_some());
-        let holding = state.attempts.iter().filter(|it| !it.is_copy() && !is_stuck(it));
+        let holding =
+            state.attempts.iter().filter(|attempt| !attempt.is_copy() && !is_stuck(attempt));
         let holders: BTreeSet<_> = holding.map(RunningAttempt::job).collect();
         for &id in &holders {
             self.jobs.entry(id).or_default();
@@ -309,10 +310,10 @@ impl Preemption {
             };
             space_use.lost += held;
 
-            let store = store_of(state, victim).filter(|&it| Some(it) != store_of(state, id));
+            let store = store_of(state, victim).filter(|&store| Some(store) != store_of(state, id));
             let same_store = state.jobs.order().iter().copied();
             let same_store =
-                same_store.filter(|&it| store.is_some() && store_of(state, it) == store);
+                same_store.filter(|&other| store.is_some() && store_of(state, other) == store);
             for job in same_store.chain([victim]) {
                 self.jobs.entry(job).or_default().yielded =
                     Some(Yield { to: id, at: now, avoided_wait });

@@ -135,7 +135,8 @@ impl SizingRequest {
     }
 
     /// Returns the desired width, and a sizing for the smallest of the `offers` that allows one. It
-    /// tries the node with the least memory, the median node, and then the largest nodes.
+    /// tries the node with the least memory, the median node, and then the largest nodes. A wide gang's short
+    /// batches take more room, so its last resort is the batches of a lone node (journal 2120).
     fn size_for(
         &self,
         task: &Task,
@@ -158,8 +159,10 @@ impl SizingRequest {
             desired_width = desired_width.min(demand.nodes as u32);
         }
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
-        let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));
-        let sizing = models.find_map(|node| {
+        let models = || [smallest, median].into_iter().chain(largest_nodes(&nodes));
+        let widths = [desired_width].into_iter().chain((desired_width > 1).then_some(1));
+        let mut gangs = widths.flat_map(|width| models().map(move |node| (width, node)));
+        let sizing = gangs.find_map(|(width, node)| {
             // Sizes for a gang of `width`, and also returns how many owners it takes to hold all
             // tiles at once.
             let size = |width: u32| {
@@ -176,7 +179,7 @@ impl SizingRequest {
                 let sizing = self.checkpoint.as_ref().and_then(resume).unwrap_or(fresh);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
-            let (owners, sizing) = size(desired_width)?;
+            let (owners, sizing) = size(width)?;
             let owners = width_for_owners(owners, nodes.len());
             if owners <= desired_width {
                 return Some(sizing);

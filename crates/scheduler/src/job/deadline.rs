@@ -1,17 +1,17 @@
-//! A job's one deadline: it fails once it has wasted [`MAX_WASTED_TIME`] since it last got further
-//! than ever before (journal 1360).
+//! A job's one deadline: it fails once it has wasted [`MAX_WASTED_TIME`] since it last gained
+//! (journals 1360 and 1940).
 //!
 //! ```text
-//!   progress        ╱│                              ╱
-//!                 ╱  │    ╱│   ╱│        ╱│       ╱│╱      ← a new high-water mark clears the waste
-//!               ╱    │  ╱  │ ╱  │      ╱  │   ╱│╱
-//!   wasted            ██████████           ███
-//!               restarts that keep nothing     losses that the job outruns
+//!   progress        ╱│
+//!                 ╱  │                      ╱│ ╱    ← higher than of late: a gain clears the waste
+//!               ╱    │ ╱│  ╱│ ╱│  ╱│ ╱│  ╱    ╱
+//!   wasted            ███████████████████
 //! ```
 //!
 //! Time is wasted in two ways: waiting for a [silent store](super::silence), and between two
-//! [setbacks](Setback), if the job got no further than before the last few. So the number of a job's
-//! losses does not matter, and a job that waits its turn, or does lost work again, has no deadline.
+//! [setbacks](Setback). A job gains when it gets further than it was in the last minute or so of such
+//! time. So the number of its losses does not matter, and a job that waits its turn has no deadline.
+//! A try of which nothing is kept has gained nothing, however far it came.
 //!
 //! The deadline is part of the job's record, so it outlives coordinators. Its clock is the job's age.
 
@@ -25,10 +25,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) const MAX_WASTED_TIME: Duration = Duration::from_secs(110);
 /// A job that has given up is not tried again with less time left than a leader needs to give up on DEST.
 const MIN_RETRY_TIME: Duration = Duration::from_secs(15);
-/// Nodes that go within this time are one setback.
-const GROUP_LOSS_TIME: Duration = Duration::from_secs(2);
-/// A job is gaining if it has got further than between any of its last so many setbacks.
-const COMPARED_SETBACKS: usize = 4;
+/// The most time that one lost node, or one lost try, can waste.
+const MAX_LOSS_TIME: Duration = Duration::from_secs(15);
+/// Progress is remembered as its peak in each span of so much wasted time.
+const PEAK_SPAN: Duration = MAX_WASTED_TIME.checked_div(8).unwrap();
+/// How many spans are remembered. The other three are a job's chances to gain after a large loss.
+const PEAKS: usize = 5;
+/// A job may lose its first try and eight more, as it may with [`MAX_WASTED_TIME`].
+const MAX_LOST_TRIES_TIME: Duration = MAX_LOSS_TIME.checked_mul(9).unwrap();
 /// After a setback, a job's gains are saved at this interval, so that the next coordinator does not take
 /// the same progress for new. The interval grows by [`SAVE_BACKOFF`] with each save.
 const FIRST_SAVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,36 +43,47 @@ const SAVE_BACKOFF: f64 = 1.25;
 pub enum Setback {
     /// A node that worked for the job has gone, cleanly or not, or its gang cannot reach it.
     NodeLost,
-    /// A leader or a gang has given up after an error.
+    /// A leader or a gang has given up on a store, which may soon be back.
+    StoreFailed,
+    /// A leader or a gang has given up after another error.
     GaveUp,
 }
 
 impl Setback {
+    /// The setback of giving up after `error`.
+    pub(crate) fn giving_up(error: &Failure) -> Self {
+        if error.kind == FailureKind::StoreFailed { Self::StoreFailed } else { Self::GaveUp }
+    }
+
     /// The least and the most time that one setback can waste. The least ends retries that fail at
     /// once. The most keeps a few losses that lie hours apart from failing a long job.
     fn wasted_time(self, since_last: Duration) -> Duration {
-        let (min_s, max_s) = match self {
-            Self::NodeLost => (0, 15),
-            Self::GaveUp => (9, 30),
-        };
-        since_last.clamp(Duration::from_secs(min_s), Duration::from_secs(max_s))
+        let (min, max) = (Duration::from_secs(9), Duration::from_secs(30));
+        match self {
+            Self::NodeLost => since_last.min(MAX_LOSS_TIME),
+            // Each try takes a second, so those that fail sooner have failed together.
+            Self::StoreFailed => since_last.clamp(min.min(9 * since_last), max),
+            Self::GaveUp => since_last.clamp(min, max),
+        }
     }
 }
 
 /// How far a job has come, and how much time it has wasted since.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deadline {
-    /// The high-water mark of the job's progress.
-    best: f64,
-    /// The highest progress since the last setback.
-    peak: f64,
-    /// The same before each of the last setbacks, newest first.
-    earlier_peaks: [f64; COMPARED_SETBACKS],
+    /// The highest progress in each of the last spans of wasted time, newest first.
+    peaks: [f64; PEAKS],
     wasted: Duration,
-    /// The job's age when it last had a setback, wasted time, or raised its high-water mark.
+    /// The job's age when it last had a setback, wasted time, or gained.
     counted_until: Duration,
-    /// The job's age at its last setback, unless it has committed since.
-    last_setback: Option<Duration>,
+    /// Whether the job has had a setback since it last committed.
+    has_had_setback: bool,
+    /// Whether the job's progress has not been heard of since its last setback.
+    is_set_back: bool,
+    /// The job's age when it last started from nothing.
+    try_began: Duration,
+    /// The time of the tries of which a setback has left nothing.
+    lost_tries: Duration,
     /// The job's age when its progress was last saved, and how often it has been since time was last wasted.
     saves: (Duration, i32),
 }
@@ -76,10 +91,10 @@ pub struct Deadline {
 impl Deadline {
     /// The job has come as far as `progress`. Returns whether the record should be saved for that.
     pub(crate) fn on_progress(&mut self, age: Duration, progress: f64) -> bool {
-        let has_gained = progress > self.peak;
-        self.peak = self.peak.max(progress);
-        if self.is_record(progress) {
-            (self.best, self.counted_until) = (progress, age);
+        let (is_gain, has_risen) = (self.is_gain(progress), progress > self.peaks[0]);
+        (self.peaks[0], self.is_set_back) = (self.peaks[0].max(progress), false);
+        if is_gain {
+            self.counted_until = age;
             if !std::mem::take(&mut self.wasted).is_zero() {
                 self.saves = (age, 0);
                 return true;
@@ -87,33 +102,42 @@ impl Deadline {
         }
         let (saved_at, saves) = self.saves;
         let is_due = age >= saved_at + FIRST_SAVE_INTERVAL.mul_f64(SAVE_BACKOFF.powi(saves));
-        let must_save = has_gained && is_due && self.last_setback.is_some();
+        let must_save = has_risen && is_due && self.has_had_setback;
         if must_save {
             self.saves = (age, saves + 1);
         }
         must_save
     }
 
-    /// Whether `progress` is further than the job has ever come.
-    pub(crate) fn is_record(&self, progress: f64) -> bool {
-        progress > self.best
+    /// Whether `progress` is further than the job has come of late.
+    pub(crate) fn is_gain(&self, progress: f64) -> bool {
+        self.peaks.iter().all(|&peak| progress > peak)
     }
 
-    /// Counts the time since the last setback as wasted, unless the job has gained in it.
+    /// Counts the time since the job's last setback or gain as wasted.
     pub fn on_setback(&mut self, age: Duration, setback: Setback) {
-        let is_same_loss = self.last_setback.is_some_and(|last| age < last + GROUP_LOSS_TIME);
-        if setback == Setback::NodeLost && is_same_loss {
-            return;
+        let span = |wasted: Duration| wasted.as_millis() / PEAK_SPAN.as_millis();
+        let span_before = span(self.wasted);
+        self.wasted += setback.wasted_time(age.saturating_sub(self.counted_until));
+        if span(self.wasted) > span_before {
+            self.peaks.rotate_right(1);
+            self.peaks[0] = 0.0;
         }
-        if self.earlier_peaks.iter().any(|&earlier| earlier >= self.peak) {
-            self.wasted += setback.wasted_time(age.saturating_sub(self.counted_until));
-        }
-        if setback == Setback::GaveUp && self.wasted + MIN_RETRY_TIME > MAX_WASTED_TIME {
+        if setback != Setback::NodeLost && self.wasted + MIN_RETRY_TIME > MAX_WASTED_TIME {
             self.wasted = self.wasted.max(MAX_WASTED_TIME);
         }
-        self.earlier_peaks.rotate_right(1);
-        self.earlier_peaks[0] = std::mem::take(&mut self.peak);
-        (self.counted_until, self.last_setback) = (age, Some(age));
+        (self.counted_until, self.has_had_setback, self.is_set_back) = (age, true, true);
+    }
+
+    /// The job starts with nothing but its commits. Returns whether a setback has ended its last try,
+    /// so that the record should be saved.
+    pub(crate) fn on_start_from_nothing(&mut self, age: Duration) -> bool {
+        let last_try = age.saturating_sub(std::mem::replace(&mut self.try_began, age));
+        let was_lost = std::mem::take(&mut self.is_set_back);
+        if was_lost {
+            self.lost_tries += Setback::NodeLost.wasted_time(last_try);
+        }
+        was_lost
     }
 
     /// Some requests have been given up after this `silence`.
@@ -137,7 +161,7 @@ impl Deadline {
 
     /// Whether the job must fail.
     pub fn has_passed(&self) -> bool {
-        self.wasted >= MAX_WASTED_TIME
+        self.wasted >= MAX_WASTED_TIME || self.lost_tries >= MAX_LOST_TRIES_TIME
     }
 
     /// Whether coordinators keep crashing even while they end the job, so that decoding its plan
@@ -172,7 +196,7 @@ mod tests {
     fn restarts_that_keep_nothing_fail_a_job_even_if_some_get_further_than_others() {
         assert_eq!(failed_s(14, [0.7; 100]), Some(126));
         assert_eq!(failed_s(14, [0.8, 0.5, 0.6, 0.7].repeat(25)), Some(126));
-        assert_eq!(failed_s(1, [0.0; 1000]), Some(111));
+        assert_eq!(failed_s(1, [0.0; 1000]), Some(110));
     }
 
     #[test]
@@ -182,24 +206,64 @@ mod tests {
         assert_eq!(failed_s(60, [2.0].into_iter().chain(slow_gain())), None);
     }
 
-    /// A known issue (journal 1802).
-    #[test]
-    #[should_panic(expected = "one lucky try")]
-    fn restarts_that_keep_nothing_fail_a_job_in_time_whichever_gets_furthest() {
-        let peaks = [0.7; 8].into_iter().chain([0.71]).chain([0.7; 100]);
-        assert!(failed_s(14, peaks).unwrap() < 180, "one lucky try has delayed the failure");
+    /// The same, if the job starts from nothing after each loss.
+    fn failed_from_nothing_s(period_s: u64, peaks: impl IntoIterator<Item = f64>) -> Option<u64> {
+        let mut deadline = Deadline::default();
+        (1..).map(|loss| loss * period_s).zip(peaks).find_map(|(second, peak)| {
+            let age = Duration::from_secs(second);
+            deadline.on_progress(age, peak);
+            deadline.on_setback(age, Setback::NodeLost);
+            deadline.on_start_from_nothing(age);
+            deadline.has_passed().then_some(second)
+        })
     }
 
-    /// A known issue (journal 1802).
+    /// Numbers from 0 to 1 that have no trend.
+    fn noise(seed: u32) -> impl Iterator<Item = f64> {
+        (1..1000).map(move |step| (f64::from(step * step + seed * step).sin() * 1e4).fract().abs())
+    }
+
     #[test]
-    #[should_panic(expected = "a job that gains has failed")]
+    fn restarts_that_keep_nothing_fail_a_job_in_time_whichever_gets_furthest() {
+        let peaks = [0.7; 8].into_iter().chain([0.71]).chain([0.7; 100]);
+        assert_eq!(failed_from_nothing_s(14, peaks), Some(140));
+        for (seed, period_s) in (0..100).zip((1..20).cycle()) {
+            assert!(failed_from_nothing_s(period_s, noise(seed)).unwrap() < 180);
+        }
+    }
+
+    #[test]
+    fn a_try_that_went_on_after_its_last_setback_was_not_lost_to_it() {
+        let mut deadline = Deadline::default();
+        for minute in 1..100 {
+            let age = Duration::from_mins(minute);
+            deadline.on_setback(age, Setback::NodeLost);
+            deadline.on_progress(age, minute as f64);
+            assert!(!deadline.on_start_from_nothing(age) && !deadline.has_passed());
+        }
+    }
+
+    #[test]
     fn a_job_may_regain_lost_work_unevenly() {
         let uneven = (1..100).flat_map(|step| [step + 1, step]).map(|step| f64::from(step) / 100.0);
-        assert_eq!(
-            failed_s(60, [2.0].into_iter().chain(uneven)),
-            None,
-            "a job that gains has failed"
-        );
+        assert_eq!(failed_s(60, [2.0].into_iter().chain(uneven)), None);
+        for (seed, period_s) in (0..100).zip([1, 5, 14, 60].into_iter().cycle()) {
+            let uneven = (0..).zip(noise(seed)).map(|(step, noise)| f64::from(step) + 2.0 * noise);
+            assert_eq!(failed_s(period_s, [1e4].into_iter().chain(uneven)), None);
+        }
+    }
+
+    #[test]
+    fn a_job_that_keeps_some_of_its_work_and_gets_no_further_fails() {
+        assert!((0..100).all(|seed| failed_s(14, noise(seed)).is_some()));
+    }
+
+    /// A known issue (journal 1940).
+    #[test]
+    #[should_panic(expected = "chance gains")]
+    fn a_job_that_keeps_some_of_its_work_and_gets_no_further_fails_in_time() {
+        let is_in_time = |seed| failed_s(14, noise(seed)).unwrap() < 180;
+        assert!((0..100).all(is_in_time), "chance gains have delayed the failure");
     }
 
     #[test]
@@ -210,6 +274,17 @@ mod tests {
             deadline.has_passed()
         });
         assert_eq!(failed_s, Some(102));
+    }
+
+    #[test]
+    fn sub_shuffles_that_give_up_on_a_store_together_count_once() {
+        let mut deadline = Deadline::default();
+        let failed_ms =
+            (1..99).flat_map(|second| (0..20).map(move |ms| 1000 * second + ms)).find(|&ms| {
+                deadline.on_setback(Duration::from_millis(ms), Setback::StoreFailed);
+                deadline.has_passed()
+            });
+        assert_eq!(failed_ms, Some(11_000));
     }
 
     #[test]

@@ -98,7 +98,7 @@ impl Job {
     /// The job has come as far as `progress`. Returns whether its record should be saved.
     pub(crate) fn on_progress(&mut self, now: Instant, progress: f64) -> bool {
         let (age, silence) = (self.age(now), &mut self.silence);
-        if self.record.deadline.is_record(progress) {
+        if self.record.deadline.is_gain(progress) {
             (silence.combined, silence.do_others_answer) = (Duration::ZERO, false);
             silence.lost_on.clear();
         }

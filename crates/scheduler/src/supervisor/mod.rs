@@ -29,7 +29,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Takes in what `node` reports as the leader of the attempt `id`, unless it has been replaced.
-    /// Returns whether its leadership has ended, so that other work may start.
+    /// Returns whether its leadership has ended, or its use of a busy store, so that other work may go on.
     pub fn on_leader_report(&mut self, node: NodeId, id: AttemptId, report: &LeaderStatus) -> bool {
         let ClusterState { attempts, jobs, faults, .. } = self.state;
         let is_current =
@@ -71,7 +71,7 @@ impl<'a> Supervisor<'a> {
             jobs.update_clocks(self.now, attempts);
         }
         self.note_progress(job_id);
-        report.outcome.is_some()
+        report.outcome.is_some() || before.is_store_bound && before.done < 1.0 && after.done >= 1.0
     }
 
     /// A node cannot run the attempt `id`. The same data would cause the same panic on any other
@@ -91,8 +91,10 @@ impl<'a> Supervisor<'a> {
         let ClusterState { attempts, jobs, .. } = &*self.state;
         let works = |running: &&RunningAttempt| running.is_copy() || jobs.is_running(running.job());
         let working = attempts.on_node(node).filter(works);
-        let led = working.clone().filter(|running| has_crashed && running.leader.id == node);
-        let led: BTreeMap<_, _> = led.map(|running| (running.job(), running.index())).collect();
+        // A job that waits its turn reads whenever the node is idle, so its input may be the cause too (journal 2120).
+        let led = attempts.on_node(node).filter(|running| has_crashed && running.leader.id == node);
+        let led: BTreeMap<_, _> =
+            led.map(|running| (running.job(), (running.index(), works(&running)))).collect();
         // A gang that gives way to others makes no progress, whatever becomes of its nodes.
         let has_turn = |running: &&RunningAttempt| {
             running.is_copy()
@@ -100,8 +102,10 @@ impl<'a> Supervisor<'a> {
                     && running.progress.waiting_for != Some(Wait::OtherJobs)
         };
         let set_back: BTreeSet<_> = working.filter(has_turn).map(RunningAttempt::job).collect();
-        for (id, index) in led {
-            self.report(id, index, Some(RetryCause::LeaderLost), "its leader was lost");
+        for (id, (index, was_working)) in led {
+            if was_working {
+                self.report(id, index, Some(RetryCause::LeaderLost), "its leader was lost");
+            }
             if let Some(job) = self.state.jobs.active_mut(id) {
                 job.crashes_mut().leaders += 1;
                 self.state.jobs.save(id);
@@ -109,6 +113,19 @@ impl<'a> Supervisor<'a> {
         }
         for id in set_back {
             self.set_back(id, Setback::NodeLost, &Deadline::nodes_lost_error());
+        }
+    }
+
+    /// The job `id` begins a try with none of its earlier work but its commits.
+    pub fn on_start_from_nothing(&mut self, id: JobId) {
+        let ClusterState { attempts, jobs, .. } = self.state;
+        let Some(job) = jobs.active_mut(id) else { return };
+        let age = job.age(self.now);
+        let has_lost_try = job.deadline_mut().on_start_from_nothing(age);
+        if job.record().deadline.has_passed() && has_lost_try {
+            jobs.end(id, EndReason::failed(Deadline::nodes_lost_error()), attempts);
+        } else if has_lost_try {
+            jobs.save(id);
         }
     }
 
@@ -133,7 +150,12 @@ impl<'a> Supervisor<'a> {
     }
 
     fn on_outcome(&mut self, id: AttemptId, outcome: Outcome) {
-        if matches!(outcome, Outcome::Committed { .. } | Outcome::Precomputed { .. }) {
+        if matches!(
+            outcome,
+            Outcome::Committed { .. }
+                | Outcome::Precomputed { .. }
+                | Outcome::AccessChecked { is_allowed: true }
+        ) {
             self.state.attempts.confirm_access(id);
         }
         let is_given_up = match &outcome {
@@ -172,6 +194,7 @@ impl<'a> Supervisor<'a> {
             Outcome::Precomputed { kept_bytes } => {
                 precompute::finish(self.state, self.now, id, kept_bytes);
             }
+            Outcome::AccessChecked { .. } => self.requeue(id),
             Outcome::CacheMiss => {
                 reuse.cached_sources().iter().for_each(|&key| cache.invalidate(self.now, key));
                 if let Some(job) = jobs.get_mut(job_id) {
@@ -196,7 +219,7 @@ impl<'a> Supervisor<'a> {
                 self.retry(id, Self::replace_leader, Setback::NodeLost, &error);
             }
             Outcome::Resigned(error) | Outcome::Denied(error) => {
-                self.retry(id, Self::replace_leader, Setback::GaveUp, &error);
+                self.retry(id, Self::replace_leader, Setback::giving_up(&error), &error);
             }
             Outcome::Stalled(error) if error.kind == FailureKind::SourceChanged => {
                 if !jobs.get_mut(job_id).is_some_and(|job| job.on_stale(index)) {
@@ -209,7 +232,7 @@ impl<'a> Supervisor<'a> {
             }
             Outcome::Stalled(error) => {
                 precompute::give_up(self.state, id, &error);
-                self.retry(id, Self::requeue, Setback::GaveUp, &error);
+                self.retry(id, Self::requeue, Setback::giving_up(&error), &error);
             }
             Outcome::Failed(error) => {
                 if let Some(job) = jobs.get_mut(job_id) {
@@ -231,7 +254,7 @@ impl<'a> Supervisor<'a> {
         let Some(running) = self.state.attempts.get(id) else { return };
         let (job_id, index, leader) = (running.job(), running.index(), running.leader.id);
         let was_silent =
-            setback == Setback::GaveUp && silence::suspects(running).any(|node| node == leader);
+            setback != Setback::NodeLost && silence::suspects(running).any(|node| node == leader);
         let cause = match error.kind {
             // A gang that does not answer may have left cleanly, which is no fault.
             _ if was_silent || setback == Setback::NodeLost => None,
@@ -252,7 +275,7 @@ impl<'a> Supervisor<'a> {
             self.count_silence(job_id);
         } else {
             self.set_back(job_id, setback, error);
-            if error.kind == FailureKind::StoreFailed {
+            if setback == Setback::StoreFailed {
                 self.check_outage_by_deadline(job_id);
             }
         }

@@ -101,7 +101,7 @@ impl Supervisor<'_> {
         }
     }
 
-    /// Starts the deadline of the job `id` again if it has come further than ever before.
+    /// Starts the deadline of the job `id` again if it has gained.
     pub(super) fn note_progress(&mut self, id: JobId) {
         let ClusterState { attempts, jobs, .. } = self.state;
         let Some(job) = jobs.get_mut(id) else { return };
@@ -125,7 +125,7 @@ fn longest_silence<'a>(running: impl Iterator<Item = &'a RunningAttempt>) -> Dur
 /// How far `job` has come with these attempts `running`. Fetching, decoding and delivering count apart,
 /// since on a slow store a batch can take minutes for each. A commit counts for more than all that
 /// leads to it. What is delivered counts as fetched and decoded too, since it may come from a checkpoint
-/// (journal 1802).
+/// (journal 1802). Even then, each read that arrives counts a little.
 fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>) -> f64 {
     let plan = &job.plan().physical;
     let mean_result_bytes = plan.result_bytes() as f64 / plan.sub_shuffles() as f64;
@@ -133,9 +133,10 @@ fn progress_of<'a>(job: &Job, running: impl Iterator<Item = &'a RunningAttempt>)
     let under_way = running.map(|RunningAttempt { progress, .. }| {
         let read = progress.costs.bytes_read as f64 / job.plan().mean_input_bytes().max(1.0);
         let written = progress.costs.bytes_written as f64 / mean_result_bytes.max(1.0);
-        let fetched = progress.replies as f64 / mean_chunks.max(1.0);
-        let [fetched, read] = [fetched, read].map(|share| share.max(progress.done).min(1.0));
-        fetched + read + progress.done + written.min(1.0)
+        let fetched = progress.reads / mean_chunks.max(1.0);
+        let [at_least_fetched, read] = [fetched, read].map(|share| share.max(progress.done));
+        let shares = [at_least_fetched, read, progress.done, written].map(|share| share.min(1.0));
+        shares.iter().sum::<f64>() + fetched.min(1.0) / 100.0
     });
     5.0 * (plan.sub_shuffles() - job.uncommitted()) as f64 + under_way.sum::<f64>()
 }

@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::open_catalog;
 use gridshift_grid::Period;
-use gridshift_local_cache::LocalCacheStatus;
+use gridshift_local_cache::{ChunkKey, LocalCacheStatus};
 use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
@@ -39,6 +39,8 @@ struct TestCluster {
     node: Capacity,
     /// The size of each node's local cache, from its next heartbeat on.
     local_cache_bytes: u64,
+    /// What the local caches hold.
+    cached_chunks: BTreeSet<ChunkKey>,
     /// The ended jobs, in the order of their endings.
     ended: Vec<u64>,
     shuffles: usize,
@@ -61,6 +63,7 @@ impl TestCluster {
             per_machine,
             node,
             local_cache_bytes: 0,
+            cached_chunks: BTreeSet::new(),
             ended: Vec::new(),
             shuffles: 0,
             saved: Vec::new(),
@@ -125,7 +128,7 @@ impl TestCluster {
 
     fn commit(&mut self, attempt: AttemptId) {
         let running = self.scheduler.state.attempts.get(attempt).unwrap();
-        let (shuffled, leader) = (!running.is_copy(), running.leader.id);
+        let shuffled = !running.is_copy();
         let outcome = Outcome::Committed {
             job: running.attempt.job,
             counts: Counts::default(),
@@ -135,6 +138,11 @@ impl TestCluster {
         };
         let progress = Progress { done: shuffled.into(), ..Progress::default() };
         self.shuffles += usize::from(shuffled);
+        self.end_attempt(attempt, progress, outcome);
+    }
+
+    fn end_attempt(&mut self, attempt: AttemptId, progress: Progress, outcome: Outcome) {
+        let leader = self.scheduler.state.attempts.get(attempt).unwrap().leader.id;
         self.heartbeat(
             leader,
             vec![AttemptStatus {
@@ -178,6 +186,10 @@ impl TestCluster {
             SchedulerAction::Finalize(id) => {
                 self.scheduler.on_finalized(id);
                 self.ended.push(id.0);
+            }
+            SchedulerAction::SurveyCaches(survey) => {
+                let are_held = survey.keys.iter().map(|key| self.cached_chunks.contains(key));
+                self.scheduler.on_caches_surveyed(Instant::now(), &are_held.collect::<Vec<_>>());
             }
             SchedulerAction::SaveRecord(id) => self.saved.push(id),
             SchedulerAction::Probe(_)

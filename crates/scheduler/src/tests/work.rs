@@ -88,7 +88,7 @@ async fn a_job_is_long_by_its_size_and_not_by_its_sub_shuffles() {
         assert_eq!(job.plan().physical.sub_shuffles() <= 4, is_long);
         let state = &cluster.scheduler.state;
         assert_eq!(!state.jobs.is_short(&job, &state.attempts), is_long);
-        assert_eq!(crate::recent_inputs::is_long_scan(&job, cache_bytes), is_long);
+        assert_eq!(crate::cached_inputs::is_long_scan(&job, cache_bytes), is_long);
     }
 }
 
@@ -156,6 +156,30 @@ async fn a_long_job_leaves_the_store_to_a_short_one_but_not_for_ever() {
         !yields(&cluster, 1),
         "the short job has had the time for five years, and read nothing"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_waits_for_an_earlier_read_checks_its_access_meanwhile() {
+    for is_allowed in [true, false] {
+        let mut cluster = TestCluster::new(Queueing::Fair);
+        cluster.add([stored(&job(1, "ada", 1, "2019..2019").await)]);
+        tokio::time::advance(Duration::from_millis(1)).await;
+        let later = stored(&job(2, "bo", 1, "2019..2019").await);
+        tokio::time::advance(Duration::from_millis(1)).await;
+        cluster.add([later]);
+        let attempt_of = |cluster: &TestCluster, id| {
+            let running = cluster.scheduler.state.attempts.of_job(JobId(id)).next();
+            running.map(|running| running.attempt.clone())
+        };
+        let check = attempt_of(&cluster, 2).unwrap();
+        assert_eq!(check.reuse, Reuse::CheckAccess);
+        cluster.end_attempt(check.id, Progress::default(), Outcome::AccessChecked { is_allowed });
+        assert_eq!(attempt_of(&cluster, 2), None);
+
+        cluster.commit(attempt_of(&cluster, 1).unwrap().id);
+        let copy = attempt_of(&cluster, 2).unwrap();
+        assert!(matches!(copy.reuse, Reuse::Copy(_)) && copy.is_access_confirmed == is_allowed);
+    }
 }
 
 #[tokio::test(start_paused = true)]

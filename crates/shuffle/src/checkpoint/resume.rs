@@ -7,7 +7,7 @@ use gridshift_storage::{Claim, Destination, Result};
 use super::index::{Index, Layout, cipher};
 use crate::{Attempt, Gang, Sizing, Task};
 
-/// So many indexes are read, in case some are damaged.
+/// How many checkpoints' indexes are read. More than one, in case some are damaged.
 const SAMPLED_INDEXES: usize = 3;
 
 /// Some indexes of the checkpoints that DEST has of a sub-shuffle.

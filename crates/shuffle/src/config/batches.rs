@@ -144,8 +144,8 @@ pub(crate) struct Batches {
     blocks_per_batch: u32,
     /// The inputs, in the order of reading.
     order: Vec<u32>,
-    /// The positions of each batch in `order`.
-    ranges: Vec<Range<usize>>,
+    /// The position in `order` at which each batch starts, and then the end of the last one.
+    starts: Vec<u32>,
     /// For each input, the number of the blocks that it goes into.
     block_of_input: Vec<u32>,
     /// For each batch, the node whose local cache is the home of its first input. Empty if batches
@@ -197,18 +197,19 @@ impl Batches {
     }
 
     fn in_order(order: Vec<u32>, batching: Batching) -> Self {
-        let ranges: Vec<_> = batching.batches_of(order.len() as u32).collect();
+        let ends = batching.batches_of(order.len() as u32).map(|batch| batch.end as u32);
+        let starts: Vec<_> = [0].into_iter().chain(ends).collect();
         let (blocks_per_batch, mut block_of_input) =
             (batching.blocks_per_batch(), vec![0; order.len()]);
         let all = Self {
             batching,
             blocks_per_batch,
             order,
-            ranges,
+            starts,
             block_of_input: Vec::new(),
             homes: Vec::new(),
         };
-        for batch in 0..all.ranges.len() as u32 {
+        for batch in 0..all.starts.len() as u32 - 1 {
             for Round { block, positions } in all.rounds(batch) {
                 for &input in &all.inputs(batch)[positions] {
                     block_of_input[input as usize] = block;
@@ -220,7 +221,10 @@ impl Batches {
 
     /// The inputs of `batch`, or none if there is no such batch.
     pub fn inputs(&self, batch: u32) -> &[u32] {
-        self.ranges.get(batch as usize).map_or(&[], |positions| &self.order[positions.clone()])
+        match self.starts.get(batch as usize..) {
+            Some(&[start, end, ..]) => &self.order[start as usize..end as usize],
+            _ => &[],
+        }
     }
 
     /// The rounds of `batch`, in order.

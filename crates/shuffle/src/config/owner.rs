@@ -21,7 +21,7 @@ const FINISHING_MEMORY_DIVISOR: u64 = 4;
 const RUNS_PER_TILE: u64 = 8;
 /// The last, partly filled runs of all tiles take at most a node's memory divided by this.
 const RUN_MEMORY_DIVISOR: u64 = 2;
-/// The same for tiles that are pruned. They may then fit in memory, so none of it should be wasted.
+/// [`RUN_MEMORY_DIVISOR`] for pruned tiles. Those may fit in memory, so little of it should be wasted.
 const PRUNED_RUN_MEMORY_DIVISOR: u64 = 16;
 /// The longest run in which an owner buffers blocks: one huge page.
 const MAX_RUN_BYTES: u64 = 2 << 20;

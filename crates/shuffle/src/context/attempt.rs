@@ -54,6 +54,16 @@ impl AttemptContext {
         self.scope.blocking(run).await
     }
 
+    /// Like [`Self::compute`], for work on one frame or acknowledgement. Those take turns.
+    pub async fn compute_frame<T: Send + 'static>(
+        &self,
+        activity: Activity,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _busy = self.report_state.busy.begin(Work::Task);
+        self.budgets.in_frame_turn(self.compute(activity, work)).await
+    }
+
     /// Waits until no attempt of higher priority needs this node's cores.
     pub async fn wait_for_priority(&self) {
         self.queue(self.gate.wait_for_cores()).await;

@@ -14,7 +14,7 @@ use tokio::{sync::Notify, time::Instant};
 use super::StoreWaitMeter;
 use crate::{
     CacheHits, Wait,
-    health::{BusyClock, BusyGuard, Work},
+    health::{BusyClock, BusyGuard, LinkClocks, Work},
     receipts::Receipt,
     wire::MemberError,
 };
@@ -32,6 +32,8 @@ pub(crate) struct ReportState {
     pub busy: BusyClock,
     /// Runs while the member works on its shards.
     pub owning: BusyClock,
+    /// Run while the member's blocks are on their way to other owners.
+    pub links: LinkClocks,
 }
 
 #[derive(Default)]

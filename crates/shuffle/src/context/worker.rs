@@ -1,6 +1,10 @@
 //! What all the attempts on a node share.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{Arc, atomic::AtomicU32},
+};
 
 use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
@@ -34,6 +38,8 @@ pub struct WorkerContext {
     /// The pool of outgoing connections for frames.
     pub(crate) links: Links,
     pub(crate) throughput: ThroughputEstimate,
+    /// How many attempts this node is a member of.
+    pub(crate) attempts: AtomicU32,
     pub(crate) stuck_memory: StuckMemory,
     /// Counts the memory that readers' logs have borrowed, which shards may take from them.
     pub(crate) log_memory: MemoryPool,
@@ -43,7 +49,8 @@ pub struct WorkerContext {
     /// The cluster's cache of results.
     pub(crate) cache: Arc<dyn ResultCache>,
     /// The cache of input chunks on the nodes' disks.
-    pub(crate) local_cache: Arc<LocalCache>,
+    /// The node's access to the local caches.
+    pub local_cache: Arc<LocalCache>,
     /// The share of the memory headroom for objects that S3 cannot copy by itself.
     pub copy_budget: Arc<RecordBudget>,
     /// Signalled when the coordinator should get a heartbeat at once.
@@ -73,6 +80,7 @@ impl WorkerContext {
             sources,
             links: Links::new(timeouts.peer()),
             throughput: ThroughputEstimate::default(),
+            attempts: AtomicU32::default(),
             stuck_memory: StuckMemory::default(),
             log_memory: MemoryPool::new(u64::MAX),
             recorder: Recorder::new(capacity.threads),

@@ -4,12 +4,14 @@
 //! time, never a wrong answer.
 
 mod busy_clock;
+mod link_clocks;
 mod stragglers;
 mod suspects;
 mod throughput;
 
 pub(crate) use self::{
     busy_clock::{BusyClock, BusyGuard, Work},
+    link_clocks::LinkClocks,
     stragglers::{Delay, Pace, lower_median},
     suspects::Suspects,
     throughput::{RelativeThroughput, ThroughputEstimate},

@@ -20,6 +20,7 @@
 //!
 //! Readers with logs do not wait for a slow owner, so nobody idles until they have read everything.
 //! Such an owner shows by [how little it has received](Pace::is_left_behind) (journal 1700).
+//! A slow link keeps neither end busy, and shows by [how long readers wait for it](super::LinkClocks).
 
 use std::time::Duration;
 
@@ -29,12 +30,10 @@ use super::RelativeThroughput;
 const TOLERATED_SLOWNESS: u32 = 2;
 /// An owner is behind once it has been busy this many times as long as the median member.
 const BEHIND_FACTOR: f64 = 1.25;
-/// An owner lags while the median one has received this many times as much.
-const LAG_FACTOR: f64 = 1.1;
 /// Shards that have nearly all their input are awaited for this many times as long as a repeat takes.
 const MAX_PATIENCE: f64 = 3.0;
-/// An owner is left behind after this many peer timeouts with too little input. A healthy one takes
-/// no frames for up to about two of them while it makes feedback (journal 1700).
+/// An owner is left behind once it has lost ground for this many peer timeouts. A healthy one takes
+/// no frames for up to three of them while it makes feedback (journal 1700).
 const LEFT_BEHIND_PATIENCE: u32 = 3;
 
 /// An estimate grows by at most this factor in a pass. Until a slow owner finishes its few shards, it
@@ -60,6 +59,17 @@ impl Delay {
     }
 }
 
+/// A spell in which an owner has had far less input than the median one.
+#[derive(Clone, Copy, Debug, Default)]
+struct Trailing {
+    lasted: Duration,
+    /// The most batches by which the owner has fallen short.
+    worst_shortfall: u64,
+    /// How long the spell had lasted by then. An owner that has stood still needs as long again to
+    /// catch up, and that time does not count (journal 1961).
+    worsened_for: Duration,
+}
+
 /// One member's busy times since the leader last assigned shards.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Pace {
@@ -73,19 +83,15 @@ pub(crate) struct Pace {
     pub was_behind: bool,
     /// The member's busy time with its shards up to the last tick, as if it had at most the median load.
     owning: Duration,
-    /// How long the median owner has waited for the member's slow frames, in the whole attempt.
-    pub sending: Duration,
-    /// The part of `sending` from before the leader last assigned shards.
-    sending_before: Duration,
+    /// How much longer readers have waited for the member than for other owners.
+    awaited: Duration,
+    /// The part of `awaited` in which the member gave way to another job.
+    excused: Duration,
     /// The time that the gang has lost to the member's shards.
     delay: Delay,
     /// The elements of the shards that the member has had since the pass began. Later ones must catch up first.
     pub first_elements: u64,
-    /// For how long the member has received far less than the median owner.
-    trailing: Duration,
-    /// For how long it has received clearly less, and the longest such time. A slow link shows only here:
-    /// while frames wait in its queue, neither end is busy (journal 1721).
-    lagging: (Duration, Duration),
+    trailing: Trailing,
     /// The throughput by which the member's shards were assigned.
     throughput: RelativeThroughput,
 }
@@ -97,35 +103,47 @@ impl Pace {
         let Self { delay, first_elements, trailing, .. } =
             if keeps_shards { *self } else { Self::default() };
         let kept = Self { delay, first_elements, trailing, ..Self::default() };
-        Self { load, throughput, sending: self.sending, sending_before: self.sending, ..kept }
+        Self { load, throughput, ..kept }
     }
 
     /// Accounts for the time that has `passed`, after which the member has `received` so many
     /// batches, and the median owner the `usual` number.
     pub fn compare_input(&mut self, passed: Duration, received: u64, usual: u64) {
-        let trails = received * u64::from(TOLERATED_SLOWNESS) < usual;
-        self.trailing = if trails { self.trailing + passed } else { Duration::ZERO };
-        let lags = received as f64 * LAG_FACTOR < usual as f64;
-        let lagging = if lags { self.lagging.0 + passed } else { Duration::ZERO };
-        self.lagging = (lagging, self.lagging.1.max(lagging));
+        let shortfall = usual.saturating_sub(received * u64::from(TOLERATED_SLOWNESS));
+        let spell = &mut self.trailing;
+        spell.lasted += passed;
+        if shortfall == 0 {
+            *spell = Trailing::default();
+        } else if shortfall > spell.worst_shortfall {
+            (spell.worst_shortfall, spell.worsened_for) = (shortfall, spell.lasted);
+        }
+    }
+
+    /// Records that readers have `awaited` the member for so much longer than others. What is new of that
+    /// is no fault of a member that `gives_way` to another job.
+    pub fn record_waits(&mut self, awaited: Duration, gives_way: bool) {
+        let new = awaited.saturating_sub(self.awaited);
+        self.awaited += new;
+        self.excused += if gives_way { new } else { Duration::ZERO };
     }
 
     /// Whether the member will still be receiving long after the others have ended.
     pub fn is_left_behind(&self, peer_timeout: Duration) -> bool {
-        self.trailing > LEFT_BEHIND_PATIENCE * peer_timeout
+        self.trailing.worsened_for > LEFT_BEHIND_PATIENCE * peer_timeout
     }
 
-    /// Accounts for a tick in which the median owner, which has `median_load`, worked for `usual`.
-    pub fn tick(&mut self, median_load: u64, usual: Duration) {
+    /// Accounts for a tick in which the median owner, which has `median_load`, worked for `usual`. The
+    /// member's node is in `crowding` times as many attempts, whose time on its cores is no fault of its own.
+    pub fn tick(&mut self, median_load: u64, usual: Duration, crowding: f64) {
         let excess_load = (self.load as f64 / median_load.max(1) as f64).max(1.0);
         let took = std::mem::take(&mut self.owning_since_tick).div_f64(excess_load);
         self.owning += took;
-        self.delay.add(took, usual);
+        self.delay.add(took.div_f64(crowding.max(1.0)), usual);
     }
 
-    /// The time for which the member's shards and its slow frames have held it up.
+    /// The time for which the member's shards or its link have held it up.
     fn held_up(&self) -> Duration {
-        (self.owning + self.sending.saturating_sub(self.sending_before)).max(self.lagging.1)
+        self.owning.max(self.awaited.saturating_sub(self.excused))
     }
 
     /// Whether the member has been [held up](Self::held_up) for longer than the median owner's `usual` time.
@@ -176,7 +194,7 @@ mod tests {
         (1..1000).find(|&second| {
             let worked = SECOND.mul_f64(usual_share(second));
             (usual, pace.owning_since_tick) = (usual + worked, SECOND);
-            pace.tick(1, worked);
+            pace.tick(1, worked, 1.0);
             pace.is_late(received, usual, 4 * SECOND)
         })
     }
@@ -201,11 +219,35 @@ mod tests {
     }
 
     #[test]
+    fn only_an_owner_that_goes_on_losing_ground_is_left_behind() {
+        let left_behind_after = |received_by: fn(u64) -> u64| {
+            let mut pace = Pace::default();
+            (1..100).find(|&second| {
+                pace.compare_input(SECOND, received_by(second), 100 * second);
+                pace.is_left_behind(4 * SECOND)
+            })
+        };
+        assert_eq!(left_behind_after(|second| 43 * second), Some(13));
+        assert_eq!(left_behind_after(|second| 50 * second), None);
+        assert_eq!(left_behind_after(|second| 100 * second.saturating_sub(12)), None);
+    }
+
+    #[test]
+    fn an_owner_that_readers_wait_for_is_behind_unless_it_gives_way_to_another_job() {
+        for gives_way in [false, true] {
+            let mut pace = Pace::default();
+            pace.record_waits(3 * SECOND, gives_way);
+            pace.record_waits(4 * SECOND, false);
+            assert_eq!(pace.is_behind(SECOND, SECOND), !gives_way);
+        }
+    }
+
+    #[test]
     fn an_estimate_falls_while_an_owner_is_behind_and_recovers_afterwards() {
         let estimate = |before: RelativeThroughput, owning_s| {
             let mut pace = Pace::default().restarted(1, before, false);
             pace.owning_since_tick = owning_s * SECOND;
-            pace.tick(1, 10 * SECOND);
+            pace.tick(1, 10 * SECOND, 1.0);
             pace.estimate(10 * SECOND, SECOND).map(RelativeThroughput::percent)
         };
         let (average, quarter) =

@@ -92,7 +92,9 @@ impl LeaderDriver {
         });
         let running = driver.clone();
         driver.scope.spawn(async move {
+            let began = Instant::now();
             let outcome = running.run(actions).await.unwrap_or_else(|outcome| outcome);
+            outcome.back_off(began).await;
             *running.outcome.lock() = Some(outcome);
             running.worker.status_changed.notify_one();
         });
@@ -176,8 +178,8 @@ impl LeaderDriver {
                     self.gang.borrow().iter().for_each(|peer| self.long_polls.notify(peer.id));
                 }
                 action => {
-                    if matches!(action, LeaderAction::Seal(_)) {
-                        // The gang is free, so the next sub-shuffle can start during this one's commit.
+                    if matches!(action, LeaderAction::ReadsEnded | LeaderAction::Seal(_)) {
+                        // The store or the gang is free, so other work can go on during this one's end.
                         self.worker.status_changed.notify_one();
                     }
                     // The receiver is gone once the term has ended.
@@ -195,6 +197,10 @@ impl LeaderDriver {
         mut actions: mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<Outcome, Outcome> {
         let (attempt, host) = (&*self.attempt, self.scope.host());
+        if attempt.reuse == Reuse::CheckAccess {
+            let is_allowed = self.worker.cache.may_read(self.copy_context(), &self.gang).await;
+            return Ok(Outcome::AccessChecked { is_allowed });
+        }
         let sub_shuffle = &attempt.task.sub_shuffle;
         let Attempt { task, recent_since, .. } = attempt;
         let inputs = Inputs::open(&self.worker, &self.scope, task, *recent_since, &self.priority)?;
@@ -230,7 +236,7 @@ impl LeaderDriver {
                 inputs.check_committed(&committed.manifest().summary()).await?;
                 (committed, None)
             }
-            (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
+            (Slot::Open, Reuse::Found | Reuse::CheckAccess) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
                 // A copy mostly waits for the source, which must not count as the job's use of the cores.
                 drop(committing);
@@ -347,7 +353,7 @@ impl LeaderDriver {
         }
         .emit();
         let sizes = self.scope.blocking(move || shard_sizes(&attempt)).await;
-        let suspects = Suspects::after(self.crashes);
+        let suspects = Suspects::after(self.crashes, self.worker.me.id, gang);
         let batch_homes = self.batch_homes().await;
         let (now, timeouts) = (Instant::now(), self.worker.timeouts);
         // A term is never 0, which stands for a member that has had no response from a leader.

@@ -1,10 +1,13 @@
 //! What a leader tells the coordinator.
 
-use gridshift_failure::Failure;
+use std::time::Duration;
+
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::NodeId;
 use gridshift_storage::{CacheKey, CacheUnavailable, Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{CacheHits, Wait};
 
@@ -31,8 +34,8 @@ pub struct Progress {
     pub waiting_for: Option<Wait>,
     /// What the members have read, sent, spilled and written, including repeated work.
     pub costs: Costs,
-    /// The requests for input that an object store has served to the members that are left.
-    pub replies: u64,
+    /// The reads that have reached the members that are left. One that is under way counts in part.
+    pub reads: f64,
     /// The input that the members took from the local cache.
     pub cache_hits: CacheHits,
     /// What the members' cores have done, or waited for.
@@ -80,9 +83,24 @@ pub enum Outcome {
         /// What the statistics take in the cache. `None` if they could not be written.
         kept_bytes: Option<u64>,
     },
+    /// The store was only asked whether the inputs may be read.
+    AccessChecked {
+        /// Whether it allowed them all. If not, the job's next attempt asks again, and reports why.
+        is_allowed: bool,
+    },
 }
 
 impl Outcome {
+    /// Waits, if a term that `began` just now has ended because a store failed. Otherwise a job would use
+    /// up all its tries in a moment's outage (journal 1941).
+    pub(super) async fn back_off(&self, began: Instant) {
+        if let Self::Resigned(error) | Self::Stalled(error) = self
+            && error.kind == FailureKind::StoreFailed
+        {
+            sleep_until(began + Duration::from_secs(1)).await;
+        }
+    }
+
     /// The outcome of a term that ended with `manifest`, whose result takes `kept_bytes` in the cache.
     pub(super) fn of(manifest: &Manifest, kept_bytes: Option<u64>) -> Self {
         let &Manifest { job, counts, costs, .. } = manifest;

@@ -42,6 +42,6 @@ impl Owner {
             }
             acknowledgement.feedback
         };
-        context.compute(Activity::Filtering, collect).await
+        context.compute_frame(Activity::Filtering, collect).await
     }
 }

@@ -1,4 +1,4 @@
-"""A child's side of `function.rs`: it cuts a tile into blocks, and calls the function on each.
+"""A child's side of `tile_call.rs`: it cuts a tile into blocks, and calls the function on each.
 
 The pickle holds `call(arguments, region)`. `region` maps each dimension to a slice, and every
 argument has all those axes, in that order. `call` returns the results, each with its new axes first

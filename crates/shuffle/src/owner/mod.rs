@@ -23,6 +23,7 @@ mod staging;
 mod stream;
 mod tile;
 mod tile_buffer;
+mod tile_call;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,7 +45,8 @@ use tokio::sync::{Semaphore, watch};
 pub use self::staging::StagingWrites;
 #[cfg(test)]
 pub(crate) use self::tile_buffer::records;
-pub(crate) use self::{context::OwnerContext, function::child_bytes, save::SavedBlocks};
+pub use self::tile_call::{TileCall, child_bytes, child_spec};
+pub(crate) use self::{context::OwnerContext, save::SavedBlocks};
 use self::{
     error::ShardError,
     spill::{Spill, SpillError},
@@ -261,6 +263,8 @@ impl Owner {
     pub fn inventory(&self) -> Inventory {
         let mut holds: BTreeMap<u64, Vec<u32>> = BTreeMap::new();
         let mut missing: Vec<MissingBatches> = Vec::new();
+        // Neighbouring shards mostly lack the same blocks, of which there may be 400,000.
+        let mut last_sets = Vec::new();
         for held in self.shards() {
             holds.entry(held.ownership).or_default().push(held.index);
             if held.is_complete() {
@@ -269,6 +273,10 @@ impl Owner {
             let mut sets: Vec<BlockSet> =
                 held.missing.iter().map(|missing| missing.lock().clone()).collect();
             sets.dedup();
+            if let Some(last) = missing.last_mut().filter(|_| sets == last_sets) {
+                last.shards.push(held.index);
+                continue;
+            }
             let blocks = sets.iter().flat_map(BlockSet::iter);
             let batches: BatchSet =
                 blocks.map(|block| self.context.batches.of_block(block)).collect();
@@ -276,6 +284,7 @@ impl Owner {
                 Some(last) if last.batches == batches => last.shards.push(held.index),
                 _ => missing.push(MissingBatches { shards: vec![held.index], batches }),
             }
+            last_sets = sets;
         }
         let ownerships = &self.state.lock().ownerships;
         let holds =

@@ -7,7 +7,6 @@ use std::{
 
 use gridshift_runtime::{NodeId, Reservation};
 use gridshift_timing::Activity;
-use zstd::bulk::Decompressor;
 
 use super::{
     OwnedShard, Owner, OwnerContext,
@@ -71,7 +70,7 @@ impl Owner {
             let answer = self.first_feedback_for(NodeId(incoming.header.reader));
             return Ok(context.scope.within(answer).await.unwrap_or_default());
         }
-        let arrival = Work::Arrival { reader: incoming.header.reader, bytes: len };
+        let arrival = Work::Arrival { reader: incoming.header.reader };
         let arriving = context.report_state.begin_owning(arrival);
         let credit = async {
             self.wait_for_feedback().await;
@@ -104,7 +103,7 @@ impl Owner {
             let insert =
                 move || (owner.insert_blocks(&frame, &mut progress, reservation), frame, progress);
             let is_done;
-            (is_done, frame, progress) = context.compute(Activity::Filtering, insert).await;
+            (is_done, frame, progress) = context.compute_frame(Activity::Filtering, insert).await;
             if is_done {
                 return progress.acknowledgement.feedback;
             }
@@ -144,8 +143,7 @@ impl Owner {
                 // The exchange refuses the empty message that a malformed one turns into.
                 let message = header.is_feedback().then(|| {
                     let max_bytes = context.sizing().frames.max_bytes;
-                    decompress_feedback(block, &mut Decompressor::default(), max_bytes)
-                        .unwrap_or_default()
+                    decompress_feedback(block, max_bytes).unwrap_or_default()
                 });
                 let block = message.as_deref().unwrap_or(block);
                 let mut tile = shard.lock_tile(position);

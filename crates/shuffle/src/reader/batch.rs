@@ -18,9 +18,10 @@ use super::{
     cached_fetch::FetchedRound,
     context::ReaderContext,
     feedback::FeedbackCache,
-    inputs::{BatchInputs, Destination, TileRoute},
+    inputs::BatchInputs,
     round::RoundBuffer,
     routes::Routes,
+    tile_runs::{Destination, TileRun},
 };
 use crate::{
     appends::PartlyFilledHashes,
@@ -34,23 +35,31 @@ use crate::{
 
 pub(super) struct Batch {
     inputs: Arc<BatchInputs>,
-    /// The routing table that `tiles` refers to.
+    /// The routing table that `runs` refer to.
     pub routes: Arc<Routes>,
     round: RoundBuffer,
     rounds_read: usize,
     /// The tiles that get blocks, in the order of sending, which keeps each owner's together.
-    tiles: Vec<TileSender>,
-    /// The first of `tiles` that may still be due a block for the rounds read so far.
+    runs: Vec<RunSenders>,
+    /// The first of `runs` that may still be due a block for the rounds read so far.
+    next_run: usize,
+    /// The position in that run of the first tile that has not had its block.
     next_tile: usize,
     /// Where a block is written before it is compressed. It is reused, so it stays in the cache.
     uncompressed: Buffer,
     sender_scratch: Buffer,
 }
 
-/// What a batch keeps for one tile.
+/// What a batch keeps for one run of tiles.
+struct RunSenders {
+    run: TileRun,
+    /// One for each tile, in a long batch. A batch of one round keeps nothing between blocks, and has none.
+    senders: Vec<TileSender>,
+}
+
+/// The state of one tile, from the first round that overlaps it until its last block.
+#[derive(Default)]
 struct TileSender {
-    route: TileRoute,
-    /// The exchange's sender, from the first round that overlaps the tile until its last block.
     sender: Option<Box<dyn BlockSender>>,
     /// The sum of the version hashes of the inputs that the sender has been given.
     version_hashes: u64,
@@ -68,14 +77,15 @@ impl Batch {
         mut reservation: Reservation,
     ) -> Self {
         let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
-        let tiles = TileSender::all(inputs.routes(context, read, &routes));
+        let runs = RunSenders::all(context, inputs.routes(context, read, &routes));
         Self {
             uncompressed: buffer_pool.carve(&mut reservation, sizing.uncompressed_bytes),
             sender_scratch: buffer_pool.carve(&mut reservation, sizing.sender_scratch_bytes),
             round: RoundBuffer::new(context, reservation),
-            rounds_read: if tiles.is_empty() && !inputs.is_trial { inputs.rounds.len() } else { 0 },
-            next_tile: tiles.len(),
-            tiles,
+            rounds_read: if runs.is_empty() && !inputs.is_trial { inputs.rounds.len() } else { 0 },
+            next_run: runs.len(),
+            next_tile: 0,
+            runs,
             inputs,
             routes,
         }
@@ -94,19 +104,22 @@ impl Batch {
         self.round.read(context, &self.inputs, self.rounds_read, fetched)?;
         self.rounds_read += 1;
         if !sends_only_last(context) {
-            self.next_tile = 0;
+            (self.next_run, self.next_tile) = (0, 0);
             return Ok(());
         }
-        for tile in &mut self.tiles {
-            let present = self.round.present(&tile.route.pieces);
+        for RunSenders { run, senders } in &mut self.runs {
+            let present = self.round.present(&run.pieces);
             let (chunks, hashes) = self.round.chunks(context, present);
-            tile.partly_filled = tile.partly_filled + self.round.partly_filled(present);
-            tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
-            tile.sender(context).add(&chunks);
+            let partly_filled = self.round.partly_filled(present);
+            for (index, tile) in run.tiles.clone().zip(senders) {
+                tile.partly_filled = tile.partly_filled + partly_filled;
+                tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
+                tile.sender(context, index).add(&chunks);
+            }
         }
         self.round.release(context);
         if self.is_read() {
-            self.next_tile = 0;
+            (self.next_run, self.next_tile) = (0, 0);
         }
         Ok(())
     }
@@ -128,9 +141,9 @@ impl Batch {
     /// lost, that saves the new owners of its shards a second read (journal 040).
     pub fn reroute(&mut self, context: &ReaderContext, read: &ReadRequest, routes: Arc<Routes>) {
         let is_whole =
-            !read.repair && !context.sizing().batching.has_long_batches() && !self.tiles.is_empty();
+            !read.repair && !context.sizing().batching.has_long_batches() && !self.runs.is_empty();
         if is_whole && !Arc::ptr_eq(&routes, &self.routes) {
-            self.tiles = TileSender::all(self.inputs.routes(context, read, &routes));
+            self.runs = RunSenders::all(context, self.inputs.routes(context, read, &routes));
             self.routes = routes;
         }
     }
@@ -138,11 +151,13 @@ impl Batch {
     /// Whom the next block is for. `None` if no
     /// more blocks are due for the rounds read so far.
     pub fn next_destination(&mut self, context: &ReaderContext) -> Option<Destination> {
-        while let Some(TileSender { route, .. }) = self.tiles.get(self.next_tile) {
-            if sends_only_last(context) || !self.round.present(&route.pieces).is_empty() {
-                return Some(route.destination);
+        while let Some(RunSenders { run, .. }) = self.runs.get(self.next_run) {
+            if self.next_tile < run.tiles.len()
+                && (sends_only_last(context) || !self.round.present(&run.pieces).is_empty())
+            {
+                return Some(run.destination);
             }
-            self.next_tile += 1;
+            (self.next_run, self.next_tile) = (self.next_run + 1, 0);
         }
         self.round.release(context);
         None
@@ -166,38 +181,40 @@ impl Batch {
         while frame.block_bytes() < frames.target_bytes
             && self.next_destination(context) == Some(destination)
         {
-            let tile = self.tiles[self.next_tile].route.tile;
+            let tile = self.runs[self.next_run].run.tiles.start + self.next_tile as u32;
             let message = feedback.and_then(|cache| cache.get(tile, destination.ownership));
             let feedback = message.as_ref().map(|message| &message.bytes[..]);
-            frame.push(|out| self.write_block(context, feedback, compresses, out));
+            frame.push(|out| self.write_block(context, tile, feedback, compresses, out));
             is_filtered |= message.is_some();
             self.next_tile += 1;
         }
         is_filtered
     }
 
-    /// Writes the block of the next tile to `out`, and returns its header.
+    /// Writes the block of the next tile, which has this `index`, to `out`, and returns its header.
     fn write_block(
         &mut self,
         context: &ReaderContext,
+        index: u32,
         feedback: Option<&[u8]>,
         compresses: bool,
         out: &mut [u8],
     ) -> BlockHeader {
-        let Self { tiles, next_tile, round, uncompressed, sender_scratch, .. } = self;
-        let tile = &mut tiles[*next_tile];
-        let (index, ownership) = (tile.route.tile, tile.route.destination.ownership);
-        let present = round.present(&tile.route.pieces);
+        let Self { runs, round, uncompressed, sender_scratch, .. } = self;
+        let (RunSenders { run, senders }, mut unkept) =
+            (&mut runs[self.next_run], TileSender::default());
+        let tile = senders.get_mut(self.next_tile).unwrap_or(&mut unkept);
+        let (present, ownership) = (round.present(&run.pieces), run.destination.ownership);
         let (chunks, hashes) = round.chunks(context, present);
         let partly_filled = mem::take(&mut tile.partly_filled) + round.partly_filled(present);
         let inputs = BlockInputs {
             number: self.inputs.rounds[self.rounds_read - 1].block,
             chunks: &chunks,
             feedback,
-            is_last: present.is_empty() || present.last() == tile.route.pieces.last(),
+            is_last: present.is_empty() || present.last() == run.pieces.last(),
         };
         let to = if compresses { &mut uncompressed[..] } else { &mut *out };
-        let written = tile.sender(context).write(&inputs, sender_scratch, to);
+        let written = tile.sender(context, index).write(&inputs, sender_scratch, to);
         tile.sender.take_if(|_| inputs.is_last);
         let len = if compresses {
             compress(context, &uncompressed[..written.len], out)
@@ -216,15 +233,21 @@ impl Batch {
     }
 }
 
-impl TileSender {
-    fn all(routes: Vec<TileRoute>) -> Vec<Self> {
-        let partly_filled = PartlyFilledHashes::default();
-        let new = |route| Self { route, sender: None, version_hashes: 0, partly_filled };
-        routes.into_iter().map(new).collect()
+impl RunSenders {
+    fn all(context: &ReaderContext, runs: Vec<TileRun>) -> Vec<Self> {
+        let is_long = context.sizing().batching.has_long_batches();
+        let new = |run: TileRun| {
+            let count = if is_long { run.tiles.len() } else { 0 };
+            Self { run, senders: (0..count).map(|_| TileSender::default()).collect() }
+        };
+        runs.into_iter().map(new).collect()
     }
+}
 
-    fn sender(&mut self, context: &ReaderContext) -> &mut dyn BlockSender {
-        let new = || context.exchange.clone().sender(&context.sub_shuffle().tile(self.route.tile));
+impl TileSender {
+    /// The exchange's sender for the tile, which has this `index`.
+    fn sender(&mut self, context: &ReaderContext, index: u32) -> &mut dyn BlockSender {
+        let new = || context.exchange.clone().sender(&context.sub_shuffle().tile(index));
         &mut **self.sender.get_or_insert_with(new)
     }
 }

@@ -7,7 +7,6 @@ use gridshift_runtime::Peer;
 use gridshift_storage::Costs;
 use gridshift_timing::Activity;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
-use zstd::bulk::Decompressor;
 
 use super::{
     Reader,
@@ -16,6 +15,7 @@ use super::{
 };
 use crate::{
     Wait,
+    health::Work,
     wire::{
         Ownership,
         frame::{Frame, FrameHeader, HEADER_LEN},
@@ -51,7 +51,7 @@ impl Reader {
         if is_intact.is_none() {
             let reader = self.clone();
             let load = move || (reader.log.load(&parcel, &mut frame, true), parcel, frame);
-            (is_intact, parcel, frame) = self.context.compute(Activity::Spill, load).await;
+            (is_intact, parcel, frame) = self.context.compute_frame(Activity::Spill, load).await;
         }
         let Ownership { owner, number, .. } = &*parcel.ownership;
         let has_arrived = frame.block_bytes() == 0 || self.send(owner, *number, frame).await;
@@ -126,6 +126,9 @@ impl Reader {
             let _waiting = context.timer.waiting(Activity::Network);
             let (host, max_ack_bytes) =
                 (context.scope.host(), 2 * context.sizing().frames.max_bytes);
+            // An empty frame waits for feedback, and not for its link.
+            let clock = context.report_state.links.to(owner.id).filter(|_| frame.block_bytes() > 0);
+            let _running = clock.as_ref().map(|clock| clock.begin(Work::Task));
             let messages =
                 worker.links.deliver(host, owner, max_links, &frame, max_ack_bytes).await;
             messages.map(|messages| (messages, Some(frame)))
@@ -145,7 +148,9 @@ impl Reader {
                     Costs { bytes_sent: len + feedback_bytes, feedback_bytes, ..Costs::default() };
                 if feedback_bytes > 0 {
                     let reader = self.clone();
-                    context.compute(Activity::Filtering, move || reader.learn(messages)).await;
+                    context
+                        .compute_frame(Activity::Filtering, move || reader.learn(messages))
+                        .await;
                 }
                 true
             }
@@ -180,8 +185,7 @@ impl Reader {
             });
             self.log.append(EntryKind::Feedback, &entry, false);
         }
-        let mut zstd = Decompressor::default();
-        let decompress = |message: FeedbackMessage| message.decompress(&mut zstd, max_bytes);
+        let decompress = |message: FeedbackMessage| message.decompress(max_bytes);
         cache.insert(messages.into_iter().filter_map(decompress).collect());
     }
 }

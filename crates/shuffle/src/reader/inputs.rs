@@ -1,10 +1,12 @@
 //! Which input chunks a batch reads, and which tiles they go to.
 
-use std::collections::BTreeMap;
-
 use gridshift_grid::{Input, Region};
 
-use super::{context::ReaderContext, routes::Routes};
+use super::{
+    context::ReaderContext,
+    routes::Routes,
+    tile_runs::{Destination, TileRun, rotate_left, tile_runs},
+};
 use crate::{config::Round, wire::ReadRequest};
 
 /// The inputs that are read for one batch, round by round.
@@ -27,22 +29,6 @@ pub(super) struct BatchInputs {
     pub is_suspect: bool,
 }
 
-/// Whom blocks are written for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Destination {
-    pub ownership: u64,
-    /// Whether the ownership lacks the blocks. If not, they only go into the log.
-    pub lacks: bool,
-}
-
-/// A tile that a batch sends blocks to.
-pub(super) struct TileRoute {
-    pub tile: u32,
-    pub destination: Destination,
-    /// The positions of the batch's inputs that overlap the tile, ascending.
-    pub pieces: Vec<u32>,
-}
-
 impl BatchInputs {
     /// The inputs that `read` needs. After a loss this goes through all their tiles, and so blocks.
     /// If the log `keeps_all`, a batch is read whole again: the reader that kept it is lost.
@@ -56,10 +42,11 @@ impl BatchInputs {
         let fills_log =
             keeps_all && routes.table.ownerships.iter().all(|ownership| ownership.uses_feedback);
         let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
-        let destination_of =
-            read.repair.then(|| destination_of_tiles(context, read, routes, fills_log));
+        let destination_of = read.repair.then(|| destination_of_shards(read, routes, fills_log));
         let is_needed = |&input: &u32| match &destination_of {
-            Some(of) => sub_shuffle.tiles_of(input).any(|tile| of(tile).is_some()),
+            Some(of) => {
+                sub_shuffle.tiles_of(input).any(|tile| of(sub_shuffle.shard_of(tile)).is_some())
+            }
             None => true,
         };
         let (mut numbers, mut rounds) = (Vec::new(), Vec::new());
@@ -81,8 +68,8 @@ impl BatchInputs {
         };
         if read.repair {
             // An owner's tiles are neighbours, so what was lost with it is usually a band of rows.
-            let tiles = inputs.routes(context, read, routes).into_iter();
-            let regions = tiles.map(|route| sub_shuffle.tile(route.tile).region);
+            let tiles = inputs.routes(context, read, routes).into_iter().flat_map(|run| run.tiles);
+            let regions = tiles.map(|tile| sub_shuffle.tile(tile).region);
             inputs.wanted =
                 regions.reduce(|hull, region| hull.hull(&region)).unwrap_or(inputs.wanted);
         }
@@ -128,34 +115,31 @@ impl BatchInputs {
         context: &ReaderContext,
         read: &ReadRequest,
         routes: &Routes,
-    ) -> Vec<TileRoute> {
-        let mut pieces: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
-        for (position, &input) in self.numbers.iter().enumerate() {
-            for tile in context.sub_shuffle().tiles_of(input) {
-                pieces.entry(tile).or_default().push(position as u32);
-            }
-        }
-        let destination_of = destination_of_tiles(context, read, routes, self.fills_log);
-        let route =
-            |(tile, pieces)| Some(TileRoute { tile, destination: destination_of(tile)?, pieces });
-        let mut tiles: Vec<_> = pieces.into_iter().filter_map(route).collect();
+    ) -> Vec<TileRun> {
+        let destination_of = destination_of_shards(read, routes, self.fills_log);
+        let mut runs = tile_runs(context.sub_shuffle(), &self.numbers, destination_of);
         let ownerships = &routes.table.ownerships;
+        if ownerships.len() == 1 && !context.sizing().exchange.uses_feedback {
+            // Likewise with another tile. All tiles need new pages at about the same time, and in one
+            // order all threads would queue behind the one that faults those in (journal 2002).
+            let tiles: usize = runs.iter().map(|run| run.tiles.len()).sum();
+            let turn = u64::from(read.batch.reverse_bits()) * tiles as u64;
+            rotate_left(&mut runs, (turn >> u32::BITS) as u32);
+        }
         let first = (read.batch as usize).checked_rem(ownerships.len());
         let first = first.map_or(0, |first| ownerships[first].number);
-        tiles.sort_by_key(|tile| (tile.destination.ownership < first, tile.destination));
-        tiles
+        runs.sort_by_key(|run| (run.destination.ownership < first, run.destination));
+        runs
     }
 }
 
-/// Maps a tile to whom its blocks of `read` are written for, if any are.
-fn destination_of_tiles(
-    context: &ReaderContext,
+/// Maps a shard to whom its blocks of `read` are written for, if any are.
+fn destination_of_shards(
     read: &ReadRequest,
     routes: &Routes,
     fills_log: bool,
 ) -> impl Fn(u32) -> Option<Destination> {
-    move |tile| {
-        let shard = context.sub_shuffle().shard_of(tile);
+    move |shard| {
         let ownership = routes.of_shard(shard)?;
         let lacks = !read.complete.contains(&ownership) && routes.ownership(ownership).is_some();
         Some(Destination { ownership, lacks }).filter(|_| lacks || fills_log)

@@ -21,6 +21,7 @@ mod preemption;
 mod prefetch;
 mod round;
 mod routes;
+mod tile_runs;
 
 use std::{
     collections::BTreeSet,

@@ -10,7 +10,7 @@
 //! So an owner that is short of memory or disk slows its readers (backpressure), and no queue grows.
 //! A busy owner sends keep-alives. A reader gives up only on one that sends nothing.
 
-use std::{collections::BTreeMap, io, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, io, pin::pin, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Host, NodeId, Peer, Stream};
 use gridshift_tuning::Timeouts;
@@ -53,18 +53,19 @@ pub(crate) fn compress_feedback(message: &[u8]) -> bytes::Bytes {
 }
 
 /// Undoes [`compress_feedback`]. `None` if the message is malformed, or longer than `max_bytes`.
-pub(crate) fn decompress_feedback(
-    bytes: &[u8],
-    zstd: &mut Decompressor,
-    max_bytes: u64,
-) -> Option<Vec<u8>> {
+pub(crate) fn decompress_feedback(bytes: &[u8], max_bytes: u64) -> Option<Vec<u8>> {
+    thread_local! {
+        /// A new context asks the processor for its features, which traps in a virtual machine.
+        static ZSTD: RefCell<Decompressor<'static>> = RefCell::default();
+    }
     let len = zstd::zstd_safe::get_frame_content_size(bytes).ok()?;
-    zstd.decompress(bytes, len.filter(|&len| len <= max_bytes)? as usize).ok()
+    let len = len.filter(|&len| len <= max_bytes)? as usize;
+    ZSTD.with_borrow_mut(|zstd| zstd.decompress(bytes, len)).ok()
 }
 
 impl FeedbackMessage {
-    pub fn decompress(self, zstd: &mut Decompressor, max_bytes: u64) -> Option<Self> {
-        Some(Self { bytes: decompress_feedback(&self.bytes, zstd, max_bytes)?.into(), ..self })
+    pub fn decompress(self, max_bytes: u64) -> Option<Self> {
+        Some(Self { bytes: decompress_feedback(&self.bytes, max_bytes)?.into(), ..self })
     }
 
     /// The header under which a reader keeps this message, and passes it on to the tile's next owner.

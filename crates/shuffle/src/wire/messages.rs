@@ -160,6 +160,8 @@ pub(crate) struct Report {
     /// The member's free space for shards. `None` while it waits for its minimum reservation.
     pub space: Option<ShardSpace>,
     pub threads: u32,
+    /// How many attempts share those threads.
+    pub attempts: u32,
     /// The node's relative throughput, as a leader last estimated it.
     pub throughput: RelativeThroughput,
     /// The batches that the member was assigned, and has not finished reading.
@@ -185,12 +187,14 @@ pub(crate) struct Report {
     pub has_checkpoint: bool,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
-    /// For how long the member has had work of this attempt in hand, and did not wait for peers.
+    /// For how long the member has had work of this attempt in hand, or frames on their way to its
+    /// median owner, if that is longer.
     pub busy: Duration,
     /// The part of `busy` in which the member worked on its shards.
     pub owning: Duration,
-    /// The reader whose slow frames have kept the member waiting longest, and for how long in all.
-    pub slowest_reader: Option<(NodeId, Duration)>,
+    /// The owner that the member's frames have waited for longest, and how much longer than for the median
+    /// one, under its routing table.
+    pub slowest_owner: Option<(NodeId, Duration)>,
     pub costs: Costs,
     pub cache_hits: CacheHits,
     /// What the member's cores have done, or waited for, so far.
@@ -206,8 +210,8 @@ pub(crate) struct StoreUse {
     pub mostly_waits: Option<bool>,
     /// Whether the node takes the attempt to be store-bound, from this gang's waits or another's.
     pub is_store_bound: bool,
-    /// How many requests for input the store has begun to serve.
-    pub replies: u64,
+    /// How many of the member's reads have arrived. One that is under way counts in part.
+    pub reads: f64,
 }
 
 /// A leader's response to a [`Report`]: what the member is to do next.

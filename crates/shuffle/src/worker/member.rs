@@ -18,6 +18,7 @@ use std::{
 
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{GateTicket, LongPolls, Peer, Priority, Probe, ReadState, Rpc, Scope};
+use gridshift_storage::StoreWatch;
 use gridshift_timing::{Activity, Timer};
 use parking_lot::Mutex;
 use tokio::{
@@ -101,6 +102,7 @@ impl Member {
         assignment: &Assignment,
         fatal_error: Arc<OnceLock<Failure>>,
     ) -> Arc<Self> {
+        worker.attempts.fetch_add(1, Relaxed);
         let priority = Priority::new(attempt.job, assignment.priority);
         let member = Arc::new(Self {
             number: scope.host().random(),
@@ -320,7 +322,7 @@ impl Member {
                 || self.gate.has_read_within(self.worker.timeouts.rpc()),
             mostly_waits: self.mostly_waits_for_store(&mut pending),
             is_store_bound: self.gate.is_store_bound(),
-            replies: self.gate.replies(),
+            reads: StoreWatch::current().map_or(0.0, |watch| watch.reads()),
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
@@ -328,6 +330,7 @@ impl Member {
         let undelivered = self.roles.get().map(|(reader, _)| reader.undelivered_batches());
         let scratch_bytes =
             if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };
+        let links = self.report_state.links.compare();
         let placed_at = self.started_at - self.worker.timeouts.rpc();
         Report {
             attempt: self.attempt.id,
@@ -348,6 +351,7 @@ impl Member {
                 self.attempt.sizing.space_in(free, budgets.capacity)
             }),
             threads: budgets.capacity.threads,
+            attempts: self.worker.attempts.load(Relaxed),
             throughput: self.worker.throughput.get(),
             reading: pending.reading.clone(),
             delivering: &undelivered.unwrap_or_default() - &pending.reading,
@@ -362,9 +366,9 @@ impl Member {
             is_behind_another_job,
             store_use,
             held_elements,
-            busy: self.report_state.busy.elapsed(),
+            busy: self.report_state.busy.elapsed().max(links.usual),
             owning: self.report_state.owning.elapsed(),
-            slowest_reader: self.report_state.busy.slowest_reader(),
+            slowest_owner: links.slowest,
             costs: pending.costs,
             cache_hits: pending.cache_hits,
             core_s: pending.core_s,
@@ -403,6 +407,8 @@ impl Member {
         self.checkpointer.get().inspect(|saver| saver.on_response(response.checkpoints));
         if let Some(routes) = response.routes {
             session.routes_version = routes.version;
+            let owners = routes.ownerships.iter().map(|ownership| ownership.owner.id);
+            self.report_state.links.follow(owners.filter(|&owner| owner != self.worker.me.id));
             reader.follow(routes);
             self.report_state.changed.notify_one();
         }
@@ -429,7 +435,15 @@ impl Member {
             if let Some((shards, checkpointer)) = shards.zip(self.checkpointer.get()) {
                 Box::pin(owner.make_room_for(&shards)).await;
                 let owner = owner.clone();
-                let new_shards = self.scope.blocking(move || owner.follow(&shards)).await;
+                // Most rounds bring no shard, and then wait for a busy owner's cores only once (journal 2123).
+                let follow = move || {
+                    let new_shards = owner.follow(&shards);
+                    (new_shards.is_empty().then(|| owner.inventory()), new_shards)
+                };
+                let (inventory, new_shards) = self.scope.blocking(follow).await;
+                if let Some(inventory) = inventory {
+                    return inventory;
+                }
                 Box::pin(checkpointer.restore(leader, new_shards)).await;
             }
             self.scope.blocking(move || owner.inventory()).await
@@ -469,6 +483,7 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
+        self.worker.attempts.fetch_sub(1, Relaxed);
         self.gate.set_state(ReadState::Idle);
     }
 }

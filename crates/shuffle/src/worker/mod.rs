@@ -230,7 +230,8 @@ impl Worker {
         });
         let is_member = !attempt.reuse.needs_no_gang();
         let member = is_member.then(|| {
-            let (scope, guard) = scope.0.child();
+            // The leader's reads are no progress, so the member's are counted apart.
+            let (scope, guard) = scope.0.watched_by(watch.child()).child();
             let (worker, attempt) = (self.context.clone(), attempt.clone());
             (Member::start(worker, scope, attempt, assignment, fatal_error.clone()), guard)
         });

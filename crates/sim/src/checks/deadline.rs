@@ -23,7 +23,7 @@ const TASKS_PER_BATCH: u64 = 10;
 const STEP: Duration = Duration::from_secs(1);
 /// A job reads each operand once for a result file, and once more if a quantile's proof fails.
 const READS_PER_OPERAND: usize = 2;
-/// So many crashes on one poison chunk may each cost the reads up to it (guarantee 11).
+/// How many crashes on one poison chunk may each cost the reads up to it (guarantee 11).
 const SLOW_CRASHES: usize = 3;
 /// After the last fault users need a few jobs each, or some dozens while a disk is in quarantine.
 const MAX_JOBS: usize = 200;

@@ -64,7 +64,9 @@ impl History {
 
     pub fn end(&mut self, condition: Condition, now: Duration) {
         let mut held = self.conditions.iter_mut();
-        if let Some((_, time)) = held.find(|it| it.0 == condition && it.1.end == Duration::MAX) {
+        if let Some((_, time)) =
+            held.find(|entry| entry.0 == condition && entry.1.end == Duration::MAX)
+        {
             time.end = now;
         }
     }
@@ -74,7 +76,7 @@ impl History {
         use Condition::{Dead, DestGone, FlakyStore, NoStore, StoreGone};
         let LateWrite { writer, time } = late;
         let faults = [Dead(writer), NoStore(writer), FlakyStore(writer), StoreGone, DestGone];
-        self.conditions.iter().any(|(it, held)| faults.contains(it) && held.end >= time)
+        self.conditions.iter().any(|(other, held)| faults.contains(other) && held.end >= time)
     }
 
     /// Whether any node has had to do without its scratch disk from `time` on.
@@ -96,7 +98,7 @@ impl History {
     fn is_stranded(&self, need: Need, small: &[Pid], time: Duration) -> bool {
         use Condition::{Dead, DestGone, Paused, StoreGone};
         let holds = |condition| {
-            self.conditions.iter().any(|(it, held)| *it == condition && held.contains(&time))
+            self.conditions.iter().any(|(other, held)| *other == condition && held.contains(&time))
         };
         let running = self.nodes.iter().filter(|&&(node, start)| {
             start <= time && !small.contains(&node) && !holds(Dead(node)) && !holds(Paused(node))

@@ -8,7 +8,9 @@ use std::{
 use bytes::Bytes;
 use gridshift_storage::BOOKKEEPING;
 
-use super::{DEST, DestReuseReport, ROOT, chunk_keys, content, updates::RevisionChecker};
+use super::{
+    DEST, DestReuseReport, ROOT, chunk_keys, content, edits::EditChecker, updates::RevisionChecker,
+};
 use crate::Promise;
 
 /// How the object begins that takes a file's place while it is deleted. No reader can decode it.
@@ -42,6 +44,8 @@ pub(super) struct Checker {
     results: Vec<u64>,
     /// If this is set, it judges all changes to results.
     pub revisions: Option<RevisionChecker>,
+    /// The same for a store that is only edited, and also for the changes of other programs.
+    pub edits: Option<EditChecker>,
     pub report: DestReuseReport,
 }
 
@@ -66,6 +70,9 @@ impl Checker {
     /// Another program has written `bytes` at `key` in DEST, or has deleted what was there.
     pub fn observe_foreign(&mut self, key: &str, bytes: Option<Bytes>) {
         writeln!(self.report.log, "{key}: {bytes:?}, by another program").ok();
+        if let Some(edits) = &mut self.edits {
+            return edits.observe(key, bytes.as_ref()).expect("the other program is careful");
+        }
         self.markers.remove(key);
         self.covered.extend(self.visible.remove_entry(key).map(|(key, _)| key));
         self.foreign.remove(key);
@@ -84,8 +91,10 @@ impl Checker {
         let is_marker = bytes.is_some_and(|bytes| bytes.starts_with(MARKER));
         self.markers.extend(is_marker.then(|| key.to_owned()));
         let bytes = bytes.filter(|_| !is_marker);
-        if let Some(revisions) = &mut self.revisions {
-            let problem = revisions.observe(key, bytes).err();
+        let of_edits = self.edits.as_mut().map(|edits| edits.observe(key, bytes));
+        let of_revisions = self.revisions.as_mut().map(|revisions| revisions.observe(key, bytes));
+        if let Some(verdict) = of_edits.or(of_revisions) {
+            let problem = verdict.err();
             return self.check(Promise::Fenced, problem.is_none(), || problem.unwrap_or_default());
         }
         let ended = |what| move || format!("{key} was {what} in a result that nobody was deleting");

@@ -6,6 +6,7 @@
 //! at the results' keys, and restore the files of deleted ones.
 
 mod checker;
+mod edits;
 mod repository;
 mod store;
 mod updates;
@@ -22,8 +23,13 @@ use gridshift_storage::{
 use object_store::{ObjectStore, prefix::PrefixStore};
 use tokio::time::{sleep, timeout};
 
-use self::store::{LateStore, MAX_DELAY_MS};
-pub use self::{repository::share_repository, updates::update_dest};
+use self::store::{LateStore, MAX_DELAY_MS, PLANNED_STALL};
+pub use self::{
+    edits::edit_dest,
+    repository::share_repository,
+    store::StallAnswer,
+    updates::{undo_stalled_update, update_dest},
+};
 use crate::{Promise, Violation};
 
 const DEST: &str = "dest";
@@ -46,6 +52,26 @@ enum StoreKind {
     S3Stalling,
     Azure,
     Gcs,
+    /// Like [`Self::S3Stalling`], but a stall can outlast any deletion's wait.
+    S3StallingForHours,
+    /// The same for a copy or a rename on GCS.
+    GcsStallingForHours,
+}
+
+impl StoreKind {
+    /// What the store's requests are like, whether or not it stalls.
+    fn protocol(self) -> Self {
+        match self {
+            Self::S3Stalling | Self::S3StallingForHours => Self::S3,
+            Self::GcsStallingForHours => Self::Gcs,
+            kind => kind,
+        }
+    }
+
+    fn max_stall_ms(self) -> u64 {
+        let is_long = matches!(self, Self::S3StallingForHours | Self::GcsStallingForHours);
+        if is_long { 3 * 3_600_000 } else { MAX_DELAY_MS }
+    }
 }
 
 /// What happened in one run of [`reuse_dest`].
@@ -63,6 +89,8 @@ pub struct DestReuseReport {
     pub refusals: usize,
     /// How many actors failed because another program's file was in their way.
     pub collisions: usize,
+    /// How many keys the last deletion left a marker at.
+    pub guarded_keys: usize,
     /// Every change to DEST, for people.
     pub log: String,
 }
@@ -76,6 +104,57 @@ pub fn reuse_dest(seed: u64) -> DestReuseReport {
 /// Runs the actors of `seed` on an S3 server that can stall while it publishes a file.
 pub fn reuse_stalling_dest(seed: u64) -> DestReuseReport {
     reuse_dest_in(StoreKind::S3Stalling, seed)
+}
+
+/// Runs the actors of `seed` on S3 or GCS with writes that stall for hours. Afterwards DEST holds one
+/// unfinished result after another, and nothing in between, until all have arrived.
+pub fn reuse_dest_during_stalls(seed: u64) -> DestReuseReport {
+    let kind = [StoreKind::S3StallingForHours, StoreKind::GcsStallingForHours][seed as usize % 2];
+    Folder::simulate(kind, seed, async |folder: &Folder| {
+        join_all((1..=ACTORS).map(|id| folder.act(id))).await;
+        folder.store.calm();
+        sleep(Duration::from_millis(2 * MAX_DELAY_MS)).await;
+        let (dest, pause) = (folder.child(DEST), Duration::from_millis(kind.max_stall_ms() / 4));
+        let reused = async {
+            for request in 1..=2 {
+                dest.delete(u64::MAX, &Format).await?;
+                sleep(pause).await;
+                dest.claim(request.into(), &metadata(request), ACTORS + request, &Format).await?;
+                sleep(pause).await;
+                run_job(&dest, request, ACTORS + 2 + request).await?;
+            }
+            dest.delete(u64::MAX, &Format).await?;
+            let guarded = folder.store.checker().markers.len();
+            dest.delete_by_force(&Format).await?;
+            Ok((guarded, dest.objects().await?))
+        };
+        let reused: Result<_> = reused.await;
+        let is_empty = reused.as_ref().is_ok_and(|(_, left)| left.is_empty());
+        let mut checker = folder.store.checker();
+        checker.check(Promise::Liveness, is_empty, || format!("at the end: {reused:?}"));
+        checker.report.guarded_keys = reused.map_or(0, |(guarded, _)| guarded);
+    })
+}
+
+/// A gateway doubles the write of a chunk, on S3 or GCS. The first of the two stalls until its result has been
+/// deleted, and the next one has begun.
+pub fn reuse_dest_after_doubled_write(is_s3: bool, answer: StallAnswer) -> DestReuseReport {
+    let kind = if is_s3 { StoreKind::S3 } else { StoreKind::Gcs };
+    Folder::simulate(kind, 0, async |folder: &Folder| {
+        folder.store.calm();
+        folder.store.plan_stall("x/c/0", answer);
+        let dest = folder.child(DEST);
+        let reused = async {
+            run_job(&dest, 1, 1).await?;
+            dest.delete(u64::MAX, &Format).await?;
+            dest.claim(2, &metadata(2), 2, &Format).await?;
+            sleep(PLANNED_STALL).await;
+            run_job(&dest, 2, 3).await
+        };
+        let reused = Box::pin(reused).await;
+        let is_done = matches!(reused, Ok(true));
+        folder.store.checker().check(Promise::Liveness, is_done, || format!("{reused:?}"));
+    })
 }
 
 fn reuse_dest_in(kind: StoreKind, seed: u64) -> DestReuseReport {

@@ -29,6 +29,19 @@ use crate::host::bucket::{reset, resolve_now};
 
 /// The longest that a request is held. It is longer than a sender waits for an answer.
 pub(super) const MAX_DELAY_MS: u64 = 40_000;
+/// Longer than any deletion or update waits.
+pub(super) const PLANNED_STALL: Duration = Duration::from_hours(1);
+
+/// What the sender of a completion that stalls is told meanwhile.
+#[derive(Clone, Copy, Debug)]
+pub enum StallAnswer {
+    /// Its connection breaks.
+    Reset,
+    /// A gateway sends the request again, and passes on what the store makes of that.
+    OfRepeat,
+    /// The same, on a server that calls the repeat a success and writes nothing for it.
+    Success,
+}
 
 #[derive(Clone)]
 pub(super) struct LateStore(Arc<Shared>);
@@ -43,6 +56,8 @@ pub(super) struct Shared {
     pub uploads: Mutex<BTreeMap<(Path, String), Bytes>>,
     /// A copy of the bucket after each change to the head or the claim of a repository.
     repository_states: Mutex<Vec<InMemory>>,
+    /// The key whose next completion stalls for [`PLANNED_STALL`].
+    pub planned_stall: Mutex<Option<(Path, StallAnswer)>>,
     checker: Mutex<Checker>,
     random: Mutex<StdRng>,
     /// One request in this many is held, as many are late, and as many repeated. `None` once faults
@@ -62,6 +77,7 @@ impl LateStore {
             write_times,
             uploads,
             repository_states: Mutex::default(),
+            planned_stall: Mutex::default(),
             checker,
             random: random.into(),
             fault_odds,
@@ -82,6 +98,15 @@ impl LateStore {
 
     pub fn repository_states(&self) -> Vec<InMemory> {
         std::mem::take(&mut self.0.repository_states.lock())
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.0
+    }
+
+    /// Lets the next completion at `key` in DEST stall.
+    pub fn plan_stall(&self, key: &str, answer: StallAnswer) {
+        *self.0.planned_stall.lock() = Some((format!("{DEST}/{key}").into(), answer));
     }
 
     pub fn calm(&self) {
@@ -106,7 +131,8 @@ impl LateStore {
     /// Waits as long as a server takes within one request, which is sometimes long.
     pub async fn stall(&self) -> &Shared {
         let is_long = self.0.fault_odds.lock().is_some() && self.draw(20) == 0;
-        sleep(Duration::from_millis(self.draw(if is_long { MAX_DELAY_MS } else { 10 }))).await;
+        let max_ms = if is_long { self.0.kind.max_stall_ms() } else { 10 };
+        sleep(Duration::from_millis(self.draw(max_ms))).await;
         &self.0
     }
 
@@ -159,11 +185,9 @@ impl Shared {
 
     /// The version of an object with these `bytes` and this `serial` number. S3 knows only the bytes.
     pub fn version(&self, bytes: &[u8], serial: &str) -> String {
-        match self.kind {
-            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
-                xxh3_64(bytes).to_string()
-            }
+        match self.kind.protocol() {
             StoreKind::Azure | StoreKind::Gcs => serial.to_owned(),
+            _ => xxh3_64(bytes).to_string(),
         }
     }
 
@@ -206,6 +230,13 @@ impl Shared {
         Ok(UpdateVersion { e_tag: Some(self.read(key)?.1), version: None })
     }
 
+    pub fn rename(&self, from: &Path, to: &Path, mode: &PutMode) -> Result<UpdateVersion> {
+        let attributes = resolve_now(self.objects.get(from))?.attributes;
+        let version = self.write(to, &self.read(from)?.0, mode, attributes)?;
+        self.remove(from);
+        Ok(version)
+    }
+
     pub fn remove(&self, key: &Path) {
         if self.read(key).is_ok() {
             self.checker.lock().observe(key.as_ref(), None);
@@ -230,7 +261,8 @@ impl Shared {
 impl ObjectStore for LateStore {
     async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
         let (key, bytes) = (key.clone(), Bytes::from(data));
-        let put = move |bucket: &Shared| bucket.write(&key, &bytes, &how.mode, Attributes::new());
+        let put =
+            move |bucket: &Shared| bucket.write(&key, &bytes, &how.mode, how.attributes.clone());
         let UpdateVersion { e_tag, version } = self.request(put).await?;
         Ok(PutResult { e_tag, version, extensions: object_store::Extensions::default() })
     }

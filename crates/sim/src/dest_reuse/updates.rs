@@ -16,14 +16,17 @@ use gridshift_storage::{
 use tokio::time::{sleep, timeout};
 
 pub(super) use self::checker::RevisionChecker;
-use super::{DEST, DOCUMENTS, DestReuseReport, Folder, Format, START_PERIOD_MS, StoreKind};
+use super::{
+    DEST, DOCUMENTS, DestReuseReport, Folder, Format, PLANNED_STALL, START_PERIOD_MS, StallAnswer,
+    StoreKind,
+};
 use crate::Promise;
 
 const ACTORS: u64 = 12;
 /// The most chunks of an archive.
 const MAX_LEN: u64 = 3;
 /// After this time, a store is taken to carry out no more of a killed process's requests.
-const QUIET_TIME: Duration = Duration::from_mins(16);
+pub(super) const QUIET_TIME: Duration = Duration::from_mins(16);
 
 /// Runs the actors of `seed`, which also decides the kind of store.
 pub fn update_dest(seed: u64) -> DestReuseReport {
@@ -41,6 +44,42 @@ pub fn update_dest(seed: u64) -> DestReuseReport {
             .checker()
             .check(Promise::Liveness, is_done, || format!("at the end: {finished:?}"));
     })
+}
+
+/// On S3, an update's write of `key` stalls. A later job would bring back the bytes that it replaces: an
+/// update, or a plain job if the result `is_deleted` first.
+pub fn undo_stalled_update(key: &str, is_deleted: bool, answer: StallAnswer) -> DestReuseReport {
+    Folder::simulate(StoreKind::S3, 0, async |folder: &Folder| {
+        folder.store.calm();
+        folder.store.checker().revisions = Some(RevisionChecker::default());
+        // The update changes the first chunk, and adds a second one.
+        let (dest, old, new) = (folder.child(DEST), Archive(0), Archive((2 << MAX_LEN) + 1));
+        let steps = async {
+            old.run(&dest, 1, false).await?;
+            folder.store.plan_stall(key, answer);
+            new.run(&dest, 2, true).await?;
+            sleep(QUIET_TIME).await;
+            if is_deleted {
+                dest.delete(u64::MAX, &Growing).await?;
+            }
+            let undone = old.run(&dest, 3, !is_deleted).await;
+            sleep(PLANNED_STALL).await;
+            let holds_new =
+                |revisions: &RevisionChecker| revisions.was_whole(new, revisions.present());
+            let is_kept = is_deleted || folder.with_revisions(holds_new);
+            dest.delete_by_force(&Growing).await?;
+            Ok(is_refused_for_a_stall(&undone)
+                && is_kept
+                && old.run(&dest, 4, false).await?.is_some())
+        };
+        let outcome: Result<bool> = Box::pin(steps).await;
+        let is_done = matches!(outcome, Ok(true));
+        folder.store.checker().check(Promise::Liveness, is_done, || format!("{outcome:?}"));
+    })
+}
+
+fn is_refused_for_a_stall<T>(outcome: &Result<T>) -> bool {
+    matches!(outcome, Err(Error::Occupied { problem, .. }) if problem.contains("earlier bytes"))
 }
 
 /// One state of the archive, and so of its result.
@@ -192,7 +231,12 @@ impl Folder {
             }
             _ => {}
         }
-        Ok(archive.run(&dest, ACTORS + 1, true).await?.is_some()
+        let mut updated = archive.run(&dest, ACTORS + 1, true).await;
+        if is_refused_for_a_stall(&updated) {
+            dest.delete_by_force(&Growing).await?;
+            updated = archive.run(&dest, ACTORS + 1, true).await;
+        }
+        Ok(updated?.is_some()
             && self.with_revisions(|revisions| revisions.was_whole(archive, revisions.present()))
             && dest.verify(true, &Growing).await?.complete
             && archive.run(&dest, ACTORS + 2, true).await? == Some(0)

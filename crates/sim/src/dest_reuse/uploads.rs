@@ -7,11 +7,17 @@ use object_store::{Attribute, Error, PutMode, Result, UpdateVersion, path::Path}
 
 use super::{
     StoreKind,
-    store::{LateStore, Shared, precondition},
+    store::{LateStore, PLANNED_STALL, Shared, StallAnswer, precondition},
 };
+use crate::host::bucket::reset;
 
 fn no_such_upload(key: &Path) -> Error {
     Error::NotFound { path: key.to_string(), source: "no such upload".into() }
+}
+
+/// The version that S3 gives the object of `upload`.
+fn stated_version(upload: &Upload) -> UpdateVersion {
+    UpdateVersion { e_tag: Some(upload.parts.concat()), version: None }
 }
 
 impl Shared {
@@ -20,7 +26,7 @@ impl Shared {
             UploadPart::Bytes(bytes) => bytes.clone(),
             UploadPart::Copy(from, _) => {
                 let (bytes, version) = self.read(from)?;
-                if self.kind == StoreKind::Gcs {
+                if self.kind.protocol() == StoreKind::Gcs {
                     return Ok(format!("{version} {from}"));
                 }
                 bytes
@@ -47,7 +53,7 @@ impl Shared {
                 .cloned()
                 .ok_or_else(|| no_such_upload(key))
         };
-        Ok(match self.kind {
+        Ok(match self.kind.protocol() {
             StoreKind::Azure if part.is_empty() => Bytes::new(),
             StoreKind::Azure => open(&part)?,
             StoreKind::Gcs => {
@@ -55,7 +61,7 @@ impl Shared {
                 let (bytes, found) = self.read(&from.into())?;
                 (found == generation).then_some(bytes).ok_or_else(|| precondition(key))?
             }
-            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
+            _ => {
                 let bytes = open(&upload.id)?;
                 (self.version(&bytes, "") == part)
                     .then_some(bytes)
@@ -64,8 +70,21 @@ impl Shared {
         })
     }
 
+    /// Checks a completion, hides its upload, and returns what is still to be written.
+    fn accept(&self, upload: &Upload, mode: &PutMode) -> Result<Bytes> {
+        let bytes = self.content(upload)?;
+        self.check(&upload.key, mode)?;
+        self.uploads.lock().remove(&(upload.key.clone(), upload.id.clone()));
+        Ok(bytes)
+    }
+
     fn complete(&self, upload: &Upload, bytes: &Bytes, mode: &PutMode) -> Result<UpdateVersion> {
         let key = &upload.key;
+        if upload.takes_source {
+            self.content(upload)?;
+            let (_, from) = upload.parts[0].split_once(' ').expect("a part's receipt");
+            return self.rename(&from.into(), key, mode);
+        }
         let batch = upload
             .batch
             .clone()
@@ -83,12 +102,10 @@ impl Shared {
 #[async_trait]
 impl ConditionalWrites for LateStore {
     fn kind(&self) -> UploadKind {
-        match self.store_kind() {
-            StoreKind::S3 | StoreKind::S3Stalling | StoreKind::S3DeletingByName => {
-                UploadKind::Multipart
-            }
+        match self.store_kind().protocol() {
             StoreKind::Azure => UploadKind::Blocks,
             StoreKind::Gcs => UploadKind::Copy,
+            _ => UploadKind::Multipart,
         }
     }
 
@@ -127,20 +144,41 @@ impl ConditionalWrites for LateStore {
 
     async fn complete(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
         let (upload, mode) = (upload.clone(), mode.clone());
-        if self.store_kind() != StoreKind::S3Stalling || upload.batch.is_none() {
+        let planned = self.shared().planned_stall.lock().take_if(|(key, _)| *key == upload.key);
+        if let Some((_, answer)) = planned {
+            let stated = stated_version(&upload);
+            let (this, upload, mode) = (self.clone(), upload.clone(), mode.clone());
+            let bytes = self.shared().accept(&upload, &mode)?;
+            tokio::spawn(async move {
+                tokio::time::sleep(PLANNED_STALL).await;
+                this.shared().complete(&upload, &bytes, &mode)
+            });
+            match answer {
+                StallAnswer::Reset => return Err(reset()),
+                StallAnswer::Success => return Ok(stated),
+                StallAnswer::OfRepeat => {}
+            }
+        }
+        if self.store_kind() == self.store_kind().protocol() || upload.batch.is_none() {
             return self
                 .request(move |bucket| bucket.complete(&upload, &bucket.content(&upload)?, &mode))
                 .await;
         }
-        let this = self.clone();
+        let (this, stated) = (self.clone(), stated_version(&upload));
         let begin = move |bucket: &Shared| {
             let (this, upload, mode) = (this.clone(), upload.clone(), mode.clone());
-            let bytes = bucket.content(&upload)?;
-            bucket.check(&upload.key, &mode)?;
-            bucket.uploads.lock().remove(&(upload.key.clone(), upload.id.clone()));
+            let bytes = bucket.accept(&upload, &mode)?;
             Ok(tokio::spawn(async move { this.stall().await.complete(&upload, &bytes, &mode) }))
         };
-        self.request(begin).await?.await?
+        match self.request(begin).await {
+            // versitygw can report success for an upload that is being completed, or was aborted.
+            Err(Error::NotFound { .. })
+                if self.kind() == UploadKind::Multipart && self.draw(2) == 0 =>
+            {
+                Ok(stated)
+            }
+            writing => writing?.await?,
+        }
     }
 
     async fn open_uploads(&self, key: &Path) -> Result<Vec<String>> {

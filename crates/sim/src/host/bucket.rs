@@ -17,7 +17,7 @@ use crate::{
     FaultPhase, MetadataChange, Promise, Scenario, SimEvent, SourceFormat,
     checks::auditor::{Auditor, DestKey},
     host::{
-        locations::{BUCKET, CLUSTER},
+        locations::{BUCKET, CLUSTER, SOURCE_PREFIX},
         source::InputData,
         zarr,
     },
@@ -163,7 +163,7 @@ impl SimStore {
         // A fault that this request triggers without a delay begins before the request is sent.
         self.world.random_delay(1).await;
         let is_source =
-            ["synth:", zarr::SOURCE_PREFIX].iter().any(|start| key.as_ref().starts_with(start));
+            ["synth:", SOURCE_PREFIX].iter().any(|start| key.as_ref().starts_with(start));
         let is_chunk = key.as_ref().contains("/t2m/c/");
         let (this, key) = (self.clone(), key.clone());
         let served = async move {

@@ -21,8 +21,8 @@ use crate::{
     FaultPhase,
     host::{
         bucket::{SimStore, reset, resolve_now},
+        locations::SOURCE_PREFIX,
         upload::SimUpload,
-        zarr::SOURCE_PREFIX,
     },
     world::condition::Condition,
 };

@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use gridshift_storage::{BucketTraffic, FetchLimits, WatchedRequest};
+use gridshift_storage::{BucketTraffic, FetchLimits, StoreWatch, WatchedRequest};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::source::SOURCE;
+use super::locations::SOURCE;
 use crate::{SharedStore, world::condition::Pid};
 
 /// A wait for a store with this latency is silence. Other waits are for the link, where bytes move.
 const SILENT_LATENCY: Duration = Duration::from_secs(2);
+/// About how often a slow transfer delivers a piece.
+const PIECE_TIME: Duration = Duration::from_secs(10);
 
 /// The state of every [`SharedStore`] of a run.
 #[derive(Default)]
@@ -42,7 +44,13 @@ impl SharedStores {
         let sent = now();
         let arrival = self.book_link(store, sent + store.latency);
         let request = (store.latency >= SILENT_LATENCY).then(|| WatchedRequest::begin(SOURCE));
-        sleep(arrival.saturating_sub(sent)).await;
+        // The bytes of a long transfer arrive bit by bit.
+        let transfer = arrival.saturating_sub(sent + store.latency);
+        let pieces = (transfer.as_secs() / PIECE_TIME.as_secs()).max(1) as u32;
+        for left in (0..pieces).rev() {
+            sleep(arrival.saturating_sub(now() + transfer / pieces * left)).await;
+            StoreWatch::count_read(1.0 / f64::from(pieces));
+        }
         if let Some(request) = request {
             request.end(true);
         }

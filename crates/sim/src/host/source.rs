@@ -11,7 +11,7 @@ use gridshift_grid::{Input, Region};
 use gridshift_storage::{FetchLimits, Location, Version, WatchedRequest, panics};
 use parking_lot::Mutex;
 
-use super::{locations::location, zarr::SOURCE_PREFIX};
+use super::locations::{SOURCE, SOURCE_PREFIX, location};
 use crate::{
     ChunkFault, FaultPhase, InputStore, SimEvent, SourceFormat, ValuePattern, Workload,
     world::{
@@ -23,9 +23,6 @@ use crate::{
 
 /// What a chunk with [`ChunkFault::Panics`] panics with. Any other panic is a bug in the engine.
 pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
-
-/// What errors call the simulated source. It is an object in the bucket, so that nodes can ask for it.
-pub(super) const SOURCE: &str = "s3://sim/source/t2m/c/the source";
 
 /// How long [`InputStore::SaturatedObjects`] takes to serve one chunk.
 const SATURATED_CHUNK_TIME: Duration = Duration::from_millis(20);

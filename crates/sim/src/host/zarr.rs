@@ -10,10 +10,10 @@ use gridshift_storage::{Location, Result, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
 
-use crate::{MetadataChange, Workload, host::source::InputData};
-
-/// The start of the name of every source's folder in the bucket.
-pub(crate) const SOURCE_PREFIX: &str = "source";
+use crate::{
+    MetadataChange, Workload,
+    host::{locations::SOURCE_PREFIX, source::InputData},
+};
 
 /// How many hours [`MetadataChange::Appended`] adds.
 const APPENDED_HOURS: u64 = 24;

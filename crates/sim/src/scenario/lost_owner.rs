@@ -81,7 +81,10 @@ impl Scenario {
             let loss = Fault::after_reading_for(start + gap * turn, FaultTarget::Member, kind);
             scenario.faults.push(Fault { duration: Duration::from_millis(500), ..loss });
         }
+        // Shorter batches make more blocks, which may need more room.
         scenario.tuning.max_batch_inputs = 32;
+        let min_bytes = scenario.min_memory_bytes(scenario.capacity);
+        scenario.capacity.memory_bytes = scenario.capacity.memory_bytes.max(min_bytes);
         scenario
     }
 }

@@ -53,6 +53,6 @@ pub(crate) enum Condition {
     DamagedCache(Pid),
     /// A source that is silent for the process still answers for its metadata.
     MetadataSpared(Pid),
-    /// Its reports to leaders are too large for a message.
+    /// The process's reports to leaders are too large for a message.
     OversizedReports(Pid),
 }

@@ -2,11 +2,14 @@
 //! arrive late or twice.
 
 use gridshift_sim::{
-    DestReuseReport, reuse_dest, reuse_stalling_dest, share_repository, update_dest,
+    DestReuseReport, StallAnswer, edit_dest, reuse_dest, reuse_dest_after_doubled_write,
+    reuse_dest_during_stalls, reuse_stalling_dest, share_repository, undo_stalled_update,
+    update_dest,
 };
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8000;
+const ANSWERS: [StallAnswer; 3] = [StallAnswer::Reset, StallAnswer::OfRepeat, StallAnswer::Success];
 
 /// Runs `seed`, and panics if it breaks a promise.
 fn run_checked(seed: u64) -> DestReuseReport {
@@ -40,10 +43,51 @@ fn no_completion_that_stalls_outlasts_a_deletion() {
 }
 
 #[test]
+fn no_write_that_stalls_for_hours_reaches_a_later_result() {
+    let run = |seed| checked(seed, reuse_dest_during_stalls(seed)).guarded_keys;
+    let guarded: Vec<_> = (0..1400).into_par_iter().map(run).collect();
+    assert!(guarded.iter().skip(1).step_by(2).all(|&keys| keys == 0), "GCS has kept a marker");
+    let count = guarded.iter().filter(|&&keys| keys > 0).count();
+    assert!(count > 100, "only {count} runs guarded a key");
+}
+
+#[test]
+fn a_doubled_write_that_stalls_on_s3_reaches_no_later_result() {
+    for answer in ANSWERS {
+        checked(0, reuse_dest_after_doubled_write(true, answer));
+    }
+}
+
+#[test]
+fn a_doubled_write_that_stalls_on_gcs_reaches_no_later_result() {
+    for answer in [StallAnswer::Reset, StallAnswer::OfRepeat] {
+        checked(0, reuse_dest_after_doubled_write(false, answer));
+    }
+}
+
+#[test]
+fn a_key_never_gets_back_the_bytes_that_a_stalled_write_replaces() {
+    for key in ["x/c/0", "zarr.json"] {
+        for is_deleted in [false, true] {
+            for answer in ANSWERS {
+                checked(0, undo_stalled_update(key, is_deleted, answer));
+            }
+        }
+    }
+}
+
+#[test]
 fn no_late_or_killed_update_harms_a_result() {
     let run = |seed| checked(seed, update_dest(seed)).partial_updates;
     let count = (0..2000).into_par_iter().map(run).filter(|&updates| updates > 1).count();
     assert!(count > 500, "only {count} runs had several updates that kept something");
+}
+
+#[test]
+fn no_append_is_lost_or_seen_in_part() {
+    let run = |seed| checked(seed, edit_dest(seed)).results;
+    let count = (0..540).into_par_iter().map(run).filter(|&appends| appends > 3).count();
+    assert!(count > 200, "only {count} runs had several appends");
 }
 
 #[test]

@@ -197,10 +197,13 @@ fn a_gang_that_leaves_among_many_coordinators_costs_no_retry() {
 }
 
 /// The only node is stopped and replaced every few seconds, always by one of its size (journal 757).
+/// It has the least memory that an estimate names. Only simulated objects need more than that, since
+/// an estimate takes them for the synthetic source that they replace (journal 1944).
 #[test]
-#[should_panic(expected = "no node that is left")]
 fn a_job_of_several_stages_outlives_many_restarts_of_its_only_node() {
-    assert_eq!(run(&Scenario::draw_with_formulas(33_600_982)).violation, None);
+    let drawn = Scenario::draw_with_formulas(33_600_982);
+    assert_eq!(run(&Scenario { input_store: InputStore::Files, ..drawn.clone() }).violation, None);
+    assert_eq!(run(&drawn.with_spare_memory(1 << 20)).violation, None);
 }
 
 /// A node woke from a pause, and for a moment took the reads of a cancelled job for hung (journal 751).
@@ -213,6 +216,59 @@ fn a_node_that_wakes_is_not_too_small_for_a_new_job() {
 #[test]
 fn a_refusal_names_the_failed_disks_of_the_large_nodes() {
     assert_eq!(run(&Scenario::draw_with_many_faults(31_200_994)).violation, None);
+}
+
+/// A dozen sub-shuffles gave up on the source at once, and each was charged as a try (journal 1941).
+#[test]
+fn an_outage_of_two_seconds_fails_no_job_of_many_sub_shuffles() {
+    assert_eq!(run(&Scenario::draw_with_splits(318)).violation, None);
+}
+
+/// One owner after another gave up on DEST, and that time was not counted (journal 1941).
+#[test]
+fn a_dest_that_goes_before_the_last_shard_fails_its_job_in_time() {
+    assert_eq!(run(&Scenario::draw_with_lasting_fault(71_101_610)).violation, None);
+}
+
+/// The draw shortened the batches after it had sized the nodes, which then fitted no plan (journal 2120).
+#[test]
+fn nodes_under_churn_fit_their_workloads() {
+    assert_eq!(run(&Scenario::draw_with_churn(90_400_020)).violation, None);
+}
+
+/// An excluded owner staged its shard after all, and the heir kept its only space for it (journal 2120).
+#[test]
+fn a_job_of_two_passes_ends_although_an_excluded_owner_stages_its_shard() {
+    assert_eq!(run(&Scenario::draw_with_lasting_fault(96_004_216)).violation, None);
+}
+
+/// A job that just fitted a gang of three failed on six such nodes (journal 2120).
+#[test]
+fn more_nodes_fail_no_job_that_fits_fewer() {
+    let mut scenario = Scenario::draw_with_splits(96_007_808);
+    (scenario.nodes, scenario.faults) = (6, Vec::new());
+    scenario.users.truncate(1);
+    scenario.users[0].interruption = None;
+    assert_eq!(run(&scenario).violation, None);
+}
+
+/// A known issue: a submission is checked only with the widest gang (journal 2120).
+#[test]
+#[should_panic(expected = "no plan fits")]
+fn more_nodes_refuse_no_job_that_fits_fewer() {
+    assert_eq!(run(&Scenario::draw_with_splits(96_015_806)).violation, None);
+}
+
+/// A queued job's chunk crashed the only large node until the job ahead of it failed (journal 2120).
+#[test]
+fn a_poison_chunk_of_a_queued_job_does_not_fail_the_job_ahead() {
+    let drawn = Scenario::draw_with_climatologies(96_014_537);
+    let scenario = |seed| Scenario { seed, ..drawn.clone() };
+    assert_passed_and_covered(&sweep(
+        96_014_537..96_014_549,
+        scenario,
+        &[pattern!(PoisonChunkRead)],
+    ));
 }
 
 #[test]

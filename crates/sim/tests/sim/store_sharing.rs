@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridshift_events::Event::AttemptPreempted;
+use gridshift_events::Event::{AttemptPreempted, CoordinatorElected};
 use gridshift_reduce::Reduction;
 use gridshift_sim::{
     CacheSetup, Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario, SharedStore,
@@ -90,6 +90,21 @@ fn a_job_on_cached_input_and_cold_ones_do_not_hold_each_other_back() {
         cached_s <= 0.25 * first_s && cold_s <= 1.15 * first_s,
         "{first_s} {cold_s} {cached_s}"
     );
+}
+
+#[test]
+fn a_new_coordinator_lets_a_job_on_cached_input_pass_cold_ones() {
+    let cached = Workload { input_of: Some(0), reduce: Some(Reduction::of("median")), ..years(2) };
+    let mut jobs = vec![(3.0, years(2)), (41.0, cached)];
+    jobs.extend(vec![(40.0, years(2)); 4]);
+    let trigger = Trigger { phase: FaultPhase::Closing, skip: 0, delay: Duration::from_secs(2) };
+    let (target, kind) = (FaultTarget::Coordinator, FaultKind::Kill);
+    let faults = vec![Fault { trigger, target, kind, duration: Duration::from_secs(1) }];
+    let local_cache = Some(CacheSetup { bytes: 16 << 20, decays: false });
+    let report = checked(&Scenario { local_cache, faults, ..Scenario::of_jobs(0, jobs) });
+    assert!(report.has(&pattern!(Engine(CoordinatorElected { term: 2 }))));
+    let [cold_s, cached_s] = [0, 1].map(|workload| wait_s(&report, workload));
+    assert!(cached_s <= 0.25 * cold_s, "{cached_s} s, and {cold_s} s cold");
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! A node's measured throughput in one sub-shuffle decides its share of the next ones.
+//! A slow node gives up its shards, and gets fewer in the next sub-shuffles. A healthy one does not.
 
 use std::time::Duration;
 
 use gridshift_events::Event::{MemberExcluded, OwnerAssigned, ShardsAssigned};
+use gridshift_reduce::Reduction;
 use gridshift_sim::{
     Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario,
     SimEvent::{Engine, FaultInjected},
@@ -106,5 +107,65 @@ fn a_small_sub_shuffle_makes_no_member_look_slow() {
         for pid in 1..=NODES {
             assert_eq!(shares(&report, pid as u32), [EVEN_SHARE; SUB_SHUFFLES as usize]);
         }
+    }
+}
+
+/// For each of three seeds, a year's 90th percentile on 24 nodes whose cores are the limit, and whose
+/// readers keep logs. It suffers these `faults`.
+fn wide_runs(faults: &[Fault]) -> Vec<RunReport> {
+    let p90 = Workload::of(Some(Reduction::quantile([0.9])));
+    let mut scenario = Scenario::in_short_batches(Workload { hours: 8760, tile: (3, 3), ..p90 });
+    (scenario.nodes, scenario.work_ms) = (24, 80);
+    (scenario.tuning.narrow_gang_width, scenario.tuning.member_input_bytes) = (24, 1 << 16);
+    scenario.faults = faults.to_vec();
+    let run = |seed| run(&Scenario { seed, ..scenario.clone() });
+    let reports: Vec<_> = (0..3).into_par_iter().map(run).collect();
+    for report in &reports {
+        assert_eq!(report.violation, None);
+        assert!(report.reads < 8760 * 105 / 100, "{} reads", report.reads);
+    }
+    reports
+}
+
+/// Readers do not wait for it, so the gang is not idle until it has read everything. That doubled the time.
+#[test]
+fn a_slow_owner_in_a_wide_gang_loses_its_shards_early() {
+    let slow = Fault::after_reading_for(Duration::ZERO, FaultTarget::Member, FaultKind::Slow);
+    let slow = Fault { duration: Duration::from_mins(10), ..slow };
+    for (quiet, slowed) in wide_runs(&[]).iter().zip(wide_runs(&[slow])) {
+        assert_eq!(quiet.reads, 8760);
+        let assignments =
+            |report: &RunReport| report.times_s(&pattern!(Engine(ShardsAssigned { .. })));
+        assert_eq!(assignments(quiet).len(), 1);
+        assert_eq!(shares(&slowed, faulty_pid(&slowed)), [4, 0]);
+        let (quiet_s, slowed_s) = (quiet.waits_s()[0], slowed.waits_s()[0]);
+        assert!(
+            assignments(&slowed)[1] < 0.75 * quiet_s && slowed_s < 1.5 * quiet_s,
+            "{slowed_s} s"
+        );
+    }
+}
+
+/// A node with one core received half as fast as those with four. Waiting for it would take 122 s.
+#[test]
+fn a_small_node_that_is_left_behind_is_not_treated_as_failed() {
+    let report = run(&Scenario::draw(71_000_933));
+    assert_eq!(report.violation, None);
+    assert!(report.waits_s()[0] < 100.0, "{:?}", report.waits_s());
+}
+
+/// One of two owners shared its only core with another sub-shuffle of the same job.
+#[test]
+fn an_owner_is_not_excluded_for_the_time_that_other_attempts_take() {
+    assert_eq!(run(&Scenario::draw_with_shared_source(71_500_493)).violation, None);
+}
+
+/// A known issue: without any fault, one of three equal owners is taken for a straggler (journal 2120).
+#[test]
+#[should_panic(expected = "cause: Straggler")]
+fn a_healthy_owner_of_many_small_shards_is_not_excluded() {
+    let drawn = Scenario::draw_with_concatenations(96_016_636);
+    for seed in drawn.seed..drawn.seed + 8 {
+        assert_eq!(run(&Scenario { seed, ..drawn.clone() }).violation, None);
     }
 }

@@ -180,6 +180,7 @@ impl CheckpointFolder {
             len: file.len,
             checksum: file.checksum,
             mode: PutMode::Create,
+            replaced: None,
         };
         let moves: Vec<_> = files.iter().map(move_of).collect();
         if generation < slot.generation {

@@ -11,14 +11,13 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Destination, ManifestLimits, MetadataFormat, ProblemKind,
-    ownership::{Documents, Found},
+    Destination, ManifestLimits, MetadataFormat,
+    ownership::Documents,
     publish::Replacing,
     records::{
         contents::{RecordedContents, ResultContents},
         envelope,
         layout::{self, Revision},
-        limits::MAX_KEY_BYTES,
     },
 };
 use crate::{
@@ -31,12 +30,6 @@ use crate::{
 pub(super) const MAX_DESCRIPTION_CHARS: usize = 2048;
 /// The largest claim record that is read. It has room for the longest description.
 pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
-
-/// How much longer another job's record of the same contents may be, for each object that it lists.
-/// The record holds the objects' lengths, which change with the source's attributes.
-const CONTENTS_TOLERANCE_BYTES: u64 = 64;
-/// How much longer another job's provenance may be, which also depends on the source's attributes.
-const PROVENANCE_TOLERANCE_BYTES: u64 = 32 << 10;
 
 /// Raise this with any change that alters the bytes of a result. A cached result in another format is
 /// not reused. A DEST in another format is not resumed.
@@ -319,18 +312,6 @@ impl Destination {
         len.map(drop).ok_or_else(|| self.fenced(Fence::Wiped))
     }
 
-    /// Fails unless the result that has this `claim` has the labels in `metadata`.
-    pub async fn check_labels(
-        &self,
-        claim: Claim,
-        metadata: &ResultMetadata,
-        format: &dyn MetadataFormat,
-    ) -> Result<()> {
-        self.check_contents(Revision::of(claim), &ResultContents::of(metadata, format))
-            .await
-            .map(drop)
-    }
-
     /// Whether a job has claimed DEST.
     pub async fn is_claimed(&self) -> Result<bool> {
         Ok(self.claim_record().await?.is_some())
@@ -491,63 +472,5 @@ impl Destination {
 
     pub(super) fn occupied(&self, problem: String) -> Error {
         Error::Occupied { dest: self.location().clone(), problem }
-    }
-
-    /// Records the result's contents unless an earlier job has. Returns the record that stands, and
-    /// [`Claim::max_contents_bytes`].
-    async fn record_contents(
-        &self,
-        revision: Revision,
-        ours: &ResultContents,
-    ) -> Result<(Bytes, u64)> {
-        let record = envelope::encode(ours);
-        let max_bytes = record.len() as u64
-            + PROVENANCE_TOLERANCE_BYTES
-            + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
-        Ok((self.client.create(&layout::contents(revision), record, max_bytes).await?, max_bytes))
-    }
-
-    /// Fails if DEST has damaged metadata, under which new chunks would be a wrong answer. Absent
-    /// objects are no obstacle, because they are written again. Returns their keys.
-    async fn check_metadata(
-        &self,
-        documents: &Documents<'_>,
-        metadata: &ResultMetadata,
-    ) -> Result<BTreeSet<String>> {
-        let problems = self.verify_metadata(documents, true).await?;
-        let (damaged, absent): (Vec<_>, _) =
-            problems.into_iter().partition(|problem| problem.kind == ProblemKind::Damaged);
-        for damaged in &damaged {
-            let key = &damaged.key;
-            if let Some(withheld) =
-                documents.expected(key).filter(|_| metadata.withheld.contains_key(key))
-                && !matches!(self.look(&self.final_key(key)?, withheld).await?, Found::Foreign)
-            {
-                continue;
-            }
-            return Err(Error::DamagedMetadata { object: self.location().join(key) });
-        }
-        Ok(absent.into_iter().map(|problem| problem.key).collect())
-    }
-
-    /// Fails unless `revision` was made for the same contents as `ours`. The request's hash does not
-    /// cover the values of coordinates, and chunks under old labels would be a wrong answer. Returns
-    /// [`Claim::max_contents_bytes`].
-    pub(super) async fn check_contents(
-        &self,
-        revision: Revision,
-        ours: &ResultContents,
-    ) -> Result<u64> {
-        let (theirs, max_bytes) = self.record_contents(revision, ours).await?;
-        let theirs: RecordedContents = self.client.decode(&layout::contents(revision), &theirs)?;
-        let Some(key) = ours.difference(&theirs) else { return Ok(max_bytes) };
-        let shown = format!("{key:.MAX_KEY_BYTES$}");
-        if ours.objects.contains_key(key) {
-            return Err(Error::Relabelled { object: self.location().join(&shown) });
-        }
-        Err(self.occupied(format!(
-            "holds a result with {shown}, which --overwrite would replace: the source has lost \
-             that coordinate"
-        )))
     }
 }

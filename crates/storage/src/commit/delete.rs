@@ -12,32 +12,27 @@
 //! right to remove files that ends with the result, and only then checks the claim: a [`Trash`], or in a
 //! bucket [each object's version](super::removal).
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
     BOOKKEEPING, Destination, MetadataFormat,
-    claim::{ClaimRecord, MAX_CLAIM_BYTES},
+    claim::ClaimRecord,
     client::DELETE_BATCH,
-    is_bookkeeping,
-    ownership::{Documents, Expected, Found, Target},
-    records::{
-        contents::RecordedContents,
-        envelope,
-        layout::{self, Revision},
-    },
+    deleter::{DeleteOptions, Deleter, REPLACED, Right},
+    ownership::{Documents, Expected, Found},
+    records::layout::{self, Revision},
     removal::Deletes,
-    repository,
 };
 use crate::{
     Error, Result,
-    error::is_full,
-    fs::{MAX_KEY_DEPTH, OpenRoot, PathHandle, Trash, if_found},
+    fs::{OpenRoot, PathHandle, Trash, if_found},
 };
-
-const REPLACED: &str = "was deleted, and holds a new result by now";
 
 /// What [`Destination::delete`] has done.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,28 +41,6 @@ pub struct Deletion {
     pub deleted: bool,
     /// Whether the folder stays, because it holds something that no job has written.
     pub other_files_kept: bool,
-}
-
-/// What a deletion is told beside the claim that it is for.
-#[derive(Clone, Copy)]
-pub(super) struct DeleteOptions<'a> {
-    /// No larger record is read.
-    pub max_record_bytes: u64,
-    /// A folder of bookkeeping that stays.
-    pub spared: Option<&'a Path>,
-    pub format: &'a dyn MetadataFormat,
-    /// Whether any file at one of the result's keys is taken for the result's.
-    pub is_forced: bool,
-    /// Whether it waits for a completion that may have stalled. A coordinator does not.
-    pub waits: bool,
-    /// Files that earlier deletions have [kept](super::kept), and that this one removes.
-    pub kept: &'a [Target<'static>],
-}
-
-impl<'a> DeleteOptions<'a> {
-    pub fn new(max_record_bytes: u64, format: &'a dyn MetadataFormat) -> Self {
-        Self { max_record_bytes, spared: None, format, is_forced: false, waits: false, kept: &[] }
-    }
 }
 
 impl Destination {
@@ -177,14 +150,24 @@ impl Destination {
         if id.is_none() && options.kept.is_empty() && self.first_data().await?.is_some() {
             return Err(Error::NoResult { dest: self.location().clone() });
         }
+        if let Some(id) = id.filter(|_| !options.is_forced) {
+            match Box::pin(self.outlast_uploads(id, options.waits)).await {
+                // A guest frees no key, so it need not wait.
+                Err(Error::Occupied { .. }) if is_guest => {
+                    Box::pin(self.client.settle_uploads(id, false)).await?;
+                }
+                outcome => outcome?,
+            }
+        }
+        let guarded = &match self.guarded_keys().await {
+            Err(Error::Occupied { .. }) if options.is_forced => BTreeSet::new(),
+            guarded => guarded?,
+        };
         let (deleter, has_failed) = (
-            |right| Deleter { dest: self, right, id, nonce, is_guest, options },
+            |right| Deleter { dest: self, right, id, nonce, is_guest, guarded, options },
             AtomicBool::new(false),
         );
         if !self.client.is_file_system() {
-            if let Some(id) = id.filter(|_| !options.is_forced) {
-                Box::pin(self.outlast_uploads(id, options.waits)).await?;
-            }
             let by_version = deleter(Right::Bucket(Deletes::ByVersion));
             if id.is_none() && by_version.list(&layout::bookkeeping()).await?.is_empty() {
                 return Ok(());
@@ -205,17 +188,6 @@ impl Destination {
         let is_done = outcome.is_ok();
         let release = move || trash.release(is_done);
         outcome.and(self.client.blocking("delete", &layout::bookkeeping(), release).await)
-    }
-
-    /// The contents of `revision`, unless their record is absent or damaged.
-    async fn contents_to_delete(
-        &self,
-        revision: Revision,
-        options: DeleteOptions<'_>,
-    ) -> Result<Option<RecordedContents>> {
-        let record =
-            self.client.read(&layout::contents(revision), options.max_record_bytes).await?;
-        Ok(record.and_then(|bytes| envelope::decode(&bytes).ok()))
     }
 
     /// Refuses to delete chunks from under a document that would stay, since readers would then take
@@ -281,234 +253,4 @@ fn remove_if_empty(root: &std::path::Path) -> std::io::Result<bool> {
     // An empty DEST stays if its parent may not be written.
     root.remove_if_empty().ok();
     root.is_empty()
-}
-
-/// What keeps the requests of a deletion from the next result.
-#[derive(Clone, Copy)]
-enum Right<'a> {
-    /// On a file system.
-    Trash(&'a Arc<Trash>),
-    Bucket(Deletes<'a>),
-}
-
-/// What a folder of bookkeeping holds.
-#[derive(Clone, Copy)]
-enum Records {
-    Manifests { is_newest: bool },
-    Other,
-}
-
-/// A deletion that has its right to remove files.
-struct Deleter<'a> {
-    dest: &'a Destination,
-    right: Right<'a>,
-    /// The claim that is deleted, if there is one.
-    id: Option<u64>,
-    /// The [nonce](ClaimRecord::nonce) of the tombstone under which this deletion began.
-    nonce: Option<u64>,
-    /// Whether the files are [another program's](ClaimRecord::is_guest), and only the records go.
-    is_guest: bool,
-    options: DeleteOptions<'a>,
-}
-
-impl Deleter<'_> {
-    async fn run(&self) -> Result<()> {
-        if let Some(id) = self.id {
-            let history = self.dest.history(id).await?;
-            self.delete_bookkeeping(&layout::incoming(id)).await?;
-            for &revision in [Revision::first(id)].iter().chain(&history.recorded) {
-                self.delete_bookkeeping(&layout::metadata_staging(revision)).await?;
-                self.delete_bookkeeping(&layout::staging(revision)).await?;
-            }
-            if self.dest.repository().is_some() && !self.is_guest {
-                Box::pin(self.delete_repository()).await?;
-            }
-            if !self.is_guest {
-                self.delete_files(&history.visible()).await?;
-            }
-            // Their folders may be more than a listing of a user's DEST passes over (journal 900).
-            self.tidy(layout::intermediates(id).as_ref()).await.ok();
-        }
-        self.remove(self.options.kept, true).await?;
-        self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
-        self.delete_bookkeeping(&layout::bookkeeping()).await?;
-        let had_files = self.id.is_some() && !self.is_guest || !self.options.kept.is_empty();
-        self.tidy(if had_files { "" } else { BOOKKEEPING }).await?;
-        self.delete_targets(
-            self.id.iter().map(|_| (layout::claim(), Expected::Anything)).collect(),
-            true,
-        )
-        .await
-    }
-
-    /// Deletes an Icechunk repository with all its history. The head goes first, so no reader begins on a
-    /// snapshot that has lost files. The other names are never used again.
-    async fn delete_repository(&self) -> Result<()> {
-        self.delete_bookkeeping(&repository::staged_heads()).await?;
-        let reused = repository::REUSED_KEYS.map(|key| vec![(key.into(), Expected::Anything)]);
-        for target in reused {
-            self.delete_targets(target, true).await?;
-        }
-        for folder in repository::FOLDERS.map(Path::from) {
-            let mut previous = Vec::new();
-            loop {
-                let is_due = repository::has_unique_name;
-                let keys = self.dest.client.first_keys(&folder, DELETE_BATCH, is_due).await?;
-                if keys.is_empty() || keys == previous || !self.check_claim().await? {
-                    break;
-                }
-                self.delete_names(keys.clone()).await?;
-                previous = keys;
-            }
-        }
-        Ok(())
-    }
-
-    /// On a file system, removes the empty folders below `top`.
-    async fn tidy(&self, top: &str) -> Result<()> {
-        let Right::Trash(trash) = self.right else { return Ok(()) };
-        self.check_claim().await?;
-        let (trash, top) = (Arc::clone(trash), top.to_owned());
-        let tidy = move || if_found(trash.tidy(&top, MAX_KEY_DEPTH + 1));
-        self.dest.client.blocking("delete", &Path::default(), tidy).await.map(drop)
-    }
-
-    /// Deletes what the `visible` revisions have published, and their manifests. The older goes first, since
-    /// an update may still be replacing its files.
-    async fn delete_files(&self, visible: &[Revision]) -> Result<()> {
-        let mut contents = Vec::new();
-        for &revision in visible {
-            let recorded = self.dest.contents_to_delete(revision, self.options).await?;
-            contents.push((recorded.unwrap_or_default(), Some(&revision) == visible.last()));
-        }
-        // Without the root's document, no reader opens a group that has lost some of its arrays.
-        let step_of = |key: &str, expected: Expected<'_>| match expected {
-            Expected::File { .. } => 2,
-            _ => u8::from(key.contains('/')),
-        };
-        for step in 0..3 {
-            for (recorded, is_newest) in &contents {
-                let documents = Documents::new(recorded, self.options.format);
-                let mut targets = Vec::new();
-                for (key, expected) in documents.all() {
-                    if step_of(key, expected) == step {
-                        targets.push((self.dest.final_key(key)?, expected));
-                    }
-                }
-                self.delete_targets(targets, *is_newest).await?;
-            }
-        }
-        for (&revision, &(_, is_newest)) in visible.iter().zip(&contents) {
-            self.delete_records(&layout::slots(revision), Records::Manifests { is_newest }).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the protocol's own files under `folder`.
-    async fn delete_bookkeeping(&self, folder: &Path) -> Result<()> {
-        self.delete_records(folder, Records::Other).await
-    }
-
-    /// The same. If they are manifests, the files that they name are deleted first.
-    async fn delete_records(&self, folder: &Path, records: Records) -> Result<()> {
-        let mut previous = Vec::new();
-        loop {
-            let keys = self.list(folder).await?;
-            // S3 lists a key that ends in a slash without it, so deleting it has no effect.
-            if keys.is_empty() || keys == previous {
-                return Ok(());
-            }
-            if let Records::Manifests { is_newest } = records {
-                for slot in &keys {
-                    let chunks = self.dest.files_of(slot, self.options.max_record_bytes).await?;
-                    self.delete_targets(chunks, is_newest).await?;
-                }
-            }
-            self.delete_names(keys.clone()).await?;
-            previous = keys;
-        }
-    }
-
-    /// One batch of the protocol's own files under `folder`, without pending records, this deletion's
-    /// records of kept files, and those whose names the next result uses too.
-    async fn list(&self, folder: &Path) -> Result<Vec<Path>> {
-        let (client, kept) =
-            (&self.dest.client, [layout::claim(), layout::marker(), layout::pending_records()]);
-        let of_kept_files = self.id.filter(|_| !self.options.is_forced).map(layout::kept);
-        let kept: Vec<_> = kept.iter().chain(&of_kept_files).chain(self.options.spared).collect();
-        let is_due = |key: &Path| {
-            is_bookkeeping(key.as_ref().as_ref())
-                && !kept.iter().any(|kept| key.prefix_matches(kept))
-        };
-        client.first_keys(folder, DELETE_BATCH, is_due).await
-    }
-
-    /// Deletes bookkeeping whose names are never used again.
-    async fn delete_names(&self, keys: Vec<Path>) -> Result<()> {
-        self.check_claim().await?;
-        let Right::Trash(trash) = self.right else {
-            return self.dest.client.remove(&layout::bookkeeping(), keys).await;
-        };
-        let targets: Vec<_> = keys.into_iter().map(|key| (key, Expected::Anything)).collect();
-        self.dest.remove_files(trash, &targets).await.map(drop)
-    }
-
-    /// Deletes the result's files at keys that another program, or the next result, may use too. Other
-    /// files there are recorded only if their revision `is_newest`, since they may be its successor's.
-    async fn delete_targets(&self, mut targets: Vec<Target<'_>>, is_newest: bool) -> Result<()> {
-        if self.options.is_forced {
-            for (_, expected) in &mut targets {
-                *expected = Expected::Anything;
-            }
-        }
-        self.remove(&targets, is_newest).await
-    }
-
-    async fn remove(&self, targets: &[Target<'_>], records_kept: bool) -> Result<()> {
-        for batch in targets.chunks(DELETE_BATCH) {
-            let kept = match self.right {
-                Right::Bucket(deletes) => {
-                    self.dest.remove_objects(deletes, batch, || self.check_claim()).await?
-                }
-                Right::Trash(trash) if self.check_claim().await? => {
-                    self.dest.remove_files(trash, batch).await?
-                }
-                Right::Trash(_) => break,
-            };
-            let kept = self.dest.describe_kept(&kept).await?;
-            if let Some(id) = self.id.filter(|_| records_kept && !kept.is_empty())
-                && self.check_claim().await?
-            {
-                match self.dest.record_kept(id, kept).await {
-                    // A deletion must work on a full volume.
-                    Err(Error::Store { cause, .. }) if is_full(&cause) => {}
-                    recorded => recorded?,
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails unless DEST has no claim, or this deletion's tombstone. Returns false if that tombstone
-    /// is gone: another deleter has then finished, and what lies in DEST came later (journal 915).
-    async fn check_claim(&self) -> Result<bool> {
-        let claim = match self.right {
-            // DEST's path may name another folder by now than the one that the trash removes from.
-            Right::Trash(trash) => {
-                let trash = Arc::clone(trash);
-                let read = move || trash.read(layout::claim().as_ref(), MAX_CLAIM_BYTES);
-                let bytes = self.dest.client.blocking("read", &layout::claim(), read).await?;
-                bytes.map(|bytes| self.dest.decode_claim_record(&bytes)).transpose()?
-            }
-            Right::Bucket(_) => self.dest.claim_record().await?,
-        };
-        if claim.as_ref().is_some_and(|claim| !claim.is_deleted || Some(claim.id) != self.id) {
-            return Err(self.dest.occupied(REPLACED.into()));
-        }
-        if claim.as_ref().is_some_and(|tombstone| tombstone.nonce != self.nonce) {
-            let problem = "is being deleted by another process. If that has ended, delete it again";
-            return Err(self.dest.occupied(problem.into()));
-        }
-        Ok(claim.is_some() || self.id.is_none())
-    }
 }

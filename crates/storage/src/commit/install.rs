@@ -121,6 +121,9 @@ impl Destination {
                 self.check_can_move(revision, folder, files, replacing)
             })
             .await?;
+            let files = all.iter().flat_map(|(_, files)| files);
+            let files = files.map(|file| (file.key.as_str(), file.checksum)).collect();
+            self.check_revives_no_write(&files, Some(base.claim)).await?;
             self.commit_revision(claim, base).await?;
         }
 
@@ -309,10 +312,11 @@ impl Destination {
             };
             return removed.and(self.client.blocking("delete", &Path::default(), release).await);
         }
+        let guarded = &self.guarded_keys().await?;
         let remove = |deletes| async move {
             let may_go_on = || async { self.check_revision(revision).await.map(|()| true) };
             for batch in batches {
-                self.remove_objects(deletes, batch, may_go_on).await?;
+                self.remove_objects(deletes, batch, guarded, may_go_on).await?;
             }
             Ok(())
         };

@@ -37,9 +37,11 @@ pub(crate) mod client;
 mod close;
 mod creation;
 mod delete;
+mod deleter;
 mod earlier;
 mod edit;
 mod generation;
+mod guard;
 mod install;
 mod kept;
 mod metadata;
@@ -56,6 +58,7 @@ mod replace;
 mod repository;
 mod resubmission;
 mod revision;
+mod same_contents;
 mod share;
 mod slot;
 mod tombstone;
@@ -112,7 +115,7 @@ impl Destination {
         Self { client, closing: budget(), user: None, term: 0, new_claim_id: None }
     }
 
-    /// The same, but it publishes and deletes with the `writes` of its bucket. Without them it needs a
+    /// Makes the destination publish and delete with the `writes` of its bucket. Without them it needs a
     /// store that can copy without replacing, and a deletion that is killed leaves DEST closed.
     #[must_use]
     pub fn writing_with(mut self, writes: Arc<dyn ConditionalWrites>) -> Self {
@@ -122,13 +125,13 @@ impl Destination {
         self
     }
 
-    /// The same, for the coordinator of `term`.
+    /// Makes the destination act for the coordinator of `term`.
     #[must_use]
     pub fn in_term(self, term: u64) -> Self {
         Self { term, ..self }
     }
 
-    /// The same, but a new claim gets `id`, which no other claim may ever have. A simulation needs this
+    /// Gives a new claim the `id`, which no other claim may ever have. A simulation needs this
     /// to repeat a run.
     #[must_use]
     pub fn with_new_claim_id(self, id: u64) -> Self {
@@ -147,7 +150,7 @@ impl Destination {
         Self { closing: budget, ..self }
     }
 
-    /// The same, but copies that pass through this process take their memory from `budget`. By
+    /// Makes copies that pass through this process take their memory from `budget`. By
     /// default they hold one part at a time.
     #[must_use]
     pub fn copying_within(mut self, budget: Arc<RecordBudget>) -> Self {
@@ -155,7 +158,7 @@ impl Destination {
         self
     }
 
-    /// The same, but a file of more than `bytes` is copied in several parts on S3.
+    /// Has a file of more than `bytes` copied in several parts on S3.
     #[must_use]
     pub fn with_max_server_copy(mut self, bytes: u64) -> Self {
         self.client.max_server_copy_bytes = bytes;

@@ -1,7 +1,8 @@
 //! Finding out whether DEST holds any data.
 //!
 //! Bookkeeping without a claim is not data: a late writer leaves it after DEST was deleted. Nor is a
-//! [delete marker](super::removal), which on Azure can arrive after the deletion has ended (journal 1002).
+//! [delete marker](super::removal), which on Azure can arrive after the deletion has ended (journal 1002),
+//! and which stays at a [guarded](super::guard) key.
 
 use object_store::{ObjectMeta, path::Path};
 
@@ -18,7 +19,7 @@ use crate::Result;
 struct Occupancy {
     /// The first object that is data.
     data: Option<Path>,
-    /// The delete markers that were passed over.
+    /// The delete markers that were passed over, but for the guarded ones.
     markers: Vec<(Path, ObjectMeta)>,
 }
 
@@ -34,7 +35,7 @@ impl Destination {
         self.client.list(folder, 1, |child| Some(child).filter(is_data)).await
     }
 
-    /// Any object in DEST that is data. The delete markers that it meets are removed.
+    /// Any object in DEST that is data. The delete markers that it meets are removed, unless they are guarded.
     pub(super) async fn first_data(&self) -> Result<Option<Path>> {
         let Occupancy { data, markers } =
             self.search(self.list_data(&Path::default()).await?).await?;
@@ -73,9 +74,10 @@ impl Destination {
     async fn search_among_markers(&self) -> Result<Occupancy> {
         let may_be_data =
             |key: &Path| !key.is_root() && !key.prefix_matches(&layout::bookkeeping());
-        let keys = self.client.first_keys(&Path::default(), DELETE_BATCH, may_be_data).await?;
+        let max_keys = DELETE_BATCH + self.guarded_keys().await?.len();
+        let keys = self.client.first_keys(&Path::default(), max_keys, may_be_data).await?;
         // A listing that is cut short may hide data.
-        let mut data = keys.get(DELETE_BATCH - 1).cloned();
+        let mut data = keys.get(max_keys - 1).cloned();
         let mut markers = Vec::new();
         for key in keys {
             match self.look(&key, Expected::Anything).await? {
@@ -87,6 +89,9 @@ impl Destination {
                 }
             }
         }
+        // A guard is written before its markers, so it is read after them.
+        let guarded = self.guarded_keys().await?;
+        markers.retain(|(key, _)| !guarded.contains(key));
         Ok(Occupancy { data, markers })
     }
 }

@@ -16,8 +16,9 @@ use super::{
     BOOKKEEPING, Destination, Manifest, MetadataFormat, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     records::{
-        contents::{ExpectedObject, RecordedContents},
+        contents::RecordedContents,
         envelope,
+        expected_object::ExpectedObject,
         layout::{self, Revision},
     },
 };

@@ -24,7 +24,7 @@ use super::{
     client::{DELETE_BATCH, listing::ListedChild, place::MAX_COMPLETION_TIME},
     records::layout,
 };
-use crate::{Error, Result, UploadKind};
+use crate::{Error, Result};
 
 /// How often pending records are looked at again, to let a healthy deleter or publisher finish.
 const SETTLE_POLLS: u32 = 12;
@@ -79,20 +79,20 @@ impl Destination {
     /// Revokes the uploads that publishers under the claim `id` have opened so far. Returns a key that one of
     /// them may still write, after a few seconds.
     pub(super) async fn stalled_upload(&self, id: u64) -> Result<Option<Path>> {
-        if self.client.upload_kind() != UploadKind::Multipart {
+        if !self.client.records_uploads() {
             return Ok(None);
         }
         for _ in 1..SETTLE_POLLS {
-            if self.client.settle_uploads(id).await?.is_none() {
+            if self.client.settle_uploads(id, true).await?.is_none() {
                 return Ok(None);
             }
             tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
         }
-        self.client.settle_uploads(id).await
+        self.client.settle_uploads(id, true).await
     }
 
-    /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted.
-    /// Unless it `waits` for that, it fails after a few seconds.
+    /// Makes sure that no server can still publish a file of the claim `id`, which is being deleted, or
+    /// guards its key. Unless it `waits` for that, it fails after a few seconds.
     pub(super) async fn outlast_uploads(&self, id: u64, waits: bool) -> Result<()> {
         let start = Instant::now();
         let Some(key) = self.stalled_upload(id).await? else { return Ok(()) };
@@ -107,12 +107,12 @@ impl Destination {
         tracing::error!("{} {problem}. Waiting for that", self.location());
         let mut polls = SETTLE_POLLS;
         while start.elapsed() < MAX_COMPLETION_TIME
-            && self.client.settle_uploads(id).await?.is_some()
+            && self.client.settle_uploads(id, true).await?.is_some()
         {
             polls += 1;
             tokio::time::sleep(SETTLE_POLL_INTERVAL * (1 + polls / SETTLE_POLLS)).await;
         }
-        Ok(())
+        self.client.settle_uploads(id, false).await.map(drop)
     }
 
     pub(super) async fn is_any_pending(&self) -> Result<bool> {

@@ -93,7 +93,8 @@ impl Destination {
             return Err(self.unfit("its store does not list an object as soon as it is written"));
         }
         let (checksum, mode) = (xxh3_64(&content), PutMode::Create);
-        let publish = [Move { from: staged, to: published.clone(), len, checksum, mode }];
+        let publish =
+            [Move { from: staged, to: published.clone(), len, checksum, mode, replaced: None }];
         client.place(&publish, 1, || ready(Ok(()))).await?;
         if !client.is_file_system() {
             client.open_uploads(&published).await?;

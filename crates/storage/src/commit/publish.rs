@@ -140,18 +140,24 @@ impl Destination {
         let (mut files, mut moves): (Vec<_>, Vec<_>) = first.await?.into_iter().flatten().unzip();
         let (check, mut renamed) = (|| self.check_revision(revision), Vec::new());
         for _ in 0..MAX_MOVES {
+            // A guarded key is never free.
+            let replacements = moves.iter().filter(|file| file.mode != PutMode::Create);
+            let visible =
+                replacements.filter(|file| !file.to.prefix_matches(&layout::bookkeeping()));
+            let visible = visible.map(|file| (file.to.as_ref(), file.checksum)).collect();
+            Box::pin(self.check_revives_no_write(&visible, None)).await?;
             let placing = self.client.place_under(Some(revision.claim), &moves, concurrency, check);
             let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {
                     unplaced.push((file, tried));
-                } else if self.client.is_file_system() {
+                } else if self.client.takes_source(&tried) {
                     renamed.push(tried.from);
                 }
             }
             let again = each(&unplaced, concurrency, |(file, tried)| async move {
-                let mode = Box::pin(self.next_mode(revision, file, tried, replacing)).await?;
-                Ok(mode.map(|mode| (*file, Move { mode, ..tried.clone() })))
+                let next = Box::pin(self.next_move(revision, file, tried, replacing)).await?;
+                Ok(next.map(|next| (*file, next)))
             });
             (files, moves) = again.await?.into_iter().flatten().unzip();
             if moves.is_empty() {
@@ -190,23 +196,22 @@ impl Destination {
         let is_private =
             to.prefix_matches(&layout::home(revision.claim)) && !file.is_intermediate();
         let mode = if is_private { PutMode::Overwrite } else { PutMode::Create };
-        let first = Move { from, to, len: file.len, checksum: file.checksum, mode };
+        let first = Move { from, to, len: file.len, checksum: file.checksum, mode, replaced: None };
         if !matches!(replacing, Replacing::Files(_)) {
             return Ok(Some(first));
         }
-        let mode = self.next_mode(revision, file, &first, replacing).await?;
-        Ok(mode.map(|mode| Move { mode, ..first }))
+        self.next_move(revision, file, &first, replacing).await
     }
 
-    /// Finds out what is in the way of the move of `file` that was `tried`, and returns the mode in which
-    /// to try again. `None` if the file is in place.
-    async fn next_mode(
+    /// Finds out what is in the way of the move of `file` that was `tried`, and returns the one to
+    /// try next. `None` if the file is in place.
+    async fn next_move(
         &self,
         revision: Revision,
         file: &Staged,
         tried: &Move,
         replacing: Replacing<'_>,
-    ) -> Result<Option<PutMode>> {
+    ) -> Result<Option<Move>> {
         let &Move { ref from, ref to, checksum, .. } = tried;
         // A publisher that is done removes the staged file, so the key is looked at last.
         let is_staged = self.client.len(from).await?.is_some();
@@ -217,12 +222,30 @@ impl Destination {
             Replacing::Files(files) => (None, files.get(to).copied()),
         };
         let own = own.unwrap_or(Expected::of(file, None));
+        let mut replaced = None;
         let mode = match self.look_for_either(to, old, own).await? {
             (Found::Own(_), false) => None,
             (Found::Blank(_), _) if checksum == xxh3_64(BLANK.as_bytes()) => None,
-            (Found::Own(seen) | Found::Blank(seen) | Found::Marker(seen), _) => {
+            (Found::Own(seen) | Found::Blank(seen), _) => {
+                replaced = match old {
+                    _ if !self.client.records_uploads() => None,
+                    Some(Expected::File { checksum, .. }) => Some(checksum),
+                    _ => {
+                        let read = self.client.checksum_of_version(to, &seen).await?;
+                        // It has just been replaced. This move finds the key taken, and looks again.
+                        if read.is_none() {
+                            return Ok(Some(Move {
+                                mode: PutMode::Create,
+                                replaced,
+                                ..tried.clone()
+                            }));
+                        }
+                        read.filter(|&read| read != checksum)
+                    }
+                };
                 Some(place::replacing(&seen))
             }
+            (Found::Marker(seen), _) => Some(place::replacing(&seen)),
             (Found::Nothing, _) => Some(PutMode::Create),
             // No other program writes under the claim's id. That file is damaged, or another revision's.
             (Found::Foreign, _) if to.prefix_matches(&layout::home(revision.claim)) => {
@@ -233,7 +256,7 @@ impl Destination {
         };
         match mode {
             None => self.client.durable_len(to).await.map(|_| None),
-            Some(_) if is_staged => Ok(mode),
+            Some(mode) if is_staged => Ok(Some(Move { mode, replaced, ..tried.clone() })),
             // If a stage still needs the file, its readers report it.
             Some(_) if file.is_intermediate() => Ok(None),
             Some(_) => Err(self.lost(revision, to, LOST).await),

@@ -9,7 +9,7 @@
 //! On S3 a later object with the same bytes has the same `ETag`. So there the file is first replaced by
 //! a *marker* with random bytes, and the delete names the marker's `ETag`. The marker arrives by an upload,
 //! which succeeds once at most, and which any other deleter revokes. On Azure a marker is how the
-//! uploads to its key are revoked.
+//! uploads to its key are revoked. At a [guarded](super::guard) key the marker stays.
 
 use std::{
     collections::BTreeSet,
@@ -59,6 +59,8 @@ struct Removal {
     uploads: Vec<String>,
     /// The marker that is to be completed and then deleted, and what it replaces.
     marker: Option<(Upload, PutMode)>,
+    /// Whether the marker stays.
+    is_guarded: bool,
     /// The object that is deleted as it is.
     version: Option<UpdateVersion>,
     /// Whether the key changed during the look.
@@ -106,11 +108,12 @@ impl Destination {
 
     /// Removes those of `targets` that are the result's, in a bucket, and revokes all uploads to their
     /// keys. It touches only what was there before `has_tombstone` said true, and stops if that says false.
-    /// Returns the keys that hold other files.
+    /// The `guarded` keys get a new marker. Returns the keys that hold other files.
     pub(super) async fn remove_objects<F: Future<Output = Result<bool>>>(
         &self,
         deletes: Deletes<'_>,
         targets: &[Target<'_>],
+        guarded: &BTreeSet<Path>,
         has_tombstone: impl Fn() -> F,
     ) -> Result<Vec<Path>> {
         let mut kept = BTreeSet::new();
@@ -118,8 +121,8 @@ impl Destination {
         // upload is listed *after* its file was known to be gone.
         let mut left: Vec<_> = targets.iter().map(|target| (target, false)).collect();
         for _ in 0..MAX_ROUNDS {
-            let removals = each(&left, CONCURRENT_COMMIT_REQUESTS, |(target, _)| {
-                Box::pin(self.plan_removal(deletes, target))
+            let removals = each(&left, CONCURRENT_COMMIT_REQUESTS, |&(target, was_gone)| {
+                Box::pin(self.plan_removal(deletes, target, guarded.contains(&target.0), was_gone))
             })
             .await?;
             let foreign = left.iter().zip(&removals).filter(|(_, removal)| removal.is_foreign);
@@ -158,6 +161,8 @@ impl Destination {
         &self,
         deletes: Deletes<'_>,
         (key, expected): &Target<'_>,
+        is_guarded: bool,
+        was_gone: bool,
     ) -> Result<Removal> {
         let (client, kind) = (&self.client, self.client.upload_kind());
         let mut uploads = client.open_uploads(key).await?;
@@ -167,11 +172,17 @@ impl Destination {
                 return Ok(Removal { uploads, is_foreign: true, ..Removal::default() });
             }
             Found::Nothing => (None, true),
+            // A stalled write may name an older marker, but not this deleter's or a later one.
+            Found::Marker(_) if is_guarded && was_gone => {
+                return Ok(Removal { uploads, ..Removal::default() });
+            }
             Found::Marker(seen) => (Some(seen), true),
             // A tombstone holds a random number.
             Found::Own(seen) | Found::Blank(seen) => (Some(seen), *key == layout::claim()),
         };
+        let mode = seen.as_ref().map_or(PutMode::Create, replacing);
         let needs_marker = match kind {
+            _ if is_guarded => true,
             UploadKind::Multipart => !is_unique && matches!(deletes, Deletes::ByVersion),
             UploadKind::Blocks => !uploads.is_empty(),
             UploadKind::Copy => false,
@@ -195,8 +206,7 @@ impl Destination {
             client.give_up([&marker]).await;
             return Ok(outdated);
         }
-        let mode = seen.as_ref().map_or(PutMode::Create, replacing);
-        Ok(Removal { uploads, marker: Some((marker, mode)), ..Removal::default() })
+        Ok(Removal { uploads, marker: Some((marker, mode)), is_guarded, ..Removal::default() })
     }
 
     /// Returns whether the result's file is known to be gone from `key`.
@@ -208,10 +218,14 @@ impl Destination {
             (None, None) => return Ok(!removal.is_outdated),
         };
         let Some(version) = version else { return Ok(false) };
-        self.delete_version(deletes, key, &version).await
+        let Some((_, replaced)) = removal.marker.as_ref().filter(|_| removal.is_guarded) else {
+            return self.delete_version(deletes, key, &version).await;
+        };
+        Ok(self.client.describe(key).await?.is_some_and(|(seen, _)| replacing(&seen) != *replaced))
     }
 
     /// Removes delete `markers`. Anyone may do so at any time, since no other object has their versions.
+    /// None may be [guarded](super::guard).
     pub(super) async fn remove_markers(&self, markers: &[(Path, ObjectMeta)]) -> Result<()> {
         if markers.is_empty() || !self.deletes_by_version().await? {
             return Ok(());

@@ -21,12 +21,13 @@ use super::{
     Destination, MetadataFormat, Staged,
     claim::ClaimRecord,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::LISTING_BYTES, place::Move},
-    delete::DeleteOptions,
+    deleter::DeleteOptions,
     is_bookkeeping,
     ownership::Documents,
     publish::Replacing,
     records::{
-        contents::{ExpectedObject, RecordedContents},
+        contents::RecordedContents,
+        expected_object::ExpectedObject,
         layout::{self, Revision},
     },
 };
@@ -116,11 +117,18 @@ impl Destination {
             }
             _ => Some((Step::Records, layout::moved_record(key, new_id, id)?)),
         };
-        let objects = from.objects().await?.into_iter().filter(|(key, _)| !key.is_root());
-        let objects: Vec<_> =
-            objects.filter_map(|(key, len)| Some((target_of(&key)?, key, len))).collect();
         let chunks = from.manifests().await?.into_iter().flat_map(|manifest| manifest.files);
         let checksums: &BTreeMap<_, _> = &chunks.map(|file| (file.key, file.checksum)).collect();
+        let guarded = from.guarded_keys().await?;
+        let is_marker = |key: &Path| {
+            guarded.contains(key)
+                && !checksums.contains_key(key.as_ref())
+                && !contents.objects.contains_key(key.as_ref())
+        };
+        let objects = from.objects().await?.into_iter();
+        let objects = objects.filter(|(key, _)| !key.is_root() && !is_marker(key));
+        let objects: Vec<_> =
+            objects.filter_map(|(key, len)| Some((target_of(&key)?, key, len))).collect();
         let (from, folder) = (&from, &self.final_key(&format!("{dest}/{}", layout::incoming(id)))?);
         let files =
             each(&objects, CONCURRENT_COMMIT_REQUESTS, |((step, target), key, len)| async move {
@@ -132,7 +140,10 @@ impl Destination {
                 let (from, to) =
                     (self.final_key(&format!("{new}/{key}"))?, layout::staged(folder, &file));
                 // A copy that arrived late would bring whatever lies at its source by then.
-                Ok(((*step, file), Move { from, to, len: *len, checksum, mode: PutMode::Create }))
+                Ok((
+                    (*step, file),
+                    Move { from, to, len: *len, checksum, mode: PutMode::Create, replaced: None },
+                ))
             });
         let (files, moves): (Vec<_>, Vec<_>) = files.await?.into_iter().unzip();
         let placed =
@@ -154,6 +165,8 @@ impl Destination {
     ) -> Result<()> {
         let (id, folder) = (claim.id, layout::incoming(claim.id));
         self.check_is_not_closed().await?;
+        let new = files.iter().map(|(_, file)| (file.key.as_str(), file.checksum)).collect();
+        self.check_revives_no_write(&new, old.as_ref().map(|old| old.id)).await?;
         let options = DeleteOptions {
             spared: Some(&folder),
             waits: true,
@@ -165,7 +178,9 @@ impl Destination {
         }
         self.exclude_earlier_deleters().await?;
         let objects = self.objects().await?;
-        let taken: BTreeSet<&str> = objects.iter().map(|(key, _)| key.as_ref()).collect();
+        let guarded = self.guarded_keys().await?;
+        let unguarded = objects.iter().filter(|(key, _)| !guarded.contains(key));
+        let taken: BTreeSet<&str> = unguarded.map(|(key, _)| key.as_ref()).collect();
         let mut keys = files.iter().map(|(_, file)| file.key.as_str());
         if let Some(key) = keys.find(|key| taken.contains(key) && !is_bookkeeping(key.as_ref())) {
             return self.give_way(id, key, format).await;

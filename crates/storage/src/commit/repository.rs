@@ -75,7 +75,8 @@ impl Location {
 }
 
 impl ResultMetadata {
-    /// The same for a repository, whose readers find none of it before a snapshot holds it.
+    /// This metadata as it is written in a repository, whose readers find none of it before a
+    /// snapshot holds it.
     #[must_use]
     pub fn into_outline(mut self) -> Self {
         self.objects.iter_mut().for_each(|(key, _)| key.insert_str(0, OUTLINE));
@@ -294,7 +295,7 @@ impl RepositoryFiles<'_> {
         claim: Claim,
         format: &dyn MetadataFormat,
     ) -> Result<Vec<(String, Bytes)>> {
-        use super::records::contents::ExpectedObject::{Bytes, Document};
+        use super::records::expected_object::ExpectedObject::{Bytes, Document};
         const CHANGED: &str = "it was changed or removed while a job ran";
         let dest = self.0;
         let Some(contents) = dest.recorded_contents(claim).await? else {

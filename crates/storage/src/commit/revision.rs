@@ -30,19 +30,19 @@ use crate::{Error, Fence, Result};
 
 /// The largest record that is read from a user's DEST, if the job's plan does not limit it.
 const MAX_USERS_RECORD_BYTES: u64 = 2 << 20;
-/// The same for one of the operator's.
+/// The largest record that is read from the operator's DEST, if the job's plan does not limit it.
 const MAX_OPERATORS_RECORD_BYTES: u64 = 1 << 30;
 
 /// What a job does with a result that DEST already holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum WriteMode {
-    /// It finishes the result of the same request, refuses any other, and changes no published file.
+    /// Finishes the result of the same request, refuses any other, and changes no published file.
     #[default]
     Resume,
-    /// It makes a new revision, and computes only the sub-shuffles whose recipe or inputs have changed.
+    /// Makes a new revision, and computes only the sub-shuffles whose recipe or inputs have changed.
     Update,
-    /// It makes a new revision, and computes all of it.
+    /// Makes a new revision, and computes all of it.
     Recompute,
 }
 

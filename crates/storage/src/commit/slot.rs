@@ -16,6 +16,7 @@ use super::{
 use crate::{
     Error, Fence, FilePart, Result,
     commit::client::CONCURRENT_COMMIT_REQUESTS,
+    error::StoreErrorKind,
     fs::ClaimedFolder,
     multipart::{self, Uploaded},
 };
@@ -93,8 +94,17 @@ impl Destination {
     /// Whether the job that has `claim` may still commit: it is not fenced off, and DEST has not
     /// been deleted.
     pub async fn is_open_to(&self, claim: Claim) -> Result<bool> {
-        let (claim_record, fence) = try_join!(self.claim_record(), self.fence(claim))?;
-        Ok(claim_record.is_some_and(|record| record.is_live(claim.id)) && fence.is_none())
+        match try_join!(self.claim_record(), self.fence(claim)) {
+            Ok((record, fence)) => {
+                Ok(record.is_some_and(|record| record.is_live(claim.id)) && fence.is_none())
+            }
+            Err(Error::Store { cause, .. })
+                if StoreErrorKind::of(&cause) == StoreErrorKind::NotAFolder =>
+            {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Writes `file` durably, under a name that readers of the result do not look at.
@@ -109,7 +119,7 @@ impl Destination {
         let (own_writer, chunk) = self.new_chunk(slot, &file.key).unzip();
         let (staged, bytes) = self.to_stage(own_writer.unwrap_or(writer), file)?;
         let name = chunk.unwrap_or_else(|| layout::staged(&slot.staging(), &staged));
-        let client = self.only_in_folder_of(claim).client;
+        let client = self.only_in_folder_of(claim).client.staging(staged.checksum);
         let written = client.write_making_room(&name, bytes, || self.evict_checkpoints(claim));
         written.await.map(|()| staged)
     }
@@ -160,7 +170,7 @@ impl Destination {
         }
         let (from, to) = (streamed, layout::staged(&folder, &staged));
         // A copy that arrived late would bring whatever lies at its source by then.
-        let rename = [Move { from, to, len, checksum, mode: PutMode::Create }];
+        let rename = [Move { from, to, len, checksum, mode: PutMode::Create, replaced: None }];
         // If a move took effect but reported an error, its retry finds nothing to move.
         if client.place(&rename, 1, || async { Ok(()) }).await? == [true]
             || client.durable_len(&rename[0].to).await? == Some(len)
@@ -289,7 +299,8 @@ impl Destination {
         file: ResultFile,
     ) -> Result<Staged> {
         let (staged, bytes) = self.to_stage(writer, file)?;
-        self.client.write(&layout::staged(folder, &staged), bytes).await?;
+        let client = self.client.clone().staging(staged.checksum);
+        client.write(&layout::staged(folder, &staged), bytes).await?;
         Ok(staged)
     }
 

@@ -49,7 +49,8 @@ impl Destination {
                 return self.client.remove(&folder, vec![name]).await;
             }
             let (len, checksum, mode) = (staged.len, staged.checksum, PutMode::Overwrite);
-            let rename = [Move { from: name, to: key.clone(), len, checksum, mode }];
+            let rename =
+                [Move { from: name, to: key.clone(), len, checksum, mode, replaced: None }];
             if self.client.place(&rename, 1, || async { Ok(()) }).await? == [true] {
                 return Ok(());
             }

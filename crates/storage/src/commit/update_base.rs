@@ -26,7 +26,7 @@ const NODE_DOCUMENTS: [&str; 3] = ["zarr.json", ".zarray", ".zgroup"];
 pub struct UpdateBase {
     /// The [provenance](super::ResultMetadata::provenance) that its job has recorded.
     pub provenance: String,
-    /// Its documents by key, as users may have edited them. A repository has none here.
+    /// The earlier result's documents by key, as users may have edited them. A repository has none here.
     pub documents: Vec<(String, Bytes)>,
 }
 

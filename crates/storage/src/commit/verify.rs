@@ -9,7 +9,7 @@ use super::{
     claim::ClaimRecord,
     client::{concurrency_share, each},
     close::FilledSlots,
-    ownership::Documents,
+    ownership::{Documents, Expected, Found},
     records::{
         contents::{RecordedContents, ResultContents},
         layout::{self, Revision, SlotId},
@@ -57,7 +57,7 @@ pub struct VerifyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum UnfinishedUpdate {
-    /// It has changed nothing that readers see. The report is about the earlier result.
+    /// The update has changed nothing that readers see. The report is about the earlier result.
     Computing,
     /// Some files are old and some are new. None is verified.
     Publishing,
@@ -244,6 +244,38 @@ impl Destination {
         Ok((contents, problems))
     }
 
+    /// The metadata and coordinates that are absent or not as in `documents`. Unless `deep`, only
+    /// the lengths of coordinates are compared.
+    pub(super) async fn verify_metadata(
+        &self,
+        documents: &Documents<'_>,
+        deep: bool,
+    ) -> Result<Vec<Problem>> {
+        let objects: Vec<_> = documents.all().collect();
+        let problems = each(&objects, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let path = self.final_key(key)?;
+            let is_intact = match expected {
+                Expected::File { len, checksum, .. } => match self.client.len(&path).await? {
+                    Some(_) if deep => {
+                        Some(self.client.checksum(&path, len).await? == Some(checksum))
+                    }
+                    found => found.map(|found| found == len),
+                },
+                document => match self.look(&path, document).await? {
+                    Found::Nothing => None,
+                    found => Some(matches!(found, Found::Own(_))),
+                },
+            };
+            let kind = match is_intact {
+                None => ProblemKind::Unpublished,
+                Some(true) => return Ok(None),
+                Some(false) => ProblemKind::Damaged,
+            };
+            Ok(Some(Problem { key: key.to_owned(), kind }))
+        });
+        Ok(problems.await?.into_iter().flatten().collect())
+    }
+
     async fn verify_slot(
         &self,
         slot: SlotId,
@@ -320,13 +352,19 @@ impl fmt::Display for VerifyReport {
         list(f, "lost", keys(ProblemKind::Lost))?;
         list(f, "damaged", keys(ProblemKind::Damaged))?;
         if self.problems.iter().all(|problem| problem.kind == ProblemKind::Unpublished) {
-            write!(f, "\n  Run the same request again to finish it.")
-        } else {
+            return write!(f, "\n  Run the same request again to finish it.");
+        }
+        if keys(ProblemKind::Damaged).next().is_some() {
             write!(
                 f,
-                "\n  Restore those files, or remove the result (`gridshift delete --force`) and run the request again."
-            )
+                "\n  A change by another program, such as an append, looks the same. If that was meant, keep \
+                 this store, and read it with xarray. If not:"
+            )?;
         }
+        write!(
+            f,
+            "\n  Restore those files, or remove the result (`gridshift delete --force`) and run the request again."
+        )
     }
 }
 

@@ -62,7 +62,7 @@ pub enum Reader {
 /// Whether a new result's folder is closed to the accounts that nobody has let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Privacy {
-    /// It is.
+    /// The folder is private.
     Private,
     /// Every account can read it, because its file system cannot let in the user alone.
     NoAcls,
@@ -136,7 +136,8 @@ fn owner_of(folder: &Path) -> Option<u32> {
 fn is_under_strangers(dest: &Path, granted: &Path, uid: Option<u32>) -> bool {
     let is_common = |folder: &Path| folder.metadata().is_ok_and(|found| found.mode() & 0o022 != 0);
     let mut parents = dest.ancestors().skip(1).take_while(|parent| parent.starts_with(granted));
-    parents.any(|it| is_strangers(it, granted, uid) && it.parent().is_some_and(is_common))
+    parents
+        .any(|folder| is_strangers(folder, granted, uid) && folder.parent().is_some_and(is_common))
 }
 
 fn is_trusted(owner: u32, granted: &Path, uid: Option<u32>) -> bool {

@@ -29,7 +29,7 @@ impl ClaimedFolder {
             (Some(root), Some(inode)) => root.metadata()?.ino() == inode,
             (Some(root), None) => {
                 root.metadata()?.uid() == acl::own_uid()
-                    || if_found(root.find(&self.record).and_then(|it| it.metadata()))?.is_some()
+                    || if_found(root.find(&self.record).and_then(|file| file.metadata()))?.is_some()
             }
         };
         let problem = "DEST is not the folder that the job claimed: it was removed or replaced, or \

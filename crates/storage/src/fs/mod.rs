@@ -103,7 +103,8 @@ pub fn cannot_lock(error: &io::Error) -> io::Error {
 
 /// Whether this process may not write in `folder`, or in the nearest one above it that exists.
 pub(crate) fn is_read_only(folder: &std::path::Path) -> bool {
-    let mut errors = folder.ancestors().map(|it| rustix::fs::access(it, Access::WRITE_OK).err());
+    let mut errors =
+        folder.ancestors().map(|ancestor| rustix::fs::access(ancestor, Access::WRITE_OK).err());
     let error = errors.find(|&error| error != Some(Errno::NOENT)).flatten();
     matches!(error, Some(Errno::ROFS | Errno::ACCESS))
 }

@@ -166,24 +166,27 @@ impl RemoteReader {
     /// Fills `into`, which is as long as the span.
     async fn receive(&self, download: Download, into: &mut [u8]) -> Result<(), DownloadError> {
         let Download { version, span, key, reply, .. } = download;
+        let read_bytes = into.len();
         if reply.is_some() {
-            return self.receive_range(&key, version, span.end, reply, into).await;
+            return self.receive_range(&key, version, (span.end, read_bytes), reply, into).await;
         }
         let (mut ranges, range_bytes) = (Vec::new(), RANGE_BYTES);
         for (number, into) in (0..).zip(into.chunks_mut(range_bytes as usize)) {
             let end = span.start + number * range_bytes + into.len() as u64;
             ranges.push((end, into));
         }
-        let receive = |(end, into)| self.receive_range(&key, version, end, None, into);
+        let receive =
+            |(end, into)| self.receive_range(&key, version, (end, read_bytes), None, into);
         stream::iter(ranges).map(Ok).try_for_each_concurrent(self.max_ranges, receive).await
     }
 
     /// Fills `into` with the bytes before `end`, from `reply` if they have been asked for already.
+    /// They are a part of a read of `read_bytes`.
     async fn receive_range(
         &self,
         key: &Key,
         version: Version,
-        end: u64,
+        (end, read_bytes): (u64, usize),
         mut reply: Option<ResponseBody>,
         mut into: &mut [u8],
     ) -> Result<(), DownloadError> {
@@ -205,6 +208,7 @@ impl RemoteReader {
             };
             let outcome = match piece {
                 Some(Ok(Some(piece))) => {
+                    watch::StoreWatch::count_read(piece.len() as f64 / read_bytes as f64);
                     let written = io::Write::write_all(&mut into, &piece).map_err(io_failure);
                     if into.is_empty() {
                         written

@@ -434,9 +434,11 @@ impl ObjectBody<'_> {
 
 /// Fills `into` from `offset` on, and tells the current watch of each step.
 fn read_in_steps(file: &File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    let len = into.len();
     for (number, step) in into.chunks_mut(FILE_STEP_BYTES).enumerate() {
         file.read_exact_at(step, offset + (number * FILE_STEP_BYTES) as u64)?;
         watch::pulse();
+        watch::StoreWatch::count_read(step.len() as f64 / len as f64);
     }
     Ok(())
 }

@@ -139,7 +139,7 @@ impl Rules {
                 url.set_query(own.query.as_deref());
             }
             let authorization = own.authorization.clone();
-            request.headers_mut().extend(authorization.map(|it| (header::AUTHORIZATION, it)));
+            request.headers_mut().extend(authorization.map(|value| (header::AUTHORIZATION, value)));
         }
         *request.uri_mut() = url.as_str().parse().map_err(|_| unservable("the URL is invalid"))?;
         Ok(())

@@ -30,7 +30,7 @@ use async_trait::async_trait;
 
 pub(crate) use self::{
     bucket::{Bucket, Service, canonical_url},
-    conditional::{CHECKSUM_METADATA, PlainWrites},
+    conditional::{CHECKSUM_METADATA, PlainWrites, checksum_attributes},
     guard::Unservable,
     hedging::Hedging,
     trickle::Trickle,
@@ -60,9 +60,6 @@ pub trait StoreTurn: Debug + Send + Sync {
 
     /// Waits until it may.
     async fn wait(&self);
-
-    /// The store has begun to serve one of the caller's requests.
-    fn on_reply(&self) {}
 }
 
 /// When one caller's requests may be sent, and what its node can afford.

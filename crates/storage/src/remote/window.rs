@@ -21,7 +21,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{BucketTraffic, StoreTurn};
+use super::BucketTraffic;
 use crate::FetchLimits;
 
 /// How many response bodies may be arriving at once for each core. S3 gives a connection about 80
@@ -87,8 +87,6 @@ pub struct RequestPermit {
     /// counted.
     traffic: Option<Arc<BucketTraffic>>,
     is_transferring: bool,
-    /// The caller, which is told of the reply.
-    turn: Option<Arc<dyn StoreTurn>>,
 }
 
 impl BucketTraffic {
@@ -97,9 +95,8 @@ impl BucketTraffic {
         let Some(turn) = limits.turn.clone() else { return self.acquire(limits).await };
         loop {
             turn.wait().await;
-            let mut permit = self.acquire(limits.clone()).await;
+            let permit = self.acquire(limits.clone()).await;
             if turn.take() {
-                permit.turn = Some(turn);
                 return permit;
             }
         }
@@ -214,11 +211,7 @@ impl WindowState {
         while self.in_flight < self.size as u32
             && let Some(waiter) = self.waiting.pop_front()
         {
-            let permit = RequestPermit {
-                traffic: Some(traffic.clone()),
-                is_transferring: false,
-                turn: None,
-            };
+            let permit = RequestPermit { traffic: Some(traffic.clone()), is_transferring: false };
             match waiter.send(permit) {
                 Ok(()) => self.in_flight += 1,
                 Err(mut unclaimed) => unclaimed.traffic = None,
@@ -230,9 +223,6 @@ impl WindowState {
 impl RequestPermit {
     /// The reply has begun, `delay` after the request was sent. Its body is now being transferred.
     pub fn reply_began(&mut self, delay: Duration) {
-        if let Some(turn) = self.turn.take() {
-            turn.on_reply();
-        }
         let Some(traffic) = self.traffic.as_ref().filter(|_| !self.is_transferring) else { return };
         let mut state = traffic.window.0.lock();
         self.is_transferring = true;
@@ -273,7 +263,7 @@ mod tests {
     struct ManualTurn(watch::Sender<bool>);
 
     #[async_trait::async_trait]
-    impl StoreTurn for ManualTurn {
+    impl crate::remote::StoreTurn for ManualTurn {
         fn take(&self) -> bool {
             *self.0.borrow()
         }

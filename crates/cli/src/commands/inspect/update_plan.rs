@@ -18,6 +18,8 @@ const MAX_LABELS: usize = 6;
 pub struct UpdatePlan {
     /// The sub-shuffles that it would compute, at most.
     computes: Vec<StaleSubShuffle>,
+    /// How many sub-shuffles the update has. It may be planned otherwise than a plain run.
+    sub_shuffles: u64,
     bytes_read: u64,
 }
 
@@ -25,12 +27,17 @@ impl UpdatePlan {
     pub async fn of(source: &Location, request: &LogicalPlan, dest: &Location) -> Result<Self> {
         let folder = tempfile::tempdir()?;
         let tables = folder.path().to_string_lossy().parse()?;
-        let computes = estimate_update(&OsStores, source, request, dest, &tables).await?;
-        Ok(Self { bytes_read: computes.iter().map(|stale| stale.bytes_read).sum(), computes })
+        let (computes, sub_shuffles) =
+            estimate_update(&OsStores, source, request, dest, &tables).await?;
+        Ok(Self {
+            bytes_read: computes.iter().map(|stale| stale.bytes_read).sum(),
+            computes,
+            sub_shuffles,
+        })
     }
 
-    /// The plan in words, if the whole request has so many `sub_shuffles`.
-    pub fn describe(&self, sub_shuffles: u64) -> String {
+    /// The plan in words.
+    pub fn describe(&self) -> String {
         let mut labels = BTreeMap::<_, Vec<_>>::new();
         for stale in &self.computes {
             labels.entry(stale.reason).or_default().push(stale.label.as_str());
@@ -40,7 +47,7 @@ impl UpdatePlan {
             let more = hidden.first().map(|_| format!(" and {} more", hidden.len()));
             format!("  {}{}: {}", shown.join(", "), more.unwrap_or_default(), explain(reason))
         });
-        let (stale, all) = (self.computes.len(), count(sub_shuffles, "sub-shuffle"));
+        let (stale, all) = (self.computes.len(), count(self.sub_shuffles, "sub-shuffle"));
         let total =
             format!("an update computes {stale} of {all}, and reads {}", size(self.bytes_read));
         [total].into_iter().chain(lines).collect::<Vec<_>>().join("\n")

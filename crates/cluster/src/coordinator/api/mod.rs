@@ -1,8 +1,9 @@
 //! Answers clients' requests. Every request is idempotent, so a client may repeat it.
 //!
-//! A submission passes through [`dedup`], the policy, the planner, [`open_job_limits`] and
-//! [`capacity_check`], and [`submit`] then claims its DEST and records it.
+//! [`submit`] passes a submission through [`dedup`] and the policy. [`accept`] has it planned, applies
+//! [`open_job_limits`] and [`capacity_check`], and then claims its DEST and records it.
 
+mod accept;
 mod attachments;
 mod capacity_check;
 mod dedup;

@@ -25,7 +25,7 @@ use crate::{
 
 /// A location is gone if no node has an answer from it in this time. A job's own request waits 30 s.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(31);
-/// The same for a chunk, whose bytes take time too (journal 850).
+/// A chunk is gone if no node has read it in this time, which allows for its transfer (journal 850).
 const CHUNK_OUTAGE_TIMEOUT: Duration = Duration::from_secs(35);
 /// Each node asks anew this long before such a time is up. A store that is back does not answer the
 /// requests that it has lost.
@@ -80,7 +80,8 @@ impl OutageCheck {
         }
     }
 
-    /// Does the same `within` this time for the stores of the job `id`, unless that gets further.
+    /// Asks the stores of the job `id`, and fails the jobs that have no answer `within` this time. Does
+    /// nothing if that job makes progress meanwhile.
     pub async fn run_unless_progress(self: Arc<Self>, id: JobId, within: Duration) {
         let bytes_done = self.bytes_done(id);
         sleep(within.saturating_sub(OUTAGE_TIMEOUT)).await;

@@ -298,7 +298,8 @@ impl PlanRequest {
             metadata.recipes = recipes(&plan);
         }
         let others = request.other_sources().into_iter().flat_map(str::parse::<Location>);
-        let others = others.map(|it| if source.is_confined() { it.confined() } else { it });
+        let others =
+            others.map(|other| if source.is_confined() { other.confined() } else { other });
         let sources: Vec<_> = others.chain([source.clone()]).collect();
         let also_read = InputSearch::find_while_planning(
             stores,

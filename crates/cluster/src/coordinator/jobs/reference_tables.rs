@@ -52,7 +52,7 @@ pub(crate) async fn remove_orphans(store: &MetaStore) -> BTreeSet<JobId> {
     let listed: Vec<_> = store.objects.list(Some(&FOLDER.into())).collect().await;
     for table in listed.into_iter().flatten() {
         let is_old =
-            SystemTime::from(table.last_modified).elapsed().is_ok_and(|it| it > ORPHAN_AGE);
+            SystemTime::from(table.last_modified).elapsed().is_ok_and(|age| age > ORPHAN_AGE);
         let owner = table.location.parts().nth(1).and_then(|name| name.as_ref().parse().ok());
         if let Some(owner) = owner.filter(|_| is_old)
             && let Err(object_store::Error::NotFound { .. }) =

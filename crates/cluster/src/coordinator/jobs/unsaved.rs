@@ -14,7 +14,8 @@ pub(crate) async fn check_not_taken_back(
     context: &CoordinatorContext,
     id: JobId,
 ) -> Result<(), Error> {
-    let claimed = context.scheduler.read(|it| ClaimedDest::of(it.jobs().get(id)?.record()));
+    let claimed =
+        context.scheduler.read(|scheduler| ClaimedDest::of(scheduler.jobs().get(id)?.record()));
     let Some(ClaimedDest { dest, claim, .. }) = claimed.flatten() else { return Ok(()) };
     let dest = context.destination(&dest)?;
     let look = async {

@@ -23,11 +23,11 @@ pub enum Staleness {
     New,
     /// An input chunk has another version than the one that was read.
     InputsChanged,
-    /// It reads the output of a sub-shuffle that is computed. It is kept if that comes out the same.
+    /// The sub-shuffle reads an output that is computed again, and is kept if that comes out the same.
     EarlierStage,
     /// A file that it wrote is no longer there.
     FilesMissing,
-    /// It calls a function without a version.
+    /// The sub-shuffle calls a function without a version.
     UnversionedFunction,
 }
 
@@ -42,15 +42,15 @@ pub struct StaleSubShuffle {
     pub bytes_read: u64,
 }
 
-/// The sub-shuffles of `request` that an update of `dest` would compute now. Tables of references are
-/// written to the folder `tables`, and nothing to `dest`.
+/// The sub-shuffles of `request` that an update of `dest` would compute now, and how many it has in all.
+/// Tables of references are written to the folder `tables`, and nothing to `dest`.
 pub async fn estimate_update(
     stores: &dyn StoreProvider,
     source: &Location,
     request: &LogicalPlan,
     dest: &Location,
     tables: &Location,
-) -> Result<Vec<StaleSubShuffle>, Error> {
+) -> Result<(Vec<StaleSubShuffle>, u64), Error> {
     let catalog = open_catalog(stores, source, &request.into()).await?;
     let result = &stores.destination(dest)?;
     let plan = plan_update(&*catalog, source, request, result.request_hash().await?, stores)?;
@@ -84,7 +84,7 @@ pub async fn estimate_update(
             StaleSubShuffle { label: own.label, reason, bytes_read }
         }));
     }
-    Ok(stale)
+    Ok((stale, plan.physical.sub_shuffles()))
 }
 
 /// The plan with which `request` updates a result, whose request has the hash `current`. That is the plain

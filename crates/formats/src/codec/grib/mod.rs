@@ -102,7 +102,9 @@ impl BytesDecoder for Grib {
             if self.is_double {
                 field.decode(into.as_chunks_mut().0, context.block, f64::to_le_bytes)
             } else {
-                field.decode(into.as_chunks_mut().0, context.block, |it| (it as f32).to_le_bytes())
+                field.decode(into.as_chunks_mut().0, context.block, |value| {
+                    (value as f32).to_le_bytes()
+                })
             }
         });
         decoded.map(|()| into.len()).map_err(io::Error::other)
@@ -207,7 +209,9 @@ impl<'a> Field<'a> {
         let length = edition_1_bytes(stored.unsigned(5, 7)?, sections.unsigned(1, 3)?);
         let sections = stored.0.get(stored.0.len() - sections.0.len()..length as usize);
         let sections = Octets(sections.ok_or(CUT_SHORT)?);
-        if sections.byte(4)? & 0xd0 != 0 || bitmap.is_some_and(|it| it.unsigned(5, 6) != Ok(0)) {
+        if sections.byte(4)? & 0xd0 != 0
+            || bitmap.is_some_and(|bitmap| bitmap.unsigned(5, 6) != Ok(0))
+        {
             return Err("its GRIB 1 packing is not simple, or its bitmap lies elsewhere");
         }
         // The reference value is an IBM float.

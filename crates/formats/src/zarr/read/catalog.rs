@@ -342,7 +342,7 @@ impl Catalog for ZarrCatalog {
         }
         let is_read = |name: &&String| self.schema.dataset.labels.contains_key(*name);
         let chunks =
-            self.coordinates.keys().filter(is_read).flat_map(|it| self.coordinate_chunks(it));
+            self.coordinates.keys().filter(is_read).flat_map(|name| self.coordinate_chunks(name));
         chunks.map(|(_, key)| root.join(&key)).collect()
     }
 }

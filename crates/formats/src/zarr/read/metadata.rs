@@ -182,10 +182,12 @@ impl DocumentReader<'_> {
             None => Some(array_key(format, folder)),
             Some(array) => {
                 let mut documents = array.iter().flat_map(|array| &array.documents);
-                documents.find(|(_, version)| *version == Version::ABSENT).map(|it| it.0.clone())
+                documents
+                    .find(|(_, version)| *version == Version::ABSENT)
+                    .map(|document| document.0.clone())
             }
         };
-        if members.iter().any(|(folder, it)| absent_document(folder, it).is_some()) {
+        if members.iter().any(|(folder, member)| absent_document(folder, member).is_some()) {
             self.read_copies(format, &mut copies).await?;
         }
         let checked = members.into_iter().filter_map(|(folder, array)| {

@@ -7,15 +7,13 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use bytes::Bytes;
-use gridshift_storage::{MetadataFormat, ResultMetadata};
 use serde::{
     Deserialize, Deserializer,
     de::{IgnoredAny, MapAccess, SeqAccess, Visitor},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{SPLIT_ATTRIBUTE, v2, withheld};
+use super::SPLIT_ATTRIBUTE;
 use crate::{
     cf::{attributes::CFTIME_FILL, decode::DECODING_ATTRIBUTES},
     json,
@@ -23,10 +21,6 @@ use crate::{
 
 /// The name of every array's and group's metadata.
 pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
-
-/// The `zarr.json` of an empty group, whose consolidated metadata says that there is nothing to
-/// list in it.
-const EMPTY_GROUP: &str = r#"{"zarr_format":3,"node_type":"group","consolidated_metadata":{"kind":"inline","must_understand":false,"metadata":{}}}"#;
 
 /// Beside [`DECODING_ATTRIBUTES`], those that decide which values are valid, and what dates mean.
 const RANGE_ATTRIBUTES: [&str; 7] = [
@@ -39,129 +33,11 @@ const RANGE_ATTRIBUTES: [&str; 7] = [
     CFTIME_FILL,
 ];
 
-/// The bits in which the digest of a group differs if it was written without consolidated metadata.
-const UNCONSOLIDATED: u64 = 1;
-
-/// The [`MetadataFormat`] of Zarr.
-///
-/// Without `HAS_RANGES` it leaves out [`RANGE_ATTRIBUTES`], as Gridshift 0.5.0 and older did.
-pub(crate) struct ZarrDocuments<const HAS_RANGES: bool = true>;
-
-impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
-    fn with_first_digests(&self) -> Option<&'static dyn MetadataFormat> {
-        Some(&ZarrDocuments::<false>)
-    }
-
-    fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        if !key.ends_with(DOCUMENT_NAME) {
-            return v2::digest(key, bytes);
-        }
-        let DocumentDigest { digest, is_group, consolidated } =
-            DocumentDigest::<HAS_RANGES>::parse(bytes)?;
-        Some(if is_group && consolidated.is_none() { digest ^ UNCONSOLIDATED } else { digest })
-    }
-
-    /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`
-    /// read that consolidated metadata, and not the documents themselves. A group that was written
-    /// without copies may still lack them, unless it is the empty one that stands in for it.
-    fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
-        if !key.ends_with(DOCUMENT_NAME) {
-            return v2::is_intact(key, bytes, written);
-        }
-        let (Some(document), Some(expected)) =
-            (DocumentDigest::<HAS_RANGES>::parse(bytes), written.get(key))
-        else {
-            return false;
-        };
-        let copies = match (document.is_group, expected ^ document.digest, document.consolidated) {
-            (false, difference, _) => return difference == 0,
-            (true, UNCONSOLIDATED, None) => return has_attributes(bytes),
-            (true, 0 | UNCONSOLIDATED, Some(copies)) => copies,
-            _ => return false,
-        };
-        let folder = key.strip_suffix(DOCUMENT_NAME).unwrap_or(key);
-        let after = written.range(folder..);
-        let mut below = after.map_while(|(key, &hash)| Some((key.strip_prefix(folder)?, hash)));
-        below.all(|(key, hash)| {
-            let node = key.strip_suffix(DOCUMENT_NAME).and_then(|node| node.strip_suffix('/'));
-            node.is_none_or(|node| {
-                copies.get(node).is_some_and(|copy| matches!(copy.0 ^ hash, 0 | UNCONSOLIDATED))
-            })
-        })
-    }
-
-    /// An array may grow. So may a coordinate's one chunk, at whose length a reader with the old document fails.
-    fn extends(&self, key: &str, old: &[u8], new: &[u8]) -> bool {
-        if key.ends_with(".zarray") {
-            let split = |bytes| {
-                let mut fields = json::parse::<crate::Attributes>(bytes).ok()?;
-                Some((Vec::<u64>::deserialize(fields.remove("shape")?).ok()?, fields))
-            };
-            return split(old).zip(split(new)).is_some_and(|((old, before), (new, after))| {
-                before == after && old.iter().zip(&new).all(|(old, new)| old <= new)
-            });
-        }
-        let (Ok(old_array), Ok(new_array)) =
-            (json::parse::<ArrayExtent>(old), json::parse::<ArrayExtent>(new))
-        else {
-            return self.digest(key, old) == self.digest(key, new);
-        };
-        let without_shape = |bytes| {
-            let node: NodeMetadata<IgnoredAny, HAS_RANGES> = json::parse(bytes).ok()?;
-            let is_coordinate = old_array.chunk_key_encoding.configuration.separator == '.';
-            let chunk_grid = if is_coordinate { JsonDigest::default() } else { node.chunk_grid };
-            Some(NodeMetadata { shape: JsonDigest::default(), chunk_grid, ..node }.digest())
-        };
-        old_array.shape.iter().zip(&new_array.shape).all(|(old, new)| old <= new)
-            && without_shape(old) == without_shape(new)
-    }
-
-    fn readable_groups<'a>(&self, metadata: &'a ResultMetadata) -> Vec<&'a str> {
-        withheld::readable_groups(metadata)
-    }
-
-    /// zarr-python warns about any folder that is not a Zarr node. So the bookkeeping folder is
-    /// marked as an empty group, which xarray ignores beside arrays. In the groups layout it is
-    /// not, because it would be taken for a period.
-    fn bookkeeping_marker(&self, metadata: &ResultMetadata) -> Option<(&'static str, Bytes)> {
-        let is_v3 = metadata.objects.iter().any(|(key, _)| key == DOCUMENT_NAME);
-        let mut nodes =
-            metadata.objects.iter().filter_map(|object| object.0.strip_suffix("/zarr.json"));
-        let has_groups = nodes.any(|node| node.contains('/'));
-        (is_v3 && !has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
-    }
-}
-
-fn has_attributes(document: &[u8]) -> bool {
-    #[derive(Deserialize)]
-    struct Node {
-        attributes: JsonDigest,
-    }
-    json::parse::<Node>(document).is_ok_and(|node| node.attributes != JsonDigest::default())
-}
-
-/// As much of an array's document as tells whether it has grown, and whether it is a coordinate.
-#[derive(Deserialize)]
-struct ArrayExtent {
-    shape: Vec<u64>,
-    chunk_key_encoding: KeyEncoding,
-}
-
-#[derive(Deserialize)]
-struct KeyEncoding {
-    configuration: KeySeparator,
-}
-
-#[derive(Deserialize)]
-struct KeySeparator {
-    separator: char,
-}
-
 /// What is compared of one `zarr.json`.
 pub(crate) struct DocumentDigest<const HAS_RANGES: bool> {
     /// A hash of the document's structure, and of the attributes that xarray decodes values by.
     pub digest: u64,
-    is_group: bool,
+    pub is_group: bool,
     /// The digest of each node in a group's consolidated metadata, if it has that, by relative path.
     pub consolidated: Option<BTreeMap<String, NodeDigest<HAS_RANGES>>>,
 }
@@ -206,7 +82,7 @@ enum NodeType {
 /// The fields of <https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#metadata>.
 #[derive(Deserialize)]
 #[allow(clippy::struct_field_names, reason = "Zarr names them")]
-struct NodeMetadata<Below, const HAS_RANGES: bool> {
+pub(super) struct NodeMetadata<Below, const HAS_RANGES: bool> {
     zarr_format: JsonDigest,
     node_type: NodeType,
     #[serde(default)]
@@ -232,6 +108,12 @@ struct NodeMetadata<Below, const HAS_RANGES: bool> {
 }
 
 impl<Below, const HAS_RANGES: bool> NodeMetadata<Below, HAS_RANGES> {
+    /// The digest without what changes when an array grows: its shape, and a coordinate's one chunk.
+    pub fn digest_without_extent(self, is_coordinate: bool) -> u64 {
+        let chunk_grid = if is_coordinate { JsonDigest::default() } else { self.chunk_grid };
+        Self { shape: JsonDigest::default(), chunk_grid, ..self }.digest()
+    }
+
     fn digest(&self) -> u64 {
         let fields = [
             self.zarr_format,

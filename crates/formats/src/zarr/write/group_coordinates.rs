@@ -21,7 +21,7 @@ pub(super) struct StoredCoordinate {
     pub name: String,
     dims: Vec<String>,
     pub array: CoordinateArray,
-    /// Whether it holds the bounds of periods, which no source has.
+    /// Whether the coordinate holds the bounds of periods, which no source has.
     pub bounds_periods: bool,
     /// The encoding of all values, once a group has needed it.
     whole: Option<EncodedCoordinate>,

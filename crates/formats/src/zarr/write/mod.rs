@@ -19,6 +19,7 @@ pub(crate) mod coordinates;
 mod decode;
 pub(crate) mod document;
 pub(crate) mod encoder;
+pub(crate) mod format;
 #[cfg(test)]
 mod fuzz;
 mod group_coordinates;

@@ -26,13 +26,17 @@ pub(super) fn documents(
     let mut of_parts = BTreeMap::<_, Vec<_>>::new();
     for (index, stage) in plan.stages().iter().enumerate() {
         for part in 0..stage.outputs[0].parts.len() {
-            for array in ZarrOutput::all(plan, index, part) {
-                // An intermediate array has no document.
-                if let Some(document) = document_of(&array, &objects)
-                    && !shows_absence(&array, &document)
-                {
+            let arrays = ZarrOutput::all(plan, index, part);
+            // An intermediate array has no document.
+            let judged = arrays.iter().filter_map(|array| {
+                Some((array, shows_absence(array, &document_of(array, &objects)?)))
+            });
+            let (showing, hiding): (Vec<_>, Vec<_>) = judged.partition(|&(_, shows)| shows);
+            for (array, _) in hiding {
+                // A count of -1 only explains the missing value beside it.
+                if array.field != OutputArray::COUNT || array.is_rechunk || showing.is_empty() {
                     of_parts.entry((index, part)).or_default().extend(
-                        leading_to(&array).into_iter().filter(|key| objects.contains_key(key)),
+                        leading_to(array).into_iter().filter(|key| objects.contains_key(key)),
                     );
                 }
             }
@@ -91,15 +95,17 @@ pub(crate) fn readable_groups(metadata: &ResultMetadata) -> Vec<&str> {
     groups.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-/// Whether xarray reads an absent chunk of `array`, which has this `document`, as missing or as a
-/// number that is never data: a count of -1, or the end of the range of 64 bits.
+/// Whether xarray reads an absent chunk of `array`, which has this `document`, as missing.
+///
+/// No number will do, however unlikely: twice the least int64 is 0 (journal 1920).
 fn shows_absence(array: &ZarrOutput<'_>, document: &Value) -> bool {
     let (Some(fill), Some(Value::Object(attributes))) =
         (document.get("fill_value").filter(|fill| !fill.is_null()), document.get("attributes"))
     else {
         return false;
     };
-    if *fill == i64::MIN || *fill == u64::MAX || array.field == OutputArray::COUNT && *fill == -1 {
+    // As a date, the least int64 is NaT.
+    if *fill == i64::MIN && holds_dates(attributes) {
         return true;
     }
     // cftime decodes a missing date as the epoch. A reduction that could meet that is refused.

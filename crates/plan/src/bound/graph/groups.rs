@@ -87,6 +87,11 @@ pub(crate) struct KeyedGroups {
     pub groups: IndexMap,
 }
 
+impl KeyedGroups {
+    /// The only axis of groups that are kept for each span of years. No source can have this name.
+    pub const SPAN_DIM: &str = "/group";
+}
+
 /// The groups of one tile along the grouped axis.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Section {

@@ -15,7 +15,7 @@
 mod receiver;
 mod sender;
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use gridshift_grid::Tile;
 
@@ -107,11 +107,6 @@ impl Exchange for CompositeExchange {
         // The sender also keeps the numbers of its blocks, in a tree whose nodes may be half empty.
         let numbers_bytes = 2 * MAX_NUMBER_WORDS * NUMBER_WORD_BYTES as u64;
         let partial = each.iter().find_map(|costs| costs.partial);
-        // Children are worked on one after another.
-        let largest = |work: fn(&TileCosts) -> &Range<u64>| {
-            each.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))
-        };
-        let compacted: Option<u64> = each.iter().map(|costs| costs.compacted_bytes).sum();
         TileCosts {
             values: Some(values.plus(table_bytes)),
             partial: partial.map(|partial| PartialCosts {
@@ -119,10 +114,7 @@ impl Exchange for CompositeExchange {
                 ..partial
             }),
             feedback: self.feedback_costs(&each, values),
-            compacted_bytes: compacted.map(|bytes| bytes + table_bytes),
-            resident_work_bytes: largest(|costs| &costs.resident_work_bytes),
-            streamed_work_bytes: largest(|costs| &costs.streamed_work_bytes),
-            is_single_pass: false,
+            ..TileCosts::at_owner(&each, table_bytes)
         }
     }
 

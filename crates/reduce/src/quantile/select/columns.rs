@@ -205,10 +205,13 @@ impl Selection<'_> {
         mut visit: impl FnMut(usize, Column<K>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (isa, rows) = (self.decoder.isa, self.cells.max_rows());
-        let mut columns =
-            Columns::new(isa, slab_cells.min(self.cells.count).max(1), stride(self.column_len));
+        let slab_cells = slab_cells.min(self.cells.count).max(1);
+        let mut table = self.row_table::<K>(checked, slab_cells)?;
+        // Columns with room for every row would each lie on a page of their own (journal 2100).
+        let max_keys = table.as_ref().and_then(|table| table.max_keys(self.decoder));
+        let column_len = max_keys.unwrap_or(usize::MAX).min(self.column_len);
+        let mut columns = Columns::new(isa, slab_cells, stride(column_len));
         let mut scratch = vec![K::zeroed(); columns.stride];
-        let mut table = self.row_table::<K>(checked, columns.ends.len())?;
         for slab in self.cells.slabs(columns.ends.len()) {
             columns.clear(slab.clone().map(|cell| self.lower(cell)));
             let mut scan = KeyScan::new(self.decoder, self.cells, slab.clone());
@@ -227,7 +230,7 @@ impl Selection<'_> {
                 let mut len = columns.ends[place] - place * columns.stride;
                 filtered_rows += more;
                 valid += filtered_rows as u64;
-                if valid > rows as u64 || len > self.column_len || len as u64 + ties > valid {
+                if valid > rows as u64 || len > column_len || len as u64 + ties > valid {
                     return Err(Error::Malformed("a cell has more values than rows"));
                 }
                 if filtered_rows > 0 {

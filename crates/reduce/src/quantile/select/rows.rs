@@ -14,6 +14,7 @@ use crate::{
     Error,
     block::{Block, BlockBody, RUN},
     layout::cells::{Cells, Direction},
+    quantile::top_k,
     simd::{prefetch, vectorised},
     values::decode::ValueDecoder,
     values::key::SortKey,
@@ -128,6 +129,18 @@ impl<'p> RowTable<'p> {
             }
         })?;
         Ok(fits)
+    }
+
+    /// The most keys that any cell is given. `None` if a block of rows is not in the table.
+    pub fn max_keys(&self, decoder: &ValueDecoder) -> Option<usize> {
+        self.others.iter().try_fold(self.busy.len(), |keys, block| {
+            match Block::parse(block, decoder.element_bytes()).ok()?.body {
+                BlockBody::Partial { top_k_index, .. } => {
+                    keys.checked_add(top_k::max_keys(top_k_index))
+                }
+                _ => None,
+            }
+        })
     }
 
     /// Feeds `sink` the keys of the slab of `scan`, which must follow that of the previous call.

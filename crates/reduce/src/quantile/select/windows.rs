@@ -22,7 +22,7 @@ const MAX_LIST_LEN: usize = 128;
 /// Two lists of the usual 16 keys for so many cells take 16 KiB, and stay in a first-level cache.
 const SLAB_CELLS: usize = 128;
 
-/// So many rows of a vector of cells are sorted in registers. No list is shorter.
+/// How many rows of a vector of cells are sorted in registers. No list is shorter.
 const BLOCK_ROWS: usize = 16;
 
 /// One key for each cell of a slab.

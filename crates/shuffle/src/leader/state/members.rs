@@ -63,6 +63,9 @@ pub(super) struct MemberState {
     /// Whether the member has not reported within the peer timeout.
     is_silent: bool,
     pub exclusion: Option<ExclusionReason>,
+    /// Whether the member is too small to keep up, and has given up its shards. It keeps its log, and gets new
+    /// work only if no other member can take that.
+    pub is_relieved: bool,
     /// The member's busy times in this pass.
     pub pace: Pace,
     /// The time that the gang has lost in waiting for the batches in `in_hand`.
@@ -78,7 +81,8 @@ pub(super) struct MemberState {
 /// Which of a late member's batches others repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Overdue {
-    /// Those that it has not read. The rest may wait for the same owner as everybody's.
+    /// The batches that the member has not read. Its others may only wait for an owner that delays
+    /// all readers.
     Unread,
     All,
 }
@@ -88,17 +92,17 @@ impl MemberState {
         self.overdue.is_some()
     }
 
-    /// Whether it still reports, and is not excluded.
+    /// Whether the member still reports, and is not excluded.
     pub fn is_active(&self) -> bool {
         !self.is_silent && self.exclusion.is_none()
     }
 
-    /// Whether it is active, and has reserved its minimum memory.
+    /// Whether the member is active, and has reserved its minimum memory.
     pub fn is_ready(&self) -> bool {
         self.is_active() && self.report.as_ref().is_some_and(|report| report.space.is_some())
     }
 
-    /// Whether it has batches, and its reads have not stalled.
+    /// Whether the member has batches, and its reads have not stalled.
     pub fn is_fetching(&self) -> bool {
         let is_stalled =
             |report: &Report| !report.reading.is_empty() && !report.store_use.is_fetching;
@@ -183,6 +187,7 @@ impl Members {
                 last_report_at: now,
                 is_silent: false,
                 exclusion: None,
+                is_relieved: false,
                 overdue: None,
                 pace: Pace::default(),
                 read_delay: Delay::default(),
@@ -239,7 +244,7 @@ impl Members {
     pub fn candidate(&self, member: &MemberState, owned_elements: u64) -> Option<OwnerCandidate> {
         let &Report { space, threads, throughput, .. } = member.report.as_ref()?;
         let is_busy = self.all.len() as u32 >= BUSY_LEADER_MEMBERS_PER_CORE * threads;
-        let is_last_resort = is_busy && member.peer.id == self.leader;
+        let is_last_resort = member.is_relieved || is_busy && member.peer.id == self.leader;
         let throughput = u64::from(threads) * throughput.percent();
         Some(OwnerCandidate { space: space?, throughput, owned_elements, is_last_resort })
     }
@@ -283,6 +288,9 @@ impl Members {
         member.overdue.take_if(|_| member.in_hand.is_empty());
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
         if let Some(error) = report.error.take() {
+            if member.exclusion.is_none() {
+                tracing::debug!(node = %report.node, "a member has stopped after an error");
+            }
             member.exclusion = Some(ExclusionReason::Failed(error.failure));
         } else {
             member.exclusion.take_if(|why| matches!(why, ExclusionReason::Failed(_)));

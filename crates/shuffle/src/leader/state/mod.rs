@@ -398,7 +398,7 @@ impl Leader {
             done: ((self.staged_elements + held) as f64 / all.max(1) as f64).min(1.0),
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs: self.costs.values().copied().sum(),
-            replies: reports().map(|report| report.store_use.replies).sum(),
+            reads: reports().map(|report| report.store_use.reads).sum(),
             cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_store_bound: self.members.majority(|report| Some(report.store_use.is_store_bound))

@@ -69,6 +69,14 @@ impl Leader {
             self.queue = BatchQueue::default();
             return self.begin_round(now);
         }
+        // If a former owner has staged a shard, its heir keeps the space until the next round (journal 2120).
+        let holds_shards = |member: &MemberState| {
+            let newest = member.inventory.as_ref().filter(|(round, _)| *round == self.round.number);
+            newest.is_some_and(|(_, inventory)| !inventory.holds.is_empty())
+        };
+        if self.members.active().any(holds_shards) {
+            return self.begin_round(now);
+        }
         // Space that other attempts hold will come free, but that of a failed disk or a hung thread may not.
         let reports = self.members.active().filter_map(|member| member.report.as_ref());
         if let Some(fault) = reports.filter_map(|report| report.space_fault.clone()).min() {
@@ -137,12 +145,24 @@ impl Leader {
 
     /// Records the shards whose feedback has failed. If that shows the sample to be biased while
     /// most of the input is still to be read, all shards start again: any that failed later would
-    /// cost a whole pass (journal 155).
+    /// cost a whole pass (journals 155 and 2122).
     pub(super) fn record_failed_feedback(&mut self, shards: &[u32]) {
         if shards.is_empty() {
             return;
         }
         let was_trusted = self.feedback_failed.len() < MAX_FEEDBACK_FAILURES;
+        let is_early = self.progress().done < MAX_DONE_AT_RESTART && self.receipts.is_empty();
+        let sizes = &self.ownerships.shard_sizes;
+        // An early miss is never chance, but a shard with less room than its worst case may only be full.
+        let has_missed = |&shard: &u32| {
+            sizes
+                .get(shard as usize)
+                .is_some_and(|size| size.need_bytes == size.unfiltered_need_bytes)
+                && self.allows_feedback(shard)
+        };
+        if is_early && shards.iter().any(has_missed) {
+            self.feedback_failed.extend(0..sizes.len() as u32);
+        }
         self.feedback_failed.extend(shards);
         for shard in 0..self.ownerships.shard_sizes.len() {
             if !self.allows_feedback(shard as u32) {
@@ -151,7 +171,7 @@ impl Leader {
             }
         }
         let is_biased = was_trusted && self.feedback_failed.len() >= MAX_FEEDBACK_FAILURES;
-        if is_biased && self.progress().done < MAX_DONE_AT_RESTART && self.receipts.is_empty() {
+        if is_biased && is_early {
             let filtered = self.ownerships.all().filter(|ownership| ownership.uses_feedback);
             let shards: Vec<_> = filtered.flat_map(|ownership| ownership.shards.clone()).collect();
             self.lose_shards(&shards);

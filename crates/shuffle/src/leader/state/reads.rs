@@ -11,6 +11,9 @@ use crate::wire::ReadRequest;
 impl Leader {
     /// Whether the owner at `node` has more frames on their way to it than the others. All owners
     /// receive the same amount, so a slow machine can keep up only by leaving the reading to the rest.
+    ///
+    /// A member always gets its first batches. At the start, every lag grows with each batch that is
+    /// handed out, so the member that asks last would seem to be behind (journal 1801).
     fn has_backlog(&mut self, node: NodeId) -> bool {
         let Some(batches) = self.batches_of_every_shard else { return false };
         // Some owners lack the batches that wait to be read again, and others do not.
@@ -21,10 +24,10 @@ impl Leader {
             let lacking = 1.0 - report.held_elements as f64 / owned as f64;
             batches as f64 * lacking - unread as f64
         });
-        member
-            .lag
-            .zip(self.summary.max_lag)
-            .is_some_and(|(lag, max_lag)| lag > max_lag + repeats as f64)
+        let lags = member.lag.zip(self.summary.max_lag);
+        let has_read = member.report.as_ref().is_some_and(|report| report.costs.bytes_read > 0);
+        (has_read || !member.in_hand.is_empty())
+            && lags.is_some_and(|(lag, max_lag)| lag > max_lag + repeats as f64)
     }
 
     /// How many more batches `member` should get now.
@@ -79,11 +82,11 @@ impl Leader {
             member.in_hand.extend(batches.iter().map(|&batch| (batch, now)));
         }
         self.summary.batches_being_read += batches.len();
-        batches.into_iter().map(|batch| self.read_request(batch)).collect()
+        batches.into_iter().map(|batch| self.read_request(node, batch)).collect()
     }
 
-    /// The request to read `batch` for the shards that lack it.
-    fn read_request(&self, batch: u32) -> ReadRequest {
+    /// The request that `reader` read `batch` for the shards that lack it.
+    fn read_request(&self, reader: NodeId, batch: u32) -> ReadRequest {
         let (common, lacking_shards) = &self.lacked_by_all;
         let mut complete = BTreeSet::new();
         if !common.contains(batch) || *lacking_shards < self.routed_shards {
@@ -103,7 +106,7 @@ impl Leader {
             batch,
             complete,
             repair: self.is_repairing && !is_for_all,
-            is_suspect: self.suspects.contains(batch),
+            is_suspect: self.suspects.contains(reader, batch),
         }
     }
 }

@@ -11,7 +11,10 @@ use super::{
     assign::OWNERS_PER_LOSS,
     members::{ExclusionReason, MemberState, Overdue},
 };
-use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
+use crate::{
+    Wait,
+    health::{Delay, Pace, RelativeThroughput, lower_median},
+};
 
 /// One of only two owners keeps its shards through a delay of this many peer timeouts.
 const PAIR_PATIENCE: u32 = 4;
@@ -55,20 +58,25 @@ impl Leader {
     /// Brings the delays up to date, and takes away the work that has caused too long a one.
     pub(super) fn mitigate_stragglers(&mut self, now: Instant) {
         let passed = now - std::mem::replace(&mut self.baseline.last_tick, now);
-        let paces =
-            || self.members.active().map(|member| &member.pace).filter(|pace| pace.load > 0);
-        let median_load = lower_median(paces().map(|pace| pace.load));
-        let usual = lower_median(paces().map(|pace| pace.busy));
+        let owners = || self.members.active().filter(|member| member.pace.load > 0);
+        let median_load = lower_median(owners().map(|owner| owner.pace.load));
+        let attempts =
+            |member: &MemberState| member.report.as_ref().map_or(1, |report| report.attempts);
+        let median_attempts = lower_median(owners().map(attempts)).max(1);
+        let usual = lower_median(owners().map(|owner| owner.pace.busy));
         let worked = usual.saturating_sub(std::mem::replace(&mut self.baseline.usual, usual));
         let report_interval = self.timeouts.report_interval();
-        if let Some((reader, waited)) = self.slow_reader()
-            && let Some(member) = self.members.get_mut(reader)
+        if let Some((owner, waited)) = self.slowest_owner()
+            && let Some(member) = self.members.get_mut(owner)
         {
-            member.pace.sending = waited;
+            let gives_way =
+                member.report.as_ref().is_some_and(|report| report.is_behind_another_job);
+            member.pace.record_waits(waited, gives_way);
         }
         for member in self.members.all_mut() {
-            member.pace.tick(median_load, worked);
-            let is_behind = member.pace.is_behind(usual, report_interval);
+            let crowding = f64::from(attempts(member)) / f64::from(median_attempts);
+            member.pace.tick(median_load, worked, crowding);
+            let is_behind = member.is_relieved || member.pace.is_behind(usual, report_interval);
             if is_behind && !member.pace.was_behind {
                 Event::OwnerBehind { owner: member.peer.address.to_string() }.emit();
             }
@@ -97,26 +105,34 @@ impl Leader {
         let under_way = u64::from(self.summary.cores / 2).min(batches as u64 / 20);
         // Without logs its shards would cost a second read, and an owner that gives way to another job is not slow.
         let has_logs = self.members.majority(|report| Some(report.keeps_all)) == Some(true);
+        let usual_cores = lower_median(self.members.active().map(cores));
         for member in self.members.all_mut() {
             let counts = has_logs
                 && member.report.as_ref().is_some_and(|report| !report.is_behind_another_job);
             let own = received(member, member.pace.first_elements.min(usual_elements))
                 .filter(|own| counts && own + under_way < usual);
+            // A small node only gives up its shards, which costs little, so less slowness is tolerated of it.
+            let own = own.map(|own| if cores(member) < usual_cores { own * 3 / 4 } else { own });
             member.pace.compare_input(passed, own.unwrap_or(usual), usual);
         }
     }
 
-    /// The reader whose frames are the slowest at most other owners, if there is one, and how long
-    /// the median of those owners has waited for them. One owner's word is not enough, since its own
-    /// link may be the slow one.
-    fn slow_reader(&self) -> Option<(NodeId, Duration)> {
-        let owners = || self.members.active().filter(|member| member.pace.load > 0);
-        let slowest = |member: &MemberState| member.report.as_ref()?.slowest_reader;
-        let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
-        owners().filter_map(slowest).for_each(|(reader, _)| *votes.entry(reader).or_default() += 1);
-        let (suspect, _) = votes.into_iter().max_by_key(|&(_, votes)| votes)?;
-        let waits = owners().filter(|owner| owner.peer.id != suspect).map(|owner| {
-            slowest(owner).filter(|&(reader, _)| reader == suspect).map(|(_, waited)| waited)
+    /// The owner that most other readers have waited for longest, if there is one, and the median of
+    /// their waits. One reader's word is not enough, since the fault may lie between just those two.
+    fn slowest_owner(&self) -> Option<(NodeId, Duration)> {
+        // Times under an earlier routing table are from before the shards were assigned.
+        let slowest = |member: &MemberState| {
+            member.follows_since(self.routes.version).filter(|_| !self.has_unrouted_shards)?;
+            member.report.as_ref()?.slowest_owner
+        };
+        let mut totals: BTreeMap<NodeId, Duration> = BTreeMap::new();
+        for (owner, waited) in self.members.active().filter_map(slowest) {
+            *totals.entry(owner).or_default() += waited;
+        }
+        let (suspect, _) = totals.into_iter().max_by_key(|&(_, total)| total)?;
+        let others = self.members.active().filter(|member| member.peer.id != suspect);
+        let waits = others.map(|reader| {
+            slowest(reader).filter(|&(owner, _)| owner == suspect).map(|(_, waited)| waited)
         });
         Some((suspect, lower_median(waits)?))
     }
@@ -145,7 +161,15 @@ impl Leader {
                 && (member.pace.is_left_behind(min_delay)
                     || is_late(0.0) && is_late(if *is_all_kept { share_from_logs() } else { 1.0 }))
         });
-        if let Some(node) = late.map(|member| member.peer.id) {
+        let Some(late) = late else { return };
+        // Every owner takes a frame from every reader, so a small node can be left behind without a fault.
+        let is_small = cores(late) < lower_median(self.members.active().map(cores));
+        let (node, may_stay) =
+            (late.peer.id, is_small && !late.is_relieved && late.pace.is_left_behind(min_delay));
+        if let Some(member) = self.members.get_mut(node).filter(|_| may_stay) {
+            (member.is_relieved, member.pace) = (true, Pace::default());
+            self.lose_shards(&self.ownerships.shards_of(node));
+        } else {
             self.straggler = Some(node);
             self.members.exclude(node, ExclusionReason::Straggler);
         }
@@ -168,9 +192,15 @@ impl Leader {
         };
         let min_delay = self.timeouts.peer();
         for member in self.members.all_mut() {
+            // While most readers still deliver, a second one would wait for the same owners (journal 2121).
+            let awaits_owners = member
+                .report
+                .as_ref()
+                .is_some_and(|report| report.waiting_for == Some(Wait::Network));
+            let is_reading = member.batches_being_read() > 0 && !awaits_owners;
             if member.in_hand.is_empty() {
                 member.read_delay = Delay::default();
-            } else if have_most_delivered || have_most_read && member.batches_being_read() > 0 {
+            } else if have_most_delivered || have_most_read && is_reading {
                 member.read_delay.add(passed, worked);
                 if member.is_overdue() || member.read_delay.justifies_repeat(repeat_time, min_delay)
                 {
@@ -184,9 +214,13 @@ impl Leader {
     /// A new estimate of the throughput of the member `node`, if the pass has shown one.
     pub(super) fn throughput_of(&self, node: NodeId) -> Option<RelativeThroughput> {
         let member = self.members.get(node)?;
-        if member.exclusion == Some(ExclusionReason::Straggler) {
+        if member.is_relieved || member.exclusion == Some(ExclusionReason::Straggler) {
             return Some(RelativeThroughput::MIN);
         }
         member.pace.estimate(self.baseline.usual, self.timeouts.report_interval())
     }
+}
+
+fn cores(member: &MemberState) -> Option<u32> {
+    member.report.as_ref().map(|report| report.threads)
 }

@@ -13,6 +13,7 @@ use super::{Leader, LeaderAction, ShardSize};
 use crate::{
     ShardSpace,
     health::{RelativeThroughput, Suspects},
+    receipts::Receipt,
     wire::{BatchSet, Inventory, MissingBatches, PollLeader, Report},
 };
 
@@ -80,7 +81,7 @@ impl ModelGang {
         let (now, timeouts) = (Instant::now(), Timeouts::new(32 * STEP));
         let sizes =
             vec![ShardSize { elements: 1000, need_bytes: 1, unfiltered_need_bytes: 1 }; SHARDS];
-        let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, Suspects::after(0));
+        let leader = Leader::new(now, NodeId(0), 1, timeouts, 0, sizes, Suspects::default());
         let members = (0..MEMBERS).map(ModelMember::new).collect();
         let lacking = BTreeMap::new();
         let mut gang =
@@ -182,6 +183,29 @@ fn unequal_readers_end_within_one_slow_batch_of_the_ideal() {
     assert_eq!(gang.reads, BATCHES);
 }
 
+/// A member that asked late seemed to have a backlog, and in a short job read nothing (journal 1801).
+#[test]
+fn every_member_gets_batches_the_first_time_that_it_asks() {
+    let mut gang = ModelGang::new();
+    gang.run_until(|gang| gang.members.iter().any(|member| !member.assigned.is_empty()));
+    gang.step();
+    let idle = gang.members.iter().filter(|member| member.assigned.is_empty()).count();
+    assert_eq!(idle, 0, "members got no batch");
+}
+
+#[test]
+fn most_batches_of_one_job_go_to_the_members_whose_caches_hold_them() {
+    let mut gang = ModelGang::new();
+    let home = |batch: u32| NodeId((u64::from(batch).wrapping_mul(0x9e37_79b9) >> 8) % MEMBERS);
+    gang.leader.batch_homes = (0..BATCHES).map(home).collect();
+    gang.run_until(|gang| gang.have_reads_ended);
+    let at_home = |member: &ModelMember| {
+        member.kept.iter().filter(|&&batch| home(batch) == member.report.node).count() as u32
+    };
+    let own_hits: u32 = gang.members.iter().map(at_home).sum();
+    assert!(gang.reads == BATCHES && own_hits > BATCHES / 2, "{own_hits} of {}", gang.reads);
+}
+
 /// The leader hears of each loss late, so it gives shards to members that are dead already.
 #[test]
 fn a_quarter_lost_over_two_seconds_costs_just_what_it_had_read() {
@@ -237,4 +261,28 @@ fn an_owner_that_is_left_behind_loses_its_shards_to_fast_readers() {
         let is_fast = member.steps_per_batch < FASTEST_STEPS * 3 / 2;
         assert!(owned(&gang, at) == before[at] || is_fast && owned(&gang, at) > before[at], "{at}");
     }
+}
+
+/// Every member has room for one shard. Former owners stage those, of which the members know nothing.
+#[test]
+fn the_next_pass_gets_the_space_of_shards_that_former_owners_have_staged() {
+    let mut gang = ModelGang::new();
+    let step = |gang: &mut ModelGang| {
+        for member in &mut gang.members {
+            let inventory = &gang.leader.members.get(member.report.node).unwrap().inventory;
+            let is_free = inventory.as_ref().is_none_or(|(_, last)| last.holds.is_empty());
+            member.report.space =
+                Some(ShardSpace { scratch_bytes: is_free.into(), memory_bytes: 0 });
+        }
+        gang.step();
+    };
+    while gang.reads == 0 {
+        step(&mut gang);
+    }
+    let owned = gang.leader.ownerships.all().flat_map(|ownership| &ownership.shards);
+    let receipts = owned.map(|&shard| Receipt { shard, ..Receipt::default() }).collect();
+    gang.leader.take_receipts(receipts);
+    assert_eq!(gang.leader.ownerships.owned_shards(), 0);
+    (0..20).for_each(|_| step(&mut gang));
+    assert!(gang.leader.ownerships.owned_shards() > 0, "the next pass does not begin");
 }

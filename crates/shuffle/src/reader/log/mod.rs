@@ -96,6 +96,8 @@ struct Index {
     kept: Vec<Arc<Entry>>,
     /// Whether `kept` has every entry so far.
     keeps_all: bool,
+    /// So many of the first of `kept` are known to be on scratch, from where none comes back.
+    on_scratch: usize,
     reservations: Vec<Reservation>,
     queues: BTreeMap<u64, Queue>,
     /// For each batch, how many of its entries are in queues or on their way.
@@ -103,7 +105,7 @@ struct Index {
     rounds: u32,
     /// The bytes that were queued since the last round ended.
     queued_bytes: u64,
-    /// Their moving average over the rounds before.
+    /// The moving average of the bytes that earlier rounds have queued.
     round_bytes: Option<u64>,
     /// The batches that may add blocks soon.
     active_batches: u32,
@@ -401,9 +403,10 @@ impl Index {
     /// Stops keeping entries, and forgets the newest of those in memory: their number divided by `divisor`.
     fn forget_resident(&mut self, divisor: usize) {
         self.keeps_all = false;
-        if let Some(first) = self.kept.iter().position(|entry| entry.extent.is_resident()) {
-            self.kept.truncate(self.kept.len() - (self.kept.len() - first).div_ceil(divisor));
-        }
+        let unknown = self.kept[self.on_scratch..].iter();
+        self.on_scratch += unknown.take_while(|entry| !entry.extent.is_resident()).count();
+        let resident = self.kept.len() - self.on_scratch;
+        self.kept.truncate(self.kept.len() - resident.div_ceil(divisor));
     }
 
     /// Makes room for one more kept entry, if there is memory for that.

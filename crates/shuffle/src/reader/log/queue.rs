@@ -51,7 +51,7 @@ pub(super) struct SendRule {
     /// What a round has lately had for the mean ownership.
     pub round_bytes: u64,
     pub delay_bytes: u64,
-    /// So many bytes are always worth a frame.
+    /// A queue of this length is always worth a frame.
     pub enough_bytes: u64,
     /// Blocks that were queued by then leave, however few they are.
     pub overdue: Option<Instant>,

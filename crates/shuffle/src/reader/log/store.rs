@@ -119,10 +119,19 @@ impl Store {
     }
 
     fn new_segment(&self, context: &AttemptContext) -> Option<Arc<Segment>> {
+        let (budgets, log_memory) = (&context.budgets, &context.worker.log_memory);
+        let bytes = size_class(self.segment_bytes as u64);
         let borrow = || {
-            let buffer = context.budgets.optional_buffer(self.segment_bytes)?;
-            let bytes = size_class(self.segment_bytes as u64);
-            Some((buffer, context.worker.log_memory.try_reserve(bytes, 0)?))
+            // Owners borrow all that is optional. The logs' share comes on top of that, or each
+            // block would be written to scratch by itself, or travel in a frame of its own (journal 2060).
+            let share_bytes = budgets.memory.capacity() / RESIDENT_MEMORY_DIVISOR;
+            let reservation = if log_memory.used() + bytes <= share_bytes {
+                budgets.memory.try_borrow(bytes, 0)?
+            } else {
+                budgets.optional_reservation(bytes)?
+            };
+            let buffer = budgets.buffer_pool.buffer(reservation, self.segment_bytes);
+            Some((buffer, log_memory.try_reserve(bytes, 0)?))
         };
         let emptied = if self.holds_too_much(context) { self.spill_oldest(context) } else { None };
         let buffer = emptied.or_else(borrow).or_else(|| self.spill_oldest(context))?;

@@ -108,7 +108,8 @@ fn members_whose_reads_failed_in_a_short_outage_are_given_shards_again() {
 }
 
 /// A flaky store must not have a member reinstated for ever. The first node's reads fail, so it
-/// loses its shards. Whether it works again shows when another owner leaves.
+/// loses its shards. Whether it works again shows when another owner leaves. An outage may pass while
+/// the node has no read under way, so its failures are counted.
 #[test]
 fn a_member_is_reinstated_only_twice_in_one_attempt() {
     let gets_shards_again = |seed, outages| {
@@ -137,11 +138,15 @@ fn a_member_is_reinstated_only_twice_in_one_attempt() {
         let is_one_attempt = report.count(&pattern!(Engine(LeaderStarted { .. }))) == 1;
         let has_left = report
             .has(&pattern!(FaultInjected { kind: FaultKind::Terminate, pids, .. } if *pids == [1]));
-        (is_one_attempt && !has_left).then(|| owned_s.last() > Some(&left_s))
+        let failures = report.log.matches("a member has stopped after an error").count();
+        (is_one_attempt && !has_left).then(|| (failures, owned_s.last() > Some(&left_s)))
     };
-    for (outages, is_reinstated) in [(2, true), (5, false)] {
-        let runs = (0..8).into_par_iter().filter_map(|seed| gets_shards_again(seed, outages));
-        let runs: Vec<_> = runs.collect();
-        assert!(!runs.is_empty() && runs.contains(&true) == is_reinstated, "{outages}: {runs:?}");
+    for (outages, wanted) in [(2, (2, true)), (5, (3, false))] {
+        let seeds = (0..8).into_par_iter();
+        let runs: Vec<_> = seeds.filter_map(|seed| gets_shards_again(seed, outages)).collect();
+        let is_allowed = |&(failures, has_shards): &(_, bool)| {
+            failures < 3 || (failures, has_shards) == (3, false)
+        };
+        assert!(runs.contains(&wanted) && runs.iter().all(is_allowed), "{outages}: {runs:?}");
     }
 }

@@ -85,7 +85,10 @@ fn check_when(
 fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<RunReport> {
     let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
     let runs: Vec<_> = runs.collect();
-    for (seed, report) in runs.iter().enumerate() {
+    // A broken promise is reported before a missed limit, whichever seed has it.
+    let mut by_severity: Vec<_> = runs.iter().enumerate().collect();
+    by_severity.sort_by_key(|(_, report)| report.violation.is_none());
+    for (seed, report) in by_severity {
         let all_injected = report.count(&pattern!(FaultInjected { .. }))
             == scenario.faults.len() + scenario.sequential_faults.len();
         assert_run(

@@ -163,3 +163,33 @@ fn a_poison_chunk_that_kills_leaders_fails_a_slow_job_soon_after_the_last_crash(
         assert!(waited_s < 180.0, "the job failed {waited_s} s after the last crash");
     }
 }
+
+fn in_a_wide_gang(workload: Workload, faults: &[Fault]) -> Scenario {
+    let workload = Workload { hours: 4000, tile: (3, 3), ..workload };
+    let mut wide = Scenario::in_short_batches(workload);
+    (wide.nodes, wide.faults) = (12, faults.to_vec());
+    (wide.tuning.narrow_gang_width, wide.tuning.member_input_bytes) = (12, 1 << 14);
+    wide
+}
+
+#[test]
+fn a_poison_chunk_ends_no_more_than_two_nodes_of_a_wide_gang() {
+    (0..48).into_par_iter().for_each(|seed| {
+        let report = run(&Scenario { seed, ..in_a_wide_gang(poisoned(p90()), &[]) });
+        assert!(report.violation.is_none() && report.has(&chunk_is_named()), "{}", report.log);
+        assert!(report.count(&pattern!(PoisonChunkRead)) <= 2, "{}", report.log);
+    });
+}
+
+/// A regression test: after two lost leaders every input was decoded in a child (journal 1901).
+#[test]
+fn a_wide_gang_that_loses_two_leaders_decodes_most_inputs_itself() {
+    let mut kill = fault(FaultTarget::GangLeader, FaultKind::Kill, (FaultPhase::Reading, 0), 1);
+    kill.trigger.delay = Duration::from_secs(2);
+    let wide =
+        Scenario { sequential_faults: vec![kill; 2], work_ms: 80, ..in_a_wide_gang(p90(), &[]) };
+    check(&wide, |report| {
+        let in_child = report.count(&pattern!(Engine(DecodingInChild { .. })));
+        report.count(&pattern!(Engine(LeaderStarted { members: 9.., .. }))) == 3 && in_child < 20
+    });
+}

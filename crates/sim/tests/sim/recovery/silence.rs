@@ -336,6 +336,26 @@ fn a_job_whose_nodes_all_restart_before_anything_is_kept_fails_within_three_minu
     }
 }
 
+/// Each try lasts longer than the last, and so gets further than all before it.
+#[test]
+fn tries_that_keep_nothing_fail_a_job_in_time_although_each_gets_further() {
+    let store = SharedStore { chunk_time: Duration::from_millis(400), ..SharedStore::ARCHIVE };
+    // Faults are injected only until the last user has begun.
+    let late = (300.0, Workload { hours: 24, ..p90() });
+    let jobs = vec![(3.0, Workload { hours: 240, store: Some(store), ..p90() }), late];
+    let kill = |earlier: u32| {
+        let mut kill = fault(FaultTarget::All, FaultKind::Kill, (FaultPhase::Opening, 0), 1);
+        kill.trigger.delay = Duration::from_secs(3) + earlier * Duration::from_millis(700);
+        kill
+    };
+    let sequential_faults = (0..20).map(kill).collect();
+    let restarts = Scenario { nodes: 3, sequential_faults, ..Scenario::of_jobs(0, jobs) };
+    let report = run(&restarts);
+    let failed_s = report.times_s(&job_error("makes no net progress"));
+    let is_in_time = failed_s.first().is_some_and(|failed_s| (113.0..183.0).contains(failed_s));
+    assert_run(0, &restarts, &report, is_in_time);
+}
+
 /// Each node is lost within 15 s, with all that it had fetched, for nearly four minutes.
 #[test]
 fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() {
@@ -345,9 +365,7 @@ fn thirty_kills_among_two_nodes_fail_a_job_at_most_for_making_no_net_progress() 
     assert!(failed_s.iter().all(|failed_s| (113.0..183.0).contains(failed_s)), "{failed_s:?}");
 }
 
-/// A known issue: only whole replies of a store count as progress.
 #[test]
-#[should_panic(expected = "slow reads were taken for no progress")]
 fn a_job_whose_every_read_takes_minutes_outlives_thirty_coordinators() {
     let report = lose_thirty_coordinators(16, 8, 200_000);
     assert!(!report.has(&job_error("no net progress")), "slow reads were taken for no progress");

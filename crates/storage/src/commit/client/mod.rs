@@ -57,6 +57,8 @@ pub(crate) struct DestClient {
     pub bucket: Bucket,
     /// What is sent with each [`write`](Self::write).
     pub extensions: Extensions,
+    /// The metadata of each object that it writes.
+    attributes: Attributes,
 }
 
 impl DestClient {
@@ -69,8 +71,17 @@ impl DestClient {
         let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
         let writes = Arc::new(PlainWrites(Arc::clone(&store)));
         let bucket = Bucket { writes, prefix: Path::default(), ignores_uploads: false };
-        let extensions = Extensions::default();
-        Self { store, location, reading, copying, max_server_copy_bytes, bucket, extensions }
+        let (extensions, attributes) = Default::default();
+        Self {
+            store,
+            location,
+            reading,
+            copying,
+            max_server_copy_bytes,
+            bucket,
+            extensions,
+            attributes,
+        }
     }
 
     /// Whether DEST is on a file system, which can rename, keeps empty folders, and must be told to
@@ -231,8 +242,11 @@ impl DestClient {
             let upload = || again_with_room(|| self.upload(key, &bytes), &make_room);
             return self.retry("write", key, 0, upload).await;
         }
-        let options =
-            || PutOptions { extensions: self.extensions.clone(), ..PutOptions::default() };
+        let options = || PutOptions {
+            extensions: self.extensions.clone(),
+            attributes: self.attributes.clone(),
+            ..PutOptions::default()
+        };
         let put = || self.store.put_opts(key, bytes.clone().into(), options());
         let put = || again_with_room(put, &make_room);
         self.retry("write", key, unseen_bytes(&self.location, len), put).await.map(drop)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
-use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, path::Path};
+use object_store::{GetOptions, ObjectMeta, path::Path};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{DestClient, content_of, if_applied};
@@ -72,7 +72,7 @@ impl DestClient {
     /// A multipart upload: nothing appears at `key` until all of it does.
     pub(super) async fn upload(&self, key: &Path, bytes: &Bytes) -> object_store::Result<()> {
         let len = bytes.len() as u64;
-        let mut upload = self.store.put_multipart(key).await?;
+        let mut upload = self.store.put_multipart_opts(key, self.attributes.clone().into()).await?;
         let outcome = async {
             let mut sending = FuturesUnordered::new();
             for range in ranges(len, part_len(len)) {

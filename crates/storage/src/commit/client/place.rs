@@ -2,10 +2,7 @@
 
 mod completions;
 
-use std::sync::{
-    Arc, Once,
-    atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
-};
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -22,6 +19,7 @@ use super::{
 use crate::{
     ConditionalWrites, Result, Upload, UploadKind, UploadPart,
     multipart::CONCURRENT_UPLOAD_PARTS,
+    remote::checksum_attributes,
     retry::{Patience, while_bucket_answers, with_deadline},
 };
 
@@ -54,11 +52,37 @@ pub(crate) struct Move {
     pub checksum: u64,
     /// What it may replace. A file system takes [`PutMode::Update`] for [`PutMode::Overwrite`].
     pub mode: PutMode,
+    /// On S3, the checksum of the file that it replaces, whose `ETag` the same bytes would have again.
+    pub replaced: Option<u64>,
 }
 
 impl DestClient {
     pub fn upload_kind(&self) -> UploadKind {
         self.bucket.writes.kind()
+    }
+
+    /// Whether a completion can outlast its upload, as on S3, so that each is [recorded](completions).
+    pub fn records_uploads(&self) -> bool {
+        self.upload_kind() == UploadKind::Multipart
+    }
+
+    /// Whether the bucket can rename an object in one step, as GCS can.
+    fn renames_objects(&self) -> bool {
+        self.upload_kind() == UploadKind::Copy && self.bucket.writes.has_versions()
+    }
+
+    /// Whether [`Self::place_under`] a claim leaves nothing at the source of `file`.
+    pub fn takes_source(&self, file: &Move) -> bool {
+        self.is_file_system() || self.renames_objects() && !self.is_plain_copy(file)
+    }
+
+    /// The client that stages a file with this `checksum`. A rename cannot add it to the metadata later.
+    #[must_use]
+    pub fn staging(mut self, checksum: u64) -> Self {
+        if self.renames_objects() {
+            self.attributes = checksum_attributes(checksum);
+        }
+        self
     }
 
     /// Makes each file appear at its target, whole or not at all, and returns which are known to have.
@@ -75,7 +99,8 @@ impl DestClient {
         self.place_under(None, moves, concurrency, check).await
     }
 
-    /// Like [`Self::place`]. On S3 the uploads are [recorded](completions) under the `claim`.
+    /// Like [`Self::place`]. With a `claim`, whoever deletes it can stop even a write that the store has
+    /// begun: on S3 the uploads are [recorded](completions), and on GCS they take their sources.
     pub async fn place_under<F: Future<Output = Result<()>>>(
         &self,
         claim: Option<u64>,
@@ -83,7 +108,6 @@ impl DestClient {
         concurrency: usize,
         check: impl Fn() -> F,
     ) -> Result<Vec<bool>> {
-        let claim = claim.filter(|_| self.upload_kind() == UploadKind::Multipart);
         if self.is_file_system() {
             return each(moves, concurrency, |file| self.rename(file)).await;
         }
@@ -94,14 +118,16 @@ impl DestClient {
                 if self.is_plain_copy(file) {
                     return Ok((self.copy(file).await?, None));
                 }
-                Ok((false, Box::pin(self.open_copy(file, claim.map(|_| name.clone()))).await?))
+                let takes_source = claim.is_some() && self.takes_source(file);
+                let upload = Box::pin(self.open_copy(file, name)).await?;
+                Ok((false, upload.map(|upload| Upload { takes_source, ..upload })))
             });
             let begun: Vec<_> = batch.iter().zip(begun.await?).collect();
             let uploads: Vec<_> = begun
                 .iter()
-                .filter_map(|(file, (_, upload))| Some((&file.to, upload.as_ref()?)))
+                .filter_map(|(file, (_, upload))| Some((*file, upload.as_ref()?)))
                 .collect();
-            let record = match claim {
+            let record = match claim.filter(|_| self.records_uploads()) {
                 Some(claim) => self.record_uploads(claim, name, &uploads).await?,
                 None => None,
             };
@@ -114,15 +140,22 @@ impl DestClient {
                 }
                 return Err(error);
             }
-            let is_in_doubt = &AtomicBool::new(false);
             let completed = each(&begun, concurrency, |(file, (is_copied, upload))| async move {
-                let Some(upload) = upload else { return Ok(*is_copied) };
-                let version =
-                    self.complete_noting(&file.to, upload, &file.mode, file.len, is_in_doubt);
-                Ok(version.await?.is_some())
+                let Some(upload) = upload else { return Ok((*is_copied, None)) };
+                let (is_placed, is_in_doubt) = self.complete_move(file, upload, name).await?;
+                Ok((is_placed, is_in_doubt.then_some((*file, upload))))
             });
-            placed.extend(completed.await?);
-            self.forget_uploads(record.filter(|_| !is_in_doubt.load(SeqCst))).await?;
+            let (completed, doubtful): (Vec<_>, Vec<_>) = completed.await?.into_iter().unzip();
+            placed.extend(completed);
+            let doubtful: Vec<_> = doubtful.into_iter().flatten().collect();
+            // Whoever has removed the record has settled its uploads, perhaps by aborting them.
+            if let Some((claim, key)) = claim.zip(record.as_ref())
+                && doubtful.len() < uploads.len()
+                && (doubtful.is_empty() || self.len(key).await?.is_some())
+                && self.record_uploads(claim, name, &doubtful).await?.is_none()
+            {
+                self.forget_uploads(record).await?;
+            }
         }
         Ok(placed)
     }
@@ -153,7 +186,7 @@ impl DestClient {
     }
 
     /// Opens an upload with the content of `file`. `None` if its source is gone, or the upload revoked.
-    async fn open_copy(&self, file: &Move, batch: Option<String>) -> Result<Option<Upload>> {
+    async fn open_copy(&self, file: &Move, batch: &str) -> Result<Option<Upload>> {
         let (kind, max_copy_bytes) = (self.upload_kind(), self.max_server_copy_bytes);
         let spans: Vec<_> = match kind {
             UploadKind::Blocks => ranges(file.len, part_len(file.len)).map(Some).collect(),
@@ -163,7 +196,7 @@ impl DestClient {
             UploadKind::Multipart | UploadKind::Copy => vec![None],
         };
         let spans: Vec<_> = spans.into_iter().enumerate().collect();
-        let mut upload = self.begin(&file.to, file.checksum, batch).await?;
+        let mut upload = self.begin(&file.to, file.checksum, Some(batch.to_owned())).await?;
         let put_part = |(index, span): &(usize, Option<std::ops::Range<u64>>)| {
             let (upload, index, span) = (&upload, *index, span.clone());
             async move {
@@ -235,8 +268,8 @@ impl DestClient {
         self.retry("publish", key, 0, put).await
     }
 
-    /// Completes `upload`, which has `len` bytes, and returns the new version of `key`. `None` unless
-    /// this call is known to have written it.
+    /// Completes `upload`, which has `len` bytes, and returns the new version of `key`, unless the store
+    /// refuses. An S3 server may state a version that it has not written yet, so callers look at `key`.
     pub async fn complete(
         &self,
         key: &Path,
@@ -244,30 +277,44 @@ impl DestClient {
         mode: &PutMode,
         len: u64,
     ) -> Result<Option<UpdateVersion>> {
-        self.complete_noting(key, upload, mode, len, &AtomicBool::new(false)).await
+        let version = self.send_completion(key, upload, mode, len).await?;
+        if version.is_none() {
+            self.give_up([upload]).await;
+        }
+        Ok(version)
     }
 
-    /// Like [`Self::complete`]. Sets `is_in_doubt` if a request without an answer may still write `key`.
-    async fn complete_noting(
+    /// Completes the `upload` of `file`. Returns whether that has arrived, and whether it still may.
+    async fn complete_move(
+        &self,
+        file: &Move,
+        upload: &Upload,
+        batch: &str,
+    ) -> Result<(bool, bool)> {
+        let version = self.send_completion(&file.to, upload, &file.mode, file.len).await?;
+        if self.upload_kind() != UploadKind::Multipart {
+            return Ok((version.is_some(), false));
+        }
+        // While an S3 server works on a completion, it may answer a repeat of it with success or with
+        // an error. So no answer counts (journal 1926).
+        let has_arrived = self.is_of_batch(&file.to, batch).await?;
+        // A job may lack the permission to abort. The upload is then left to a deleter.
+        let is_settled = has_arrived || self.abort_one(&file.to, &upload.id).await.unwrap_or(false);
+        Ok((has_arrived, !is_settled))
+    }
+
+    async fn send_completion(
         &self,
         key: &Path,
         upload: &Upload,
         mode: &PutMode,
         len: u64,
-        is_in_doubt: &AtomicBool,
     ) -> Result<Option<UpdateVersion>> {
-        let attempts = AtomicUsize::new(0);
         let complete = || async {
-            attempts.fetch_add(1, SeqCst);
             let complete = self.bucket.writes.complete(upload, mode);
             if_applied(while_bucket_answers(&*self.store, key, len, complete).await)
         };
-        let version = self.retry("publish", key, 0, complete).await?;
-        if version.is_none() {
-            is_in_doubt.fetch_or(attempts.into_inner() > 1, SeqCst);
-            self.give_up([upload]).await;
-        }
-        Ok(version)
+        self.retry("publish", key, 0, complete).await
     }
 
     /// Tries once to abort this process's own `uploads`, so that their parts take no space.

@@ -13,7 +13,7 @@ use crate::{
     commit::{
         claim::ClaimRecord,
         client::each,
-        delete::DeleteOptions,
+        deleter::DeleteOptions,
         records::{
             contents::ResultContents,
             layout::{self, Revision},
@@ -112,7 +112,7 @@ impl Destination {
                     is_done = true;
                 }
             }
-            self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX, &AnyFormat)).await
+            self.remove_as_guest(claim).await
         };
         match ended.await {
             Err(error) if self.is_live(id).await? => Err(error),
@@ -121,8 +121,19 @@ impl Destination {
         }
     }
 
+    /// Removes `claim` and its records, and no file of the store.
+    pub(super) async fn remove_as_guest(&self, claim: ClaimRecord) -> Result<()> {
+        let (id, claim) = (claim.id, ClaimRecord { is_guest: true, ..claim });
+        Box::pin(self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX, &AnyFormat))).await?;
+        self.remove_records_of_guest(id).await
+    }
+
     /// Removes what was written under the claim `id` after its end, and the bookkeeping's empty folder.
+    /// A write that may still arrive keeps a [guard](crate::commit::guard).
     async fn remove_records_of_guest(&self, id: u64) -> Result<()> {
+        if self.client.records_uploads() {
+            self.client.settle_uploads(id, false).await?;
+        }
         self.client.remove_tree(&layout::home(id)).await?;
         let remove =
             |root: io::Result<OpenRoot>| Ok(root?.find(BOOKKEEPING)?.remove_if_empty().ok());

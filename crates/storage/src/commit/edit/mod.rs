@@ -2,7 +2,8 @@
 //!
 //! An *edit* appends, rewrites a region or adds a variable. The client prepares it as a [`Patch`], and then
 //! takes the steps of an update. The revision's manifests list the files that stay, and those of the patch.
-//! Only clients may call these methods: they hold all of DEST's manifests in memory.
+//! A result that another program has changed in the patch's way is first handed over to that program, and then
+//! edited as a [guest] (journal 1922). Only clients may call these methods: they hold all of DEST's manifests in memory.
 
 mod guest;
 mod patch;
@@ -58,7 +59,12 @@ impl Destination {
             let is_done = self.end_guest_claim(record).await?;
             return Ok(EditBase { version: None, finished: is_done.then_some(request) });
         }
-        let history = self.history(self.usable(record)?.id).await?;
+        let record = self.usable(record)?;
+        let history = self.history(record.id).await?;
+        // A base that is its own successor is being handed over.
+        if history.incoming == Some(history.current) {
+            return self.remove_as_guest(record).await.map(|()| EditBase::default());
+        }
         let (current, mut finished) = (history.incoming.unwrap_or(history.current), None);
         if history.incoming.is_some() {
             let update = self.update_record(current).await;
@@ -92,17 +98,39 @@ impl Destination {
         if all.is_empty() || all.len() as u64 != limits.sub_shuffles {
             return Ok(false);
         }
-        each(&all, 8, |committed| self.publish(committed)).await.map(|_| true)
+        let published = each(&all, 8, |committed| async move {
+            let outcome = self.publish(committed).await;
+            let Err(Error::Collision { .. } | Error::DamagedResult { .. }) = outcome else {
+                return outcome;
+            };
+            // Another program may have rewritten a chunk. That is no obstacle while none is missing.
+            for file in committed.manifest.files.iter().filter(|file| !file.is_intermediate()) {
+                if self.client.len(&self.final_key(&file.key)?).await?.is_none() {
+                    return outcome;
+                }
+            }
+            Ok(())
+        });
+        published.await.map(|_| true)
     }
 
-    /// Applies `patch`. Returns false, and has changed nothing, if DEST is no longer as the patch expects.
+    /// Applies `patch`. Returns false, and has changed no file, if DEST is no longer as the patch expects.
     pub async fn apply(&self, patch: &Patch, format: &dyn MetadataFormat) -> Result<bool> {
         let Some(version) = &patch.base else {
             return Box::pin(self.apply_as_guest(patch)).await;
         };
         let Some(id) = self.claim_id().await? else { return Ok(false) };
         let base = self.history(id).await?.current;
-        Ok(*version == version_of(base) && Box::pin(self.revise(base, patch, format)).await?)
+        if *version != version_of(base) {
+            return Ok(false);
+        }
+        match Box::pin(self.revise(base, patch, format)).await {
+            // Unless another revision has committed, none can now, and `edit_base` ends the claim.
+            Err(Error::Collision { .. }) if self.successor(base).await?.is_none() => {
+                self.create_record(&layout::next(base), &base.number).await.map(|_| false)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Makes `base` with `patch` the next revision. False if another has come first.

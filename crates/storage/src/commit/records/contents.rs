@@ -1,18 +1,16 @@
-//! The record of a result's metadata and coordinates, and checking DEST against it.
+//! The record of a result's metadata and coordinates.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::layout::{self, Revision};
+use super::{
+    expected_object::ExpectedObject,
+    layout::{self, Revision},
+};
 use crate::{
-    Claim, Destination, Location, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
-    ResultMetadata,
-    commit::{
-        client::{CONCURRENT_COMMIT_REQUESTS, each},
-        ownership::{Documents, Expected, Found},
-    },
+    Claim, Destination, Location, ManifestLimits, MetadataFormat, Result, ResultMetadata,
+    commit::client::{CONCURRENT_COMMIT_REQUESTS, each},
 };
 
 /// The most that is read of a record or a document whose length no plan limits.
@@ -47,36 +45,6 @@ pub(crate) struct RecordedContents {
     pub objects: BTreeMap<String, ExpectedObject>,
     #[serde(default)]
     pub has_second_digests: bool,
-}
-
-/// What one object of the result's metadata must hold.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum ExpectedObject {
-    /// Exactly these bytes: the chunk of a coordinate.
-    Bytes { len: u64, checksum: u64 },
-    /// A document with this [`MetadataFormat::digest`]. It was `len` bytes long when it was
-    /// written.
-    Document { len: u64, digest: u64 },
-    /// Gridshift 0.1.0 recorded only the key.
-    Unrecorded,
-}
-
-impl ExpectedObject {
-    fn of(key: &str, bytes: &[u8], format: &dyn MetadataFormat) -> Self {
-        let len = bytes.len() as u64;
-        match format.digest(key, bytes) {
-            Some(digest) => Self::Document { len, digest },
-            None => Self::Bytes { len, checksum: xxh3_64(bytes) },
-        }
-    }
-
-    pub fn hash(self) -> u64 {
-        match self {
-            Self::Bytes { checksum: hash, .. } | Self::Document { digest: hash, .. } => hash,
-            Self::Unrecorded => 0,
-        }
-    }
 }
 
 impl ResultContents {
@@ -143,37 +111,5 @@ impl Destination {
         let is_current =
             self.is_live(claim.id).await? && self.successor(Revision::of(claim)).await?.is_none();
         Ok(is_current.then(|| self.location().join(&keys[lost])))
-    }
-
-    /// The metadata and coordinates that are absent or not as in `documents`. Unless `deep`, only
-    /// the lengths of coordinates are compared.
-    pub(in crate::commit) async fn verify_metadata(
-        &self,
-        documents: &Documents<'_>,
-        deep: bool,
-    ) -> Result<Vec<Problem>> {
-        let objects: Vec<_> = documents.all().collect();
-        let problems = each(&objects, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
-            let path = self.final_key(key)?;
-            let is_intact = match expected {
-                Expected::File { len, checksum, .. } => match self.client.len(&path).await? {
-                    Some(_) if deep => {
-                        Some(self.client.checksum(&path, len).await? == Some(checksum))
-                    }
-                    found => found.map(|found| found == len),
-                },
-                document => match self.look(&path, document).await? {
-                    Found::Nothing => None,
-                    found => Some(matches!(found, Found::Own(_))),
-                },
-            };
-            let kind = match is_intact {
-                None => ProblemKind::Unpublished,
-                Some(true) => return Ok(None),
-                Some(false) => ProblemKind::Damaged,
-            };
-            Ok(Some(Problem { key: key.to_owned(), kind }))
-        });
-        Ok(problems.await?.into_iter().flatten().collect())
     }
 }

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{contents::ExpectedObject, limits::MAX_KEY_BYTES};
+use super::{expected_object::ExpectedObject, limits::MAX_KEY_BYTES};
 use crate::{Counts, Manifest, ManifestLimits, Staged};
 
 /// The version of these records.
 pub(super) const FORMAT: u32 = 1;
-/// That release recorded no limits. This allows the longest manifest that it read, of 1 GiB.
+/// Gridshift 0.1.0 recorded no limits. This allows the longest manifest that it read, of 1 GiB.
 const MAX_FILES: u64 = 1 << 20;
 
 #[derive(Deserialize)]

@@ -24,6 +24,7 @@
 //!                revisions/2.published      all files of revision 2 are at their keys
 //!                kept/NUMBER                changed files that the result's deletion has kept
 //! __gridshift/new-ID/WRITER.KEY.0           in a bucket, an overwrite's file on its way to its key
+//! __gridshift/guard/BATCH                   in a bucket, keys at which a stalled write may still arrive
 //! __gridshift/pending/NUMBER.delete         in a bucket that deletes by name alone, a deletion
 //! __gridshift/trash-NUMBER/                 on a file system, a deleter's right to remove files
 //! ```
@@ -50,8 +51,8 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
-                         generations index intent json kept new next outline pending probe published \
-                         repeated revisions slots staged staging trash update upload withheld zarr";
+                         generations guard index intent json kept new next outline pending probe \
+                         published repeated revisions slots staged staging trash update upload withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
     };
@@ -89,6 +90,10 @@ pub(crate) fn intermediates(id: u64) -> Path {
 /// Where an overwrite stages the result that is to have the claim `id`.
 pub(crate) fn incoming(id: u64) -> Path {
     bookkeeping().join(format!("new-{id:016x}"))
+}
+
+pub(crate) fn guards() -> Path {
+    bookkeeping().join("guard")
 }
 
 pub(crate) fn pending_records() -> Path {

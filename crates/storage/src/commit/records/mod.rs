@@ -2,6 +2,7 @@
 
 pub(crate) mod contents;
 pub(crate) mod envelope;
+pub(crate) mod expected_object;
 mod first_format;
 pub(crate) mod layout;
 pub(crate) mod limits;

@@ -76,7 +76,7 @@ fn in_new_folders<T>(
 ) -> io::Result<T> {
     let claimed = extensions.get::<ClaimedFolder>();
     // The folder that was checked is held open, so no other can take its place before the write.
-    let prepare = || match claimed.map_or(Ok(None), |it| it.open(root, Links::Refuse))? {
+    let prepare = || match claimed.map_or(Ok(None), |claimed| claimed.open(root, Links::Refuse))? {
         Some(root) => root.prepare(key),
         None => PathHandle::prepare(root, key),
     };

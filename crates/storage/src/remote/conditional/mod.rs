@@ -8,7 +8,7 @@
 //! |---|---|---|---|
 //! | S3 | a multipart upload | aborting it | the `ETag`, which equal bytes share |
 //! | Azure | uncommitted blocks | committing other blocks | the `ETag`, which is new for each write |
-//! | GCS | the generation of a staged object | deleting that object | the generation |
+//! | GCS | the generation of a staged object, which is renamed | deleting that object | the generation |
 
 mod azure;
 mod gcs;
@@ -20,7 +20,7 @@ use std::{fmt, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use object_store::{Error, PutMode, Result, UpdateVersion, path::Path};
+use object_store::{Attribute, Attributes, Error, PutMode, Result, UpdateVersion, path::Path};
 
 pub(crate) use self::plain::PlainWrites;
 pub(super) use self::{
@@ -30,6 +30,14 @@ pub(super) use self::{
 /// The name of the user metadata in which a published object has its XXH3, in hexadecimal. Another
 /// program that writes the object replaces its metadata too.
 pub(crate) const CHECKSUM_METADATA: &str = "gridshift";
+
+/// The metadata that states an object's `checksum`.
+pub(crate) fn checksum_attributes(checksum: u64) -> Attributes {
+    Attributes::from_iter([(
+        Attribute::Metadata(CHECKSUM_METADATA.into()),
+        format!("{checksum:016x}"),
+    )])
+}
 
 /// How a store keeps an open [`Upload`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +63,11 @@ pub struct Upload {
     pub parts: Vec<String>,
     /// Whether the condition of its completion is left to the server alone, to test that server.
     pub trusts_condition: bool,
-    /// The name of the record that lists a multipart upload, if one does.
+    /// The name of the moves that began with it, which tells its object from any other at its key on S3.
     pub batch: Option<String>,
+    /// Whether the completion of a [`UploadKind::Copy`] renames its source, with its metadata, in one
+    /// atomic step. It then succeeds once at most, and never after the source was deleted.
+    pub takes_source: bool,
 }
 
 impl Upload {

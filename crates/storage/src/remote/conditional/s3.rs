@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use http::{HeaderName, Method, Response, header::AUTHORIZATION};
 use object_store::{
-    Attribute, Attributes, Error, ObjectStoreExt, PutMode, Result, UpdateVersion,
+    Attribute, Error, ObjectStoreExt, PutMode, Result, UpdateVersion,
     aws::{AmazonS3, AwsAuthorizer},
     client::HttpRequest,
     multipart::MultipartStore,
@@ -20,7 +20,7 @@ use percent_encoding::{AsciiSet, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CHECKSUM_METADATA, ConditionalWrites, Upload, UploadKind, UploadPart, condition_header,
+    ConditionalWrites, Upload, UploadKind, UploadPart, checksum_attributes, condition_header,
     match_header,
     request::{RESERVED, Request, failed, header, parse},
 };
@@ -124,9 +124,7 @@ impl ConditionalWrites for S3Writes {
     }
 
     async fn begin(&self, upload: &Upload) -> Result<String> {
-        let checksum = format!("{:016x}", upload.checksum);
-        let mut attributes =
-            Attributes::from_iter([(Attribute::Metadata(CHECKSUM_METADATA.into()), checksum)]);
+        let mut attributes = checksum_attributes(upload.checksum);
         if let Some(batch) = upload.batch.clone() {
             attributes.insert(Attribute::Metadata(Upload::BATCH_METADATA.into()), batch.into());
         }

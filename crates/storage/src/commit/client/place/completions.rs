@@ -1,19 +1,21 @@
-//! Noticing a multipart completion that an S3 server has begun and not ended (journal 1461).
+//! Noticing a write that S3 has begun and not ended (journals 1461 and 1921).
 //!
-//! Some servers neither list nor abort such an upload, and its file still arrives if its key is free.
+//! Some S3 servers neither list nor abort it, and its file still arrives if its key is free.
 //!
 //! ```text
 //!   a publisher   opens uploads ► records them ► checks the claim ► completes ► removes the record
 //!   a deleter     writes the tombstone ► aborts each recorded upload, or finds its file ► deletes
 //! ```
 //!
-//! An upload for which the deleter can do neither makes the deletion wait.
+//! If the deleter can do neither, the upload's key is [guarded](crate::commit::guard).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use object_store::{Attribute, path::Path};
+use serde::{Deserialize, Serialize};
 
+use super::Move;
 use crate::commit::client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, DestClient, each};
 use crate::{
     Result, Upload,
@@ -23,30 +25,43 @@ use crate::{
     },
 };
 
-/// No completion is expected this long after its record.
+/// How long after its record a request is waited for.
 pub(crate) const MAX_COMPLETION_TIME: Duration = Duration::from_mins(15);
 /// The largest record that is read. It has room for a batch with the longest keys.
 const MAX_RECORD_BYTES: u64 = 1 << 20;
 
-/// The key in DEST and the id of each upload of one batch.
-type CompletionRecord = Vec<(String, String)>;
+/// The key in DEST and the id of an upload, and the checksum of the file that it [replaces](Move::replaced).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordedUpload(
+    String,
+    String,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>,
+);
+
+/// The uploads of one batch, each with its parsed key.
+type Batch = Vec<(Path, RecordedUpload)>;
 
 fn records_of(claim: u64) -> Path {
     layout::home(claim).join("upload")
 }
 
 impl DestClient {
-    /// Records that the `uploads` of one `batch`, each with its key in DEST, may be completed under the
+    /// Records that the `uploads` of one `batch`, each with its move, may be completed under the
     /// `claim`. Returns the record's key, unless no reader would see their files.
+    /// A second call for the batch replaces the record.
     pub(super) async fn record_uploads(
         &self,
         claim: u64,
         batch: &str,
-        uploads: &[(&Path, &Upload)],
+        uploads: &[(&Move, &Upload)],
     ) -> Result<Option<Path>> {
-        let visible = uploads.iter().filter(|(key, _)| !key.prefix_matches(&layout::bookkeeping()));
-        let record: CompletionRecord =
-            visible.map(|(key, upload)| (key.to_string(), upload.id.clone())).collect();
+        let visible =
+            uploads.iter().filter(|(file, _)| !file.to.prefix_matches(&layout::bookkeeping()));
+        let record: Vec<_> = visible
+            .map(|(file, upload)| {
+                RecordedUpload(file.to.to_string(), upload.id.clone(), file.replaced)
+            })
+            .collect();
         if record.is_empty() {
             return Ok(None);
         }
@@ -59,29 +74,88 @@ impl DestClient {
         self.remove(&layout::bookkeeping(), record.into_iter().collect()).await
     }
 
-    /// Aborts the recorded uploads of a `claim` that is no longer live. Returns a key at which one of
-    /// them may still put its file.
-    pub async fn settle_uploads(&self, claim: u64) -> Result<Option<Path>> {
-        for name in self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
-            let bytes = self.read(&name, MAX_RECORD_BYTES).await?.unwrap_or_default();
-            let record: CompletionRecord = envelope::decode(&bytes).unwrap_or_default();
-            let batch = name.filename().unwrap_or_default();
-            // An aborted upload looks like a stalled one, so none is aborted while another is in doubt.
-            for aborts in [false, true] {
-                let unsettled = each(&record, CONCURRENT_COMMIT_REQUESTS, |(key, id)| async move {
-                    let Ok(key) = Path::parse(key) else { return Ok(None) };
-                    let is_settled = self.is_open(&key, id, aborts).await?
-                        || self.is_of_batch(&key, batch).await?;
-                    Ok((!is_settled).then_some(key))
-                });
-                let unsettled = unsettled.await?.into_iter().flatten().next();
-                if unsettled.is_some() && self.is_recent(&name).await? {
-                    return Ok(unsettled);
-                }
+    /// The uploads in `record`. None if that is gone or damaged.
+    pub async fn read_uploads(&self, record: &Path) -> Result<Batch> {
+        let bytes = self.read(record, MAX_RECORD_BYTES).await?.unwrap_or_default();
+        let uploads: Vec<RecordedUpload> = envelope::decode(&bytes).unwrap_or_default();
+        let parsed =
+            uploads.into_iter().filter_map(|upload| Some((Path::parse(&upload.0).ok()?, upload)));
+        Ok(parsed.filter(|(key, _)| !key.prefix_matches(&layout::bookkeeping())).collect())
+    }
+
+    /// The uploads in `record` that replace one of `files`, each a key with a checksum.
+    pub async fn replacements(
+        &self,
+        record: &Path,
+        files: &BTreeSet<(&str, u64)>,
+    ) -> Result<Batch> {
+        let mut uploads = self.read_uploads(record).await?;
+        uploads.retain(|(_, RecordedUpload(key, _, replaced))| {
+            replaced.is_some_and(|checksum| files.contains(&(key.as_str(), checksum)))
+        });
+        Ok(uploads)
+    }
+
+    /// The record and the key of an upload of `claim` that may be stalling, and would replace one of `files`.
+    pub async fn stalled_replacement(
+        &self,
+        claim: u64,
+        files: &BTreeSet<(&str, u64)>,
+    ) -> Result<Option<(Path, Path)>> {
+        for record in self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
+            let uploads = self.replacements(&record, files).await?;
+            let batch = record.filename().unwrap_or_default();
+            if let Some((key, _)) = self.unsettled(&uploads, batch, false).await?.pop() {
+                return Ok(Some((record, key.clone())));
             }
-            self.forget_uploads(Some(name)).await?;
         }
         Ok(None)
+    }
+
+    /// Aborts the recorded uploads of a `claim` that is no longer live, and guards the keys of those that
+    /// may still arrive. If it is `patient`, it returns the key of a [recent](Self::is_recent) one instead.
+    pub async fn settle_uploads(&self, claim: u64, is_patient: bool) -> Result<Option<Path>> {
+        let mut previous = Vec::new();
+        loop {
+            let names = self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await?;
+            for name in &names {
+                let (uploads, batch) = (self.read_uploads(name).await?, name.filename());
+                let (batch, mut unsettled) = (batch.unwrap_or_default(), Vec::new());
+                // An aborted upload looks like a stalled one, so none is aborted while another is awaited.
+                for aborts in [false, true] {
+                    unsettled = self.unsettled(&uploads, batch, aborts).await?;
+                    if is_patient && !unsettled.is_empty() && self.is_recent(name).await? {
+                        return Ok(Some(unsettled[0].0.clone()));
+                    }
+                }
+                if !unsettled.is_empty() {
+                    // Each deleter's guard holds all that is truly in doubt, so any may replace another's.
+                    let guard: Vec<_> = unsettled.iter().map(|(_, upload)| upload).collect();
+                    self.write(&layout::guards().join(batch), envelope::encode(&guard)).await?;
+                }
+                self.forget_uploads(Some(name.clone())).await?;
+            }
+            if names.len() < DELETE_BATCH || names == previous {
+                return Ok(None);
+            }
+            previous = names;
+        }
+    }
+
+    /// Those `uploads` of `batch` that have neither arrived nor are open. It `aborts` the open ones or not.
+    async fn unsettled<'a>(
+        &self,
+        uploads: &'a [(Path, RecordedUpload)],
+        batch: &str,
+        aborts: bool,
+    ) -> Result<Vec<&'a (Path, RecordedUpload)>> {
+        let unsettled = each(uploads, CONCURRENT_COMMIT_REQUESTS, |upload| async move {
+            let (key, RecordedUpload(_, id, _)) = upload;
+            let is_settled =
+                self.is_open(key, id, aborts).await? || self.is_of_batch(key, batch).await?;
+            Ok((!is_settled).then_some(upload))
+        });
+        Ok(unsettled.await?.into_iter().flatten().collect())
     }
 
     /// Whether the upload `id` to `key` is open, or if this `aborts` it, was until then.
@@ -93,7 +167,7 @@ impl DestClient {
     }
 
     /// Whether `key` holds the file of an upload of this `batch`.
-    async fn is_of_batch(&self, key: &Path, batch: &str) -> Result<bool> {
+    pub(super) async fn is_of_batch(&self, key: &Path, batch: &str) -> Result<bool> {
         let Some((_, attributes)) = self.describe(key).await? else { return Ok(false) };
         let stated = attributes.get(&Attribute::Metadata(Upload::BATCH_METADATA.into()));
         Ok(stated.is_some_and(|stated| stated.as_ref() == batch))

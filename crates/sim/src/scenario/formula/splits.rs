@@ -1,10 +1,6 @@
 //! Random requests that split an axis into several. Each has the values of a simpler formula.
 
-use gridshift_grid::Period;
-use rand::{Rng, RngExt};
 use serde_json::{Value, json};
-
-use super::{Scenario, Workload, formula::Formula, random::pick, windows::Rolling};
 
 /// A use of a split axis.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,46 +14,7 @@ pub enum Split {
     Lagged { steps: u64, lags: u64 },
 }
 
-impl Scenario {
-    /// Like [`Self::draw_with_formulas`], but each request splits an axis.
-    pub fn draw_with_splits(seed: u64) -> Self {
-        Self::draw_with_requests(seed, |workload, rng| {
-            workload.draw_formulas(rng);
-            workload.formulas = vec![draw(rng, workload)];
-        })
-    }
-}
-
-/// A split of hours or of daily maxima, reduced or as it is.
-fn draw(rng: &mut impl Rng, Workload { hours, grid, rows, .. }: &Workload) -> Formula {
-    let daily = Formula::OverTime("max", Some(Period::Day), Formula::Input.into());
-    let (operand, steps) =
-        if rng.random_ratio(1, 3) { (daily, hours.div_ceil(24)) } else { (Formula::Input, *hours) };
-    let rows = rows.as_ref().map_or(grid.0, |selected| selected.end - selected.start);
-    let whole_days = Formula::Steps(0..(hours / 24 * 24) as usize, Formula::Input.into());
-    let (how, operand) = match rng.random_range(0..3) {
-        0 => (Split::Unstacked { rows, columns: grid.1 }, operand),
-        1 => (Split::Days(hours / 24), whole_days),
-        _ => (Split::Lagged { steps, lags: pick(rng, [2, 3]) }, operand),
-    };
-    let split = Formula::Split(how, operand.into());
-    match pick(rng, [None, Some("max"), Some("sum"), Some("quantile")]) {
-        Some(name) => Formula::OverTime(name, pick(rng, [None, Some(Period::Month)]), split.into()),
-        None => split,
-    }
-}
-
 impl Split {
-    /// The formula that has the values of this split of `operand`.
-    pub(super) fn equivalent(self, operand: &Formula) -> Formula {
-        let operand = Box::new(operand.clone());
-        match self {
-            Self::Unstacked { .. } => *operand,
-            Self::Days(_) => Formula::OverTime("median", Some(Period::Day), operand),
-            Self::Lagged { lags, .. } => Formula::Rolled(Rolling::max_of_last(lags), operand),
-        }
-    }
-
     /// How often each element of the operand is selected.
     pub(super) fn repeats(self) -> usize {
         if let Self::Lagged { lags, .. } = self { lags as usize } else { 1 }

@@ -1,10 +1,6 @@
 //! Random concatenations. Each has the values of a simpler formula.
 
-use gridshift_grid::Period;
-use rand::{Rng, RngExt};
 use serde_json::{Value, json};
-
-use super::{Scenario, formula::Formula, random::pick};
 
 /// A way to take an operand apart, and to put it together again.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,45 +14,7 @@ pub enum Concatenation {
     Members,
 }
 
-impl Scenario {
-    /// Like [`Self::draw_with_formulas`], but each request relabels and concatenates.
-    pub fn draw_with_concatenations(seed: u64) -> Self {
-        Self::draw_with_requests(seed, |workload, rng| {
-            workload.draw_formulas(rng);
-            workload.formulas = vec![draw(rng, workload.hours)];
-        })
-    }
-}
-
-/// A concatenation of hours or of daily maxima, reduced or as it is.
-fn draw(rng: &mut impl Rng, hours: u64) -> Formula {
-    let daily = Formula::OverTime("max", Some(Period::Day), Formula::Input.into());
-    let (operand, steps) =
-        if rng.random_ratio(1, 3) { (daily, hours.div_ceil(24)) } else { (Formula::Input, hours) };
-    let mut edges: Vec<_> = (0..3).map(|_| rng.random_range(0..steps)).chain([0, steps]).collect();
-    edges.sort_unstable();
-    edges.dedup();
-    let how = match rng.random_range(0..4) {
-        0 => Concatenation::Members,
-        1 if steps > 1 => Concatenation::Interleaved(steps),
-        _ => Concatenation::Stretches { edges, has_maps: rng.random() },
-    };
-    let joined = Formula::Concatenated(how, operand.into());
-    match pick(rng, [None, Some("max"), Some("sum"), Some("median"), Some("quantile")]) {
-        Some(name) => {
-            Formula::OverTime(name, pick(rng, [None, Some(Period::Month)]), joined.into())
-        }
-        None => joined,
-    }
-}
-
 impl Concatenation {
-    /// The formula that has the values of this concatenation of `operand`.
-    pub fn equivalent(&self, operand: &Formula) -> Formula {
-        let twice = Formula::Binary("add", operand.clone().into(), operand.clone().into());
-        if *self == Self::Members { twice } else { operand.clone() }
-    }
-
     /// The most parts that may read one chunk of the operand.
     pub fn parts(&self) -> usize {
         match self {

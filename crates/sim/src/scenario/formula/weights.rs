@@ -1,4 +1,4 @@
-//! Random sparse weights for a [`Formula`](super::formula::Formula). They are multiples of a half, so
+//! Random sparse weights for a [`Formula`](super::Formula). They are multiples of a half, so
 //! every sum is exact.
 
 use std::iter;
@@ -8,7 +8,8 @@ use gridshift_formats::{attachment_name, pack_literal};
 use rand::{Rng, RngExt};
 use serde_json::{Value, json};
 
-use crate::scenario::{precision::reduce, random::pick};
+use super::precision::reduce;
+use crate::scenario::random::pick;
 
 /// The elements in one chunk of an attached literal.
 const ATTACHED_CHUNK: usize = 7;

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::{Rng, RngExt};
 use serde_json::{Value, json};
 
-use crate::scenario::{precision::reduce, random::pick};
+use super::precision::reduce;
+use crate::scenario::random::pick;
 
 const DIMS: [&str; 3] = ["time", "lat", "lon"];
 

@@ -1,4 +1,4 @@
-//! The arithmetic of the steps of a [`Formula`](super::formula::Formula), and its precision.
+//! The arithmetic of the steps of a [`Formula`](super::Formula), and its precision.
 
 /// NumPy's type of a value. Two values meet in the greater of their types.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

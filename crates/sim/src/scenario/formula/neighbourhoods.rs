@@ -1,10 +1,8 @@
 //! Random windows along all axes at once, and the filling of gaps from steps nearby.
 
-use gridshift_grid::Period;
-use rand::{Rng, RngExt};
 use serde_json::{Value, json};
 
-use super::{Scenario, formula::Formula, precision::reduce, random::pick, windows::tiled};
+use super::{precision::reduce, windows::tiled};
 
 /// A function of the elements around each one. Its tiles have a halo.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -12,40 +10,13 @@ pub struct Neighbourhood {
     /// A rolling reduction, or `ffill_up_to`, `bfill_up_to` or `interpolate_na`.
     pub(super) name: &'static str,
     /// How many neighbours on each side count, along time, `lat` and `lon`.
-    reach: [usize; 3],
+    pub(super) reach: [usize; 3],
     /// The length of a tile in time, if the request gives one.
-    tile: Option<u64>,
+    pub(super) tile: Option<u64>,
     /// The length of `lon` in the operand.
-    columns: usize,
+    pub(super) columns: usize,
     /// The length of time in the operand.
-    len: u64,
-}
-
-impl Scenario {
-    /// Like [`Self::draw_with_formulas`], but each request has a window along several axes, or fills gaps.
-    pub fn draw_with_neighbourhoods(seed: u64) -> Self {
-        Self::draw_with_requests(seed, |workload, rng| {
-            workload.draw_formulas(rng);
-            workload.formulas = vec![draw(rng, workload.hours, workload.grid.1 as usize)];
-        })
-    }
-}
-
-/// A function of the neighbours of hours or of daily maxima, or its monthly maxima.
-fn draw(rng: &mut impl Rng, hours: u64, columns: usize) -> Formula {
-    let steps = pick(rng, [1, 3, 12]);
-    let (name, reach) = if rng.random_ratio(1, 3) {
-        (pick(rng, ["ffill_up_to", "bfill_up_to", "interpolate_na"]), [steps + 1, 0, 0])
-    } else {
-        let name = pick(rng, ["var", "median", "quantile", "sum", "max"]);
-        (name, pick(rng, [[steps, 0, 0], [1, 1, 0], [1, 1, 1], [0, 1, 2]]))
-    };
-    let tile = pick(rng, [None, Some(100), Some(350)]);
-    let daily = Formula::OverTime("max", Some(Period::Day), Formula::Input.into());
-    let (operand, len) =
-        if rng.random_ratio(1, 3) { (daily, hours.div_ceil(24)) } else { (Formula::Input, hours) };
-    let near = Formula::Near(Neighbourhood { name, reach, tile, columns, len }, operand.into());
-    if rng.random() { Formula::OverTime("max", Some(Period::Month), near.into()) } else { near }
+    pub(super) len: u64,
 }
 
 impl Neighbourhood {

@@ -1,0 +1,362 @@
+//! Turns an authorised submission into a job: plan, check the limits, claim DEST, record.
+//!
+//! **Invariant.** Nothing is written until nothing can be refused any more.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
+use gridshift_scheduler::{Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscribers};
+use gridshift_storage::{Claim, Destination, Location, ReadAccess, ResultMetadata, WriteMode};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{capacity_check::check_capacity, inputs, open_job_limits::OpenJobLimits, results};
+use crate::{
+    CallToken, Caller, Error, JobId, Policy, Submission,
+    auth::OPERATOR,
+    coordinator::{
+        context::CoordinatorContext,
+        jobs::{
+            JobDirectory, PlannedJob, Planner,
+            records::{self, decode_plan, save_job},
+            reference_tables, unsaved,
+        },
+    },
+    election::StoreAccess,
+};
+
+/// A submission that the policy allows.
+pub(super) struct AuthorizedSubmission {
+    pub id: JobId,
+    pub caller: Caller,
+    pub access: ReadAccess,
+    /// The submission, with the locations that the policy has resolved.
+    pub submission: Submission,
+    pub received_at: Instant,
+    /// DEST with its links resolved.
+    pub real_dest: Location,
+    /// What the client will remove or replace, with its links resolved.
+    pub replaced: Vec<Location>,
+    pub token: CallToken,
+    /// The policy as it was when the submission came.
+    pub policy: Policy,
+    /// For a user's job: the granted folder that holds DEST, and the user's account.
+    pub account: Option<(Location, Option<u32>)>,
+}
+
+/// What a submission that is not refused turns out to be.
+enum Prepared {
+    Joined(JobId),
+    /// The user has lost a grant, which the job may or may not need.
+    Outdated,
+    /// A job that is yet to be recorded.
+    New(Box<Job>),
+}
+
+/// Makes jobs of authorised submissions.
+pub(super) struct Acceptor {
+    context: Arc<CoordinatorContext>,
+    directory: Arc<JobDirectory>,
+    planner: Arc<Planner>,
+    /// The user and the bytes of each job that has passed the limits, and is still being recorded.
+    reserved: Mutex<BTreeMap<JobId, (String, u64)>>,
+    /// How many jobs this coordinator has accepted.
+    arrivals: AtomicU64,
+}
+
+impl Acceptor {
+    pub fn new(
+        context: Arc<CoordinatorContext>,
+        directory: Arc<JobDirectory>,
+        planner: Arc<Planner>,
+    ) -> Self {
+        Self {
+            context,
+            directory,
+            planner,
+            reserved: Mutex::default(),
+            arrivals: AtomicU64::default(),
+        }
+    }
+
+    /// Joins an identical job that is running, or records a new one.
+    pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Option<JobId>, Error> {
+        let id = authorized.id;
+        let unversioned = authorized.submission.request.unversioned_function().map(str::to_owned);
+        let joined = match self.prepare(authorized).await {
+            Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Some(id)),
+            Ok(Prepared::Joined(job)) => Ok(Some(job)),
+            Ok(Prepared::Outdated) => Ok(None),
+            Err(error) => Err(match unversioned {
+                Some(function) => with_advice_on_versions(error, &function),
+                None => error,
+            }),
+        };
+        reference_tables::discard(&self.context, id).await;
+        joined
+    }
+
+    /// Stops counting the job `id` as one that is being recorded.
+    pub fn release(&self, id: JobId) {
+        self.reserved.lock().remove(&id);
+    }
+
+    /// Plans the submission. Then joins an identical job, or claims DEST for a new one.
+    async fn prepare(&self, authorized: AuthorizedSubmission) -> Result<Prepared, Error> {
+        let AuthorizedSubmission {
+            id,
+            caller,
+            access,
+            submission,
+            received_at,
+            real_dest,
+            replaced,
+            token,
+            policy,
+            account,
+        } = authorized;
+        let context = &self.context;
+        let PlannedJob { plan, metadata, request_hash: hash, also_read } =
+            self.planner.plan(context, id, (&caller, access), &submission, &replaced).await?;
+        // A user can make planning, and the wait for it, take as long as they like.
+        token.check().await?;
+        if let Caller::User(user) = &caller
+            && load_policy(context, &caller).await?.withdraws_from(user, &policy)
+        {
+            return Ok(Prepared::Outdated);
+        }
+        let plan = decode_plan(&plan, &submission, context.scope.host().stores())?;
+        self.planner.quota().share_of(&caller).check(plan.memory_bytes)?;
+        let (plan, request_hash) = (Arc::new(plan), format!("{hash:032x}"));
+        if submission.sink && plan.physical.has_intermediates() {
+            let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
+            return Err(Error::refused(FailureKind::InvalidRequest, problem));
+        }
+        let user = match &caller {
+            Caller::User(user) => user.clone(),
+            Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
+        };
+        if !submission.sink {
+            let stores = context.scope.host().stores();
+            inputs::check_outside_sources(&submission, &real_dest, stores).await?;
+            inputs::check_are_not_read(&plan, also_read, &replaced, &real_dest, stores).await?;
+        }
+        let dest = context.destination(&submission.dest)?.claiming_for(&user);
+        let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
+        let mode = submission.mode;
+        let admit_user = || results::admit_user(context, &dest, (hash, mode), account.as_ref());
+        if !submission.sink
+            && let request = (request_hash.as_str(), mode, &*plan, &metadata)
+            && let Some(job) = self.join(&dest, &real_dest, request, id, &user).await?
+        {
+            admit_user().await?;
+            return Ok(Prepared::Joined(job));
+        }
+        // A job whose record is not read cannot be joined, and must not be fenced off instead.
+        for claim in self.directory.unloaded.unread_claims() {
+            if !submission.sink && dest.is_open_to(claim).await? {
+                return Err(Error::Overloaded);
+            }
+        }
+        let users = policy.writable().keys().cloned().collect();
+        let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
+        self.reserve(&limits, id, &user, plan.memory_bytes)?;
+        check_capacity(context, &plan).await?;
+
+        let claim = if submission.sink {
+            None
+        } else {
+            // A user's DEST has its links resolved already, and is confined.
+            let checked = if caller == Caller::Operator { &real_dest } else { &submission.dest };
+            context.scope.host().check_shared(checked).await?;
+            context.scope.host().stores().check_writable(checked).await?;
+            results::check_folder_owner(&real_dest, account.as_ref()).await?;
+            let inode = admit_user().await?;
+            let format = gridshift_formats::metadata_format();
+            let confirm = || context.lease.confirm();
+            let claim = match mode {
+                WriteMode::Resume => dest.claim_if(hash, &metadata, id.0, format, confirm).await?,
+                _ => dest.claim_update(hash, &metadata, id.0, format, confirm).await?,
+            };
+            // A submission keeps the generation that an earlier coordinator took for it (journal 1944).
+            if context.lease.term() > 1 && !dest.is_open_to(claim).await? {
+                return Err(Error::Overtaken);
+            }
+            let secret = [0; 2].map(|zero| {
+                if checked.is_confined() { context.scope.host().random() } else { zero }
+            });
+            Some(Claim { inode, secret, ..claim })
+        };
+        let term = context.lease.term();
+        let record = JobRecord {
+            id,
+            place: context.scheduler.read(|scheduler| scheduler.jobs().place_for(&user)).flatten(),
+            user,
+            submission,
+            request_hash,
+            claim,
+            arrival: (term, self.arrivals.fetch_add(1, Relaxed)),
+            real_dest: Some(real_dest),
+            subscribers: Subscribers::default(),
+            deadline: Deadline::default(),
+            crashes: Crashes::default(),
+            running_in_term: self.would_start_at_once().then_some(term),
+            spending: Spending::default(),
+        };
+        Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
+    }
+
+    /// Saves a new `job`, and gives it to the scheduler.
+    async fn record(&self, job: Job) -> Result<(), Error> {
+        let (context, record) = (&self.context, job.record());
+        let saved = async {
+            records::save_claim(&context.store, record).await?;
+            save_job(&context.store, record, job.plan(), job.age(Instant::now())).await
+        };
+        let saved = saved.await;
+        // If another coordinator took over before the save, it has not seen the record. Then this
+        // never returns, and the client submits to that one.
+        context.retry(|| context.lease.confirm()).await;
+        if let Err(error) = saved {
+            return Err(unsaved::take_back(context, record, error).await);
+        }
+        Event::JobAccepted {
+            job: record.id.to_string(),
+            user: record.user.clone(),
+            source: record.submission.source.to_string(),
+            dest: record.submission.dest.to_string(),
+            request: record.submission.request.without_pickles().to_string(),
+            sub_shuffles: job.plan().physical.sub_shuffles(),
+        }
+        .emit();
+        context.scheduler.update(|scheduler, now| scheduler.on_new_jobs(now, [job]));
+        Ok(())
+    }
+
+    /// Durably subscribes `submission` to an active job that runs the same request into the same
+    /// DEST, and returns that job. `None` if there is none.
+    ///
+    /// The job's final check shows that its chunks are current. That cannot see a newer snapshot, so
+    /// a job on an older one is not joined, but replaced.
+    async fn join(
+        &self,
+        dest: &Destination,
+        real_dest: &Location,
+        (request_hash, mode, plan, metadata): (&str, WriteMode, &JobPlan, &ResultMetadata),
+        submission: JobId,
+        user: &str,
+    ) -> Result<Option<JobId>, Error> {
+        let scheduler = &self.context.scheduler;
+        let identical = scheduler.read(|scheduler| {
+            let active = scheduler.jobs().iter().filter(|job| !job.is_ending());
+            let identical = active.filter(|job| {
+                let record = job.record();
+                record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
+                    && record.request_hash == request_hash
+                    && record.submission.mode == mode
+                    // Only its user vouches for a function's version.
+                    && (record.user == user || !record.submission.request.has_functions())
+            });
+            identical
+                .filter_map(|job| Some((job.id(), job.record().claim?, job.plan().clone())))
+                .collect::<Vec<_>>()
+        });
+        for (id, claim, running) in identical.unwrap_or_default() {
+            // A job that has lost its claim is about to fail, and has just not found out yet.
+            if !running.has_snapshots_of(plan) || !dest.is_open_to(claim).await? {
+                continue;
+            }
+            if running.fills_more_than(plan) {
+                let problem = format!(
+                    "job {id} is writing this result with --absent-chunks fill\n  Run the same \
+                     command again when it has ended, or choose another DEST."
+                );
+                return Err(Error::refused(FailureKind::DestConflict, problem));
+            }
+            dest.check_labels(claim, metadata, gridshift_formats::metadata_format()).await?;
+            let joined = scheduler.update(|scheduler, _| {
+                scheduler.active_job_mut(id).map(|job| job.subscribers_mut().join(submission, user))
+            });
+            if joined.flatten().is_some() {
+                self.context.clone().save_record(id).await;
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Counts the job `id`, whose plan takes `bytes`, against the `limits` from now on. Refuses it
+    /// if there are too many open jobs, or they take too much memory.
+    fn reserve(
+        &self,
+        limits: &OpenJobLimits<'_>,
+        id: JobId,
+        user: &str,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        let mut reserved = self.reserved.lock();
+        let mut jobs = reserved.clone();
+        self.context.scheduler.read(|scheduler| {
+            jobs.extend(scheduler.jobs().iter().map(|job| {
+                let bytes = if job.is_ending() { 0 } else { job.plan().memory_bytes };
+                (job.id(), (job.record().user.clone(), bytes))
+            }));
+        });
+        let open = jobs.values().map(|(user, bytes)| (user.as_str(), *bytes));
+        if !limits.admit(open, bytes) || self.directory.unloaded.await_memory() {
+            return Err(Error::Overloaded);
+        }
+        reserved.insert(id, (user.to_owned(), bytes));
+        Ok(())
+    }
+
+    /// Whether a new job would wait for nothing. Its first record can then say that it is running,
+    /// which saves a second write before its work begins.
+    fn would_start_at_once(&self) -> bool {
+        let is_idle = self.context.scheduler.read(|scheduler| {
+            scheduler.jobs().order().is_empty() && !scheduler.members().expects_larger_node()
+        });
+        is_idle == Some(true)
+    }
+}
+
+/// The policy binds only users, so one that cannot be read does not stop the operator.
+pub(super) async fn load_policy(
+    context: &CoordinatorContext,
+    caller: &Caller,
+) -> Result<Policy, Error> {
+    let store = &context.store;
+    let error = match Policy::load(&*store.objects, &store.location).await {
+        Ok(policy) => return Ok(policy),
+        Err(error) => error,
+    };
+    context.hand_over_if_lacking(vec![StoreAccess::Read(store.location.clone())], None, None).await;
+    if *caller != Caller::Operator {
+        return Err(error);
+    }
+    store.report_fault(format!("users cannot submit jobs: {error}"));
+    Ok(Policy::empty(&store.location))
+}
+
+/// Adds the reason to an `error` that says that DEST holds another request's result.
+fn with_advice_on_versions(error: Error, function: &str) -> Error {
+    let mut failure = Failure::from(&error);
+    let is_replaceable = failure.message.to_string().contains("--overwrite");
+    if failure.kind != FailureKind::DestConflict || !is_replaceable {
+        return error;
+    }
+    failure.message = failure.message.then(format!(
+        "\n  Nothing was changed. The function {function} has no version, so what an earlier call \
+         of it has written cannot be taken for current.\n  Compute it again with --overwrite. To \
+         let later calls resume it or keep it, also give gridshift.function(func, version=\"1\")."
+    ));
+    Error::Refused(failure)
+}
