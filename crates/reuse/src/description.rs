@@ -11,7 +11,7 @@ use gridshift_reduce::{Finisher, MinCount, OutputArray, Reduction, StatisticKey,
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
 use gridshift_storage::{
-    BLOCK_BYTES, Cache, CacheKey, CacheUnavailable, RESULT_FORMAT, disk_bytes,
+    ANSWERS_VERSION, BLOCK_BYTES, Cache, CacheKey, CacheUnavailable, disk_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,7 +98,7 @@ impl ResultDescription {
         {
             return None;
         }
-        let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
+        let engine = (env!("CARGO_PKG_VERSION"), ANSWERS_VERSION);
         let family = (engine, source.clone().unconfined().identity(), absent_chunks, encoding);
         let location = source.location();
         let description = Self {

@@ -8,7 +8,7 @@ use gridshift_local_cache::{ArrayKey, CachePlacement, ChunkKey};
 use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle, View};
 use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{AttemptId, Peer};
-use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT, RecentSince};
+use gridshift_storage::{ANSWERS_VERSION, CacheKey, Claim, Location, RecentSince};
 use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,7 @@ impl Task {
         let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
         let input = (arrays, sub_shuffle.input_grid());
         let work = (sub_shuffle.geometry_hash(), pipeline, encoder.identity());
-        postcard::to_stdvec(&(RESULT_FORMAT, input, work)).expect("a task is plain data")
+        postcard::to_stdvec(&(ANSWERS_VERSION, input, work)).expect("a task is plain data")
     }
 
     /// The reader of the task's input chunks. `open` opens one of its arrays.

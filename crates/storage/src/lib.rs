@@ -41,11 +41,11 @@ pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use cipher::Cipher;
 pub use commit::{
-    BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs, Counts, Deletion,
-    Destination, Earlier, EarlierSlots, INTERMEDIATES, KeptFrom, Manifest, ManifestLimits,
-    ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile,
-    ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate, VerifyReport, WriteMode,
-    is_bookkeeping,
+    ANSWERS_VERSION, BOOKKEEPING, CheckpointFolder, CheckpointListing, Claim, Committed, Costs,
+    Counts, Deletion, Destination, Earlier, EarlierSlots, INTERMEDIATES, KeptFrom, Manifest,
+    ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
+    RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate,
+    VerifyReport, WriteMode, is_bookkeeping,
 };
 pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles, UpdateBase};
 pub use error::{Error, Fence, Result, is_bucket_full};

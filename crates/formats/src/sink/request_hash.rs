@@ -1,7 +1,7 @@
 //! Telling whether one job may resume another.
 
 use gridshift_plan::PhysicalPlan;
-use gridshift_storage::{Location, RESULT_FORMAT};
+use gridshift_storage::{ANSWERS_VERSION, Location};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Catalog;
@@ -13,6 +13,6 @@ pub fn request_hash(catalog: &dyn Catalog, plan: &PhysicalPlan, source: &Locatio
     // whoever submits it.
     let all = (source.to_string(), catalog.fingerprint(plan.variables()), plan.identity());
     let mut bytes = postcard::to_stdvec(&all).expect("a plan is plain data");
-    bytes.extend(RESULT_FORMAT.to_le_bytes());
+    bytes.extend(ANSWERS_VERSION.to_le_bytes());
     xxh3_128(&bytes)
 }

@@ -18,6 +18,7 @@ use super::{
         contents::{RecordedContents, ResultContents},
         envelope,
         layout::{self, Revision},
+        versions::{MIN_TRUSTED_FORMAT, RESULT_FORMAT},
     },
 };
 use crate::{
@@ -30,13 +31,6 @@ use crate::{
 pub(super) const MAX_DESCRIPTION_CHARS: usize = 2048;
 /// The largest claim record that is read. It has room for the longest description.
 pub(super) const MAX_CLAIM_BYTES: u64 = 16 << 10;
-
-/// Raise this with any change that alters the bytes of a result. A cached result in another format is
-/// not reused. A DEST in another format is not resumed.
-pub const RESULT_FORMAT: u32 = 7;
-
-/// A result of an earlier format may hold one of the wrong answers in `docs/wrong-answers.md`.
-const MIN_TRUSTED_FORMAT: u32 = 7;
 
 /// A job's right to write to a DEST: its fencing token.
 #[derive(

@@ -73,7 +73,7 @@ use self::client::{DestClient, place::Bucket};
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
     checkpoints::{CheckpointFolder, CheckpointListing},
-    claim::{Claim, RESULT_FORMAT, ResultMetadata},
+    claim::{Claim, ResultMetadata},
     delete::Deletion,
     earlier::{Earlier, EarlierSlots},
     edit::{EditBase, Patch},
@@ -81,6 +81,7 @@ pub use self::{
         layout::{BOOKKEEPING, INTERMEDIATES, is_bookkeeping},
         limits::{ManifestLimits, RecordBudget},
         manifest::{Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged},
+        versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
     repository::{ChunkFile, Head, RepositoryFiles},
     revision::WriteMode,

@@ -7,3 +7,4 @@ mod first_format;
 pub(crate) mod layout;
 pub(crate) mod limits;
 pub(crate) mod manifest;
+pub(crate) mod versions;
