@@ -62,7 +62,7 @@ impl Repository<'_> {
         (origin, message): (&Origin, &str),
         claim: Option<Claim>,
     ) -> Result<Option<SnapshotId>> {
-        self.check_is_writable(tip)?;
+        self.check_allows(tip, &tree.nodes)?;
         let (id, time) = (SnapshotId::random(), self.time_after(tip)?);
         let backup = format!("{HEAD}.{}.{id}", YEAR_3000_MS - time.timestamp_millis());
         let named = tree.nodes.values().flat_map(manifests_of).map(|manifest| {
@@ -99,6 +99,10 @@ impl Repository<'_> {
             self.write_snapshot(&snapshot, &tip.tree, &tree.nodes),
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;
+        match origin {
+            Origin::Run(_) => self.keep_copy_of(&snapshot).await?,
+            Origin::Edit => self.files.set_aside(None).await?,
+        }
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
         let is_swapped = self.files.swap_head(&tip.head, head, claim).await?;
         if Box::pin(self.is_other_program_committing(tip, &id)).await? {

@@ -11,20 +11,29 @@
 mod commit;
 mod edit;
 mod file;
+mod last_run;
 mod listing;
 mod merge;
 mod node;
+mod protection;
 mod references;
 mod result;
 mod tip;
 mod verify;
 
-use gridshift_storage::{Destination, Error, RepositoryFiles};
+use gridshift_storage::{BOOKKEEPING, Destination, Error, RepositoryFiles};
 
 pub use self::result::RunSnapshot;
 
 /// The branch that Gridshift commits to.
 const BRANCH: &str = "main";
+
+/// The key of Gridshift's record of the Icechunk file `id`, in a `folder` of the bookkeeping.
+fn record_key(folder: &str, id: [u8; 12]) -> String {
+    let [first, second] = [&id[..6], &id[6..]]
+        .map(|half| half.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
+    format!("{BOOKKEEPING}/{folder}/{first:012x}.{second:012x}")
+}
 
 /// A DEST that is, or is to be, an Icechunk repository.
 #[derive(Clone, Copy)]

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::try_join;
-use gridshift_storage::{BOOKKEEPING, ChunkFile, Result};
+use gridshift_storage::{ChunkFile, Result};
 use icechunk_format::{
     ChunkId, ChunkIndices, ManifestId, NodeId,
     format_constants::FileTypeBin,
@@ -18,7 +18,12 @@ use icechunk_format::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Repository, file::encode, tip::ManifestFiles};
+use super::{
+    Repository,
+    file::{decompress, encode},
+    record_key,
+    tip::ManifestFiles,
+};
 
 /// The chunks of one array, by their indices.
 pub(super) type Chunks = BTreeMap<ChunkIndices, Chunk>;
@@ -92,9 +97,13 @@ pub(super) fn manifest_id(node: &NodeId, chunks: &Chunks) -> ManifestId {
 
 /// The key of the checksums of the manifest `id`: 8 bytes for each of its chunks in order, and 0 for none.
 fn checksums_key(id: &ManifestId) -> String {
-    let [first, second] = [&id.0[..6], &id.0[6..]]
-        .map(|half| half.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
-    format!("{BOOKKEEPING}/checksums/{first:012x}.{second:012x}")
+    record_key("checksums", id.0)
+}
+
+/// The key of the [`Repository::values_digest`] of a coordinate's manifest `id`. It outlasts the manifest,
+/// which garbage collection removes once xarray has written the coordinate again.
+fn digest_key(id: &ManifestId) -> String {
+    checksums_key(id) + ".contents"
 }
 
 impl Repository<'_> {
@@ -108,6 +117,11 @@ impl Repository<'_> {
     ) -> Result<(ManifestRef, ManifestFileInfo)> {
         let id = manifest_id(node, &chunks);
         let reference = ManifestRef { object_id: id.clone(), extents };
+        if let (1, Some(ChunkPayload::Inline(bytes))) =
+            (chunks.len(), chunks.values().next().map(|chunk| &chunk.payload))
+        {
+            self.files.write(&digest_key(&id), self.digest_of(bytes)).await?;
+        }
         if let Some(info) = known.get(&id) {
             return Ok((reference, info.clone()));
         }
@@ -138,6 +152,33 @@ impl Repository<'_> {
         };
         try_join!(self.files.write(&key, bytes), write_checksums)?;
         Ok((reference, info))
+    }
+
+    fn digest_of(self, chunk: &[u8]) -> Bytes {
+        let values = decompress(chunk, self.max_file_bytes());
+        Bytes::copy_from_slice(&xxh3_128(values.as_deref().unwrap_or(chunk)).to_le_bytes())
+    }
+
+    /// A digest of the one chunk that `manifest` holds of the array `node`, however that is compressed.
+    /// `None` if the chunk cannot be read.
+    pub(super) async fn values_digest(
+        self,
+        node: &NodeId,
+        manifest: &ManifestRef,
+    ) -> Result<Option<Bytes>> {
+        let key = digest_key(&manifest.object_id);
+        if let Some(digest) = self.files.read(&key, size_of::<u128>() as u64).await? {
+            return Ok(Some(digest));
+        }
+        let chunk = self.read_manifest(node, manifest).await?.into_values().next();
+        let bytes = match chunk.map(|chunk| chunk.payload) {
+            Some(ChunkPayload::Inline(bytes)) => Some(bytes),
+            Some(ChunkPayload::Ref(file)) => {
+                self.files.read(&format!("chunks/{}", file.id), self.max_file_bytes()).await?
+            }
+            _ => None,
+        };
+        Ok(bytes.map(|bytes| self.digest_of(&bytes)))
     }
 
     /// The chunks of the array `node` that `manifest` holds.

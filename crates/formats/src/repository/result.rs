@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{Claim, Error, Result, ResultMetadata, Staged};
 use icechunk_format::{
     ChunkId, ChunkIndices, SnapshotId,
-    manifest::{ChunkPayload, ManifestRef},
+    manifest::ManifestRef,
     snapshot::{ManifestFileInfo, NodeSnapshot},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +15,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     Repository,
     commit::MAX_ATTEMPTS,
-    file::decompress,
     merge::merge,
     node::{Nodes, ZarrKey, add_manifests, manifests_of, new_node},
     references::{Chunk, Chunks, full_boxes, indices_in, manifest_id},
@@ -100,7 +99,11 @@ impl Repository<'_> {
                 Ok(None) => {}
                 // What seems damaged may have been replaced by a later job.
                 Err(error) => {
-                    return self.files.check_is_latest(Some(run.claim)).await.and(Err(error));
+                    self.files.check_is_latest(Some(run.claim)).await?;
+                    if let Error::Occupied { .. } = error {
+                        self.files.set_aside(Some(run.claim)).await?;
+                    }
+                    return Err(error);
                 }
             }
         }
@@ -211,12 +214,8 @@ impl Repository<'_> {
 
     /// Adds to `nodes` what others have committed since the last run.
     async fn keep_work_of_others(self, nodes: &mut Nodes, tip: &Tip) -> Result<Kept> {
-        let (earlier, Run { kept, .. }) = match tip.last_run() {
-            Some((id, run)) if id == tip.id() => (None, run),
-            Some((id, run)) => (Some(self.tree(id).await?), run),
-            None => (Some(Tree::default()), Run::default()),
-        };
-        let base = &earlier.as_ref().unwrap_or(&tip.tree).nodes;
+        let last = self.last_run(tip).await?.unwrap_or_default();
+        let (base, kept) = (&last.tree.nodes, last.run.kept);
         let mut theirs = tip.tree.nodes.clone();
         for (path, node) in &mut theirs {
             if let Some(written) = base.get(path).filter(|_| !kept.nodes.contains(path))
@@ -239,24 +238,8 @@ impl Repository<'_> {
         if old == new || old.extents != new.extents || indices_in(&old.extents).nth(1).is_some() {
             return Ok(false);
         }
-        let only_chunk = |node, manifest| async move {
-            let chunks = self.read_manifest(node, manifest).await?;
-            Ok::<_, Error>(chunks.into_values().next().map(|chunk| chunk.payload))
-        };
-        let Some(ChunkPayload::Inline(old)) = only_chunk(&written.id, old).await? else {
-            return Ok(false);
-        };
-        let new = match only_chunk(&now.id, new).await? {
-            Some(ChunkPayload::Inline(bytes)) => Some(bytes),
-            Some(ChunkPayload::Ref(file)) => {
-                self.files.read(&format!("chunks/{}", file.id), self.max_file_bytes()).await?
-            }
-            _ => None,
-        };
-        let values = |chunk: &[u8]| decompress(chunk, self.max_file_bytes()).ok();
-        Ok(new.is_some_and(|new| {
-            old == new || values(&old).is_some_and(|old| Some(old) == values(&new))
-        }))
+        let old = self.values_digest(&written.id, old).await?;
+        Ok(old.is_some() && old == self.values_digest(&now.id, new).await?)
     }
 
     fn conflict(self, tip: &Tip, why: &str) -> Error {

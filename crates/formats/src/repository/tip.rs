@@ -6,9 +6,9 @@ use gridshift_storage::{Head, Result};
 use icechunk_format::{
     IcechunkResult, ManifestId, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
     format_constants::FileTypeBin,
-    repo_info::{RepoAvailability, RepoInfo},
+    repo_info::RepoInfo,
     serializers::{deserialize_repo_info, deserialize_snapshot},
-    snapshot::{ManifestFileInfo, SnapshotInfo},
+    snapshot::{ManifestFileInfo, Snapshot, SnapshotInfo, SnapshotProperties},
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,17 +52,28 @@ pub(super) struct Kept {
 }
 
 impl Origin {
-    /// `None` if another program has written `snapshot`.
-    pub fn of(snapshot: &SnapshotInfo) -> Option<Self> {
-        Self::deserialize(snapshot.metadata.get(ORIGIN_KEY)?).ok()
+    /// `None` if another program has written the snapshot with this `metadata`.
+    pub fn of(metadata: &SnapshotProperties) -> Option<Self> {
+        Self::deserialize(metadata.get(ORIGIN_KEY)?).ok()
     }
 }
 
 /// What a snapshot holds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Tree {
     pub nodes: Nodes,
     pub manifests: ManifestFiles,
+}
+
+impl Tree {
+    pub fn of(snapshot: &Snapshot) -> IcechunkResult<Self> {
+        let nodes = snapshot.iter().map(|node| {
+            node.map(|node| (node.path.as_str().trim_start_matches('/').to_owned(), node))
+        });
+        let files = snapshot.manifest_files().map(|file| file.map(|own| (own.id.clone(), own)));
+        let nodes = nodes.collect::<IcechunkResult<_>>()?;
+        Ok(Self { nodes, manifests: files.collect::<IcechunkResult<_>>()? })
+    }
 }
 
 /// One version of the head, with its snapshot of the main branch.
@@ -79,24 +90,16 @@ impl Tip {
         &self.history[0].id
     }
 
-    /// The newest snapshot that a job has made.
-    pub fn last_run(&self) -> Option<(&SnapshotId, Run)> {
-        self.history.iter().find_map(|snapshot| match Origin::of(snapshot)? {
-            Origin::Run(run) => Some((&snapshot.id, run)),
-            Origin::Edit => None,
-        })
-    }
-
     /// The snapshot that the job with this id has made.
     pub fn snapshot_of(&self, job: &str) -> Option<&SnapshotId> {
-        let is_its = |snapshot: &&SnapshotInfo| matches!(Origin::of(snapshot), Some(Origin::Run(run)) if run.job == job);
+        let is_its = |snapshot: &&SnapshotInfo| matches!(Origin::of(&snapshot.metadata), Some(Origin::Run(run)) if run.job == job);
         self.history.iter().find(is_its).map(|snapshot| &snapshot.id)
     }
 }
 
 impl Repository<'_> {
     /// `None` if the repository has yet to be created.
-    async fn head(self) -> Result<Option<(Head, RepoInfo)>> {
+    pub(super) async fn head(self) -> Result<Option<(Head, RepoInfo)>> {
         let Some(head) = self.files.head(self.max_file_bytes()).await? else { return Ok(None) };
         let info =
             self.decode((HEAD, FileTypeBin::RepoInfo), &head.bytes, deserialize_repo_info)?;
@@ -119,40 +122,7 @@ impl Repository<'_> {
         if id.is_initial() {
             return Ok(Tree::default());
         }
-        let parse = |version, buffer| {
-            let snapshot = deserialize_snapshot(version, buffer)?;
-            let nodes = snapshot.iter().map(|node| {
-                node.map(|node| (node.path.as_str().trim_start_matches('/').to_owned(), node))
-            });
-            let files = snapshot.manifest_files().map(|file| file.map(|own| (own.id.clone(), own)));
-            let nodes = nodes.collect::<IcechunkResult<_>>()?;
-            Ok(Tree { nodes, manifests: files.collect::<IcechunkResult<_>>()? })
-        };
+        let parse = |version, buffer| Tree::of(&deserialize_snapshot(version, buffer)?);
         self.read((&format!("snapshots/{id}"), FileTypeBin::Snapshot), parse).await
-    }
-
-    /// Refuses a repository that its owner has made read-only.
-    pub(super) fn check_is_writable(self, tip: &Tip) -> Result<()> {
-        match self.interpret(HEAD, || tip.info.status())?.availability {
-            RepoAvailability::Online => Ok(()),
-            RepoAvailability::ReadOnly => Err(self.refusal("has been made read-only")),
-        }
-    }
-
-    /// Refuses to delete a repository that holds the work of another program, on any branch.
-    pub async fn check_may_be_deleted(self) -> Result<()> {
-        // A deletion that has begun may have left any file in the head's place.
-        if !self.dest.holds_result().await? {
-            return Ok(());
-        }
-        let Some((_, info)) = self.head().await? else { return Ok(()) };
-        let all: Vec<_> = self.interpret(HEAD, || info.all_snapshots()?.collect())?;
-        let is_foreign = |own: &&SnapshotInfo| !own.is_initial() && Origin::of(own).is_none();
-        all.iter().find(is_foreign).map_or(Ok(()), |SnapshotInfo { id, .. }| {
-            Err(self.refusal(format!(
-                "is not deleted: another program has committed the snapshot {id}, which \
-                 `gridshift delete --force` would delete too"
-            )))
-        })
     }
 }

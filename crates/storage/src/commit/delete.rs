@@ -133,6 +133,7 @@ impl Destination {
         let id = claim.as_ref().map(|claim| claim.id);
         let is_guest = claim.as_ref().is_some_and(|claim| claim.is_guest);
         if let Some(id) = id.filter(|_| !is_guest) {
+            self.check_is_not_renamed().await?;
             if !options.is_forced {
                 self.check_can_revoke_uploads().await?;
             }

@@ -145,7 +145,17 @@ impl Deleter<'_> {
                 previous = keys;
             }
         }
-        Ok(())
+        let Right::Trash(trash) = self.right else { return Ok(()) };
+        if !self.check_claim().await? {
+            return Ok(());
+        }
+        let trash = Arc::clone(trash);
+        let sweep = move || {
+            repository::FOLDERS.into_iter().chain([""]).try_for_each(|folder| {
+                if_found(trash.remove_temporaries(folder, repository::is_repository_key)).map(drop)
+            })
+        };
+        self.dest.client.blocking("delete", &Path::default(), sweep).await
     }
 
     /// On a file system, removes the empty folders below `top`.

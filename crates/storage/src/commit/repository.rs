@@ -4,6 +4,7 @@
 //! repo                    the head, which names the snapshot of each branch. Only it ever changes
 //! chunks/ID               written by an owner, and never moved
 //! manifests/ snapshots/ transactions/ overwritten/
+//! __gridshift/contents/   a copy of each run's snapshot, which outlasts its expiry
 //! __gridshift/outline/    the metadata and coordinates that the next snapshot is to have
 //! __gridshift/staged/ID   on a file system, a head that is about to be renamed to `repo`
 //! ```
@@ -11,7 +12,7 @@
 //! Claims, generations and slots are those of any DEST. The contents of Icechunk's files are the
 //! business of `gridshift-formats`.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
 use object_store::{PutMode, UpdateVersion, path::Path};
@@ -22,9 +23,15 @@ use super::{
     client::{
         CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, listing::ListedChild, place::version_of,
     },
-    records::layout::{self, Revision, SlotId},
+    records::{
+        layout::{self, Revision, SlotId},
+        limits::MAX_GENERATIONS,
+    },
 };
-use crate::{Fence, Location, Problem, ProblemKind, Result, fs::OpenRoot};
+use crate::{
+    Fence, Location, Problem, ProblemKind, Result,
+    fs::{OpenRoot, if_found},
+};
 
 const HEAD: &str = "repo";
 /// The names that every repository has: those of its head, and of its first, empty snapshot.
@@ -107,6 +114,16 @@ pub(super) fn staged_heads() -> Path {
     layout::bookkeeping().join("staged")
 }
 
+/// An empty file, which says that the job of `generation` has been [set aside](RepositoryFiles::set_aside).
+fn set_aside_key(id: u64, generation: u32) -> Path {
+    layout::generations(id).join(format!("{generation}.edit"))
+}
+
+/// Whether `key` is the name of a file of a repository.
+pub(super) fn is_repository_key(key: &str) -> bool {
+    REUSED_KEYS.contains(&key) || has_unique_name(&key.into())
+}
+
 /// Whether `key`, which lies in one of the [`FOLDERS`], has a name that Icechunk gives only once.
 pub(super) fn has_unique_name(key: &Path) -> bool {
     let id = key.filename().and_then(|name| name.rsplit('.').next()).unwrap_or_default();
@@ -128,6 +145,16 @@ impl Destination {
                 ListedChild::Object { key, .. } => [HEAD, SETTINGS].contains(&key.as_ref()),
                 ListedChild::Folder(folder) => FOLDERS.contains(&folder.as_ref()),
             }
+    }
+
+    /// Refuses a repository that has lost the ending of its name, and would pass for plain Zarr.
+    pub(super) async fn check_is_not_renamed(&self) -> Result<()> {
+        if self.repository().is_none()
+            && !self.client.first_keys(&OUTLINE.into(), 1, |_| true).await?.is_empty()
+        {
+            return Err(self.occupied("is a repository, whose name must end in .icechunk".into()));
+        }
+        Ok(())
     }
 
     fn is_referenced(&self, key: &str) -> bool {
@@ -182,10 +209,58 @@ impl RepositoryFiles<'_> {
     /// The head, unless the repository has yet to be created. It may have up to `max_bytes`.
     pub async fn head(self, max_bytes: u64) -> Result<Option<Head>> {
         let (client, key) = (&self.0.client, Path::from(HEAD));
+        self.revalidate_names().await?;
         // If the bytes are newer than the version, the swap fails.
         let Some((seen, _)) = client.describe(&key).await? else { return Ok(None) };
         let bytes = client.read(&key, max_bytes).await?;
         Ok(bytes.map(|bytes| Head { bytes, version: version_of(&seen) }))
+    }
+
+    /// Opens DEST's folder, which makes an NFS client ask the server whether its names have changed
+    /// (close-to-open consistency, see nfs(5)). Otherwise `repo` can name a replaced head for a minute.
+    async fn revalidate_names(self) -> Result<()> {
+        let open = |root: io::Result<OpenRoot>| if_found(root.and_then(|root| root.open_folder()));
+        self.0.client.in_folder("open", open).await.map(drop)
+    }
+
+    /// Records that the main branch may go on without the job of `claim`, or with `None` without the
+    /// last job. Once an edit or another program has changed the result, no rerun could finish that job.
+    pub async fn set_aside(self, claim: Option<Claim>) -> Result<()> {
+        let job = match claim {
+            Some(claim) => Some((claim.id, claim.generation)),
+            None => self.last_generation().await?,
+        };
+        let Some((id, generation)) = job else { return Ok(()) };
+        self.0.client.write(&set_aside_key(id, generation), Bytes::new()).await
+    }
+
+    /// Whether the last job has been [set aside](Self::set_aside).
+    pub async fn is_last_job_set_aside(self) -> Result<bool> {
+        let Some((id, generation)) = self.last_generation().await? else { return Ok(false) };
+        Ok(self.0.client.len(&set_aside_key(id, generation)).await?.is_some())
+    }
+
+    /// The id of the claim and its last generation, if a job has run.
+    async fn last_generation(self) -> Result<Option<(u64, u32)>> {
+        let Some(id) = self.0.claim_id().await? else { return Ok(None) };
+        let number = |child| match child {
+            ListedChild::Object { key, .. } => key.filename()?.parse::<u32>().ok(),
+            ListedChild::Folder(_) => None,
+        };
+        let all =
+            self.0.client.list(&layout::generations(id), MAX_GENERATIONS.into(), number).await?;
+        Ok(all.into_iter().max().map(|last| (id, last)))
+    }
+
+    /// The keys under `folder` that are `wanted`.
+    pub async fn keys_in(
+        self,
+        folder: &str,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<BTreeSet<String>> {
+        let (folder, wanted) = (Path::from(folder), |key: &Path| wanted(key.as_ref()));
+        let keys = self.0.client.first_keys(&folder, usize::MAX, wanted).await?;
+        Ok(keys.into_iter().map(String::from).collect())
     }
 
     /// Writes the head of an empty repository, unless there is a head.
@@ -223,6 +298,7 @@ impl RepositoryFiles<'_> {
         }
         let swap = async {
             self.check_is_latest(claim).await?;
+            self.revalidate_names().await?;
             let standing = client.checksum(&head, old.bytes.len() as u64).await?;
             let (from, expected) = (staged.clone(), old.bytes.clone());
             let replace = move |root: io::Result<OpenRoot>| {

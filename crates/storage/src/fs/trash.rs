@@ -110,6 +110,17 @@ impl Trash {
         Ok(())
     }
 
+    /// Removes the temporary files that killed writers have left in `folder`, for keys that are `own`.
+    pub fn remove_temporaries(&self, folder: &str, own: fn(&str) -> bool) -> io::Result<()> {
+        for name in self.root.find(folder)?.names(is_unfinished)? {
+            let key = key_in(folder, &name?);
+            if key.split_once('#').is_some_and(|(target, _)| own(target)) {
+                self.remove(&key, None)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Like [`Self::tidy`] for all of the result's own folders. Jobs may be writing among the bookkeeping.
     pub fn tidy_outside_bookkeeping(&self, depth: u32) -> io::Result<()> {
         for name in self.root.find("")?.names(|_| true)? {

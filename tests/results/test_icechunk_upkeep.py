@@ -1,0 +1,173 @@
+"""An Icechunk result whose owner expires, collects, protects or copies it."""
+
+import datetime
+import shutil
+
+import icechunk
+import pytest
+import zarr
+
+import gridshift as gs
+from support import files, gridshift, tree_hashes
+from support.data.archives import chunk_path, weather, write
+from support.data.repositories import commit, read, repository, snapshots
+from support.faults import Held
+
+MIN, MAX = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
+MONTHS = weather().t2m.resample(time="MS")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def dest(cluster, source, tmp_path):
+    cluster.run(source, path := tmp_path / "out.icechunk", *MIN)
+    return path
+
+
+def expire(dest, collect=True):
+    now = datetime.datetime.now(datetime.UTC)
+    assert repository(dest).expire_snapshots(now)
+    if collect:
+        repository(dest).garbage_collect(now)
+
+
+def add_mask(dest):
+    with commit(dest) as store:
+        mask = weather().t2m[0].drop_vars("time").rename("mask")
+        mask.to_zarr(store, mode="a", consolidated=False)
+
+
+def add_title(dest):
+    with commit(dest) as store:
+        zarr.open_group(store).attrs["title"] = "theirs"
+
+
+def correct_january(dest):
+    january = gs.source(dest).isel(time=[0])
+    january.assign(t2m=january.t2m.clip(0, 1)).to_zarr(dest, region="auto", threads=1)
+
+
+@pytest.mark.parametrize("theirs", [add_mask, add_title])
+@pytest.mark.parametrize("then", ["update", "edit"])
+def test_delete_spares_the_work_of_others_after_expiry(cluster, source, dest, theirs, then):
+    theirs(dest)
+    if then == "update":
+        cluster.run(source, dest, *MAX, "--update")
+    else:
+        correct_january(dest)
+    expire(dest)
+    before = tree_hashes(dest)
+    for flags in ([], ["--cluster", cluster.location]):
+        assert "another program" in gridshift("delete", dest, *flags, status=2)["error"]
+    assert tree_hashes(dest) == before
+
+
+@pytest.mark.parametrize("has_copies", [True, False])
+def test_an_edited_result_verifies_and_is_deleted_after_expiry(dest, has_copies):
+    if not has_copies:
+        shutil.rmtree(dest / "__gridshift/contents", ignore_errors=True)
+    correct_january(dest)
+    expire(dest)
+    assert not gridshift("verify", dest)["warnings"]
+    gridshift("delete", dest)
+    assert not dest.exists()
+
+
+@pytest.mark.parametrize("has_copies", [True, False])
+def test_an_update_keeps_the_work_of_others_after_expiry(cluster, source, dest, has_copies):
+    if not has_copies:
+        shutil.rmtree(dest / "__gridshift/contents", ignore_errors=True)
+    for theirs in (add_mask, add_title):
+        theirs(dest)
+        expire(dest, collect=has_copies)
+    assert "Another program" in gridshift("verify", dest)["warnings"][0]
+    assert cluster.run(source, dest, *MIN, "--update")["bytes_read"] == 0
+    cluster.run(source, dest, *MAX, "--update")
+    stored = read(dest)
+    assert stored.t2m.equals(MONTHS.max())
+    assert (stored.title, stored["mask"].dims) == ("theirs", ("lat", "lon"))
+
+
+def test_an_update_still_notices_an_edit_after_expiry(cluster, source, dest):
+    correct_january(dest)
+    expire(dest)
+    assert "/t2m has been changed" in cluster.run(source, dest, *MIN, "--update", status=2)["error"]
+
+
+@pytest.mark.parametrize(
+    ("flag", "update"),
+    [
+        ("commit", MAX),
+        ("update_chunks", MAX),
+        ("update_array_metadata", MAX),
+        ("update_group_metadata", (*MIN, "--attr=title=new")),
+        ("create_new_nodes", ("--by=month", "--reduce=quantile:0.5")),
+    ],
+)
+def test_a_change_that_the_owner_has_turned_off_is_refused(cluster, source, dest, flag, update):
+    repository(dest).set_feature_flag(flag, False)
+    assert f"`{flag}`" in cluster.run(source, dest, *update, "--update", status=None)["error"]
+    assert len(snapshots(dest)) == 1
+    gridshift("verify", dest)
+    repository(dest).set_feature_flag(flag, None)
+    cluster.run(source, dest, *update, "--update")
+    assert len(snapshots(dest)) == 2
+
+
+def test_a_flag_stops_only_the_changes_that_it_names(cluster, source, dest):
+    repository(dest).set_feature_flag("delete_nodes", False)
+    correct_january(dest)
+    refused = cluster.run(source, dest, "--reduce=max", "--overwrite", status=1)
+    assert "`delete_nodes`" in refused["error"]
+
+
+@pytest.mark.parametrize("protection", ["read-only", "commit", "delete_nodes"])
+def test_a_protected_repository_is_deleted_only_by_force(dest, protection):
+    if protection == "read-only":
+        repository(dest).set_status(icechunk.RepoStatus(icechunk.RepoAvailability.read_only))
+    else:
+        repository(dest).set_feature_flag(protection, False)
+    assert protection in gridshift("delete", dest, status=2)["error"]
+    assert read(dest).t2m.equals(MONTHS.min())
+    gridshift("delete", dest, "--force")
+    assert not dest.exists()
+
+
+@pytest.mark.parametrize("ending", ["fails", "is cancelled"])
+def test_a_result_verifies_after_an_edit_has_overtaken_an_update(cluster, source, dest, ending):
+    other = write(weather(), source.with_name("other.zarr"), {"time": 73})
+    with Held(chunk_path(other, 3)) as held:
+        job = cluster.submit(other, dest, *MAX, "--update")
+        held.wait_for_reader()
+        correct_january(dest)
+        if ending == "is cancelled":
+            gridshift("cancel", cluster.location, job)
+    assert cluster.wait(job, status=None)["state"] != "committed"
+    assert read(dest).t2m[0].max() == 1
+    gridshift("verify", dest)
+
+
+def test_a_copy_without_the_ending_is_not_half_deleted(dest):
+    before = tree_hashes(copy := shutil.copytree(dest, dest.with_suffix(".bak")))
+    for flags in ([], ["--force"]):
+        assert ".icechunk" in gridshift("delete", copy, *flags, status=2)["error"]
+    assert tree_hashes(copy) == before
+
+
+def test_delete_removes_the_temporary_files_of_killed_writers(dest):
+    for file in (dest / "repo", min(files(dest / "chunks")), min(files(dest / "snapshots"))):
+        shutil.copy(file, f"{file}#123")
+    (notes := dest / "chunks/notes#1").write_text("mine")
+    gridshift("delete", dest)
+    assert [path for path in dest.rglob("*") if path.is_file()] == [notes]
+
+
+def test_the_folder_is_opened_before_the_head_so_that_nfs_looks_again(dest, tmp_path):
+    strace = ("strace", "-f", "-y", "-s999", f"-o{tmp_path}/calls", "--trace=%file")
+    gridshift("snapshot", dest, wrapper=strace)
+    before_head, _ = (tmp_path / "calls").read_text().split(f"{dest}/repo", 1)
+    assert f'<{dest}>, ".", O_RDONLY' in before_head
