@@ -285,6 +285,13 @@ def test_what_a_package_keeps_for_itself_is_no_setting(project):
     assert project.run(f"{script}model.scale()", files, seed="2") == "2.0"
 
 
+def test_the_order_of_a_packages_small_sets_is_no_setting(project):
+    picks = "".join(f"FIRST_{n} = next(iter(set(['north{n}', 'south{n}'])))\n" for n in range(100))
+    files = {"site-packages/model.py": picks + MODEL}
+
+    assert project.run("import model\ndef f(): return model.scale()\n", files) == "2.0"
+
+
 @pytest.mark.parametrize(
     ("flag", "decorator", "load"),
     [("initialized", "", "load"), ("_done", "", "_setup"), ("_done", "@functools.cache", "load")],

@@ -8,6 +8,7 @@ What fails or varies on either side shows nothing.
 from __future__ import annotations
 
 import contextlib
+import functools
 import itertools
 import os
 import pickle
@@ -31,6 +32,8 @@ _RANGES = ((1, 100, 0), (230, 320, 0), (-2, 2, 0), (0, 30, 0.2))
 _PARTS = 8
 _TIMEOUT_S = 120
 _REPEATS = 8
+_FURTHER_HASH_SEEDS = range(4, 17)
+"""With the first three seeds, these leave one set of two strings in 30,000 always in one order."""
 _FORK_SPARE_S = 10
 """A fork gets this and five times a new process's time. It may wait for a thread that it lacks."""
 
@@ -44,25 +47,32 @@ def blocks(sample: Sample, real: Block | None) -> list[Block]:
 def differences(pickled: Pickled, blocks: Sequence[Block]) -> list[int | str]:
     """The blocks, and the packages' globals, that are always one way here and another on a node."""
     places = editable_places(pickled.required_packages)
+    seeds = _FURTHER_HASH_SEEDS if pickled.unfamiliar_packages else ()
     # If the function crashes or hangs, the globals can still be compared.
     for called_on in (blocks, []) if blocks else ([],):
         with contextlib.suppress(OSError, EOFError, pickle.PickleError, subprocess.SubprocessError):
-            return _compare((pickled.text, called_on, pickled.compared_packages, places))
+            return _compare((pickled.text, called_on, pickled.compared_packages, places), seeds)
     return []
 
 
-def _compare(request: Sequence[Any]) -> list[int | str]:
+def _compare(request: Sequence[Any], further_hash_seeds: Sequence[int]) -> list[int | str]:
+    observe = functools.partial(trial.in_new_process, "observe", inherited=INHERITED_VARIABLES)
     began = time.monotonic()
-    new = [trial.in_new_process("observe", (*request, 1), _TIMEOUT_S, INHERITED_VARIABLES)]
+    new = [observe((*request, 1), _TIMEOUT_S)]
     limit_s = _FORK_SPARE_S + 5 * (time.monotonic() - began)
     here = [_observe_in_fork((*request, 1), limit_s)]
     # Random numbers, the time, and the number of threads each make one of the sides vary.
-    for has_threads in (True, False):
+    for hash_seed, has_threads in ((2, True), (3, False)):
         if not _disagreements(here, new):
             return []
         repeated = (*request, _REPEATS), _REPEATS * limit_s
         here.append(_observe_in_fork(*repeated))
-        new.append(trial.in_new_process("observe", *repeated, INHERITED_VARIABLES, has_threads))
+        new.append(observe(*repeated, has_threads=has_threads, hash_seed=hash_seed))
+    # So does the order of a set. The seeds are fixed, so that the verdict is no matter of chance.
+    for hash_seed in further_hash_seeds:
+        if not _disagreements(here, new):
+            return []
+        new.append(observe((*request, 1), _TIMEOUT_S, hash_seed=hash_seed))
     return _disagreements(here, new)
 
 

@@ -81,7 +81,7 @@ class Trial(NamedTuple):
 
 
 def in_new_process(
-    task: str, arguments: Sequence[Any], timeout_s: float, inherited: str, has_threads: bool = False
+    task: str, arguments: Sequence[Any], timeout_s: float, inherited: str, has_threads: bool = False, hash_seed: int = 1
 ) -> Any:
     """Runs this file's function `task` with only the `inherited` variables of the environment.
 
@@ -89,6 +89,7 @@ def in_new_process(
     """
     environment = {name: os.environ[name] for name in inherited.split() if name in os.environ}
     environment |= {"ARROW_DEFAULT_MEMORY_POOL": "system", **({} if has_threads else _ONE_THREAD)}
+    environment["PYTHONHASHSEED"] = str(hash_seed)
     # Files, because the workers of a pool that the function keeps would hold pipes open.
     with TemporaryFile() as exchange, TemporaryFile("w+", errors="replace") as output:
         pickle.dump((task, arguments), exchange)
