@@ -68,6 +68,17 @@ CHANGES = {
     "set": ('names={"north", ', "names={"),
     "values": ("[1.0, 2.0]", "[1.0, 3.0]"),
     "labels": ('"high"', '"top"'),
+    "code": ("values.max(axis)", "values.min(axis)"),
+    "constant": ("depth(3)", "depth(4)"),
+    "default of a function that it calls": ("step=1", "step=2"),
+    "closure": ("make(1)", "make(2)"),
+    "global array": ("arange(5.0)", "arange(6.0)"),
+    "global set": (', "west"', ""),
+    "method": ("values + self.by", "values - self.by"),
+    "field of an object": ("Shift(0.5)", "Shift(1.5)"),
+    "member of an enumeration": ("LOW = 1", "LOW = 2"),
+    "global of another module": ("SCALE = 2", "SCALE = 3"),
+    "code of another module": ("values * SCALE", "values / SCALE"),
 }
 
 
@@ -94,7 +105,7 @@ def test_the_same_function_resumes_from_other_files_and_lines(done, cluster, tmp
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_another_version_or_argument_is_another_request(change, done, cluster, tmp_path):
+def test_another_version_code_or_argument_is_another_request(change, done, cluster, tmp_path):
     old, new = CHANGES[change]
     assert old in SCRIPT + HELPERS
 

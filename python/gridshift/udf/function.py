@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, comparison, pickling, trial
+from gridshift.udf import adapters, comparison, identity, pickling, trial
 from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
 
 _SPARE_BYTES = 64 << 20
@@ -106,7 +106,7 @@ class Function:
         return {
             "name": self.name,
             "version": self.version,
-            "fingerprint": "" if self.version is None else pickling.fingerprint(given),
+            "fingerprint": "" if self.version is None else identity.fingerprint(given),
             "pickle": pickled.text,
             "python": sys.executable,
             "memory_bytes": memory_bytes,
@@ -153,7 +153,7 @@ def function(
     version
         Your name for the state of its code, its globals, its packages' settings and the files that
         it reads. Change it whenever one of those changes. A job resumes, or takes a finished result
-        for current, only with the same version and the same arguments. Without one it never does.
+        for current, only with the same version, code and arguments, and never without a version.
     setup
         Called without arguments in each process that will run `func`, to make settings there.
     environment

@@ -1,4 +1,4 @@
-"""Turns a function into the text that a plan holds, and its arguments into a fingerprint."""
+"""Turns a function into the text that a plan holds."""
 
 from __future__ import annotations
 
@@ -6,7 +6,6 @@ import base64
 import contextlib
 import dis
 import functools
-import hashlib
 import importlib
 import io
 import linecache
@@ -24,7 +23,6 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
-import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
 from gridshift.errors import RequestRefused
@@ -102,40 +100,6 @@ def _dumps(
     return Pickled(base64.b64encode(zlib.compress(outer)).decode(), unfamiliar, compared, required)
 
 
-def fingerprint(value: Any) -> str:
-    """A hash of the data in `value` that is the same in every process. Code counts by its name."""
-    pickler = _DataPickler(written := io.BytesIO())
-    pickler.fast = True  # A memo would tell equal objects from identical ones.
-    try:
-        pickler.dump(value)
-    except (RecursionError, ValueError, pickle.PicklingError):  # It refers to itself.
-        return os.urandom(16).hex()
-    return hashlib.sha256(written.getvalue()).hexdigest()[:32]
-
-
-class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Leaves out code, and all that depends on how or where values are held."""
-
-    def persistent_id(self, value: Any) -> Any:
-        if isinstance(value, ModuleType):
-            return value.__name__
-        if callable(value) and not isinstance(value, functools.partial):
-            return str(getattr(value, "__name__", type(value).__name__))
-        if isinstance(value, set | frozenset):
-            return sorted(map(fingerprint, value))
-        if isinstance(value, xr.DataArray):
-            return value.name, value.variable, dict(value.coords.variables)
-        if isinstance(value, xr.Dataset):
-            return dict(value.variables), value.attrs
-        if isinstance(value, xr.Variable):
-            return value.dims, value.values, value.attrs
-        if type(value) is np.ndarray or isinstance(value, pd.Index):
-            array = np.asarray(value)
-            items = array.tolist() if array.dtype.hasobject else array.tobytes()
-            return str(array.dtype), array.shape, items
-        return None
-
-
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends the modules that are not installed, such as a file beside a notebook, by value."""
 
@@ -195,7 +159,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._seen_modules.add(name)
         if (module := sys.modules.get(name)) is None:
             return
-        if not _is_users_own(module):
+        if not is_sent_by_value(module):
             self._note_import(name)
             return
         self._empty_modules[module] = empty = _Call(ModuleType, name)
@@ -236,7 +200,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return module is None or name == "__main__" or module in self._empty_modules
 
 
-def _is_users_own(module: ModuleType) -> bool:
+def is_sent_by_value(module: ModuleType) -> bool:
     """Whether `module` is pickled by value, since the nodes may not have it."""
     if module in _SENT_MODULES or cloudpickle.cloudpickle._is_registered_pickle_by_value(module):
         return True

@@ -81,7 +81,12 @@ class Trial(NamedTuple):
 
 
 def in_new_process(
-    task: str, arguments: Sequence[Any], timeout_s: float, inherited: str, has_threads: bool = False, hash_seed: int = 1
+    task: str,
+    arguments: Sequence[Any],
+    timeout_s: float,
+    inherited: str,
+    has_threads: bool = False,
+    hash_seed: int = 1,
 ) -> Any:
     """Runs this file's function `task` with only the `inherited` variables of the environment.
 

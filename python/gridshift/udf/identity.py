@@ -1,0 +1,151 @@
+"""The fingerprint by which a function with a version is recognised in an earlier result."""
+
+from __future__ import annotations
+
+import datetime
+import dis
+import functools
+import hashlib
+import inspect
+import io
+import numbers
+import os
+import pickle
+import sys
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import PurePath
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import cloudpickle
+import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
+import xarray as xr
+
+from gridshift.udf.pickling import is_sent_by_value
+
+_SCALARS = (numbers.Number, str, bytes, range, slice, PurePath, datetime.date, datetime.timedelta)
+_ARRAYS = (np.generic, np.ndarray, pd.Index, xr.Variable, xr.DataArray, xr.Dataset)
+_WRAPPED = ("__wrapped__", "pyfunc")
+"""Where `functools.wraps` and `numpy.vectorize` keep the function that they wrap."""
+_CLASS_BOOKKEEPING = ("__doc__", "__firstlineno__", "__module__", "__slotnames__")
+
+
+def fingerprint(value: Any) -> str:
+    """A hash of the data and the user's own code in `value`, which is the same in every process."""
+    pickler = _DataPickler(written := io.BytesIO())
+    pickler.fast = True  # A memo would tell equal objects from identical ones.
+    try:
+        pickler.dump(value)
+    except (RecursionError, ValueError, pickle.PicklingError):  # It refers to itself.
+        return os.urandom(16).hex()
+    return hashlib.sha256(written.getvalue()).hexdigest()[:32]
+
+
+class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Leaves out installed code, and all that depends on how or where values are held."""
+
+    def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, ModuleType):
+            return value.__name__
+        if callable(value) and not isinstance(value, functools.partial):
+            return str(getattr(value, "__name__", type(value).__name__)), _Definition().of(value)
+        if isinstance(value, set | frozenset):
+            return sorted(map(fingerprint, value))
+        if isinstance(value, xr.DataArray):
+            return value.name, value.variable, dict(value.coords.variables)
+        if isinstance(value, xr.Dataset):
+            return dict(value.variables), value.attrs
+        if isinstance(value, xr.Variable):
+            return value.dims, value.values, value.attrs
+        if type(value) is np.ndarray or isinstance(value, pd.Index):
+            array = np.asarray(value)
+            items = array.tolist() if array.dtype.hasobject else array.tobytes()
+            return str(array.dtype), array.shape, items
+        return None
+
+
+class _Definition:
+    """The user's own code behind a callable, with the plain data that this code refers to.
+
+    File names, line numbers and comments are left out. Locks, open files and other objects of
+    installed packages count by their type, since their state differs between processes.
+    """
+
+    def __init__(self) -> None:
+        self._seen_code: dict[int, int] = {}
+        self._ancestors: set[int] = set()
+
+    def of(self, value: Any, used_names: Collection[str] = ()) -> Any:
+        """Of a module, only the members in `used_names` count."""
+        if value is None or isinstance(value, (*_SCALARS, *_ARRAYS)):
+            return value
+        if id(value) in self._seen_code or id(value) in self._ancestors:
+            return "seen", self._seen_code.get(id(value))
+        if isinstance(value, FunctionType | type):
+            self._seen_code[id(value)] = len(self._seen_code)
+        self._ancestors.add(id(value))
+        parts = self._parts(value, used_names)
+        self._ancestors.remove(id(value))
+        return type(value).__name__, parts
+
+    def _parts(self, value: Any, used_names: Collection[str]) -> Any:
+        match value:
+            case list() | tuple():
+                return [self.of(item, used_names) for item in value]
+            case set() | frozenset():
+                return sorted(fingerprint(_Definition().of(item)) for item in value)
+            case dict():
+                return self.of(list(value.items()), used_names)
+            case pd.Series() | pd.DataFrame():
+                return value.to_numpy(), value.axes
+            case functools.partial():
+                return self.of((value.func, value.args, value.keywords))
+            case MethodType():
+                return self.of((value.__func__, value.__self__))
+            case staticmethod() | classmethod():
+                return self.of(value.__func__)
+            case property():
+                return self.of(value.fget)
+            case ModuleType() if _is_users_own(value.__name__):
+                return self.of(_among(vars(value), used_names), used_names)
+            case FunctionType() if _is_users_own(value.__globals__.get("__name__")):
+                return self._function(value)
+            case type() if _is_users_own(value.__module__):
+                members = _among(vars(value), vars(value).keys() - _CLASS_BOOKKEEPING)
+                return self.of((value.__bases__, type(value), members))
+        if isinstance(value, SimpleNamespace) or _is_users_own(type(value).__module__):
+            return self.of((type(value), object.__getstate__(value)))
+        name = getattr(value, "__name__", "") if callable(value) or inspect.ismodule(value) else ""
+        return str(name), self.of(_among(getattr(value, "__dict__", {}), _WRAPPED))
+
+    def _function(self, func: FunctionType) -> Any:
+        steps = list(_instructions(func.__code__))
+        names = {value for opcode, value in steps if opcode in dis.hasname}
+        global_names = {value for opcode, value in steps if "ATTR" not in dis.opname[opcode]}
+        # A cell that has no value yet equals only an empty one.
+        cells = [cell.cell_contents for cell in func.__closure__ or () if cell != type(cell)()]
+        used_globals = _among(func.__globals__, names & global_names)
+        return steps, self.of((func.__defaults__, func.__kwdefaults__, cells, used_globals), names)
+
+
+def _instructions(code: CodeType) -> Iterator[tuple[int, Any]]:
+    """The opcodes of `code` and of the functions inside it, each with its operand."""
+    for step in dis.get_instructions(code):
+        operand = code.co_consts[step.arg or 0] if step.opcode in dis.hasconst else step.argval
+        if isinstance(operand, CodeType):
+            yield from _instructions(operand)
+        else:
+            # A local counts by its position, which for a parameter decides what it is given.
+            yield step.opcode, step.arg if step.opcode in dis.haslocal else operand
+
+
+def _among(members: Mapping[str, Any], names: Collection[str]) -> dict[str, Any]:
+    return {name: members[name] for name in sorted(names) if name in members}
+
+
+def _is_users_own(module_name: object) -> bool:
+    module = sys.modules.get(str(module_name))
+    if module is None or module_name == "__main__":
+        return True
+    return str(module_name).partition(".")[0] != "gridshift" and is_sent_by_value(module)
