@@ -1,5 +1,7 @@
 //! Icechunk's metadata files: a header, and a compressed flatbuffer.
 
+mod decoded_size;
+
 use std::io::Read;
 
 use bytes::Bytes;
@@ -54,16 +56,20 @@ fn flatbuffer_of(file: &[u8], kind: FileTypeBin, max_bytes: u64) -> Result<Parse
         ignore_missing_null_terminator: true,
         ..VerifierOptions::default()
     };
+    // A commit holds the decoded history several times over.
+    let (version, max_decoded_bytes) = (header.spec_version, max_bytes / 2);
     let verified = match kind {
-        FileTypeBin::RepoInfo => root_with_opts::<generated::Repo>(limits, &buffer).map(drop),
-        FileTypeBin::Snapshot => root_with_opts::<generated::Snapshot>(limits, &buffer).map(drop),
-        _ => root_with_opts::<generated::Manifest>(limits, &buffer).map(drop),
+        FileTypeBin::RepoInfo => root_with_opts::<generated::Repo>(limits, &buffer)
+            .map(|head| decoded_size::check_head(head, max_decoded_bytes)),
+        FileTypeBin::Snapshot => root_with_opts::<generated::Snapshot>(limits, &buffer)
+            .map(|root| decoded_size::check_snapshot(root, version == VERSION, max_decoded_bytes)),
+        _ => root_with_opts::<generated::Manifest>(limits, &buffer).map(|_| Ok(())),
     };
-    verified.map(|()| (header.spec_version, buffer)).map_err(|error| error.to_string())
+    Ok(verified.map_err(|error| error.to_string())?.map(|()| (version, buffer)))
 }
 
-/// A file's format, and its flatbuffer.
-type Parsed = (SpecVersionBin, Vec<u8>);
+/// A sound file's format and its flatbuffer, or why its values are not decoded.
+type Parsed = Result<(SpecVersionBin, Vec<u8>), &'static str>;
 
 impl Repository<'_> {
     pub(super) fn max_file_bytes(self) -> u64 {
@@ -87,8 +93,14 @@ impl Repository<'_> {
         file: &[u8],
         parse: impl FnOnce(SpecVersionBin, Vec<u8>) -> IcechunkResult<T>,
     ) -> Result<T> {
-        let parsed = flatbuffer_of(file, kind, self.max_file_bytes());
-        let (version, buffer) = parsed.map_err(|problem| self.damaged(key, problem))?;
+        let parsed =
+            self.interpret(key, || Ok(flatbuffer_of(file, kind, self.max_file_bytes())))?;
+        let sound = parsed.map_err(|problem| self.damaged(key, problem))?;
+        let (version, buffer) = sound.map_err(|excess| {
+            self.refusal(format!(
+                "is not opened: {excess}, in {key}. Replace or expire that commit with Icechunk"
+            ))
+        })?;
         self.interpret(key, || parse(version, buffer))
     }
 

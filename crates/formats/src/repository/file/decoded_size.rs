@@ -1,0 +1,70 @@
+//! Bounds what the values inside a repository's files take once they are decoded (journal 2452).
+//!
+//! The flatbuffer's verifier sees a commit's metadata and a node's document only as bytes. Icechunk
+//! decodes the first by recursion, which a deep or cyclic value turns into a stack overflow, and
+//! either can take a hundred times its stored size as JSON values.
+
+use flexbuffers::{FlexBufferType, Reader};
+use icechunk_format::flatbuffers::generated::{MetadataItem, Repo, Snapshot};
+
+/// The limit that `serde_json` has for text.
+const MAX_DEPTH: u32 = 128;
+const VALUE_BYTES: u64 = size_of::<serde_json::Value>() as u64;
+
+/// Says why the metadata in `head` cannot be decoded within `max_bytes`, if it cannot.
+pub(super) fn check_head(head: Repo, max_bytes: u64) -> Result<(), &'static str> {
+    let of_commits = head.snapshots().iter().filter_map(|commit| commit.metadata()).flatten();
+    check_metadata(of_commits.chain(head.metadata().unwrap_or_default()), max_bytes)
+}
+
+/// The same for the metadata of a `snapshot`, and for the document of each of its nodes.
+pub(super) fn check_snapshot(
+    snapshot: Snapshot,
+    has_flexbuffers: bool,
+    max_bytes: u64,
+) -> Result<(), &'static str> {
+    for node in snapshot.nodes() {
+        let values = node.user_data().iter().filter(|byte| b",:[".contains(byte)).count();
+        if values as u64 * VALUE_BYTES > max_bytes {
+            return Err("a group or an array has too many values in its attributes");
+        }
+    }
+    check_metadata(snapshot.metadata().iter().filter(|_| has_flexbuffers), max_bytes)
+}
+
+fn check_metadata<'a>(
+    mut items: impl Iterator<Item = MetadataItem<'a>>,
+    mut left_bytes: u64,
+) -> Result<(), &'static str> {
+    items.try_for_each(|item| {
+        // Icechunk reports a value that has no root.
+        let value = Reader::get_root(item.value().bytes()).unwrap_or_default();
+        charge(&value, MAX_DEPTH, &mut left_bytes)
+    })
+}
+
+/// Takes what `value` needs from `left_bytes`. A part that is shared counts at each of its uses.
+fn charge(value: &Reader<&[u8]>, depth: u32, left_bytes: &mut u64) -> Result<(), &'static str> {
+    let depth = depth.checked_sub(1).ok_or("the metadata of a commit is nested too deeply")?;
+    let (text_bytes, children) = match value.flexbuffer_type() {
+        FlexBufferType::String | FlexBufferType::Key => (value.as_str().len(), Vec::new()),
+        FlexBufferType::Map => {
+            let map = value.as_map();
+            (0, vec![map.keys_vector().iter(), map.iter_values()])
+        }
+        kind if kind.is_vector() => (0, vec![value.as_vector().iter()]),
+        _ => (0, Vec::new()),
+    };
+    *left_bytes = left_bytes
+        .checked_sub(VALUE_BYTES + text_bytes as u64)
+        .ok_or("the metadata of its commits is too large")?;
+    children.into_iter().flatten().try_for_each(|child| charge(&child, depth, left_bytes))
+}
+
+#[test]
+fn a_list_that_holds_itself_is_too_deep() {
+    // A list of one item, whose offset of 0 leads back to the list, and then the root.
+    let cyclic: &[u8] = &[1, 0, 40, 2, 40, 1];
+    let charged = charge(&Reader::get_root(cyclic).unwrap(), MAX_DEPTH, &mut (1 << 30));
+    assert!(charged.unwrap_err().contains("nested too deeply"));
+}
