@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import re
 from dataclasses import dataclass
 from typing import Any, Self
 
 from gridshift.escape import escape
 from gridshift.wording import OPTION_WORDS, in_pythons_words
+
+_URL_QUERY = re.compile(r"""\b(?!synth:)([a-zA-Z][a-zA-Z0-9]*:/[^\s?]*\?)[^\s=/]*=[^\s'"]*""")
+"""A URL with a query, which may hold a signature. `pathlib` may have merged its slashes."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +54,11 @@ class GridshiftError(Exception):
 
     failure: Failure | None = None
     """The engine's account of it. `None` if the package raised it by itself."""
+
+    def __init__(self, *args: object) -> None:
+        super().__init__(
+            *(_URL_QUERY.sub(r"\1***", arg) if isinstance(arg, str) else arg for arg in args)
+        )
 
     @classmethod
     def of(cls, failure: Failure) -> GridshiftError:
