@@ -156,3 +156,20 @@ def test_a_repeated_sigterm_does_not_cut_a_nodes_leaving_short(new_cluster):
     pause(coordinator.pid)
     wait_until(lambda: node.terminate() or node.poll() is not None, "the node to leave")
     assert node.returncode == 0 or "left without telling the cluster" in cluster.logs()
+
+
+def test_drain_names_a_node_that_has_stalled(new_cluster):
+    nodes = new_cluster(1, "--silence=20s")
+    (stalled,) = nodes.add(1, "--silence=20s")
+    (name,) = [node["id"] for node in nodes.status()["nodes"] if node["pid"] == stalled.pid]
+    pause(stalled.pid)
+    error = gridshift("drain", nodes.location, name, "--patience=3s", status=1)["error"]
+    assert f"process {stalled.pid} " in error
+
+
+def test_down_waits_for_a_takeover_under_a_long_silence(new_cluster):
+    nodes = new_cluster(1, "--silence=30s")
+    (healthy,) = nodes.add(1, "--silence=30s")
+    pause(nodes.nodes[0].pid)
+    assert gridshift("down", nodes.location)["nodes_stopped"] == 1
+    assert healthy.poll() is not None

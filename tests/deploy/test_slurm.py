@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -215,6 +216,17 @@ def test_a_job_in_the_queue_is_shown_and_can_be_withdrawn(slurm, folder, ending)
         assert waiting.wait() == 1
         assert "cancelled" in waiting.stderr.read()
     assert slurm.jobs("%T") == ["RUNNING"]
+
+
+def test_down_on_a_copy_leaves_the_originals_job_in_the_queue(slurm, folder, tmp_path):
+    slurm.ask("salloc", "--no-shell", "--nodes=3", "--exclusive")
+    command = [BINARY, "up", folder, "--on=slurm"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+        assert "queue" in waiting.stderr.readline()
+        gridshift("down", shutil.copytree(folder, tmp_path / "copy"))
+        states = slurm.jobs("%T")
+        gridshift("down", folder)
+    assert sorted(states) == ["PENDING", "RUNNING"]
 
 
 @pytest.mark.parametrize(

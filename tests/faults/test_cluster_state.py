@@ -230,6 +230,21 @@ def test_a_job_of_another_version_is_fenced_and_says_why(stranded, fields, envel
     assert list(cluster.home.parent.glob("out/__gridshift/*/generations/0.closed"))
 
 
+@pytest.mark.parametrize("option", ["--sink", "--update", "--absent-chunks fill"])
+def test_the_command_that_restarts_a_job_is_the_same_request(new_cluster, source, tmp_path, option):
+    cluster = new_cluster(1, QUICK)
+    with Held(source / "t2m/c/10000/0/0"):
+        job = cluster.submit(source, tmp_path / "out", *YEARLY, *option.split())
+        cluster.kill()
+    edit(cluster.location / "jobs" / job, {}, format=999)
+    cluster.add(1, QUICK)
+
+    command = cluster.wait(job, status=1)["error"].partition("As a command: ")[2]
+
+    assert option in command
+    assert ("--overwrite" in command) == (option == "--absent-chunks fill")
+
+
 def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_cluster):
     cluster = new_cluster(1)
     cluster.kill()
@@ -240,6 +255,14 @@ def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_clust
             assert "another version" in error
             assert "99.0.0" in error
         assert newest_lease(cluster) == lease
+
+
+def test_down_leaves_the_launches_of_another_version(new_cluster):
+    (cluster := new_cluster(1)).kill()
+    (launch := cluster.location / "launches/manual-0000abcd").touch()
+    with renewed_by_another_version(newest_lease(cluster)):
+        assert "99.0.0" in gridshift("down", cluster.location, status=2)["error"]
+    assert launch.exists()
 
 
 def test_a_cluster_of_another_version_costs_an_overwrite_nothing_that_it_has_staged(

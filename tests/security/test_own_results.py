@@ -9,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from inotify_simple import INotify, flags
 
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
@@ -347,3 +348,52 @@ def test_in_a_bucket_a_user_needs_no_credentials_to_delete(s3, new_cluster, tmp_
 
     assert not files(s3.path(f"{bucket}/ada/out"))
     gridshift("verify", f"{bucket}/ada/out2", env=s3.env)
+
+
+@pytest.mark.parametrize("name", ["replaced.zarr", "replaced.icechunk"])
+def test_an_overwritten_result_is_private_again(site, name):
+    site.do("ada", "run", site.era, dest := site.ada / name, *MEAN)
+    site.do("ada", "share", dest, "everyone")
+    site.do("ada", "run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+    assert site.readers(dest) == {"ada"}
+
+
+@pytest.mark.parametrize("way", ["default ACL", "restored without ACLs"])
+def test_sharing_with_nobody_shuts_out_those_who_could_write(site, way):
+    (team := site.ada / way).mkdir()
+    team.chmod(0o777)
+    if way == "default ACL":
+        tags = [(1, -1), (2, UIDS["bo"]), (4, -1), (8, TEAM_GID), (0x10, -1), (0x20, -1)]
+        acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", tag, 7, id) for tag, id in tags)
+        os.setxattr(team, "system.posix_acl_default", acl)
+    site.do("ada", "run", site.era, dest := team / "out.zarr", *MEAN)
+    if way != "default ACL":
+        os.removexattr(dest, "system.posix_acl_access")
+        os.chown(dest, -1, TEAM_GID)
+        dest.chmod(0o770)
+    assert "nobody" in site.readers(dest)
+
+    site.do("ada", "share", dest)
+    assert site.readers(dest) == {"ada"}
+
+
+def test_the_nodes_may_remove_what_a_user_makes_in_their_result(site):
+    site.do("ada", "run", site.era, dest := site.ada / "edited.zarr", *MEAN)
+    record = dest / "__gridshift/of-an-edit/record"
+    assert site.shell("ada", "sh", "-c", f"mkdir {record.parent} && touch {record}").returncode == 0
+    assert site.shell("nodes", "rm", "-r", record.parent).returncode == 0
+
+
+def test_no_node_opens_a_checkpoint_that_a_user_has_made(site):
+    site.do("ada", "run", site.era, dest := site.ada / "junk.zarr", *MEAN)
+    (records,) = (path for path in (dest / "__gridshift").iterdir() if len(path.name) == 16)
+    index = records / f"checkpoints/0/{1:016x}.index"
+    assert (
+        site.shell("ada", "sh", "-c", f"mkdir -p {index.parent} && date >{index}").returncode == 0
+    )
+
+    with INotify() as watch:
+        watch.add_watch(index, flags.ACCESS)
+        update = ("run", site.era, dest, "--var=t2m", "--by=year", "--reduce=max", "--update")
+        site.shell("ada", site.binary, *update, f"--cluster={site.folder}")
+        assert not any(event.mask & flags.ACCESS for event in watch.read(timeout=0))

@@ -13,6 +13,7 @@ from support import gridshift, wait_until
 from support.clients import wire as w
 from support.clients.page import ask
 from support.data.archives import synthetic
+from support.faults import Recorder
 from support.multi_user import MEAN, MultiUserCluster
 from support.servers.clouds import WebServer, files_in
 
@@ -141,3 +142,27 @@ def test_a_result_without_an_owner_is_changed_only_by_the_one_user_who_may_write
         assert "no owner" in shared.command("bo", *words, cluster, status=2)["error"]
     gridshift("allow", shared.folder, *grant, "--withdraw")
     assert shared.command("ada", "delete", dest, cluster)["deleted"]
+
+
+@pytest.mark.parametrize("has_policy", [False, True])
+def test_a_repeated_write_restores_no_token_and_no_grant(tmp_path, s3, has_policy):
+    cluster = f"{s3.bucket()}/cluster"
+    if has_policy:
+        gridshift("allow", cluster, f"--read={tmp_path}/archive", env=s3.env)
+    grant = ("allow", cluster, "--user=ada", f"--write={tmp_path}/ada")
+    recorders = [Recorder(s3, rb".") for _ in range(2)]
+    for recorder, command in zip(
+        recorders, [grant, ("token", "create", cluster, "ada")], strict=True
+    ):
+        with recorder:
+            gridshift(*command, env=recorder.node_env())
+    gridshift(*grant, "--withdraw", env=s3.env)
+    gridshift("token", "revoke", cluster, "ada", env=s3.env)
+
+    for recorder in recorders:
+        # A request's body may have been sent apart from its head.
+        recorder.held = [b"".join(b"".join(recorder.held).rpartition(b"PUT /")[1:])]
+        assert recorder.replay() <= {200, 412}
+
+    assert "ada" not in json.loads(s3.path(f"{cluster}/policy.json").read_text())["write"]
+    assert '"ada"' not in json.dumps(gridshift("token", "list", cluster, env=s3.env))

@@ -8,6 +8,7 @@ use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::{
+    launch::{require_stopped, wait_until_stopped},
     options::ClientArgs,
     output::{ExitState, Output, UsageError, units::count},
 };
@@ -24,8 +25,8 @@ pub struct DrainCommand {
 
 impl DrainCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let Self { cluster, node: name, client } = self;
-        let client = client.connect_for_query(&cluster).await?;
+        let Self { cluster, node: name, client: options } = self;
+        let client = options.connect_for_query(&cluster).await?;
         let mut nodes = client.status().await?.nodes;
         nodes.retain(|NodeStatus { id, host, address, .. }| {
             [&id.to_string(), host, address].contains(&&name)
@@ -35,7 +36,10 @@ impl DrainCommand {
                 "the cluster has no node {name}\n  `gridshift status {cluster}` lists the nodes."
             )));
         }
+        let stops = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         try_join_all(nodes.iter().map(|node| client.drain(node))).await?;
+        // The coordinator also drops a node that has only stalled, and has not heard the request.
+        require_stopped(stops, &options, "drain a stalled one again when it wakes").await?;
         let ids: Vec<_> = nodes.iter().map(|node| node.id).collect();
         let text = format!("{} drained", count(ids.len() as u64, "node"));
         output.answer(&json!({ "nodes_drained": ids }), text);

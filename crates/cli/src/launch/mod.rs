@@ -13,21 +13,24 @@ use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
-use futures::{StreamExt, future::join_all};
-use gridshift_cluster::{Client, Error, NodeStatus};
+use futures::StreamExt;
+use gridshift_cluster::{Client, Error};
 use gridshift_storage::{Location, OsStores, StoreProvider};
 use serde_json::json;
 use tokio::time::timeout;
 
-pub use self::{local::PrivateCluster, record::Launch, slurm::Allocation, watch::status_if_up};
-use self::{slurm::SlurmArgs, watch::wait_until_stopped};
+use self::slurm::SlurmArgs;
+pub use self::{
+    local::PrivateCluster,
+    record::Launch,
+    slurm::Allocation,
+    watch::{require_stopped, status_if_up, wait_until_stopped},
+};
 use crate::{
     options::{ClientArgs, NodeArgs},
     output::{ExitState, Output, UsageError, units::count},
 };
 
-/// How long `down` waits for the nodes to end, unless `--patience` is given.
-const DEFAULT_DOWN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `down` waits for a coordinator to say which folder it runs on. A call gives up sooner.
 const COPY_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -111,13 +114,20 @@ pub struct DownCommand {
 impl DownCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         self.refuse_a_copy().await?;
+        // A folder without an identity has no nodes yet, but may have a launch in Slurm's queue.
+        if let Ok(client) = self.client.connect_for_query(&self.cluster).await {
+            client.check_version().await?;
+        }
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
         let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
-        for launch in &launches {
-            self.client.in_folder(&self.cluster, launch.withdraw(&self.cluster)).await?;
+        let mut ended = Vec::new();
+        for launch in launches {
+            if self.client.in_folder(&self.cluster, launch.end(&self.cluster)).await? {
+                ended.push(launch);
+            }
         }
         let stopped = self.stop_nodes().await;
-        for launch in launches.iter().filter(|launch| launch.is_on_slurm()) {
+        for launch in ended.iter().filter(|launch| launch.is_on_slurm()) {
             slurm::cancel(launch).await;
         }
         let stopped = stopped?;
@@ -165,20 +175,7 @@ impl DownCommand {
         let nodes = client.status().await?.nodes;
         let stops: Vec<_> = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         client.shut_down().await?;
-        let patience = self.client.patience_or(DEFAULT_DOWN_TIMEOUT);
-        let if_running = async |(node, stop): (&NodeStatus, _)| {
-            let NodeStatus { id, pid, host, .. } = node;
-            let stopped = timeout(patience, stop).await;
-            stopped.is_err().then(|| format!("\n  node {id}: process {pid} on {host}"))
-        };
-        let running: Vec<_> =
-            join_all(stops.into_iter().map(if_running)).await.into_iter().flatten().collect();
-        if !running.is_empty() {
-            let (some, names) = (count(running.len() as u64, "node"), running.concat());
-            bail!(
-                "{some} did not stop within {patience:?}; a paused one will when it wakes{names}"
-            );
-        }
+        require_stopped(stops, &self.client, "a paused one will when it wakes").await?;
         Ok(nodes.len())
     }
 

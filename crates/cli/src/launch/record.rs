@@ -9,13 +9,16 @@ use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
-use gridshift_storage::{Error, Location};
-use object_store::{ObjectMeta, ObjectStoreExt, PutPayload, path::Path as Key};
+use gridshift_storage::{Error, Location, OsStores, StoreProvider};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path as Key};
 
 use super::host_name::host_name;
 use crate::{options::NodeArgs, output::UsageError};
 
 const FOLDER: &str = "launches";
+/// A record holds these words, and the folder in which it was written.
+const HEADING: &str = "gridshift launch in ";
+const MAX_RECORD_BYTES: u64 = 8 << 10;
 
 /// The name of one run of `up`, such as `slurm-5f3a09c1`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +30,8 @@ impl Launch {
 
     pub async fn record(cluster: &Location, kind: &str) -> Result<Self> {
         let launch = Self(format!("{kind}-{:08x}", rand::random::<u32>()));
-        let written = cluster.open()?.put(&launch.key(), PutPayload::new()).await;
+        let text = format!("{HEADING}{}", OsStores.resolve_links(cluster).await?);
+        let written = cluster.open()?.put(&launch.key(), text.into()).await;
         written.map_err(|cause| Error::store("write to", cluster, cause))?;
         Ok(launch)
     }
@@ -41,10 +45,27 @@ impl Launch {
             // The folder may also hold a user's own files.
             let is_record = [Self::SLURM, Self::MANUAL].contains(&kind)
                 && u32::from_str_radix(number, 16).is_ok()
-                && record.size == 0;
+                && record.size <= MAX_RECORD_BYTES;
             is_record.then_some(launch)
         };
         Ok(records.iter().filter_map(launch).collect())
+    }
+
+    /// Withdraws one of [`Self::all`], and says whether that has ended the launch. It has not if
+    /// `cluster` is a copy, and the folder of the launch still has its own record.
+    pub async fn end(&self, cluster: &Location) -> Result<bool> {
+        let store = cluster.open()?;
+        let bytes = match async { store.get(&self.key()).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(false),
+            read => read.map_err(|cause| Error::store("read", cluster, cause))?,
+        };
+        let origin = match String::from_utf8_lossy(&bytes).strip_prefix(HEADING) {
+            Some(origin) => origin.parse()?,
+            None if bytes.is_empty() => cluster.clone(),
+            None => return Ok(false),
+        };
+        self.withdraw(cluster).await?;
+        Ok(self.require(&origin).await.is_err())
     }
 
     /// Deletes the record, so that no more nodes of this launch can start.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
+use futures::future::join_all;
 use gridshift_cluster::{Client, ClusterStatus, NodeStatus};
 use gridshift_storage::Location;
 use tokio::{
@@ -10,7 +12,10 @@ use tokio::{
 };
 
 use super::host_name::host_name;
+use crate::{options::ClientArgs, output::units::count};
 
+/// How long a command waits for nodes to end, unless `--patience` is given.
+const DEFAULT_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `down` tries to connect to a remote node before it takes the node for stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -35,6 +40,25 @@ pub fn wait_until_stopped(node: &NodeStatus) -> impl Future<Output = ()> {
             backoff.pause().await;
         }
     }
+}
+
+/// Waits for each node's [`wait_until_stopped`], and fails with the names of those that go on.
+pub async fn require_stopped(
+    stops: Vec<(&NodeStatus, impl Future<Output = ()>)>,
+    client: &ClientArgs,
+    advice: &str,
+) -> Result<()> {
+    let patience = client.patience_or(DEFAULT_STOP_TIMEOUT);
+    let if_running = async |(node, stop): (&NodeStatus, _)| {
+        let NodeStatus { id, pid, host, .. } = node;
+        let stopped = timeout(patience, stop).await;
+        stopped.is_err().then(|| format!("\n  node {id}: process {pid} on {host}"))
+    };
+    let running: Vec<_> =
+        join_all(stops.into_iter().map(if_running)).await.into_iter().flatten().collect();
+    let (some, names) = (count(running.len() as u64, "node"), running.concat());
+    ensure!(running.is_empty(), "{some} did not stop within {patience:?}; {advice}{names}");
+    Ok(())
 }
 
 /// When the process `pid` started, in clock ticks since boot, if it exists and is no zombie. One that

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const FILE: &str = "policy.json";
+/// A random field, so that no edit restores earlier bytes, whose entity tag a late write may name.
+const EDIT_ID: &str = "edit";
 const MAX_EDIT_ATTEMPTS: u32 = 100;
 /// An edit that has met another waits at random, up to this long for each attempt so far.
 const EDIT_BACKOFF: Duration = Duration::from_millis(100);
@@ -59,6 +61,7 @@ impl Grants {
                 format!("it has format {format}, which gridshift {RELEASE} cannot read").into()
             );
         }
+        fields.remove(EDIT_ID);
         Ok(serde_json::from_value(fields.into())?)
     }
 }
@@ -107,6 +110,7 @@ impl Policy {
             change(&mut policy).await?;
             let mut fields = serde_json::json!(policy.grants);
             fields["format"] = POLICY_FORMAT.into();
+            fields[EDIT_ID] = format!("{:016x}", rand::random::<u64>()).into();
             if edit.finish(format!("{fields:#}\n")).await.map_err(|error| failed(&error))? {
                 return Ok(policy);
             }

@@ -1,5 +1,6 @@
 //! Users' tokens. The cluster keeps only their hashes, as the names of empty files, so that one
-//! listing reads them all, and making or revoking one never races with another.
+//! listing reads them all, and making or revoking one never races with another. A revoked token
+//! leaves a tombstone, so that a late write of its file cannot bring it back.
 
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
@@ -18,6 +19,8 @@ use super::{
 use crate::Error;
 
 const FOLDER: &str = "tokens";
+/// Stands for the user in the name of a tombstone. No user can have this name.
+const TOMBSTONE: &str = "";
 /// Lets people and secret scanners tell what they have found.
 const PREFIX: &str = "gst_";
 /// How long a listing is cached, and so how long a revoked token may go on working.
@@ -130,6 +133,8 @@ impl Tokens {
         let mut own = self.read().await?;
         own.retain(|_, holder| holder == user);
         for hash in own.keys() {
+            let tombstone = file_of(TOMBSTONE, hash);
+            files::write(&self.cluster, &tombstone, FileKind::Public, String::new()).await?;
             self.store
                 .delete(&file_of(user, hash).into())
                 .await
@@ -202,7 +207,11 @@ impl Tokens {
         let files = self.store.list(Some(&FOLDER.into())).try_collect::<Vec<_>>().await;
         let files = files.map_err(|error| self.failed(&error))?;
         let names = files.iter().filter_map(|file| file.location.filename()?.split_once('+'));
-        Ok(names.map(|(user, hash)| (hash.to_owned(), user.to_owned())).collect())
+        let entries = names.map(|(user, hash)| (hash.to_owned(), user.to_owned()));
+        let (revoked, mut users_by_hash): (BTreeMap<_, _>, _) =
+            entries.partition(|(_, user)| user == TOMBSTONE);
+        users_by_hash.retain(|hash, _| !revoked.contains_key(hash));
+        Ok(users_by_hash)
     }
 
     fn failed(&self, error: &object_store::Error) -> Error {

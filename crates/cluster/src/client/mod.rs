@@ -35,7 +35,7 @@ pub(crate) const CLIENT_RPC_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_CLIENT_BACKOFF: Duration = Duration::from_millis(2);
 /// The longest pause before a client repeats a call.
 const MAX_CLIENT_BACKOFF: Duration = Duration::from_millis(200);
-/// A client concludes that no node runs once the lease has not changed for this long.
+/// A client concludes that no node runs once the lease has not changed for at least this long.
 const STALE_LEASE_AGE: Duration = Duration::from_secs(5);
 /// How often a client reads the lease while it waits for that.
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -110,9 +110,8 @@ impl Client {
         replaced: Vec<Location>,
     ) -> Result<Submitted, Error> {
         let id = JobId(self.host.random());
-        let uid = self.has_token.then(|| rustix::process::geteuid().as_raw());
         let plan = submission.request.clone();
-        let request = ClientRequest::Submit(id, submission.into(), uid, replaced);
+        let request = ClientRequest::Submit(id, submission.into(), self.account(), replaced);
         let bytes = request.encode().map_or(0, |message| message.len());
         if self.has_token && bytes > MAX_USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
@@ -132,6 +131,11 @@ impl Client {
         }
     }
 
+    /// The account that a token's holder works in.
+    fn account(&self) -> Option<u32> {
+        self.has_token.then(|| rustix::process::geteuid().as_raw())
+    }
+
     /// Has the cluster delete the result at `dest`, unless one of its jobs is using it.
     pub async fn delete(&self, dest: &Location) -> Result<Deletion, Error> {
         match self.change(dest, ResultChange::Delete(self.identify(dest).await?)).await? {
@@ -142,7 +146,8 @@ impl Client {
 
     /// Makes `readers` the only other accounts that may read the result at `dest`.
     pub async fn share(&self, dest: &Location, readers: Vec<Reader>) -> Result<(), Error> {
-        self.change(dest, ResultChange::Share(self.identify(dest).await?, readers)).await.map(drop)
+        let share = ResultChange::Share(self.identify(dest).await?, readers, self.account());
+        self.change(dest, share).await.map(drop)
     }
 
     /// The id of the claim in `dest`, by which a change that is late spares the next result.
@@ -280,13 +285,27 @@ impl Client {
         if first.is_none() || self.is_shut_down().await? {
             return Ok(true);
         }
-        while since.elapsed() < STALE_LEASE_AGE {
+        let silence = first.iter().flatten().map(|lease| lease.peer_timeout).max();
+        // A hung holder is replaced within twice `--silence`, of which a failed call has taken a part.
+        let takeover = silence.unwrap_or_default().saturating_mul(2);
+        let stale_age = STALE_LEASE_AGE.max(takeover.saturating_sub(CLIENT_RPC_TIMEOUT));
+        while since.elapsed() < stale_age {
             sleep(LEASE_POLL_INTERVAL).await;
             if look().await? != first {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Fails if nodes of another version are running. It calls none of them.
+    pub async fn check_version(&self) -> Result<(), Error> {
+        match self.within_patience(Lease::newest(&self.store)).await? {
+            Some(Err(lease)) if lease.is_other_version && !self.is_deserted().await? => {
+                Err(Error::Incompatible(lease.to_string()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The deadline for requests to a store.

@@ -1,6 +1,6 @@
 //! The coordinator's lease in CLUSTER, and the votes against its holder.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_scheduler::largest_nodes;
@@ -43,6 +43,9 @@ pub(crate) struct Lease {
     pub(super) handed_over_for: Vec<String>,
     /// The addresses of a few other nodes, for clients that cannot reach the holder. All take turns.
     pub relays: Vec<Arc<str>>,
+    /// The holder's `--silence`, which says how long the lease of a live cluster can stay unchanged.
+    #[serde(default)]
+    pub peer_timeout: Duration,
     /// The version of the protocol that the holder speaks.
     pub(super) protocol: u32,
     /// The holder's release, for error messages.
@@ -51,6 +54,7 @@ pub(crate) struct Lease {
 
 impl VersionedRecord for Lease {
     const FORMAT: u32 = LEASE_FORMAT;
+    const MIN_FORMAT: u32 = 5;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +99,7 @@ impl Lease {
             successor: None,
             handed_over_for: Vec::new(),
             relays: Vec::new(),
+            peer_timeout: Duration::ZERO,
             protocol: PROTOCOL_VERSION,
             release: RELEASE.to_owned(),
         }
@@ -106,6 +111,7 @@ impl Lease {
         last: Option<&Self>,
         me: &Peer,
         capacity: Capacity,
+        timeouts: Timeouts,
     ) -> Result<Option<Self>, Error> {
         let held = last.filter(|last| last.state != LeaseState::ShutDown);
         let nodes = held.map_or(0, |last| last.nodes.saturating_sub(1));
@@ -115,6 +121,7 @@ impl Lease {
             nodes,
             largest_nodes: largest_nodes(&known.copied().collect::<Vec<_>>()),
             holder_capacity: Some(capacity),
+            peer_timeout: timeouts.peer(),
             handed_over_for: held.map(|last| last.handed_over_for.clone()).unwrap_or_default(),
             ..Self::new(last.map_or(1, |last| last.term + 1), me)
         };

@@ -28,7 +28,7 @@ pub(crate) struct UnusableLease {
     /// The lease's entry in the listing, which changes with every write.
     pub file: Box<ObjectMeta>,
     pub problem: String,
-    is_other_version: bool,
+    pub is_other_version: bool,
     pub is_shut_down: bool,
 }
 

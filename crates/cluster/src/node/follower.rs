@@ -125,8 +125,14 @@ impl<'a> Follower<'a> {
             }
             _ if !is_successor && node.abstains() => return Ok(None),
             last => {
-                lease =
-                    Lease::try_acquire(store, last.as_ref(), me, node.worker.capacity()).await?;
+                lease = Lease::try_acquire(
+                    store,
+                    last.as_ref(),
+                    me,
+                    node.worker.capacity(),
+                    node.timeouts,
+                )
+                .await?;
             }
         }
         if let Some(won) = lease.as_ref().filter(|lease| lease.holder.id == me.id) {
@@ -266,7 +272,7 @@ async fn try_replace(
         return Ok(false);
     }
     let (me, capacity) = (&node.info.peer, node.worker.capacity());
-    let next = Lease::try_acquire(&node.store, Some(&newest), me, capacity).await?;
+    let next = Lease::try_acquire(&node.store, Some(&newest), me, capacity, node.timeouts).await?;
     if let Some(won) = next.filter(|next| next.holder.id == me.id) {
         node.start_coordinator(&won, Some(lease.holder.id));
     }

@@ -116,8 +116,9 @@ pub(crate) enum ResultChange {
     /// Deletes the result with this claim. So a call that is late, or is repeated to the next
     /// coordinator, removes no later result.
     Delete(Option<u64>),
-    /// Replaces the accounts that may read the result with this claim.
-    Share(Option<u64>, Vec<Reader>),
+    /// Replaces the accounts that may read the result with this claim. The last field is the
+    /// account of a token's holder, as in a submission.
+    Share(Option<u64>, Vec<Reader>, Option<u32>),
 }
 
 /// A request about precomputed statistics. All but `Find` are for the operator only.

@@ -14,8 +14,8 @@ pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
 pub(crate) const JOB_FORMAT: u32 = 11;
 
-/// Covers `lease/TERM`.
-pub(crate) const LEASE_FORMAT: u32 = 5;
+/// Covers `lease/TERM`. Format 5 is still read, to name the release that holds it.
+pub(crate) const LEASE_FORMAT: u32 = 6;
 
 /// Covers `claims/JOB` and `unfenced/JOB`. Older formats are still read, to fence their jobs.
 pub(crate) const CLAIM_FORMAT: u32 = 2;
@@ -30,4 +30,4 @@ pub(crate) const ENDING_FORMAT: u32 = 8;
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;
 
 /// Covers `policy.json`. Older formats are still read. With a newer one, users may do nothing.
-pub(crate) const POLICY_FORMAT: u32 = 2;
+pub(crate) const POLICY_FORMAT: u32 = 3;

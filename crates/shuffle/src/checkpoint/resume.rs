@@ -29,6 +29,10 @@ impl FoundCheckpoint {
         if listing.indexed.is_empty() && listing.with_data.is_empty() {
             return Ok(None);
         }
+        // A folder that another account has made holds no checkpoint, and files of any size.
+        if folder.make_private().await.is_err() {
+            return Ok(None);
+        }
         let mut indexes = Vec::new();
         for id in listing.indexed.into_iter().take(SAMPLED_INDEXES) {
             if let Ok(Some(bytes)) = folder.read_index(id).await {

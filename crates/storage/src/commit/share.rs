@@ -10,8 +10,13 @@ use crate::{
 
 impl Destination {
     /// Makes `readers` the only other accounts that may read the result with the claim `id`, which
-    /// must lie on a file system.
-    pub async fn share(&self, id: Option<u64>, readers: Vec<Reader>) -> Result<()> {
+    /// must lie on a file system. `uid` is the account of the user who asks.
+    pub async fn share(
+        &self,
+        id: Option<u64>,
+        readers: Vec<Reader>,
+        uid: Option<u32>,
+    ) -> Result<()> {
         let id = id.ok_or_else(|| Error::NoResult { dest: self.location().clone() })?;
         let dest = self.clone();
         // An overwrite gives DEST's path to another folder, so this one is held open.
@@ -27,11 +32,11 @@ impl Destination {
                 return Ok(false);
             }
             let folder = root.open_folder()?;
-            acl::set_readers(&folder, &readers)?;
+            acl::set_readers(&folder, &readers, uid)?;
             // A deletion that cannot remove the folder leaves it to the next result.
             let is_same = has_claim()?;
             if !is_same {
-                acl::set_readers(&folder, &[])?;
+                acl::set_readers(&folder, &[], uid)?;
             }
             Ok(is_same)
         };

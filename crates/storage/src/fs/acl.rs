@@ -197,6 +197,8 @@ pub fn create_private(
     let mut top = inside.clone();
     top.0.extend([(OWNING_GROUP, group_mode as u16 >> 3), (OTHERS, 0)]);
     inside.allow(OWNING_GROUP, READ);
+    // The nodes must also be able to remove what the user's own edits create.
+    inside.0.extend(user.map(|_| ((NAMED_USER, own_uid()), ALL)));
     if is_supported(top.write(&folder, ACCESS).and_then(|()| inside.write(&folder, DEFAULT)))? {
         return Ok((Privacy::Private, inode));
     }
@@ -225,11 +227,34 @@ pub fn add_reader(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<O
     lasting_inode(&folder)
 }
 
-/// Makes `readers` the only accounts that may read the result in `folder`, apart from those that may
-/// write it.
-pub(crate) fn set_readers(folder: &File, readers: &[Reader]) -> io::Result<()> {
+/// Closes the result at `dest` as [`create_private`] closes a new one, since another will replace it.
+pub fn reset_readers(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
+    if owner_of(dest) == Some(own_uid()) {
+        create_private(dest, granted, uid)?;
+    }
+    add_reader(dest, granted, uid)
+}
+
+/// Makes `readers` the only accounts that may enter the result in `folder`, apart from its user.
+/// That is the account `uid` of whoever asks, or else the only named account that may write there.
+pub(crate) fn set_readers(folder: &File, readers: &[Reader], uid: Option<u32>) -> io::Result<()> {
     let mut acl = Acl::of(folder)?;
-    acl.0.retain(|_, permissions| *permissions & WRITE != 0);
+    acl.0.retain(|&(tag, id), permissions| {
+        tag == NAMED_USER && id != own_uid() && *permissions & WRITE != 0
+    });
+    let asker = uid.map(|uid| (NAMED_USER, uid));
+    if uid == Some(own_uid()) || asker.is_some_and(|asker| acl.0.contains_key(&asker)) {
+        acl.0.retain(|&subject, _| Some(subject) == asker);
+    }
+    if acl.0.len() > 1 {
+        let ids: Vec<_> = acl.0.keys().map(|(_, id)| id).collect();
+        return Err(io::Error::other(format!(
+            "the accounts {ids:?} may all write it, so share it from the one that is to keep that right"
+        )));
+    }
+    if let Some(asker) = asker.filter(|_| uid != Some(own_uid())) {
+        acl.allow(asker, READ);
+    }
     acl.allow(OWNER, ALL);
     acl.allow(OWNING_GROUP, 0);
     acl.allow(OTHERS, 0);

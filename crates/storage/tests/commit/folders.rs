@@ -61,11 +61,11 @@ async fn a_slow_share_opens_no_later_result() {
     let earlier = job::claim(&dest, 1).await;
     dest.delete(u64::MAX, &job::Documents).await.unwrap();
     let later = job::claim(&dest, 2).await;
-    dest.share(Some(later.id), Vec::new()).await.unwrap();
+    dest.share(Some(later.id), Vec::new(), None).await.unwrap();
 
-    assert!(dest.share(Some(earlier.id), vec![Reader::Everyone]).await.is_err());
+    assert!(dest.share(Some(earlier.id), vec![Reader::Everyone], None).await.is_err());
     assert!(!is_open(), "the later result was opened");
-    dest.share(Some(later.id), vec![Reader::Everyone]).await.unwrap();
+    dest.share(Some(later.id), vec![Reader::Everyone], None).await.unwrap();
     assert!(is_open());
 }
 

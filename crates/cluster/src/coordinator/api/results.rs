@@ -45,7 +45,7 @@ pub(super) async fn change(
         return Err(Error::refused(FailureKind::AccessDenied, refusal));
     }
     match change {
-        ResultChange::Share(claim, readers) => share(&result, claim, readers).await,
+        ResultChange::Share(claim, readers, uid) => share(&result, claim, readers, uid).await,
         ResultChange::Identify => Ok(ClientResponse::Identified(first_seen)),
         ResultChange::Delete(claim) => {
             super::inputs::check_is_unused(context, &dest).await?;
@@ -83,13 +83,14 @@ async fn share(
     result: &Destination,
     claim: Option<u64>,
     readers: Vec<Reader>,
+    uid: Option<u32>,
 ) -> Result<ClientResponse, Error> {
     let dest = result.location();
     if dest.as_path().is_none() {
         let refusal = format!("only the policy of its bucket decides who may read {dest}");
         return Err(Error::refused(FailureKind::InvalidRequest, refusal));
     }
-    result.share(claim, readers).await?;
+    result.share(claim, readers, uid).await?;
     Ok(ClientResponse::Done)
 }
 
@@ -161,7 +162,8 @@ pub(super) async fn admit_user(
         dest.check_can_update().await?;
     }
     if dest.is_claimed().await? {
-        return on_folder(location, move |folder| acl::add_reader(folder, &granted, uid)).await;
+        let admit = if mode == WriteMode::Recompute { acl::reset_readers } else { acl::add_reader };
+        return on_folder(location, move |folder| admit(folder, &granted, uid)).await;
     }
     let create = move |folder: &Path| acl::create_private(folder, &granted, uid);
     let (privacy, inode) = on_folder(location, create).await?;

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use gridshift_failure::FailureKind;
-use gridshift_plan::{LogicalPlan, RequestFlags, quoted};
+use gridshift_plan::{
+    LogicalPlan, RequestFlags,
+    operator::{Operator, Scan},
+    quoted,
+};
 use gridshift_scheduler::{EndReason, JobPlan, JobRecord};
-use gridshift_storage::{Claim, Location, StoreProvider};
+use gridshift_storage::{Claim, Location, StoreProvider, WriteMode};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -84,6 +88,12 @@ pub(crate) struct StableSubmission {
     source: Location,
     pub dest: Location,
     request: Box<RawValue>,
+    #[serde(default)]
+    mode: WriteMode,
+    #[serde(default)]
+    sink: bool,
+    #[serde(default)]
+    fill: bool,
 }
 
 impl StableFields {
@@ -95,23 +105,41 @@ impl StableFields {
 
     /// Says how to start the job afresh in `cluster`: by its command, if options can spell that.
     pub fn restart_advice(&self, cluster: &Location) -> String {
-        let StableSubmission { source, dest, request } = &self.submission;
+        let StableSubmission { source, dest, request, mode, sink, fill } = &self.submission;
+        let option = match mode {
+            _ if *fill => return "To restart it, run `gridshift precompute --fill` again.".into(),
+            _ if *sink => "--sink",
+            WriteMode::Update => "--update",
+            WriteMode::Resume | WriteMode::Recompute => "--overwrite",
+        };
         // A client gives an overwrite, a NetCDF result or a temporary one a hidden DEST.
         let is_named = dest.split_name().is_some_and(|(_, name)| !name.contains(".gridshift-"));
         let plan = LogicalPlan::from_json(request.get()).ok().filter(|_| is_named);
-        let command = plan.as_ref().and_then(RequestFlags::spelling).map(|flags| {
+        let command = plan.as_ref().and_then(exact_flags).map(|flags| {
             let [source, dest, cluster] = [source, dest, cluster].map(|at| quoted(at.to_string()));
             format!(
-                "\n  As a command: gridshift run {source} {dest} {flags} --cluster {cluster} --overwrite"
+                "\n  As a command: gridshift run {source} {dest} {flags} --cluster {cluster} {option}"
             )
         });
-        format!("To restart it, submit it again with --overwrite.{}", command.unwrap_or_default())
+        format!("To restart it, submit it again with {option}.{}", command.unwrap_or_default())
     }
 
     pub fn blank_status(&self, id: JobId) -> JobStatus {
         let (source, dest) = (self.submission.source.to_string(), self.submission.dest.to_string());
         JobStatus { id, user: self.user.clone(), source, dest, ..JobStatus::default() }
     }
+}
+
+/// The flags that write `plan`, with those that say how its source is read. `None` if one is lost.
+fn exact_flags(plan: &LogicalPlan) -> Option<RequestFlags> {
+    let scan_of = |plan: &LogicalPlan| match plan.operators().first()? {
+        Operator::Scan(scan) => Some(Scan { pinned: [].into(), units: [].into(), ..scan.clone() }),
+        _ => None,
+    };
+    let scan @ Scan { absent_chunks, extra_bytes, old_result, .. } = scan_of(plan)?;
+    let flags =
+        RequestFlags { absent_chunks, extra_bytes, old_result, ..RequestFlags::spelling(plan)? };
+    (scan_of(&flags.to_plan().ok()?)? == scan).then_some(flags)
 }
 
 /// Writes `record` to CLUSTER, with the job's `plan` and its present `age`.

@@ -1,0 +1,11 @@
+# 2460: `drain` reported a stalled node as gone
+
+**Found by** independent testing of the operator's tools, f09.
+
+**How it showed.** The node woke, joined again and went on.
+
+**Cause.** Its absence from the members was taken for its exit.
+
+**Fix.** `drain` ends with the check of `down`: the process or its port must be gone, or the command fails and names the node. A machine that accepts no connection at all still counts as gone.
+
+**Test.** `test_drain_names_a_node_that_has_stalled`.
