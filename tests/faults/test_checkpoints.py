@@ -125,6 +125,19 @@ def test_another_cluster_keeps_the_shards_that_a_rechunk_has_staged(
     gridshift("verify", dest, env=env)
 
 
+def test_staged_shards_that_were_damaged_are_computed_again(tmp_path, new_cluster):
+    job, nodes = HalfRead(tmp_path, rows_per_chunk=7), new_cluster(2, env=ONE_CHUNK_A_BATCH)
+    submitted = stop_halfway(job, nodes, awaits_staging=True)
+    for staged in job.dest.glob("__gridshift/*/staging/*/*.*.*"):
+        staged.write_bytes(bytes(staged.stat().st_size))
+
+    nodes.add(2)
+    nodes.wait(submitted)
+
+    job.check()
+    gridshift("verify", job.dest)
+
+
 def test_a_result_with_shards_from_before_a_restart_is_cached(tmp_path, new_cluster):
     job = HalfRead(tmp_path, rows_per_chunk=7)
     submitted = stop_halfway(

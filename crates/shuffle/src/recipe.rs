@@ -17,11 +17,15 @@ impl Task {
         // The pipeline names those arrays, wherever DEST lies, and their versions are their checksums.
         task.arrays.retain(|array| !matches!(array, SourceArray::Intermediate(_)));
         let tables = task.pipeline.take_tables(&self.sub_shuffle.input_region());
-        let first = self.sub_shuffle.shard(0);
-        let fields = 0..self.pipeline.program.outputs.len();
-        let keys: Vec<_> = fields.map(|field| self.encoder.key(field, &first)).collect();
-        let all =
-            postcard::to_stdvec(&(task.recipe(), tables, keys)).expect("a task is plain data");
-        Some(Sha256::of(&all))
+        let mut hasher = Sha256::default();
+        hasher
+            .update(&postcard::to_stdvec(&(task.recipe(), tables)).expect("a task is plain data"));
+        for shard in (0..self.sub_shuffle.shards()).map(|shard| self.sub_shuffle.shard(shard)) {
+            for field in 0..self.pipeline.program.outputs.len() {
+                hasher.update(self.encoder.key(field, &shard).as_bytes());
+                hasher.update(&[0]);
+            }
+        }
+        Some(hasher.finish())
     }
 }

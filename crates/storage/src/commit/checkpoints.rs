@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::{
     Claim, Destination, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild, place::Move},
+    ownership::{Expected, Found},
     records::layout::{self, SlotId},
 };
 use crate::{Error, Purpose, Result, fs::OpenRoot};
@@ -169,7 +170,7 @@ impl CheckpointFolder {
         self.dest.client.remove(&layout::checkpoints(self.claim.id), Vec::new()).await
     }
 
-    /// Returns whether `files`, which the job of `generation` has staged, are all staged for this job.
+    /// Returns whether `files`, which the job of `generation` has staged, are all intact and staged for this job.
     /// Those of an earlier job are moved here. The slot must be open, so that theirs is aborted.
     pub async fn adopt_staged(&self, generation: u32, files: &[Staged]) -> Result<bool> {
         let (client, slot) = (&self.dest.client, SlotId::new(self.claim, self.sub_shuffle));
@@ -186,7 +187,15 @@ impl CheckpointFolder {
         if generation < slot.generation {
             client.place(&moves, CONCURRENT_COMMIT_REQUESTS, || async { Ok(()) }).await?;
         }
-        let lens = each(&moves, CONCURRENT_COMMIT_REQUESTS, |file| client.durable_len(&file.to));
-        Ok(lens.await?.into_iter().eq(files.iter().map(|file| Some(file.len))))
+        let are_intact = each(files, CONCURRENT_COMMIT_REQUESTS, |file| async {
+            let name = layout::staged(&ours, file);
+            match self.dest.look(&name, Expected::of(file, None)).await? {
+                Found::Own(_) => Ok(client.durable_len(&name).await?.is_some()),
+                Found::Nothing => Ok(false),
+                // The file that is computed in its place may get the same name.
+                _ => client.remove(&name, vec![name.clone()]).await.map(|()| false),
+            }
+        });
+        Ok(!are_intact.await?.contains(&false))
     }
 }

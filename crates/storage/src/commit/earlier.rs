@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     Claim, Committed, Destination, KeptFrom, Manifest, ManifestLimits, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
-    ownership::{Expected, Found, identity_of},
+    identity::Identity,
+    ownership::{Expected, Found},
     records::layout::{self, Revision, SlotId},
     revision::History,
 };
@@ -48,7 +49,7 @@ pub struct Earlier {
     pub manifest: Manifest,
     /// Whether all its files are still there.
     pub is_intact: bool,
-    identities: Vec<u64>,
+    identities: Vec<Identity>,
 }
 
 impl EarlierSlots {
@@ -187,8 +188,7 @@ impl Destination {
         let identities = self.present_identities(&committed, staging.as_ref()).await?;
         let kept_from = Some(committed.origin());
         let manifest = Manifest { sub_shuffle: index, kept_from, ..*committed.manifest };
-        let is_intact =
-            identities.is_some() && self.first_lost_reference(&manifest).await?.is_none();
+        let is_intact = identities.is_some();
         Ok(Some(Earlier { manifest, is_intact, identities: identities.unwrap_or_default() }))
     }
 
@@ -198,34 +198,25 @@ impl Destination {
         self.fill_slot(claim, earlier.manifest, earlier.identities).await
     }
 
-    /// The identities that the files of `committed` have now, or `None` if one is lost or changed. Its
-    /// result files lie in `staging`, or else at their keys.
+    /// The identities that the files and references of `committed` have now, or `None` if one is lost or
+    /// changed. Its result files lie in `staging`, or else at their keys.
     async fn present_identities(
         &self,
         committed: &Committed,
         staging: Option<&Path>,
-    ) -> Result<Option<Vec<u64>>> {
-        let Committed { slot, manifest, identities } = committed;
+    ) -> Result<Option<Vec<Identity>>> {
+        let Committed { slot, manifest, identities, .. } = committed;
         let key_of = |file: &Staged| match staging.filter(|_| !file.is_intermediate()) {
             Some(folder) => Ok(layout::staged(folder, file)),
             None => self.published_key(slot.revision.claim, file),
         };
-        let keys = manifest.files.iter().map(key_of).collect::<Result<Vec<_>>>()?;
-        let is_bucket = !self.client.is_file_system();
-        let listed = if is_bucket {
-            self.client.bulk_stat(&keys, CONCURRENT_COMMIT_REQUESTS).await?
-        } else {
-            Vec::new()
-        };
-        let (files, listed): (Vec<_>, _) =
-            (manifest.files.iter().zip(&keys).enumerate().collect(), &listed);
+        let mut keys = manifest.files.iter().map(key_of).collect::<Result<Vec<_>>>()?;
+        keys.extend(manifest.references.iter().map(Staged::chunk_key));
+        let files = manifest.files.iter().chain(&manifest.references);
+        let files: Vec<_> = files.zip(&keys).enumerate().collect();
         let found = each(&files, CONCURRENT_COMMIT_REQUESTS, |&(at, (file, key))| async move {
-            // An unfinished update may have put another intermediate file of the same length there.
-            if !file.is_intermediate() && listed.get(at) == Some(&Some(file.len)) {
-                return Ok(Some(0));
-            }
             Ok(match self.look(key, Expected::of(file, identities.get(at))).await? {
-                Found::Own(seen) => Some(identity_of(&seen)),
+                Found::Own(seen) => Some(Identity::of(&seen)),
                 _ => None,
             })
         });
@@ -234,7 +225,7 @@ impl Destination {
         if found.is_some() && slot.revision.number == 0 {
             self.client.make_durable(&keys, CONCURRENT_COMMIT_REQUESTS).await?;
         }
-        Ok(found.map(|identities| if is_bucket { Vec::new() } else { identities }))
+        Ok(found.map(|all| if self.client.is_file_system() { all } else { Vec::new() }))
     }
 }
 

@@ -49,6 +49,8 @@ type Waiting = (Path, Vec<Staged>);
 struct Changes<'a> {
     /// The new chunks.
     chunks: Vec<Waiting>,
+    /// On a file system, the manifests of the new chunks, each with its staging folder.
+    manifests: Vec<(Committed, Path)>,
     /// What the base has at each key that may change.
     replaced: BTreeMap<Path, Expected<'a>>,
     /// Those of these keys that the revision does not use.
@@ -111,11 +113,15 @@ impl Destination {
             changes.obsolete.remove(&self.final_key(&file.key)?);
         }
 
-        let replacing = Replacing::Files(&changes.replaced);
+        let (replacing, mut checked) = (Replacing::Files(&changes.replaced), Vec::new());
         if let Some(claim) = committer
             && self.successor(base).await? != Some(revision)
         {
             self.check_revision(base).await?;
+            for (committed, folder) in &changes.manifests {
+                self.check_staged(committed, folder).await?;
+                checked.push(committed.slot);
+            }
             let all: Vec<_> = changes.chunks.iter().chain([&metadata]).collect();
             each(&all, CONCURRENT_SUB_SHUFFLES, |(folder, files)| {
                 self.check_can_move(revision, folder, files, replacing)
@@ -136,6 +142,9 @@ impl Destination {
         })
         .await?;
         self.publish_metadata(revision, &metadata.1, replacing).await?;
+        for slot in checked {
+            self.touch_manifest(slot).await;
+        }
         // A file that was found in place may be a later result's.
         self.check_revision(revision).await
     }
@@ -191,6 +200,8 @@ impl Destination {
             let (own, mut changes) = (read?, changes.lock());
             let staging = own.staging_after(base.number);
             if staging.is_some() || !unchanged.lock().contains(&hash(&own)) {
+                let local = staging.clone().filter(|_| self.client.is_file_system());
+                changes.manifests.extend(local.map(|folder| (own.clone(), folder)));
                 let mut files = own.manifest.files;
                 for file in &files {
                     changes.obsolete.remove(&self.published_key(base.claim, file)?);

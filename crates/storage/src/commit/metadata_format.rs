@@ -55,6 +55,12 @@ pub trait MetadataFormat: Send + Sync {
         self.digest(key, old) == self.digest(key, new)
     }
 
+    /// The key at which any program may add copies of the documents in the group that has the document `key`.
+    /// Readers prefer the copies, so they are verified, replaced and deleted with the result.
+    fn copies_beside(&self, _key: &str) -> Option<String> {
+        None
+    }
+
     /// This format as Gridshift 0.5.0 and older hashed it, if that differs. Their results are
     /// verified by it.
     fn with_first_digests(&self) -> Option<&'static dyn MetadataFormat> {

@@ -42,6 +42,7 @@ mod earlier;
 mod edit;
 mod generation;
 mod guard;
+mod identity;
 mod install;
 mod kept;
 mod metadata;

@@ -2,19 +2,20 @@
 //! (journal 1001).
 //!
 //! A file is the result's if it has the committed length and checksum. It need not be read if it still
-//! has its *identity*: in a bucket the checksum in its metadata, and on a file system the inode and the
-//! modification time that its manifest records. A document is the result's for as long as it means the same.
+//! has the checksum in its metadata, in a bucket, or else its [identity](super::identity). A document is the
+//! result's for as long as it means the same. [`Destination::look`] alone decides that: a length never does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use object_store::{Attribute, ObjectMeta, path::Path};
-use serde::{Deserialize, Serialize, de::IgnoredAny};
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, de::IgnoredAny};
 
+pub(super) use super::identity::identity_of;
 use super::{
-    BOOKKEEPING, Destination, Manifest, MetadataFormat, Staged,
+    BOOKKEEPING, Destination, MetadataFormat, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
+    identity::Identity,
     records::{
         contents::RecordedContents,
         envelope,
@@ -41,7 +42,7 @@ pub(super) enum Expected<'a> {
     File {
         len: u64,
         checksum: u64,
-        identity: Option<u64>,
+        identity: Option<Identity>,
     },
     /// Only the file with this identity, whatever it holds.
     Version {
@@ -55,7 +56,7 @@ pub(super) enum Expected<'a> {
 }
 
 impl Expected<'_> {
-    pub fn of(file: &Staged, identity: Option<&u64>) -> Self {
+    pub fn of(file: &Staged, identity: Option<&Identity>) -> Self {
         Self::File { len: file.len, checksum: file.checksum, identity: identity.copied() }
     }
 }
@@ -75,34 +76,20 @@ pub(super) enum Found {
 /// A key in DEST, and what the result has there.
 pub(super) type Target<'a> = (Path, Expected<'a>);
 
-/// A manifest as its slot holds it. On a file system it has the identity of each file, in order.
-#[derive(Serialize)]
-pub(super) struct WithIdentities<'a> {
-    #[serde(flatten)]
-    pub manifest: &'a Manifest,
-    #[serde(skip_serializing_if = "<[u64]>::is_empty")]
-    pub identities: &'a [u64],
-}
-
-/// What [`WithIdentities`] adds to a manifest.
-#[derive(Deserialize)]
-pub(super) struct Identities {
-    #[serde(default)]
-    pub identities: Vec<u64>,
-}
-
-/// The part of [`WithIdentities`] that tells a result's files.
+/// The part of a stored manifest that tells a result's files.
 #[derive(Default, Deserialize)]
 struct CommittedFiles {
     files: Vec<Staged>,
     #[serde(default)]
-    identities: Vec<u64>,
+    identities: Vec<Identity>,
 }
 
 /// The recorded metadata of one result, with the format that compares its documents.
 pub(super) struct Documents<'a> {
     objects: &'a BTreeMap<String, ExpectedObject>,
     hashes: BTreeMap<&'a str, u64>,
+    /// See [`MetadataFormat::copies_beside`].
+    optional: BTreeSet<String>,
     format: &'a dyn MetadataFormat,
 }
 
@@ -111,11 +98,23 @@ impl<'a> Documents<'a> {
         let first = format.with_first_digests().filter(|_| !contents.has_second_digests);
         let objects = &contents.objects;
         let hashes = objects.iter().map(|(key, object)| (key.as_str(), object.hash())).collect();
-        Self { objects, hashes, format: first.unwrap_or(format) }
+        let copies = objects.keys().filter_map(|key| format.copies_beside(key));
+        let optional = copies.filter(|key| !objects.contains_key(key)).collect();
+        Self { objects, hashes, optional, format: first.unwrap_or(format) }
     }
 
     /// What the document or coordinate at `key` must be, if the result has one there.
     pub fn expected(&self, key: &str) -> Option<Expected<'_>> {
+        if self.is_optional(key) {
+            let lens = self.objects.values().map(|object| match object {
+                ExpectedObject::Document { len, .. } => *len,
+                _ => 0,
+            });
+            return Some(Expected::Document {
+                len: lens.fold(0, u64::saturating_add),
+                documents: self,
+            });
+        }
         Some(match *self.objects.get(key)? {
             ExpectedObject::Bytes { len, checksum } => {
                 Expected::File { len, checksum, identity: None }
@@ -125,9 +124,17 @@ impl<'a> Documents<'a> {
         })
     }
 
-    /// All documents and coordinates.
+    /// Whether `key` is that of a document which no job has written, but which is the result's if it is there.
+    pub fn is_optional(&self, key: &str) -> bool {
+        self.optional.contains(key)
+    }
+
+    /// All documents and coordinates, with the [optional](Self::is_optional) ones.
     pub fn all(&self) -> impl Iterator<Item = (&str, Expected<'_>)> {
-        self.objects.keys().filter_map(|key| Some((key.as_str(), self.expected(key)?)))
+        self.objects
+            .keys()
+            .chain(&self.optional)
+            .filter_map(|key| Some((key.as_str(), self.expected(key)?)))
     }
 
     /// Whether `bytes` are a group that holds nothing of a user's: no attribute, and no node but the result's.
@@ -165,11 +172,6 @@ struct Consolidated {
 /// The bytes of a new delete marker, which no other object has ever had.
 pub(super) fn new_marker() -> Bytes {
     format!("{MARKER_PREFIX}{:032x}", rand::random::<u128>()).into()
-}
-
-/// The identity of a file on a file system, whose `ETag` holds its inode, modification time and length.
-pub(super) fn identity_of(file: &ObjectMeta) -> u64 {
-    xxh3_64(file.e_tag.as_deref().unwrap_or_default().as_bytes())
 }
 
 impl Destination {
@@ -226,7 +228,8 @@ impl Destination {
             Expected::Version { .. } => Some(Found::Foreign),
             Expected::File { len, .. } if seen.size != len => Some(Found::Foreign),
             Expected::File { checksum, identity, .. }
-                if stated == Some(checksum) || identity == Some(identity_of(&seen)) =>
+                if stated == Some(checksum)
+                    || identity.is_some_and(|known| known.matches(&seen)) =>
             {
                 Some(Found::Own(seen))
             }
@@ -261,8 +264,9 @@ impl Destination {
         max_record_bytes: u64,
     ) -> Result<Vec<Target<'static>>> {
         let record = self.client.read(slot, max_record_bytes).await?;
-        let CommittedFiles { files, identities } =
+        let CommittedFiles { files, mut identities } =
             record.and_then(|bytes| envelope::decode(&bytes).ok()).unwrap_or_default();
+        self.date(slot, &mut identities).await?;
         let files = files.iter().enumerate().filter(|(_, file)| !file.is_intermediate());
         let targets = files.map(|(index, file)| {
             Ok((self.final_key(&file.key)?, Expected::of(file, identities.get(index))))

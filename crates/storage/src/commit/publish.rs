@@ -89,9 +89,17 @@ impl Destination {
                 moved.push(file);
             }
         }
+        if !waiting.is_empty() {
+            Box::pin(self.check_staged(committed, &folder)).await?;
+        }
         let (revision, nothing) = (slot.revision, Replacing::Nothing);
         let renamed =
             self.move_into_place(revision, &folder, &waiting, nothing, concurrency).await?;
+        // Owners help to move the files of a new manifest. Those of an older one may have been moved long ago.
+        let has_moved_all = moved.is_empty() && !renamed.is_empty();
+        if committed.is_new || has_moved_all {
+            self.touch_manifest(*slot).await;
+        }
         for name in renamed {
             left.remove(&name);
         }

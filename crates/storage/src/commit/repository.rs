@@ -97,6 +97,11 @@ impl Staged {
     pub fn chunk_id(&self) -> ChunkId {
         chunk_id(self.writer, &self.key)
     }
+
+    /// The file's key in a repository.
+    pub(super) fn chunk_key(&self) -> Path {
+        chunk_key(self.chunk_id())
+    }
 }
 
 fn chunk_id(writer: u64, key: &str) -> ChunkId {

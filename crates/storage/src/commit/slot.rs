@@ -7,7 +7,7 @@ use object_store::{PutMode, path::Path};
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
     client::{each, place::Move},
-    ownership::{Identities, WithIdentities, identity_of},
+    identity::{Identities, Identity, WithIdentities},
     records::{
         envelope,
         layout::{self, SlotId},
@@ -39,7 +39,9 @@ pub struct Committed {
     pub(super) slot: SlotId,
     pub(super) manifest: Box<Manifest>,
     /// See [`WithIdentities`].
-    pub(super) identities: Vec<u64>,
+    pub(super) identities: Vec<Identity>,
+    /// Whether this process has just written the manifest.
+    pub(super) is_new: bool,
 }
 
 impl Committed {
@@ -247,7 +249,7 @@ impl Destination {
         &self,
         claim: Claim,
         manifest: Manifest,
-        identities: Vec<u64>,
+        mut identities: Vec<Identity>,
     ) -> Result<Committed> {
         let slot = SlotId::new(claim, manifest.sub_shuffle);
         let ours =
@@ -259,7 +261,8 @@ impl Destination {
         }
         let theirs = self.client.create_or_read(&slot.record(), &ours, max_bytes).await?;
         let Some(held) = theirs.filter(|held| *held != ours) else {
-            return Ok(Committed { slot, manifest: manifest.into(), identities });
+            self.date(&slot.record(), &mut identities).await?;
+            return Ok(Committed { slot, manifest: manifest.into(), identities, is_new: true });
         };
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
@@ -268,14 +271,17 @@ impl Destination {
     }
 
     /// The [identities](WithIdentities) of the files of `manifest`, which are staged in `slot`.
-    async fn identities(&self, slot: SlotId, manifest: &Manifest) -> Result<Vec<u64>> {
-        if !self.client.is_file_system() || manifest.files.iter().all(Staged::is_intermediate) {
+    async fn identities(&self, slot: SlotId, manifest: &Manifest) -> Result<Vec<Identity>> {
+        let mut files = manifest.files.iter().chain(&manifest.references);
+        if !self.client.is_file_system() || files.all(Staged::is_intermediate) {
             return Ok(Vec::new());
         }
-        let folder = &slot.staging();
-        each(&manifest.files, CONCURRENT_COMMIT_REQUESTS, |file| async {
-            let staged = self.client.describe(&layout::staged(folder, file)).await?;
-            Ok(staged.map_or(0, |(staged, _)| identity_of(&staged)))
+        let staged = manifest.files.iter().map(|file| layout::staged(&slot.staging(), file));
+        let names: Vec<_> =
+            staged.chain(manifest.references.iter().map(Staged::chunk_key)).collect();
+        each(&names, CONCURRENT_COMMIT_REQUESTS, |name| async {
+            let staged = self.client.describe(name).await?;
+            Ok(staged.map(|(staged, _)| Identity::of(&staged)).unwrap_or_default())
         })
         .await
     }
@@ -318,7 +324,12 @@ impl Destination {
         limits: &ManifestLimits,
     ) -> Result<SlotContent> {
         let held = self.client.read(&slot.record(), limits.max_manifest_bytes()).await?;
-        held.map_or(Ok(SlotContent::Nothing), |held| self.interpret(slot, limits, &held))
+        let Some(held) = held else { return Ok(SlotContent::Nothing) };
+        let mut content = self.interpret(slot, limits, &held)?;
+        if let SlotContent::Manifest(committed) = &mut content {
+            self.date(&slot.record(), &mut committed.identities).await?;
+        }
+        Ok(content)
     }
 
     /// The manifest in `slot`, if it holds one.
@@ -353,7 +364,12 @@ impl Destination {
             return Err(self.occupied("is a repository, whose name must end in .icechunk".into()));
         }
         let Identities { identities } = self.client.decode(&slot.record(), held)?;
-        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into(), identities }))
+        Ok(SlotContent::Manifest(Committed {
+            slot,
+            manifest: manifest.into(),
+            identities,
+            is_new: false,
+        }))
     }
 
     /// Returns an earlier generation's manifest. If there is none, aborts all earlier slots, so

@@ -267,6 +267,7 @@ impl Destination {
                 },
             };
             let kind = match is_intact {
+                None if documents.is_optional(key) => return Ok(None),
                 None => ProblemKind::Unpublished,
                 Some(true) => return Ok(None),
                 Some(false) => ProblemKind::Damaged,

@@ -126,10 +126,16 @@ fn describe(location: Path, file: &Metadata) -> io::Result<ObjectMeta> {
 }
 
 /// Like [`describe`], with an `ETag` as `object_store` spells it, since Icechunk's references may hold one.
+/// Its `version` is the change time in microseconds.
 fn describe_version(location: Path, file: &Metadata) -> io::Result<ObjectMeta> {
     let meta = describe(location, file)?;
     let (inode, micros) = (file.ino(), meta.last_modified.timestamp_micros());
-    Ok(ObjectMeta { e_tag: Some(format!("\"{inode:x}-{micros:x}-{:x}\"", meta.size)), ..meta })
+    let changed = i128::from(file.ctime()) * 1_000_000 + i128::from(file.ctime_nsec() / 1000);
+    Ok(ObjectMeta {
+        version: Some(changed.to_string()),
+        e_tag: Some(format!("\"{inode:x}-{micros:x}-{:x}\"", meta.size)),
+        ..meta
+    })
 }
 
 /// The response to a read of `key` in the folder `root`, whose file is open.

@@ -330,3 +330,32 @@ async fn a_job_does_not_succeed_with_the_files_of_a_later_revision() {
     let closed = place.dest.close(claim, &Documents).await;
     assert!(matches!(closed, Err(Error::Fenced { fence: Fence::Updated, .. })), "{closed:?}");
 }
+
+#[tokio::test]
+async fn a_file_that_is_damaged_after_its_commit_is_not_published() {
+    for is_update in [false, true] {
+        let ground = Ground::file_system();
+        let place = ground.place();
+        let (dest, metadata) = (&place.dest, job::metadata(REQUEST));
+        let mut claim = job::claim(dest, 1).await;
+        if is_update {
+            let always = || async { Ok::<_, Error>(()) };
+            claim = dest.claim_update(REQUEST, &metadata, 2, &Documents, always).await.unwrap();
+        }
+        job::lead(dest.clone(), claim, 1, 10).await.unwrap();
+        let committed = dest.commit(claim, job::prepare(dest, claim, 0, 10).await).await.unwrap();
+        let sound = job::file(0, 1, 10).bytes;
+        for key in place.keys().await {
+            if place.get(&key).await.as_ref() == Some(&sound) {
+                place.put(&key, vec![0; sound.len()]).await;
+            }
+        }
+        let published = if is_update {
+            dest.publish_revision(claim, &Documents).await
+        } else {
+            dest.publish(&committed).await
+        };
+        assert!(matches!(published, Err(Error::DamagedResult { .. })), "{published:?}");
+        assert_eq!(place.get(CHUNK).await, None);
+    }
+}

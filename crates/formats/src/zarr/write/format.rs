@@ -92,6 +92,10 @@ impl<const HAS_RANGES: bool> MetadataFormat for ZarrDocuments<HAS_RANGES> {
             && without_shape(old) == without_shape(new)
     }
 
+    fn copies_beside(&self, key: &str) -> Option<String> {
+        key.strip_suffix(v2::GROUP).map(|folder| format!("{folder}{}", v2::CONSOLIDATED))
+    }
+
     fn readable_groups<'a>(&self, metadata: &'a ResultMetadata) -> Vec<&'a str> {
         withheld::readable_groups(metadata)
     }
