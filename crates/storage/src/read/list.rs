@@ -28,15 +28,28 @@ impl ObjectReader {
     /// The sorted names of the entries of this `kind` directly in `folder`, which need not exist. A
     /// link that cannot be followed is of both kinds. For files this blocks.
     pub async fn list(&self, folder: &str, kind: EntryKind) -> Result<Vec<String>> {
+        let [files, folders] = self.files_and_folders(folder).await?;
+        Ok(if kind == EntryKind::File { files } else { folders })
+    }
+
+    /// What [`Self::list`] gives for each kind, from one listing.
+    pub async fn files_and_folders(&self, folder: &str) -> Result<[Vec<String>; 2]> {
         let list = async || {
-            let names = match &self.backend {
-                ReadBackend::FileReader(files) => files.list(folder, kind).map_err(from_io),
-                ReadBackend::Store(remote) => list_objects(&*remote.store, folder, kind).await,
-            };
-            self.if_present(folder, names)
+            match &self.backend {
+                ReadBackend::FileReader(files) => {
+                    self.if_present(folder, files.list(folder).map_err(from_io))
+                }
+                // A bucket has an empty listing for a folder that is absent.
+                ReadBackend::Store(remote) => {
+                    let names = list_objects(&*remote.store, folder).await;
+                    names.map(Some).map_err(|error| self.failed(folder, error))
+                }
+            }
         };
         let mut names = with_retries(list).await?.unwrap_or_default();
-        names.sort();
+        for of_kind in &mut names {
+            of_kind.sort();
+        }
         Ok(names)
     }
 }
@@ -44,19 +57,16 @@ impl ObjectReader {
 async fn list_objects(
     store: &dyn object_store::ObjectStore,
     folder: &str,
-    kind: EntryKind,
-) -> object_store::Result<Vec<String>> {
+) -> object_store::Result<[Vec<String>; 2]> {
     let listed = store.list_with_delimiter(Some(&Key::parse(folder)?)).await?;
-    let keys = match kind {
-        EntryKind::File => listed.objects.into_iter().map(|object| object.location).collect(),
-        EntryKind::Folder => listed.common_prefixes,
-    };
-    Ok(keys.iter().filter_map(Key::filename).map(String::from).collect())
+    let files = listed.objects.into_iter().map(|object| object.location).collect();
+    let names = |keys: Vec<Key>| keys.iter().filter_map(Key::filename).map(String::from).collect();
+    Ok([files, listed.common_prefixes].map(names))
 }
 
 impl FileReader {
     /// Bytes of a name that are not UTF-8 are replaced. Such a folder is listed under its new name.
-    fn list(&self, folder: &str, kind: EntryKind) -> io::Result<Vec<String>> {
+    fn list(&self, folder: &str) -> io::Result<[Vec<String>; 2]> {
         let mut entries = Vec::new();
         for path in self.folders_shown_as(Path::new(folder))? {
             entries.extend(self.entries(&path).map_err(|error| {
@@ -65,12 +75,11 @@ impl FileReader {
                 if path == Path::new(folder) { error } else { io::Error::other(problem) }
             })?);
         }
-        let is_wanted = |entry: &FileType| {
-            entry.is_symlink()
-                || if kind == EntryKind::File { entry.is_file() } else { entry.is_dir() }
-        };
-        let wanted = entries.iter().filter(|(_, entry)| is_wanted(entry));
-        Ok(wanted.map(|(name, _)| name.to_string_lossy().into_owned()).collect())
+        Ok([FileType::is_file, FileType::is_dir].map(|is_of_kind| {
+            let wanted =
+                entries.iter().filter(|(_, entry)| entry.is_symlink() || is_of_kind(entry));
+            wanted.map(|(name, _)| name.to_string_lossy().into_owned()).collect()
+        }))
     }
 
     /// The paths under the root that listings show as `folder` (journal 794).

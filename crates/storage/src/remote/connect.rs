@@ -17,6 +17,7 @@ use super::{
     client::HedgingClient,
     conditional::{AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
     guard::{GuardedClient, Rules},
+    listings::CheckedListings,
     options::{Options, options_of},
     uploads::{UploadWindow, Windowed},
 };
@@ -191,7 +192,8 @@ impl HttpConnector for Connector {
             object_store::Error::Generic { store: "HTTP", source: error.into() }
         })?;
         let hedging = HedgingClient::new(HttpClient::new(guarded), self.1.clone());
-        Ok(HttpClient::new(SubstitutingClient(HttpClient::new(hedging))))
+        let checked = CheckedListings(HttpClient::new(hedging));
+        Ok(HttpClient::new(SubstitutingClient(HttpClient::new(checked))))
     }
 }
 

@@ -42,7 +42,7 @@ const UPLOAD_PIECE_BYTES: usize = 64 << 10;
 #[error("{0}")]
 pub(crate) struct Unservable(String);
 
-fn unservable(problem: impl Into<String>) -> HttpError {
+pub(super) fn unservable(problem: impl Into<String>) -> HttpError {
     HttpError::new(HttpErrorKind::InvalidRequest, Unservable(problem.into()))
 }
 

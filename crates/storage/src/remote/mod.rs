@@ -8,7 +8,7 @@
 //!                       └──────────── slow down ──── "slow down"      out of errors
 //! ```
 //!
-//! Large writes wait in an `UploadWindow` in the same way.
+//! Large writes wait in an `UploadWindow` in the same way. `CheckedListings` sees each page of a listing.
 //!
 //! The measurements are in journal 053, and the rules for credentials in journal 125.
 
@@ -19,6 +19,7 @@ mod conditional;
 mod connect;
 mod guard;
 mod hedging;
+mod listings;
 mod options;
 mod trickle;
 mod uploads;
