@@ -12,29 +12,29 @@ from collections.abc import Mapping
 
 from gridshift.errors import RequestRefused
 
-_SETTINGS = ("access_key_id", "secret_access_key", "session_token", "region", "endpoint")
+_PLACE = ("region", "endpoint")
+_KEYS = ("access_key_id", "secret_access_key", "session_token")
 _CREDENTIALS = ("access_key_id", "web_identity_token_file", "skip_signature")
 
 
 def options_of(name: str | None, given: Mapping[str, object]) -> dict[str, str]:
-    """What the profile `name` has and the `given` options lack, unless those have credentials."""
+    """What the profile `name` has and the `given` options lack. No keys, if those have any."""
     names = [key.lower() for key, value in given.items() if value != "false"]
     stated = " ".join(name for name in names if "metadata" not in name)
-    if any(part in stated for part in _CREDENTIALS):
-        return {}
+    keys = () if any(part in stated for part in _CREDENTIALS) else _KEYS
     own = name or "default"
     config = _read("AWS_CONFIG_FILE", "config")
     sections = [(config, "default")] * (own == "default") + [(config, f"profile {own}")]
     sections.append((_read("AWS_SHARED_CREDENTIALS_FILE", "credentials"), own))
     found = [file[title] for file, title in sections if title in file]
-    if name and not found:
+    if keys and name and not found:
         raise RequestRefused(f"there is no AWS profile {name!r}")
     profile = {
         key.removeprefix("aws_").removesuffix("_url"): value
         for section in found
         for key, value in section.items()
     }
-    return {key: profile[key] for key in _SETTINGS if key in profile and key not in stated}
+    return {key: profile[key] for key in _PLACE + keys if key in profile and key not in stated}
 
 
 def _read(variable: str, name: str) -> configparser.RawConfigParser:

@@ -4,6 +4,7 @@ import pytest
 
 import gridshift as python_api
 from support import gridshift
+from support.servers.clouds import WebServer
 
 SOURCE = "synth://?years=2019&grid=2x3"
 PROFILES = """
@@ -41,6 +42,18 @@ def test_the_engine_and_python_use_an_aws_profile(aws, s3, monkeypatch, profile)
     if profile != "default":
         monkeypatch.setenv("AWS_PROFILE", profile)
     assert python_api.source(SOURCE)["t2m"].count("time").to_zarr(dest)["t2m"].max() > 8000
+
+
+def test_keys_in_the_environment_leave_the_profile_its_region_and_endpoint(aws, s3, monkeypatch):
+    (aws / "credentials").write_text("[default]\naws_access_key_id = a\naws_session_token = b\n")
+    dest = f"{s3.bucket()}/out"
+    for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+        monkeypatch.setenv(name, s3.env[name])
+    assert python_api.source(SOURCE)["t2m"].count("time").to_zarr(dest)["t2m"].max() > 8000
+    with WebServer(lambda _: (403, {}, b"")) as server:
+        (aws / "config").write_text(f"[default]\nregion=eu-north-1\nendpoint_url={server.origin}")
+        gridshift("describe", dest, env={"AWS_PROXY_URL": server.origin}, status=1)
+    assert "/eu-north-1/s3/" in server.seen[0]
 
 
 @pytest.mark.parametrize(

@@ -6,17 +6,13 @@ use std::{io::ErrorKind, path::PathBuf};
 
 use super::options::Options;
 
-/// The settings of a profile that are used, each with the name of its option.
-const SETTINGS: [(&str, &str); 5] = [
-    ("aws_access_key_id", "aws_access_key_id"),
-    ("aws_secret_access_key", "aws_secret_access_key"),
-    ("aws_session_token", "aws_session_token"),
-    ("region", "aws_region"),
-    ("endpoint_url", "aws_endpoint_url"),
-];
-/// The settings by which a profile gets its credentials or its endpoint from elsewhere.
-const UNSUPPORTED: [&str; 6] =
-    ["role_arn", "sso_session", "sso_start_url", "login_session", "credential_process", "services"];
+/// The settings of a profile that say where a bucket is, each with the name of its option.
+const PLACE: [(&str, &str); 2] = [("region", "aws_region"), ("endpoint_url", "aws_endpoint_url")];
+/// The keys of a profile, which are named as their options are.
+const KEYS: [&str; 3] = ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"];
+/// The settings by which a profile gets its credentials from elsewhere.
+const UNSUPPORTED: [&str; 5] =
+    ["role_arn", "sso_session", "sso_start_url", "login_session", "credential_process"];
 /// Parts of the names of the options that give credentials. As in AWS's tools, those come first.
 const CREDENTIALS: [&str; 3] = ["access_key_id", "web_identity_token_file", "skip_signature"];
 
@@ -25,16 +21,15 @@ pub(super) fn of_environment() -> Option<String> {
     std::env::var("AWS_PROFILE").ok().filter(|name| !name.is_empty())
 }
 
-/// Adds to `options` what they lack and the profile `name` has, unless they have credentials.
+/// Adds to `options` what they lack and the profile `name` has. If they have credentials, it gives
+/// only the region and the endpoint.
 pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<(), String> {
     let has = |options: &Options, part: &str| {
         options.iter().any(|(name, value)| {
             name.contains(part) && !name.contains("metadata") && value != "false"
         })
     };
-    if CREDENTIALS.iter().any(|part| has(options, part)) {
-        return Ok(());
-    }
+    let needs_keys = !CREDENTIALS.iter().any(|part| has(options, part));
     let own = name.unwrap_or("default");
     let (config, credentials) =
         (read("AWS_CONFIG_FILE", "config")?, read("AWS_SHARED_CREDENTIALS_FILE", "credentials")?);
@@ -43,19 +38,28 @@ pub(super) fn add(options: &mut Options, name: Option<&str>) -> Result<(), Strin
         section(&config, &["profile", own]),
         section(&credentials, &[own]),
     ];
-    if name.is_some() && sections.iter().all(Option::is_none) {
+    if needs_keys && name.is_some() && sections.iter().all(Option::is_none) {
         return Err(format!(
             "the AWS profile `{own}` is in neither ~/.aws/config nor ~/.aws/credentials"
         ));
     }
     let mut profile: Options = sections.into_iter().flatten().flatten().collect();
-    if let Some(setting) = UNSUPPORTED.iter().find(|setting| profile.contains_key(**setting)) {
+    if let Some(setting) =
+        UNSUPPORTED.iter().find(|setting| needs_keys && profile.contains_key(**setting))
+    {
         return Err(format!(
             "the AWS profile `{own}` has {setting}, which is not supported\n  Put its credentials \
              in the environment, as `aws configure export-credentials --format env` prints them."
         ));
     }
-    for (setting, option) in SETTINGS {
+    if profile.contains_key("services") && !has(options, "endpoint") {
+        return Err(format!(
+            "the AWS profile `{own}` has services, which is not supported\n  Put the endpoint of S3 \
+             in AWS_ENDPOINT_URL."
+        ));
+    }
+    let keys = KEYS.into_iter().filter(|_| needs_keys).map(|key| (key, key));
+    for (setting, option) in keys.chain(PLACE) {
         if !has(options, setting.trim_end_matches("_url")) {
             options.extend(profile.remove(setting).map(|value| (option.into(), value)));
         }
