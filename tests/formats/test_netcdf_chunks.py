@@ -14,6 +14,8 @@ import gridshift as package
 from gridshift.netcdf import chunks, trailer
 from support import wait_until
 from support.data.archives import weather, write
+from support.data.netcdf import write_file
+from support.data.oracle import open_zarr
 
 DIMS = ("time", "lat", "lon")
 REQUESTS = [
@@ -77,3 +79,10 @@ def test_a_file_of_the_last_release_is_known_by_its_plain_checksum(tmp_path):
     for first, is_unchanged in ((b"\0", True), (b"\1", False)):
         (tmp_path / "a.nc").write_bytes(first + content[1:] + end)
         assert trailer.is_unchanged(tmp_path / "a.nc") == is_unchanged
+
+
+@pytest.mark.parametrize("format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT"])
+def test_a_classic_header_may_be_long(tmp_path, cluster, format):
+    data = weather(2).assign_attrs(history="ncks -O in.nc out.nc\n" * 15_000)
+    cluster.run(write_file(data, tmp_path / "in.nc", format, records=False), tmp_path / "out")
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], data["t2m"])

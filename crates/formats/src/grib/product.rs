@@ -10,7 +10,7 @@ use crate::codec::Octets;
 const FIRST_LOCAL_NUMBER: u8 = 192;
 
 /// ecCodes' name of each type of level, with its number in GRIB 1 and in GRIB 2.
-const LEVEL_TYPES: [(&str, Option<u8>, Option<u8>); 24] = [
+const LEVEL_TYPES: [(&str, Option<u8>, Option<u8>); 59] = [
     ("surface", Some(1), Some(1)),
     ("cloudBase", Some(2), Some(2)),
     ("cloudTop", Some(3), Some(3)),
@@ -35,6 +35,41 @@ const LEVEL_TYPES: [(&str, Option<u8>, Option<u8>); 24] = [
     ("depthBelowSea", Some(160), Some(160)),
     ("entireAtmosphere", Some(200), None),
     ("isobaricInPa", Some(210), None),
+    ("adiabaticCondensation", Some(5), Some(5)),
+    ("seaBottom", Some(9), Some(9)),
+    ("heightAboveSeaLayer", Some(104), None),
+    ("sigmaLayer", Some(108), None),
+    ("hybridLayer", Some(110), None),
+    ("thetaLayer", Some(114), None),
+    ("pressureFromGroundLayer", Some(116), None),
+    ("potentialVorticity", Some(117), Some(109)),
+    ("entireOcean", Some(201), None),
+    ("oceanWave", Some(211), None),
+    ("cumulonimbusBase", None, Some(11)),
+    ("cumulonimbusTop", None, Some(12)),
+    ("freeConvection", None, Some(14)),
+    ("convectiveCondensation", None, Some(15)),
+    ("neutralBuoyancy", None, Some(16)),
+    ("mostUnstableParcel", None, Some(17)),
+    ("mixedLayerParcel", None, Some(18)),
+    ("lowestLevelOfCloudCoverExceedance", None, Some(19)),
+    ("isothermal", None, Some(20)),
+    ("eta", None, Some(111)),
+    ("snow", None, Some(114)),
+    ("hybridHeight", None, Some(118)),
+    ("hybridPressure", None, Some(119)),
+    ("seaIce", None, Some(152)),
+    ("lakeBottom", None, Some(162)),
+    ("mixingLayer", None, Some(166)),
+    ("oceanModel", None, Some(168)),
+    ("mixedLayerDepthByDensity", None, Some(169)),
+    ("mixedLayerDepthByTemperature", None, Some(170)),
+    ("mixedLayerDepthByDiffusivity", None, Some(171)),
+    ("snowTopOverIceOnWater", None, Some(173)),
+    ("iceTopOnWater", None, Some(174)),
+    ("iceTopUnderSnowOnWater", None, Some(175)),
+    ("iceBottomOnWater", None, Some(176)),
+    ("indefiniteSoilDepth", None, Some(177)),
 ];
 
 /// What all messages of one variable at one level have in common.
@@ -84,8 +119,27 @@ impl Product {
         // ECMWF's local definitions have the member, also in a reanalysis.
         let is_local = [5, 26].map(|at| section.unsigned(at, at)).contains(&Ok(ECMWF));
         let number = match section.byte(41).ok().filter(|_| is_local) {
-            Some(1 | 2 | 5 | 7 | 13 | 14 | 17..=19 | 36) => Some(section.unsigned(50, 50)?),
-            Some(12 | 15 | 16) => Some(section.unsigned(50, 51)?),
+            Some(
+                1
+                | 2
+                | 5
+                | 7
+                | 10
+                | 13
+                | 14
+                | 17..=19
+                | 25..=32
+                | 36
+                | 37
+                | 39
+                | 40
+                | 49
+                | 50
+                | 218
+                | 244
+                | 245,
+            ) => Some(section.unsigned(50, 50)?),
+            Some(12 | 15 | 16 | 23) => Some(section.unsigned(50, 51)?),
             _ => None,
         };
         let product = Self {
@@ -247,7 +301,11 @@ fn level_of_edition_2(section: Octets) -> Result<(String, f64), &'static str> {
     Ok(match (known, code, second) {
         (_, 100, 255) if top > 0.0 && top < 100.0 => ("isobaricInPa".into(), top),
         (_, 100, 100) => ("isobaricLayer".into(), top / 100.0),
-        (_, 151, 151) => ("soilLayer".into(), bottom),
+        (Some(name), 114 | 151 | 152 | 168, _) if second == code => {
+            (format!("{name}Layer"), bottom)
+        }
+        // ecCodes counts it in the unit of GRIB 1.
+        (Some(name), 109, 255) => (name.into(), (top * 1e9).round()),
         (_, 1, 8) => ("entireAtmosphere".into(), top),
         (Some(name), 100, 255) => (name.into(), top / 100.0),
         (Some(name), _, 255) => (name.into(), top),

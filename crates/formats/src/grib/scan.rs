@@ -68,7 +68,7 @@ impl Indexer for GribIndexer {
     type File = (Version, Contents);
 
     fn format(&self) -> String {
-        "GRIB 5".into()
+        "GRIB 6".into()
     }
 
     async fn index(&self, objects: &ObjectReader, key: &str) -> Result<FileIndex> {

@@ -4,13 +4,13 @@
 //! The formats are in the [NetCDF user's
 //! guide](https://docs.unidata.ucar.edu/nug/current/file_format_specifications.html).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_grid::Dtype;
 use hdf5_reader::{
     ByteOrder, Dataset, Datatype, Hdf5File,
     messages::{HdfMessage, filter_pipeline::FilterDescription, layout::DataLayout},
-    storage::DynStorage,
+    storage::{DynStorage, Storage, StorageBuffer},
 };
 use netcdf_reader::{
     NcAttribute, NcFormat, NcType, NcVariable,
@@ -27,6 +27,8 @@ use crate::{
 const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 /// HDF5's address of what has not been allocated.
 const UNDEFINED_ADDRESS: u64 = u64::MAX;
+/// A classic header is not read further than this for the sake of one attribute.
+const MAX_CLASSIC_HEADER_BYTES: u64 = 16 << 20;
 /// A variable of strings with more elements is not read.
 const MAX_STRINGS: u64 = 1 << 20;
 /// The NetCDF library pads an HDF5 file that it makes in memory to a multiple of this length.
@@ -141,10 +143,46 @@ fn contiguous(
     }
 }
 
+/// A file that answers a read of its start with at least `min_bytes`.
+struct LongerStart {
+    file: DynStorage,
+    min_bytes: u64,
+}
+
+impl Storage for LongerStart {
+    fn len(&self) -> u64 {
+        self.file.len()
+    }
+
+    fn read_range(&self, offset: u64, len: usize) -> hdf5_reader::error::Result<StorageBuffer> {
+        let least = if offset == 0 { self.min_bytes.min(self.len()) } else { 0 };
+        self.file.read_range(offset, len.max(least as usize))
+    }
+}
+
+/// netcdf-reader 0.12 parses the start of a file, and calls an attribute invalid that goes on beyond it. So
+/// it is given a longer start until that is enough (journal 2422).
+fn open_classic(file: &DynStorage, format: NcFormat) -> Result<ClassicFile, String> {
+    let mut min_bytes = 64 << 10;
+    loop {
+        match ClassicFile::from_storage(
+            Arc::new(LongerStart { file: file.clone(), min_bytes }),
+            format,
+        ) {
+            Err(netcdf_reader::Error::InvalidData(problem))
+                if problem.contains("attribute claims")
+                    && min_bytes < file.len().min(MAX_CLASSIC_HEADER_BYTES) =>
+            {
+                min_bytes *= 2;
+            }
+            parsed => return parsed.map_err(damaged),
+        }
+    }
+}
+
 fn classic(file: &DynStorage, format: NcFormat) -> Result<Header, String> {
     let file_bytes = file.len();
-    let group =
-        ClassicFile::from_storage(file.clone(), format).map_err(damaged)?.root_group().clone();
+    let group = open_classic(file, format)?.root_group().clone();
     let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
     let extra_bytes = uncounted_bytes(file, &group.variables, record_bytes);
     let describe = |variable: NcVariable| {
