@@ -203,15 +203,14 @@ def test_a_curvilinear_grid_may_have_holes(tmp_path, cluster, hole):
     assert "differ in nav_lat" in refusal(cluster, tmp_path, early, moved)
 
 
-def test_bounds_that_differ_are_left_out_with_a_warning(tmp_path, cluster):
+def test_bounds_that_differ_are_refused(tmp_path, cluster):
     def bounded(data, reach: float, dim: str):
         bounds = ("lat", dim), data["lat"].values[:, None] + [-reach, reach]
         return data.assign(lat_bnds=bounds, lat=data["lat"].assign_attrs(bounds="lat_bnds"))
 
     folder = write_files(tmp_path / "in", [bounded(EARLY, 1, "bnds"), bounded(LATE, 1, "nv")])
     assert gridshift.source(folder)["lat_bnds"].shape == (5, 2)
-    write_files(folder, [bounded(EARLY, 2, "bnds")])
-    assert "lat_bnds is not carried over" in cluster.run(folder, tmp_path / "out")["warnings"][0]
+    assert "differ in lat_bnds" in refusal(cluster, tmp_path, bounded(EARLY, 2, "bnds"))
 
 
 @pytest.mark.parametrize(("year", "status"), [(1583, 0), (1500, 2)])

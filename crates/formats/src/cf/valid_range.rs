@@ -12,6 +12,9 @@ use gridshift_plan::ValidRange;
 use super::scalar::{StoredNumber, numbers};
 use crate::{Attributes, CatalogQuery};
 
+/// The attributes that give a valid range.
+pub(crate) const ATTRIBUTES: [&str; 3] = ["valid_range", "valid_min", "valid_max"];
+
 /// The least and the greatest valid number. `None` is an open end.
 pub(crate) type Bounds = [Option<f64>; 2];
 
@@ -72,10 +75,9 @@ pub(crate) fn resolve_in_each_file(
     }
     let of_file =
         |packing: &&mut Encoding| unpacked(packing, [packing.valid_min, packing.valid_max]);
-    let widest = packings.iter().map(of_file).reduce(|[least, greatest], [low, high]| {
-        [least.zip(low).map(|(a, b)| a.min(b)), greatest.zip(high).map(|(a, b)| a.max(b))]
-    });
-    for (key, bound) in ["valid_min", "valid_max"].into_iter().zip(widest.unwrap_or_default()) {
+    for (key, bound) in
+        ["valid_min", "valid_max"].into_iter().zip(widest(packings.iter().map(of_file)))
+    {
         attributes.extend(bound.map(|bound| (key.into(), bound.into())));
     }
     for packing in packings {
@@ -86,6 +88,34 @@ pub(crate) fn resolve_in_each_file(
         ValidRange::Apply => Some(RangeRule::AppliedInEachFile),
         ValidRange::Ignore => None,
     };
+}
+
+/// The attributes of the narrowest range that holds those of all `parts`, unless all have the same. It is in
+/// stored numbers, since only a concatenation that keeps the stored bits keeps a range.
+pub(crate) fn of_concatenation(parts: &[(&Encoding, &Attributes)]) -> Option<Attributes> {
+    let (first, spelled) = parts.first()?;
+    let is_alike =
+        |own: &Attributes| ATTRIBUTES.iter().all(|key| own.get(*key) == spelled.get(*key));
+    if parts.iter().all(|(_, own)| is_alike(own)) {
+        return None;
+    }
+    let bounds = widest(
+        parts.iter().map(|(encoding, own)| stored_bounds(encoding, own).unwrap_or_default()),
+    );
+    let attribute = |(key, bound): (&str, Option<f64>)| {
+        Some((
+            key.into(),
+            if first.dtype.is_float() { bound?.into() } else { (bound? as i64).into() },
+        ))
+    };
+    Some(["valid_min", "valid_max"].into_iter().zip(bounds).filter_map(attribute).collect())
+}
+
+fn widest(all: impl Iterator<Item = Bounds>) -> Bounds {
+    let widest = all.reduce(|[least, greatest], [low, high]| {
+        [least.zip(low).map(|(a, b)| a.min(b)), greatest.zip(high).map(|(a, b)| a.max(b))]
+    });
+    widest.unwrap_or_default()
 }
 
 /// The values that the stored numbers `bounds` stand for.

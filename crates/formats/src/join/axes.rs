@@ -10,7 +10,7 @@ use gridshift_grid::{Labels, Times};
 use serde_json::Value;
 
 use super::{
-    equality,
+    attributes, equality,
     file::{FileCoordinate, Part, conflict},
 };
 use crate::{Error, Result, SourceError, cf::units};
@@ -115,10 +115,10 @@ impl<'a> Joined<'a> {
     /// Whether two of the files have other labels in the coordinate `name`.
     fn differ_in(&self, name: &str) -> bool {
         let all = self.parts.iter().filter_map(|part| part.file.coordinate(name));
-        equality::common(all.enumerate()).is_err()
+        equality::common(name, all.enumerate()).is_err()
     }
 
-    /// Fails unless all parts have the dimensions and the units of `model`. One with a scalar time may
+    /// Fails unless all parts have the dimensions and the meaning of `model`. One with a scalar time may
     /// lack `time_dim`, if that comes first.
     fn check_alike(&self, model: Part, time_dim: Option<&str>) -> Result<()> {
         let without_time =
@@ -129,7 +129,7 @@ impl<'a> Joined<'a> {
                 theirs.dims == others && part.file.coordinate(dim).is_some()
             });
             let difference = if ours.dims == theirs.dims || has_scalar_time {
-                equality::difference_in_meaning(&ours.attributes, &theirs.attributes)
+                attributes::difference_in_units(&ours.attributes, &theirs.attributes)
             } else {
                 let has_expver = |dims: &[String]| dims.iter().any(|dim| dim == "expver");
                 let is_mixed = has_expver(&ours.dims) != has_expver(&theirs.dims);
@@ -140,7 +140,10 @@ impl<'a> Joined<'a> {
                 return Err(conflict(self.name, model.file, part.file, &difference));
             }
         }
-        Ok(())
+        attributes::check_meaning(
+            self.parts.iter().map(|part| &*part.variable.attributes).enumerate(),
+        )
+        .map_err(|(pair, difference)| self.conflict(pair, &format!("its {difference}")))
     }
 
     /// Sorts the parts by the dates in `coordinate`, and drops those without any.
@@ -165,8 +168,11 @@ impl<'a> Joined<'a> {
         }
         // The sort is stable, so of two files that start together the first by name comes first.
         dated.sort_by_key(|(_, instants)| instants[0]);
-        let instants: Vec<_>;
+        let mut instants: Vec<_>;
         (self.parts, instants) = dated.into_iter().unzip();
+        let roundings: Vec<_> =
+            self.each(coordinate).map(|(_, dates)| dates.rounding_nanos()).collect();
+        merge_rounded(&mut instants, &roundings);
         let (len, places) = places_among(&instants, Ordering::Less);
         self.axes.push(JoinedAxis { dim, coordinate, is_time: true, len, places });
         Ok(())
@@ -264,7 +270,7 @@ impl<'a> Joined<'a> {
             }
         }
         if places.iter().all(|own| *own == places[0]) {
-            return Err(equality::common(self.each(name)).err().unwrap_or_default());
+            return Err(equality::common(name, self.each(name)).err().unwrap_or_default());
         }
         Ok(JoinedAxis { dim: name, coordinate: name, is_time: false, len, places })
     }
@@ -276,6 +282,22 @@ impl<'a> Joined<'a> {
     ) -> impl Iterator<Item = (usize, &'a Arc<FileCoordinate>)> + Clone {
         let found = self.parts.iter().map(move |part| part.file.coordinate(name));
         found.enumerate().filter_map(|(number, found)| Some((number, found?)))
+    }
+}
+
+/// Makes equal those instants of several `parts` that differ by no more than the parts' `roundings`.
+fn merge_rounded(parts: &mut [Vec<i128>], roundings: &[i128]) {
+    if roundings.iter().all(|rounding| *rounding == 0) {
+        return;
+    }
+    let mut all: Vec<_> = (parts.iter_mut().zip(roundings))
+        .flat_map(|(own, rounding)| own.iter_mut().map(move |instant| (instant, rounding)))
+        .collect();
+    all.sort();
+    for at in 1..all.len() {
+        if *all[at].0 - *all[at - 1].0 <= all[at].1 + all[at - 1].1 {
+            *all[at].0 = *all[at - 1].0;
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use gridshift_storage::Location;
 use zarrs::array::ArraySubset;
 
 use super::{
+    attributes::disputed,
     axes::Joined,
     durations, equality,
     file::{DataFile, FileCoordinate, Part, Unreadable, conflict},
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Error, Result, SourceArray, SourceError, SourceSchema,
-    cf::{attributes, labels},
+    cf::{attributes, labels, valid_range},
 };
 
 /// Freeing the files takes a sixth of the time to plan them from their index (journal 2022).
@@ -162,11 +163,36 @@ impl FileSetCatalog {
             }
         }
         let addition = Addition { format, query, joined, warnings: &warnings };
-        self.add_layout(addition, name.into(), layout, &mut 0)?;
+        let mut count = 0;
+        self.add_layout(addition, name.into(), layout, &mut count)?;
+        self.keep_common_attributes(joined, count);
         let own = self.schema.variable_attributes.get_mut(name).expect("it has been added");
         let auxiliary = joined.time().filter(|time| time.coordinate != time.dim);
         attributes::add_coordinates(own, auxiliary.map(|time| time.coordinate));
         Ok(())
+    }
+
+    /// Leaves the variable and its `count` parts only the attributes that hold for all its files. A result
+    /// gets those of the first part that it reads.
+    fn keep_common_attributes(&mut self, joined: &Joined, count: usize) {
+        let parts = (1..=count).map(|number| part_name(joined.name, number));
+        let (names, schema) =
+            (parts.chain([joined.name.into()]).collect::<Vec<_>>(), &mut self.schema);
+        let stored: Vec<_> = (names.iter().filter(|name| self.arrays.contains_key(*name)))
+            .map(|name| {
+                (&schema.dataset.variables[name].encoding, &schema.variable_attributes[name])
+            })
+            .collect();
+        let range = valid_range::of_concatenation(&stored);
+        let is_name = |key: &str| ["long_name", "standard_name"].contains(&key);
+        let disputed =
+            disputed(joined.parts.iter().map(|part| &*part.variable.attributes), is_name);
+        let is_replaced = |key: &str| range.is_some() && valid_range::ATTRIBUTES.contains(&key);
+        for name in &names {
+            let own = schema.variable_attributes.get_mut(name).expect("it has been added");
+            own.retain(|key, _| !disputed.contains(key) && !is_replaced(key));
+            own.extend(range.clone().unwrap_or_default());
+        }
     }
 
     /// Makes `found` the dataset's coordinate `name`, or compares it with that. As in xarray's
@@ -191,7 +217,9 @@ impl FileSetCatalog {
             file: file.address.clone(),
             is_dispensable,
         });
-        if let Ok(Some(common)) = equality::common([&known.found, found].into_iter().enumerate()) {
+        if let Ok(Some(common)) =
+            equality::common(name, [&known.found, found].into_iter().enumerate())
+        {
             known.found = common;
             return Ok(None);
         }
@@ -238,7 +266,7 @@ impl FileSetCatalog {
         let mut parts = Vec::new();
         for layout in layouts {
             *count += 1;
-            parts.push(format!("part {count}/{}", joined.name));
+            parts.push(part_name(joined.name, *count));
             // The first part alone carries the warnings.
             let addition =
                 Addition { warnings: if parts.len() == 1 { warnings } else { &[] }, ..addition };
@@ -266,6 +294,10 @@ impl FileSetCatalog {
         self.schema.dataset.concatenations.insert(name, concatenated);
         Ok(())
     }
+}
+
+fn part_name(variable: &str, number: usize) -> String {
+    format!("part {number}/{variable}")
 }
 
 const NOT_NUMBERS: &str = "it does not hold numbers";

@@ -7,19 +7,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_grid::{Dtype, Labels};
-use serde_json::Value;
 
 use super::{
     file::{FileCoordinate, Values},
-    format::SINCE_WITH_GAPS,
+    projections,
 };
 use crate::{
     Attributes,
-    cf::{
-        decode::{DECODING_ATTRIBUTES, has_duration_units},
-        time_axis::has_date_units,
-        units::{self, spelled_alike},
-    },
+    cf::{decode::has_duration_units, time_axis::has_date_units, units::spelled_alike},
 };
 
 /// Equal labels differ by at most this share of the largest label: two steps of single precision.
@@ -30,12 +25,10 @@ const MAX_SHARE_OF_SPACING: f64 = 1.0 / 16.0;
 /// What NEMO writes in `nav_lat` and `nav_lon` where it has left out a tile of land.
 const HOLES: [f64; 2] = [-1.0, 0.0];
 
-/// The attributes that give a whole projection as text, which differs between versions of GDAL.
-const PROJECTION_TEXTS: [&str; 5] = ["crs_wkt", "spatial_ref", "epsg_code", "proj4", "proj4text"];
-
-/// The coordinate that all of `found` are equal to, if there are any: the first, with its holes filled.
+/// The coordinate `name` that all of `found` are equal to, if there are any: the first, with its holes filled.
 /// Each comes with a number, and the error has those of two that differ.
 pub(super) fn common<'a>(
+    name: &str,
     found: impl Iterator<Item = (usize, &'a Arc<FileCoordinate>)>,
 ) -> Result<Option<Arc<FileCoordinate>>, [usize; 2]> {
     // Files share one copy of a coordinate that they store alike.
@@ -44,7 +37,7 @@ pub(super) fn common<'a>(
     let Some((first, known)) = distinct.next() else { return Ok(None) };
     let (mut all, mut known) = (vec![(first, &**known)], Arc::clone(known));
     for (number, other) in distinct {
-        known = merged(known, other).ok_or([first, number])?;
+        known = merged(name, known, other).ok_or([first, number])?;
         all.push((number, other));
     }
     check_units(all.into_iter()).map(|()| Some(known))
@@ -62,13 +55,17 @@ pub(super) fn check_units<'a>(
 }
 
 /// `known`, with its holes filled from `other`, if the two are equal but for their units.
-fn merged(known: Arc<FileCoordinate>, other: &FileCoordinate) -> Option<Arc<FileCoordinate>> {
+fn merged(
+    name: &str,
+    known: Arc<FileCoordinate>,
+    other: &FileCoordinate,
+) -> Option<Arc<FileCoordinate>> {
     let (ours, theirs) = (&known.coordinate, &other.coordinate);
     // Writers differ in what they call the last dimension of bounds.
     let named = ours.dims.len().saturating_sub(1).max(1);
     if ours.shape != theirs.shape
         || !ours.dims.iter().take(named).eq(theirs.dims.iter().take(named))
-        || projections_differ(&ours.attributes, &theirs.attributes)
+        || projections::differ(&ours.attributes, &theirs.attributes)
     {
         return None;
     }
@@ -78,10 +75,12 @@ fn merged(known: Arc<FileCoordinate>, other: &FileCoordinate) -> Option<Arc<File
     }
     let are_equal = match (known.labels()?, other.labels()?) {
         (Labels::Times(ours), Labels::Times(theirs)) => {
-            ours.has_calendar_of(&theirs) && known.instants() == other.instants()
+            let rounding = known.rounding_nanos() + other.rounding_nanos();
+            let mut pairs = known.instants().into_iter().zip(other.instants());
+            ours.has_calendar_of(&theirs) && pairs.all(|(a, b)| (a - b).abs() <= rounding)
         }
         (Labels::Floats { values, single_precision }, Labels::Floats { values: others, .. }) => {
-            let filled = near(&values, &others, &ours.shape)?;
+            let filled = near(&values, &others, &ours.shape, is_position(name, &ours.attributes))?;
             if filled.iter().zip(&values).any(|(new, old)| new.to_bits() != old.to_bits()) {
                 let dtype = if single_precision { Dtype::F32 } else { Dtype::F64 };
                 return known.with_values(Values::of_floats(dtype, &filled)).ok().map(Arc::new);
@@ -93,11 +92,24 @@ fn merged(known: Arc<FileCoordinate>, other: &FileCoordinate) -> Option<Arc<File
     are_equal.then_some(known)
 }
 
+/// Whether the coordinate `name` holds latitudes or longitudes, or their bounds.
+fn is_position(name: &str, attributes: &Attributes) -> bool {
+    let is_named_so = |name: &str| {
+        name.to_lowercase()
+            .split('_')
+            .any(|word| ["lat", "lon", "latitude", "longitude"].contains(&word))
+    };
+    let text = |key| attributes.get(key).and_then(|value| value.as_str());
+    is_named_so(name)
+        || text("standard_name").is_some_and(is_named_so)
+        || matches!(text("units"), Some("degrees_north" | "degrees_east"))
+}
+
 /// `ours`, with its holes filled from `theirs`, if those are the same numbers but for rounding.
 #[expect(clippy::float_cmp, reason = "equal numbers need no tolerance")]
-fn near(ours: &[f64], theirs: &[f64], shape: &[u64]) -> Option<Vec<f64>> {
+fn near(ours: &[f64], theirs: &[f64], shape: &[u64], is_position: bool) -> Option<Vec<f64>> {
     // Lower is likelier to be a hole. The bounds of a dimension have two axes too, and no holes.
-    let is_curvilinear = shape.len() > 2 || shape.len() == 2 && shape[1] > 2;
+    let is_curvilinear = is_position && (shape.len() > 2 || shape.len() == 2 && shape[1] > 2);
     let rank = |value: f64| match HOLES.iter().position(|&hole| hole == value) {
         _ if value.is_nan() => 0,
         hole => 1 + hole.unwrap_or(HOLES.len()),
@@ -135,51 +147,7 @@ pub(super) fn may_change_with_time(name: &str, found: &FileCoordinate) -> bool {
     has_date_units(attributes) || has_duration_units(attributes) || name == "expver"
 }
 
-/// How the values of two data variables with these attributes differ in meaning, if they do.
-pub(super) fn difference_in_meaning(ours: &Attributes, theirs: &Attributes) -> Option<String> {
-    ["units", "calendar"].into_iter().find_map(|key| {
-        // An absent attribute differs from any other: the files could mean different things by it.
-        let values = Some([ours.get(key), theirs.get(key)]).filter(|[a, b]| a != b)?;
-        let texts = values.map(|value| Some(value?.as_str()?.replace(SINCE_WITH_GAPS, " since ")));
-        if matches!(&texts, [Some(ours), Some(theirs)] if units::are_same(ours, theirs)) {
-            return None;
-        }
-        let [ours, theirs] = values.map(|value| value.map_or("absent".into(), Value::to_string));
-        Some(format!("its attribute {key} is {ours} and {theirs}"))
-    })
-}
-
 /// Whether both state units, and not the same.
 pub(super) fn units_differ(ours: &Attributes, theirs: &Attributes) -> bool {
     spelled_alike(ours).zip(spelled_alike(theirs)).is_some_and(|(ours, theirs)| ours != theirs)
-}
-
-/// Whether both are grid mappings, and disagree about the projection or one of its parameters.
-pub(super) fn projections_differ(ours: &Attributes, theirs: &Attributes) -> bool {
-    let both = |key: &str| ours.get(key).zip(theirs.get(key));
-    // Neither case nor spacing counts in WKT or in the code of an authority.
-    let plain = |text: &Value| text.to_string().to_lowercase().replace("\\n", "").replace(' ', "");
-    let differs = |key: &str| both(key).is_some_and(|(ours, theirs)| plain(ours) != plain(theirs));
-    let parameters: Vec<_> = (ours.keys())
-        .filter(|key| both("grid_mapping_name").is_some() && !is_about_storage(key))
-        .filter_map(|key| parameter(ours, key).zip(parameter(theirs, key)))
-        .collect();
-    // One file may have a parameter in single precision.
-    let is_near = |(a, b): (&f64, &f64)| (a - b).abs() <= a.abs() * f64::from(f32::EPSILON);
-    differs("grid_mapping_name")
-        || parameters.iter().any(|(ours, theirs)| !ours.iter().zip(theirs).all(is_near))
-        || parameters.is_empty() && PROJECTION_TEXTS.into_iter().any(differs)
-}
-
-fn is_about_storage(key: &str) -> bool {
-    key.starts_with('_') || DECODING_ATTRIBUTES.contains(&key)
-}
-
-/// The numbers of a projection's parameter. Longitudes are from 0 to 360.
-fn parameter(attributes: &Attributes, key: &str) -> Option<Vec<f64>> {
-    let value = attributes.get(key)?;
-    let items = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
-    let wrap =
-        |number: f64| if key.contains("longitude") { number.rem_euclid(360.0) } else { number };
-    items.iter().map(|item| item.as_f64().map(wrap)).collect()
 }

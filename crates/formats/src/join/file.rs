@@ -324,6 +324,18 @@ impl FileCoordinate {
         self.times().map(all).unwrap_or_default()
     }
 
+    /// The most by which storing them as floats may have moved the [instants](Self::instants). It is
+    /// far less than their shortest distance.
+    pub(super) fn rounding_nanos(&self) -> i128 {
+        let is_single = matches!(self.values, Values::Numbers(Dtype::F32, _));
+        let rounding = self.times().map_or(0, |times| times.rounding_nanos(is_single));
+        let instants = if rounding > 0 { self.instants() } else { Vec::new() };
+        let distances = instants.windows(2).map(|pair| (pair[1] - pair[0]).abs());
+        distances
+            .filter(|distance| *distance > 0)
+            .fold(rounding, |most, distance| most.min(distance / 8))
+    }
+
     /// The first of the [instants](Self::instants).
     pub(super) fn first_instant(&self) -> Option<i128> {
         self.times().filter(|times| times.count() > 0).map(|times| times.nanos_since_1970(0))

@@ -13,6 +13,7 @@
 //! **Invariant.** Each value of each file is used under its own labels, or equals one that is.
 //! Otherwise the variable is refused.
 
+mod attributes;
 mod axes;
 mod catalog;
 mod coordinates;
@@ -22,6 +23,7 @@ mod file;
 mod format;
 mod layout;
 mod names;
+mod projections;
 mod repeats;
 mod series;
 mod stores;

@@ -136,7 +136,12 @@ fn first_difference(
     (theirs, their_bytes): &(&FileVariable, Vec<u8>),
 ) -> Option<usize> {
     let [our_rounding, their_rounding] = Rounding::of_both([ours, theirs]);
-    let (ours, theirs) = (&ours.encoding, &theirs.encoding);
+    // A request may take a value outside the valid range for data.
+    let [ours, theirs] = &[ours, theirs].map(|variable| Encoding {
+        valid_min: None,
+        valid_max: None,
+        ..variable.encoding.clone()
+    });
     if ours == theirs && our_bytes == their_bytes {
         return None;
     }

@@ -1,6 +1,6 @@
 //! Putting the values of one coordinate together from those of its files.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_grid::{
     Dtype, Labels,
@@ -21,13 +21,27 @@ const COMMON_UNITS: [(&str, i128); 3] =
 /// A coordinate is held whole, so a larger one is not made. WRF has its grid at each time step.
 const MAX_ELEMENTS: u64 = 1 << 26;
 
+/// Why a coordinate cannot be joined.
+pub(super) enum Problem {
+    /// The parts with these numbers differ in it.
+    Differs([usize; 2]),
+    Other(String),
+}
+
+impl From<&str> for Problem {
+    fn from(problem: &str) -> Self {
+        Self::Other(problem.into())
+    }
+}
+
 /// The coordinate along `dims` that `pieces` make, each of which comes with its part's number. Where
-/// several have an element, the first counts. The error says why there is none.
+/// two parts have one element, it must be equal unless they `may_differ`, and then the first counts.
 pub(super) fn assembled(
     joined: &Joined,
     dims: &[String],
     pieces: &[(usize, Arc<FileCoordinate>)],
-) -> Result<FileCoordinate, String> {
+    may_differ: impl Fn([usize; 2]) -> bool,
+) -> Result<FileCoordinate, Problem> {
     const MISFIT: &str = "its files have it in different shapes";
     let first = &pieces[0].1.coordinate;
     let own_len = |axis: usize| Some(*first.shape.iter().nth_back(dims.len() - 1 - axis)?);
@@ -42,6 +56,8 @@ pub(super) fn assembled(
     let outer = axes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
     let mut rows = vec![None; product(shape[..outer].iter().copied()) as usize];
     let (mut first_row, mut index) = (0, vec![0; outer]);
+    // For two parts, the rows of each that have the same places.
+    let mut shared = BTreeMap::<[usize; 2], [Vec<usize>; 2]>::new();
     for (part, piece) in pieces {
         let places = |at: usize| axes[at].map(|axis| &axis.places[*part]);
         let len = |at: usize| places(at).map_or(shape[at], |places| places.len() as u64);
@@ -58,22 +74,37 @@ pub(super) fn assembled(
             let place =
                 |at: usize| places(at).map_or(index[at], |places| places[index[at] as usize]);
             let source = first_row + ravel(own_axes.clone().map(|at| (index[at], len(at))));
-            rows[ravel((0..outer).map(|at| (place(at), shape[at]))) as usize]
-                .get_or_insert(source as usize);
+            let (kept, holder) = *rows[ravel((0..outer).map(|at| (place(at), shape[at]))) as usize]
+                .get_or_insert((source as usize, *part));
+            if holder != *part && !may_differ([holder, *part]) {
+                let [ours, theirs] = shared.entry([holder, *part]).or_default();
+                ours.push(kept);
+                theirs.push(source as usize);
+            }
         }
         first_row += product(own_axes.map(len));
     }
-    let rows: Vec<usize> = rows.into_iter().collect::<Option<_>>().ok_or(MISFIT)?;
+    let rows: Vec<usize> =
+        rows.into_iter().map(|row| Some(row?.0)).collect::<Option<_>>().ok_or(MISFIT)?;
     let pieces: Vec<_> = pieces.iter().map(|(_, piece)| &**piece).collect();
     let (all, attributes) = end_to_end(&pieces).ok_or("its files store it in different ways")?;
     let row_len = product(shape[outer..].iter().copied()) as usize;
-    let values = match all {
-        Values::Numbers(dtype, all) => {
-            Values::Numbers(dtype, take(&all, &rows, row_len * dtype.bytes()))
-        }
-        Values::Strings(all) => Values::Strings(take(&all, &rows, row_len)),
+    let of_rows = |rows: &[usize], dims: &[String], shape| {
+        let values = match &all {
+            Values::Numbers(dtype, all) => {
+                Values::Numbers(*dtype, take(all, rows, row_len * dtype.bytes()))
+            }
+            Values::Strings(all) => Values::Strings(take(all, rows, row_len)),
+        };
+        FileCoordinate::new(dims.into(), shape, values, attributes.clone()).map_err(Problem::Other)
     };
-    FileCoordinate::new(dims.into(), shape, values, attributes)
+    for (parts, rows) in shared {
+        let [ours, theirs] = rows.map(|rows| {
+            of_rows(&rows, &dims[..1], vec![(rows.len() * row_len) as u64]).map(Arc::new)
+        });
+        equality::common("", parts.into_iter().zip(&[ours?, theirs?])).map_err(Problem::Differs)?;
+    }
+    of_rows(&rows, dims, shape)
 }
 
 /// These `rows` of `all`, whose rows have this `len`.

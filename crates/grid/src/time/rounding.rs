@@ -2,12 +2,24 @@
 //!
 //! A microsecond decides the day of a time that lies at midnight, so this is done to the bit.
 
-use super::{CalendarNanos, MICROSECOND, SECOND};
+use super::{CalendarNanos, MICROSECOND, NumericLabel, SECOND, Times};
 
 /// The significant bits of an x86 `long double`, in which cftime multiplies.
 const LONG_DOUBLE_BITS: i32 = 64;
 /// A cap on right shifts, which avoids overflow. Any longer shift gives the same result.
 const MAX_SHIFT_BITS: i32 = 100;
+
+impl Times {
+    /// The most by which storing the times as floats may have moved them. A model that adds up its
+    /// steps is off by several last bits, so this is at least a millisecond, unless all are exact.
+    pub fn rounding_nanos(&self, is_single_precision: bool) -> i128 {
+        let epsilon = if is_single_precision { f32::EPSILON.into() } else { f64::EPSILON } / 2.0;
+        let is_rounded = |index: &u64| matches!(self.raw.get(*index), NumericLabel::Float(value) if value.fract() != 0.0 || value.abs() * epsilon > 1.0);
+        let rounding =
+            |index| ((self.rough_offset(index).abs() * epsilon) as i128).max(1000 * MICROSECOND);
+        (0..self.count()).filter(is_rounded).map(rounding).max().unwrap_or(0)
+    }
+}
 
 /// `value` of `unit`, to the nearest microsecond, or to a whole second that is less than a
 /// microsecond away. `unit` is a whole number of microseconds, and the time fits [`CalendarNanos`].
