@@ -4,7 +4,6 @@ use std::{fmt::Display, io};
 
 use gridshift_failure::{Failure, FailureKind, Flag, message};
 use gridshift_storage::Location;
-use zarrs::array::ArrayError;
 
 /// The result of reading or writing an array format.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -318,18 +317,6 @@ pub enum SourceError {
 }
 
 impl SourceError {
-    /// Converts zarrs' failure to read the coordinate at `address`. A store's error stays
-    /// retryable.
-    pub(crate) fn reading(address: &Location, error: ArrayError) -> Error {
-        match error {
-            ArrayError::StorageError(error) => {
-                let cause = object_store::Error::Generic { store: "Zarr", source: error.into() };
-                Error::store("read", address, cause)
-            }
-            error => Self::corrupt(format_args!("of {address}"), error),
-        }
-    }
-
     pub(crate) fn file(file: Location, problem: impl Display) -> Error {
         Self::File { file, problem: problem.to_string() }.into()
     }

@@ -5,7 +5,7 @@ use gridshift_storage::{Location, ObjectReader, StoreProvider};
 
 use crate::{
     Catalog, CatalogQuery, Error, Result, SourceError, Synthetic,
-    files::{self, FileFormat, FileList},
+    files::{self, FileFormat, Named},
     grib, icechunk,
     join::Stores,
     kerchunk,
@@ -81,17 +81,26 @@ async fn open_one(
     Ok(Box::new(Stores { provider: stores, catalogs }.join(query).await?))
 }
 
-/// One store of a set.
+/// One store of a set, or one file among stores.
 async fn open_store(
     stores: &dyn StoreProvider,
     address: &Location,
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
-    if let Opened::Store(catalog) = Box::pin(open_unless_set(stores, address, query)).await? {
-        return Ok(catalog);
+    let is_file = async || Ok::<_, Error>(files::one_file(stores, address).await?.is_some());
+    match Box::pin(open_unless_set(stores, address, query)).await? {
+        Opened::Store(catalog) => Ok(catalog),
+        Opened::Catalog(catalog)
+            if catalog.dataset().concatenations.is_empty() && is_file().await? =>
+        {
+            Ok(catalog)
+        }
+        _ => {
+            let problem =
+                format!("{address} is named among others, and is neither one store nor one file");
+            Err(SourceError::file_set(address, problem))
+        }
     }
-    let problem = format!("{address} is no Zarr store: a source is either stores or files");
-    Err(SourceError::file_set(address, problem))
 }
 
 /// What a location holds.
@@ -116,32 +125,19 @@ async fn open_unless_set(
     if let Some(store) = kerchunk::json::open_group(stores, location, &query.access).await? {
         return Ok(Opened::Store(Box::new(catalog_of(store).await?)));
     }
-    let mut named = files::files_with_group(stores, (location, &query.access), false).await?;
-    if named.is_none() {
-        named = files::named_files(stores, location).await?;
-        let addresses = files::named_stores(stores, location, named.as_ref()).await?;
-        if !addresses.is_empty() {
-            return Ok(Opened::Set(addresses));
-        }
-    }
-    let found = match named {
-        Some(files) => Found::Files(files),
+    let found = match Box::pin(files::named(stores, location, &query.access)).await? {
+        Some(named) => Found::Named(named),
         None => match ZarrCatalog::open(stores, location, query).await {
             Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
-                let Some(found) = Box::pin(find_other(stores, location, query)).await? else {
-                    let addresses = files::stores_in_folder(stores, location).await?;
-                    return (!addresses.is_empty())
-                        .then_some(Opened::Set(addresses))
-                        .ok_or(unknown);
-                };
-                found
+                Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
             }
             catalog => return Ok(Opened::Store(Box::new(catalog?))),
         },
     };
     let store = match found {
         Found::Store(store) => store,
-        Found::Files(files) => {
+        Found::Named(Named::Stores(addresses)) => return Ok(Opened::Set(addresses)),
+        Found::Named(Named::Files(files)) => {
             let (objects, group) = (files.source.reader(stores)?, &files.source.group);
             match (files.format(&objects).await?, &files.keys[..]) {
                 (FileFormat::NetCdf, _) => {
@@ -168,7 +164,7 @@ async fn open_unless_set(
 
 /// A source that is not a Zarr store.
 enum Found {
-    Files(FileList),
+    Named(Named),
     Store(VirtualStore),
 }
 
@@ -183,10 +179,10 @@ async fn find_other(
         return Ok(Some(Found::Store(store)));
     }
     if let Some(file) = files::one_file(stores, location).await? {
-        return Ok(Some(Found::Files(file)));
+        return Ok(Some(Found::Named(Named::Files(file))));
     }
-    if let Some(files) = files::files_in_folder(stores, location).await? {
-        return Ok(Some(Found::Files(files)));
+    if let Some(named) = files::in_folder(stores, location).await? {
+        return Ok(Some(Found::Named(named)));
     }
     let (parent, whole) = (|it: &Location| Some(it.split_name()?.0), location.to_string());
     for folder in std::iter::successors(parent(location), parent).take(MAX_GROUP_DEPTH) {
@@ -201,7 +197,7 @@ async fn find_other(
     }
     match files::files_with_group(stores, (location, &query.access), true).await {
         Err(Error::Storage(_)) => Ok(None),
-        files => Ok(files?.map(Found::Files)),
+        files => Ok(files?.map(Named::Files).map(Found::Named)),
     }
 }
 

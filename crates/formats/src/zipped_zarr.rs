@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{ObjectReader, key_in};
+use gridshift_storage::{ObjectReader, key_in, with_retries};
 use parking_lot::Mutex;
 
 use crate::{
@@ -46,10 +46,7 @@ pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Resu
     for member in documents().filter(|member| member.name.starts_with(&folder)) {
         let file = &file;
         reads.push(async move {
-            Result::<_>::Ok((
-                member.name.clone(),
-                file.read(member.bytes(file).await?).await?.into(),
-            ))
+            Result::<_>::Ok((member.name.clone(), member.read(file).await?.into()))
         });
     }
     let documents: Vec<_> = stream::iter(reads).buffered(CONCURRENT_MEMBERS).try_collect().await?;
@@ -59,13 +56,17 @@ pub(crate) async fn open(objects: &ObjectReader, key: &str, group: &str) -> Resu
     Ok(VirtualStore::of_group((objects.address(""), &address), &folder, documents, references))
 }
 
+impl ZipReferences {
+    fn number_of(&self, chunk: ChunkName) -> Option<usize> {
+        let name = key_in(&self.folder, chunk.key);
+        self.members.binary_search_by(|member| member.name.cmp(&name)).ok()
+    }
+}
+
 #[async_trait]
 impl References for ZipReferences {
     async fn find(&self, chunk: ChunkName<'_>) -> Result<Option<Reference>> {
-        let name = key_in(&self.folder, chunk.key);
-        let Ok(number) = self.members.binary_search_by(|member| member.name.cmp(&name)) else {
-            return Ok(None);
-        };
+        let Some(number) = self.number_of(chunk) else { return Ok(None) };
         if !self.places.lock().contains_key(&number) {
             let first = number - number % CONCURRENT_MEMBERS;
             let mut reads = Vec::new();
@@ -76,6 +77,12 @@ impl References for ZipReferences {
             self.places.lock().extend((first..).zip(places));
         }
         let bytes = self.places.lock()[&number].clone();
+        Ok(Some(Reference::Member(Arc::clone(&self.target), bytes, self.members[number].checksum)))
+    }
+
+    async fn find_shard(&self, shard: ChunkName<'_>) -> Result<Option<Reference>> {
+        let Some(number) = self.number_of(shard) else { return Ok(None) };
+        let bytes = with_retries(|| self.members[number].checked_bytes(&self.file)).await?;
         Ok(Some(Reference::Object(Arc::clone(&self.target), Some(bytes))))
     }
 }

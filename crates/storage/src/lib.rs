@@ -34,7 +34,6 @@ mod sha256;
 mod store_id;
 mod volume;
 mod watch;
-mod watched_store;
 mod web_aliases;
 
 pub use access::ReadAccess;
@@ -78,5 +77,4 @@ pub use volume::{
     disk_bytes, sum_until,
 };
 pub use watch::{Silence, StoreWatch, WatchedRequest};
-pub use watched_store::WatchedStore;
 pub use web_aliases::{WebInputs, has_any_file, is_named_like_a_chunk};

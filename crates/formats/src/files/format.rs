@@ -8,6 +8,11 @@ const EXTENSIONS: [(FileFormat, &[&str]); 2] = [
     (FileFormat::Grib, &["grib", "grib1", "grib2", "grb", "grb1", "grb2"]),
 ];
 
+/// Files whose contents alone tell their format.
+const CONTAINER_EXTENSIONS: [&str; 4] = ["zip", "h5", "hdf5", "he5"];
+/// What a compressor adds to a file's name.
+const COMPRESSED_EXTENSIONS: [&str; 6] = ["gz", "bz2", "xz", "zst", "z", "zip"];
+
 /// What the files of a source hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileFormat {
@@ -34,6 +39,24 @@ impl fmt::Display for FileFormat {
             Self::ZippedZarr => "Zarr",
         })
     }
+}
+
+/// Whether a file of this `name` holds data, even if it must be unpacked first.
+pub(super) fn is_named_as_data(name: &str) -> bool {
+    let is_data = |name| {
+        FileFormat::by_extension(name).is_some() || has_extension(name, &CONTAINER_EXTENSIONS)
+    };
+    is_data(name) || without_compression(name).is_some_and(is_data)
+}
+
+/// Whether a folder of this `name` is a store.
+pub(super) fn is_named_as_store(name: &str) -> bool {
+    has_extension(name, &["zarr", "icechunk"])
+}
+
+/// The name of the file from which a compressor made the file `name`, if one did.
+pub(super) fn without_compression(name: &str) -> Option<&str> {
+    Some(name.rsplit_once('.').filter(|_| has_extension(name, &COMPRESSED_EXTENSIONS))?.0)
 }
 
 /// Whether `name` ends in one of the `known` extensions, in any case.

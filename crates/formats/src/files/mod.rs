@@ -1,7 +1,9 @@
 //! Sets of files, of any format: which files a source names, and the cached index of each.
 
 mod blocks;
+mod folder;
 mod format;
+mod glob;
 mod index;
 mod index_cache;
 mod listing;
@@ -14,12 +16,10 @@ use gridshift_storage::{
 
 pub(crate) use self::{
     blocks::FileBlocks,
+    folder::in_folder,
     format::FileFormat,
     index::{FileIndex, Indexer, Part, index_files},
-    listing::{
-        FileList, FileSource, files_in_folder, files_with_group, named_files, named_stores,
-        one_file, stores_in_folder,
-    },
+    listing::{FileList, FileSource, Named, files_with_group, named, one_file},
     missing_steps::{Step, Steps},
 };
 use crate::{Result, SourceError};
@@ -33,7 +33,7 @@ pub async fn local_files(stores: &dyn StoreProvider, source: &Location) -> Resul
         return Ok(Vec::new());
     }
     let files = match files_with_group(stores, (source, &ReadAccess::Anywhere), true).await? {
-        None => named_files(stores, source).await?,
+        None => listing::named_without_group(stores, source).await?.and_then(Named::files),
         files => files,
     };
     let Some(files) = files else { return Ok(Vec::new()) };

@@ -5,17 +5,26 @@
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
+use crc_fast::{CrcAlgorithm::Crc32IsoHdlc, Digest};
+use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::Location;
 use hdf5_reader::storage::DynStorage;
 use rawzip::{CompressionMethod, RECOMMENDED_BUFFER_SIZE, ReaderAt, ZipArchive, ZipLocator};
 
-use super::{blocks::FileBlocks, format::FileFormat};
+use super::{
+    blocks::FileBlocks,
+    format::{FileFormat, is_named_as_data},
+};
 use crate::{Result, SourceError};
 
 /// How a zip file starts, and each of its members.
 pub(crate) const SIGNATURE: &[u8] = b"PK\x03\x04";
 /// The length of a member's own header, which ends with the lengths of its name and of its extra field.
 const HEADER_BYTES: u64 = 30;
+/// A member is read for its checksum in ranges of this length.
+const CHECKED_RANGE_BYTES: u64 = 4 << 20;
+/// How many of those ranges are requested at once.
+const CONCURRENT_CHECKED_RANGES: usize = 8;
 /// How the files start that a compressor has written, and its name.
 const COMPRESSORS: [(&[u8], &str); 3] =
     [(b"\x1f\x8b\x08", "gzip"), (b"BZh", "bzip2"), (b"\xfd7zX", "xz")];
@@ -26,6 +35,8 @@ pub(crate) struct Member {
     header: u64,
     len: u64,
     is_stored: bool,
+    /// The CRC-32 of the member's contents.
+    pub checksum: u32,
 }
 
 /// A file, or a member of a zip file: its name there or nothing, and its bytes.
@@ -57,9 +68,10 @@ pub(crate) async fn members(file: &Arc<FileBlocks>) -> Result<Option<Vec<Member>
             // Encryption adds to a member's length.
             let is_stored = entry.compression_method() == CompressionMethod::STORE
                 && len == entry.uncompressed_size_hint();
-            let header = entry.local_header_offset();
+            let (header, checksum) = (entry.local_header_offset(), entry.crc32());
             members.extend(
-                (!entry.is_dir()).then(|| (name.clone(), Member { name, header, len, is_stored })),
+                (!entry.is_dir())
+                    .then(|| (name.clone(), Member { name, header, len, is_stored, checksum })),
             );
             count += 1;
         }
@@ -71,7 +83,8 @@ pub(crate) async fn members(file: &Arc<FileBlocks>) -> Result<Option<Vec<Member>
     file.parse(whole, list).await.map(Some)
 }
 
-/// All of `file`, or if that is a zip file, its members of this `format`.
+/// All of `file`, or if that is a zip file, its members of this `format`, which are read once
+/// for their checksums.
 pub(crate) async fn pieces(file: &Arc<FileBlocks>, format: FileFormat) -> Result<Vec<Piece>> {
     let Some(members) = members(file).await? else {
         return Ok(vec![(String::new(), 0..file.len())]);
@@ -83,18 +96,16 @@ pub(crate) async fn pieces(file: &Arc<FileBlocks>, format: FileFormat) -> Result
             let problem = format!("{name} in the zip file {address} is not a {format} file");
             return Err(SourceError::file_set(&address, problem));
         }
-        pieces.push((member.name.clone(), member.bytes(file).await?));
+        pieces.push((member.name.clone(), member.checked_bytes(file).await?));
     }
     Ok(pieces)
 }
 
-/// Those of the `members` of the zip file at `address` that are named as NetCDF or GRIB files are, or
+/// Those of the `members` of the zip file at `address` that are named as data, or
 /// all if none is. There is at least one.
 pub(super) fn data_files<'a>(address: &Location, members: &'a [Member]) -> Result<Vec<&'a Member>> {
-    // macOS adds a hidden file for each.
-    let is_visible = |member: &&Member| !member.name.split('/').any(|name| name.starts_with('.'));
-    let (named, others): (Vec<_>, Vec<_>) = (members.iter().filter(is_visible))
-        .partition(|member| FileFormat::by_extension(&member.name).is_some());
+    let (named, others): (Vec<_>, Vec<_>) = (members.iter().filter(|member| member.is_visible()))
+        .partition(|member| is_named_as_data(&member.name));
     let found = if named.is_empty() { others } else { named };
     if found.is_empty() {
         return Err(SourceError::file_set(
@@ -106,6 +117,11 @@ pub(super) fn data_files<'a>(address: &Location, members: &'a [Member]) -> Resul
 }
 
 impl Member {
+    /// macOS adds a hidden file for each member.
+    pub fn is_visible(&self) -> bool {
+        !self.name.split('/').any(|name| name.starts_with('.'))
+    }
+
     /// Where the member's contents lie in `file`. Only its own header tells that.
     pub async fn bytes(&self, file: &FileBlocks) -> Result<Range<u64>> {
         self.check_is_stored(file)?;
@@ -119,13 +135,41 @@ impl Member {
         })
     }
 
-    pub fn check_is_stored(&self, file: &FileBlocks) -> Result<()> {
+    /// Like [`Self::bytes`], but reads them, and fails unless they have the member's checksum (journal 2420).
+    pub async fn checked_bytes(&self, file: &FileBlocks) -> Result<Range<u64>> {
+        let (bytes, mut digest) = (self.bytes(file).await?, Digest::new(Crc32IsoHdlc));
+        let starts = stream::iter(bytes.clone().step_by(CHECKED_RANGE_BYTES as usize));
+        let read = |start: u64| file.read(start..bytes.end.min(start + CHECKED_RANGE_BYTES));
+        let mut ranges = starts.map(read).buffered(CONCURRENT_CHECKED_RANGES);
+        while let Some(range) = ranges.try_next().await? {
+            digest.update(&range);
+        }
+        self.check(file, digest.finalize() == u64::from(self.checksum)).map(|()| bytes.clone())
+    }
+
+    /// The member's contents, if they have its checksum.
+    pub async fn read(&self, file: &FileBlocks) -> Result<Vec<u8>> {
+        let contents = file.read(self.bytes(file).await?).await?;
+        self.check(file, has_checksum(&contents, self.checksum)).map(|()| contents)
+    }
+
+    fn check(&self, file: &FileBlocks, has_checksum: bool) -> Result<()> {
+        let error = || damaged(format!("the checksum of {} does not match", self.name));
+        has_checksum.then_some(()).ok_or_else(|| SourceError::file(file.address(), error()))
+    }
+
+    fn check_is_stored(&self, file: &FileBlocks) -> Result<()> {
         if self.is_stored {
             return Ok(());
         }
         let problem = format!("it is a zip file in which {} is compressed or encrypted", self.name);
         Err(SourceError::Compressed { file: file.address(), problem }.into())
     }
+}
+
+/// Whether a member with these `contents` has this `checksum`.
+pub(crate) fn has_checksum(contents: &[u8], checksum: u32) -> bool {
+    crc_fast::checksum(Crc32IsoHdlc, contents) == u64::from(checksum)
 }
 
 fn damaged(error: impl std::fmt::Display) -> String {

@@ -142,11 +142,10 @@ impl FileFormat for Stores<'_> {
     }
 
     async fn read(&self, part: Part<'_>, name: &str, region: &Region) -> Result<Vec<u8>> {
-        let SourceArray::Zarr(array) = self.catalogs[part.file.number].1.array(name) else {
-            let problem = "another store repeats it, and only plain Zarr stores are compared";
-            return Err(part.file.unsupported(name, problem));
-        };
         // A scalar has no axis in Zarr.
-        array.read_region(self.provider, &Region(region.0[..part.variable.dims.len()].into())).await
+        let region = Region(region.0[..part.variable.dims.len()].into());
+        let values = self.catalogs[part.file.number].1.read_variable(self.provider, name, &region);
+        let problem = "a Zarr store repeats it, and files are not compared with stores";
+        values.await?.ok_or_else(|| part.file.unsupported(name, problem))
     }
 }

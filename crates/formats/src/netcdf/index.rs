@@ -100,7 +100,7 @@ impl Indexer for NetCdfIndexer {
     type File = Vec<NetCdfFile>;
 
     fn format(&self) -> String {
-        format!("NetCDF 11 {:?}", self.group)
+        format!("NetCDF 12 {:?}", self.group)
     }
 
     /// Starts again if the file changes meanwhile.

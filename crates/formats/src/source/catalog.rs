@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use gridshift_grid::{Dataset, Region, Variable};
+use gridshift_storage::StoreProvider;
 use serde_json::json;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -20,7 +21,7 @@ use crate::{
 /// - A catalog lives only while one job is planned, in a subprocess with a memory limit. So it may
 ///   hold large indexes, and use any library. What it returns from [`array`](Self::array) is saved
 ///   with the job and sent with every task, so that must stay small.
-/// - Reach stores only through the [`StoreProvider`](gridshift_storage::StoreProvider) that the
+/// - Reach stores only through the [`StoreProvider`] that the
 ///   catalog was opened with, and only under its location. Any other must pass the query's
 ///   [`access`](crate::CatalogQuery::access) first.
 /// - Report a faulty array only if the [`CatalogQuery`](crate::CatalogQuery) needs it. Otherwise put
@@ -70,6 +71,17 @@ pub trait Catalog: Send + Sync {
 
     /// Reads `region` of one of the schema's coordinates, to be copied into a result.
     async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues>;
+
+    /// Reads the stored elements in `region` of a variable, in native byte order, to compare them with
+    /// another store's. `None` if the format cannot do that.
+    async fn read_variable(
+        &self,
+        _stores: &dyn StoreProvider,
+        _name: &str,
+        _region: &Region,
+    ) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
 
     /// How to read one of the schema's variables. The descriptor's check for changes must cover the
     /// variable's metadata, the labels of its dimensions, and every coordinate that

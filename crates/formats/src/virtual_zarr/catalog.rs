@@ -53,15 +53,14 @@ impl VirtualCatalog {
         }
         let objects = ObjectReader::in_store(&store.address, memory.clone());
         let targets = Arc::new(Targets { store, access: query.access.clone() });
-        let outline =
-            ZarrCatalog::read(memory.clone(), objects.clone(), &CatalogQuery::schema_only())
-                .await?;
+        let outline = ZarrCatalog::read(objects.clone(), &CatalogQuery::schema_only()).await?;
         let copied = needed_coordinates(outline.schema(), query);
         let mut copied_from = Vec::new();
         for name in &copied {
-            copied_from.extend(copy_coordinate(stores, &targets, &outline, name, &memory).await?);
+            let chunks = outline.coordinate_chunks(name);
+            copied_from.extend(copy_chunks(stores, &targets, name, chunks, &memory).await?);
         }
-        let zarr = ZarrCatalog::read(memory, objects, query).await?;
+        let zarr = ZarrCatalog::read(objects, query).await?;
         let mut schema = zarr.schema().clone();
         targets.store.left_out.iter().for_each(|(name, fault)| schema.add_faulty(name, fault));
         schema.note_order(&targets.store.order);
@@ -86,16 +85,16 @@ fn needed_coordinates(schema: &SourceSchema, query: &CatalogQuery) -> BTreeSet<S
     own.map(|entry| entry.0.as_str()).chain(named).map(String::from).collect()
 }
 
-/// Copies the chunks of `array` into `memory`, and returns their targets outside the source.
-async fn copy_coordinate(
+/// Copies these `chunks` of `array` into `memory`, and returns their targets outside the source.
+async fn copy_chunks(
     stores: &dyn StoreProvider,
     targets: &Targets,
-    outline: &ZarrCatalog,
     array: &str,
+    chunks: impl Iterator<Item = (Vec<u64>, String)>,
     memory: &InMemory,
 ) -> Result<Vec<Location>> {
     let (mut keys, mut references) = (Vec::new(), Vec::new());
-    for (index, key) in outline.coordinate_chunks(array) {
+    for (index, key) in chunks {
         if keys.len() as u64 == MAX_COORDINATE_CHUNKS {
             let address = targets.store.address.join(array);
             return Err(SourceError::unsupported(
@@ -135,6 +134,18 @@ impl Catalog for VirtualCatalog {
     async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
         assert!(self.copied.contains(name), "the query did not need the coordinate {name}");
         self.zarr.read_coordinate(name, region).await
+    }
+
+    async fn read_variable(
+        &self,
+        stores: &dyn StoreProvider,
+        name: &str,
+        region: &Region,
+    ) -> Result<Option<Vec<u8>>> {
+        let (array, memory) = (self.zarr.variable(name), Arc::new(InMemory::new()));
+        copy_chunks(stores, &self.targets, name, array.chunks_in(region)?, &memory).await?;
+        let objects = ObjectReader::in_store(&self.targets.store.address, memory);
+        array.read_region(&objects, region).await.map(Some)
     }
 
     fn array(&self, name: &str) -> SourceArray {

@@ -52,6 +52,12 @@ pub(crate) trait References: Send + Sync {
     /// Where `chunk` lies, unless it is absent. An array's chunks are asked for in C order, so the
     /// part of the index that was read last is worth keeping.
     async fn find(&self, chunk: ChunkName<'_>) -> Result<Option<Reference>>;
+
+    /// Like [`Self::find`], for a chunk of which readers fetch only parts. They cannot check a checksum of
+    /// the whole.
+    async fn find_shard(&self, shard: ChunkName<'_>) -> Result<Option<Reference>> {
+        self.find(shard).await
+    }
 }
 
 /// One stored chunk of one array: a shard, if the array has those.
@@ -70,6 +76,8 @@ pub(crate) enum Reference {
     Inline(Bytes),
     /// A range of an object, or all of it.
     Object(Arc<Target>, Option<Range<u64>>),
+    /// A range of a zip file that is the source itself, and its CRC-32.
+    Member(Arc<Target>, Range<u64>, u32),
 }
 
 /// An object that chunks lie in.

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Error, FetchedChunk, Result, SourceError,
     codec::Decompressors,
+    files::zip,
     lru::SingleFlightLru,
     source::{ChunkReader, ChunkResolver, DecodeMemory, FetchedBytes},
     zarr::ZarrChunks,
@@ -56,6 +57,8 @@ struct Place {
     pinned: Option<Version>,
     /// A hash of the reference.
     identity: Version,
+    /// The CRC-32 of the bytes, if they are a member of a zip file.
+    checksum: Option<u32>,
 }
 
 impl Place {
@@ -120,7 +123,9 @@ impl TableReader {
     pub async fn targets_of(&self, table: &Table, number: usize) -> Result<Vec<Location>> {
         let page = with_retries(|| self.read_page(table, number)).await?;
         let address = |target| match target {
-            PageTarget::Own { key, .. } => Some(self.stores[OWN].address(key)),
+            PageTarget::Own { key, .. } | PageTarget::Member { key, .. } => {
+                Some(self.stores[OWN].address(key))
+            }
             PageTarget::Foreign { address, .. } => (table.roots.iter())
                 .find_map(|root| Some(root.join(key_under(&root.to_string(), address)?))),
             PageTarget::Inline { .. } => None,
@@ -141,13 +146,17 @@ impl TableReader {
         // Whoever writes the references chooses all of this. The kind keeps inline bytes from passing
         // for a target, and the index makes a search for a collision good for one chunk only.
         let identity = match target {
-            PageTarget::Own { key, .. } => ("own", key, range.clone(), None),
+            PageTarget::Own { key, .. } | PageTarget::Member { key, .. } => {
+                ("own", key, range.clone(), None)
+            }
             PageTarget::Foreign { address, .. } => ("foreign", address, range.clone(), None),
             PageTarget::Inline { version } => ("inline", "", None, Some(version)),
         };
         let identity = Version::of(&postcard::to_stdvec(&(identity, &input.index)).ok()?);
         let (store, key, pinned) = match target {
-            PageTarget::Own { key, version } => (OWN, key.to_owned(), version),
+            PageTarget::Own { key, version } | PageTarget::Member { key, version, .. } => {
+                (OWN, key.to_owned(), version)
+            }
             PageTarget::Foreign { address, version } => {
                 let under = |(store, root): (_, &Location)| {
                     Some((store, key_under(&root.to_string(), address)?))
@@ -161,7 +170,9 @@ impl TableReader {
                 (TABLE, table.place_of(number).0, None)
             }
         };
-        Some(Some(Place { store, key, range, pinned, identity }))
+        let checksum =
+            if let PageTarget::Member { checksum, .. } = target { Some(checksum) } else { None };
+        Some(Some(Place { store, key, range, pinned, identity, checksum }))
     }
 
     async fn open<'a>(
@@ -304,7 +315,14 @@ impl ChunkReader for TableReader {
         let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
         self.chunks.codecs().check_stored_len(len, chunk_bytes).map_err(corrupt)?;
         let version = match into {
-            Some(into) => body.read_into(&mut into[..len as usize]).await?,
+            Some(into) => {
+                let into = &mut into[..len as usize];
+                let version = body.read_into(into).await?;
+                if place.checksum.is_some_and(|checksum| !zip::has_checksum(into, checksum)) {
+                    return Err(corrupt("its checksum in the zip file does not match".into()));
+                }
+                version
+            }
             None => body.content_version().await?,
         };
         Ok(FetchedChunk::stored(place.chunk_version(version), Some(len as usize)))

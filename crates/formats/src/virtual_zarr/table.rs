@@ -45,6 +45,8 @@ pub(super) enum PageTarget<'a> {
     Foreign { address: &'a str, version: Version },
     /// The bytes that follow the pages of this part, and a hash of the one chunk that is meant.
     Inline { version: Version },
+    /// A zip file that is the source itself, and the CRC-32 of the one member that is meant.
+    Member { key: &'a str, version: Option<Version>, checksum: u32 },
 }
 
 /// The number of a page's target, and the chunk's range there unless it is the whole object.

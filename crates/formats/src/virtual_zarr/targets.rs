@@ -13,7 +13,7 @@ use gridshift_storage::{
 use object_store::{ObjectStoreExt, path::Path as Key};
 
 use super::{Checksum, Reference, Target, VirtualStore};
-use crate::{Error, Result, SourceError};
+use crate::{Error, Result, SourceError, files::zip};
 
 /// How many folders' versions, or checksums, are looked up at once.
 const CONCURRENT_LOOKUPS: usize = 32;
@@ -46,7 +46,7 @@ impl Targets {
         references: &[Option<Reference>],
     ) -> Result<PinnedTargets> {
         let targets = references.iter().filter_map(|reference| match reference {
-            Some(Reference::Object(target, _)) => Some(target),
+            Some(Reference::Object(target, _) | Reference::Member(target, ..)) => Some(target),
             _ => None,
         });
         let (mut pinned, mut folders) = (PinnedTargets::new(), BTreeMap::<_, Vec<_>>::new());
@@ -109,9 +109,12 @@ impl Targets {
         pinned: &PinnedTargets,
         reference: Reference,
     ) -> Result<bytes::Bytes> {
-        let (Pinned { folder, key, version }, range) = match reference {
+        let (Pinned { folder, key, version }, range, checksum) = match reference {
             Reference::Inline(bytes) => return Ok(bytes),
-            Reference::Object(target, range) => (&pinned[&target], range),
+            Reference::Object(target, range) => (&pinned[&target], range, None),
+            Reference::Member(target, range, checksum) => {
+                (&pinned[&target], Some(range), Some(checksum))
+            }
         };
         let objects = stores.reader(folder.as_ref().unwrap_or(&self.store.folder))?;
         let read = || async {
@@ -124,7 +127,14 @@ impl Targets {
             let truncated = || SourceError::file(objects.address(key), "it is truncated");
             Ok::<_, Error>(body.filter(is_whole).ok_or_else(truncated)?.read().await?)
         };
-        Ok(with_retries(read).await?.into())
+        let bytes = with_retries(read).await?;
+        if checksum.is_some_and(|checksum| !zip::has_checksum(&bytes, checksum)) {
+            return Err(SourceError::file(
+                objects.address(key),
+                "the checksum of a member does not match",
+            ));
+        }
+        Ok(bytes.into())
     }
 }
 

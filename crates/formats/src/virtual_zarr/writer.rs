@@ -48,7 +48,13 @@ pub(super) async fn write_table(
             let key = chunks.stored_key(&index);
             let chunk =
                 ChunkName { array: &chunks.folder, index: chunks.zarr_index(&index), key: &key };
-            let reference = targets.store.references.find(chunk).await?;
+            let index = &targets.store.references;
+            let reference = if chunks.layout.shards.is_some() {
+                index.find_shard(chunk)
+            } else {
+                index.find(chunk)
+            }
+            .await?;
             if reference.as_ref().is_some_and(is_empty) {
                 return Err(SourceError::corrupt(
                     targets.store.address.join(&key),
@@ -88,6 +94,7 @@ fn is_empty(reference: &Reference) -> bool {
     match reference {
         Reference::Inline(bytes) => bytes.is_empty(),
         Reference::Object(_, range) => range.as_ref().is_some_and(Range::is_empty),
+        Reference::Member(_, range, _) => range.is_empty(),
     }
 }
 
@@ -140,6 +147,13 @@ pub(super) fn encode_part(
                         None => PageTarget::Own { key, version: *version },
                     };
                     (target, range.clone())
+                }
+                Reference::Member(target, range, checksum) => {
+                    let Pinned { key, version, .. } = &pinned[target];
+                    (
+                        PageTarget::Member { key, version: *version, checksum: *checksum },
+                        Some(range.clone()),
+                    )
                 }
             };
             // Neighbouring chunks mostly share a target, or else all differ.

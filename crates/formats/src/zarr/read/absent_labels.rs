@@ -5,11 +5,12 @@
 //! as the fill value only if it holds one label, and nothing that is stored speaks against that value.
 
 use gridshift_grid::Region;
+use gridshift_storage::{ObjectReader, with_retries};
 use zarrs::array::ArrayBytes;
 
-use super::coordinate_digests::{LabelArray, read_region};
+use super::region::{LabelArray, read_region};
 use crate::{
-    Coordinate,
+    Coordinate, Result,
     cf::{
         decode::{bits_of, masked_value},
         scalar::{StoredNumber, numbers},
@@ -57,22 +58,28 @@ pub(super) fn denies_fill_value(array: &LabelArray, coordinate: &Coordinate) -> 
     }
 }
 
-/// Whether the cell `bounds` of the label in `chunk` exclude the fill value. `None` if they cannot tell.
+/// Whether the cell `bounds` of the label in `chunk` exclude the fill value.
 pub(super) async fn is_outside_bounds(
+    objects: &ObjectReader,
     (array, labels): (&LabelArray, &Coordinate),
     (bounds_array, bounds): (&LabelArray, &Coordinate),
     chunk: &[u64],
-) -> Option<bool> {
+) -> Result<bool> {
     let units = bounds.attributes.get("units");
-    let are_alike = units.is_none() || units == labels.attributes.get("units");
-    let encoding = bounds.encoding.as_ref().filter(|_| are_alike)?;
-    (bounds.shape == [labels.shape[0], 2] && bounds.dims[0] == labels.dims[0]).then_some(())?;
-    let at = array.chunk_subset_bounded(chunk).ok()?.start()[0];
-    let row = read_region(bounds_array, &Region(vec![at..at + 1, 0..2])).await.ok()?;
-    let ArrayBytes::Fixed(row) = row else { return None };
+    let are_alike = (units.is_none() || units == labels.attributes.get("units"))
+        && bounds.shape == [labels.shape[0], 2]
+        && bounds.dims[0] == labels.dims[0];
+    let (true, Some(of_label), Some(encoding), Ok(held)) =
+        (are_alike, &labels.encoding, &bounds.encoding, array.chunk_subset_bounded(chunk))
+    else {
+        return Ok(false);
+    };
+    let row = Region(vec![held.start()[0]..held.start()[0] + 1, 0..2]);
+    let row = with_retries(|| read_region(objects, bounds_array, &row)).await?;
+    let ArrayBytes::Fixed(row) = row.values else { return Ok(false) };
     let (one, other) = row.split_at(row.len() / 2);
-    let label = masked_value(labels.encoding.as_ref()?, array.fill_value().as_ne_bytes());
-    Some((label - masked_value(encoding, one)) * (label - masked_value(encoding, other)) > 0.0)
+    let label = masked_value(of_label, array.fill_value().as_ne_bytes());
+    Ok((label - masked_value(encoding, one)) * (label - masked_value(encoding, other)) > 0.0)
 }
 
 /// Whether `labels` are in order, and the steps to and from the label `at` are like the other steps:

@@ -15,19 +15,18 @@ use gridshift_grid::{
     Labels, Region, Variable,
     index::{product, unravel},
 };
-use gridshift_storage::{Location, ObjectReader, StoreProvider, WatchedStore, with_retries};
-use object_store::ObjectStore;
+use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
 use parking_lot::Mutex;
 use zarrs::array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata};
-use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     ZarrArray, absent_labels,
     chunks::{ChunkLayout, numeric_type},
-    coordinate_digests::{CoordinateDigests, LabelArray, read_region},
+    coordinate_digests::CoordinateDigests,
     fingerprint::ArrayFingerprint,
     metadata::{self, ArrayDescription},
     old_result,
+    region::{LabelArray, subset, unreadable},
 };
 use crate::{
     Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceArray,
@@ -56,6 +55,8 @@ pub(crate) struct ZarrCatalog {
 struct StoredCoordinate {
     array: LabelArray,
     fingerprint: ArrayFingerprint,
+    /// All values of a dimension's coordinate, which are read once, when the catalog is opened.
+    labels: Option<ArrayBytes<'static>>,
 }
 
 impl StoredCoordinate {
@@ -80,9 +81,8 @@ impl ZarrCatalog {
         location: &Location,
         query: &CatalogQuery,
     ) -> Result<Self> {
-        let store = WatchedStore { store: stores.store(location)?, location: location.clone() };
         // Versions come from the same kind of reader as on the nodes, so that they can be compared.
-        let catalog = Self::read(Arc::new(store), stores.reader(location)?, query).await;
+        let catalog = Self::read(stores.reader(location)?, query).await;
         // A partly updated result may seem corrupt.
         let is_there = catalog
             .as_ref()
@@ -94,13 +94,9 @@ impl ZarrCatalog {
         catalog
     }
 
-    /// Like [`Self::open`], given the source's store and a reader of the same objects.
-    pub(crate) async fn read(
-        store: Arc<dyn ObjectStore>,
-        objects: ObjectReader,
-        query: &CatalogQuery,
-    ) -> Result<Self> {
-        let (location, listing) = (objects.address(""), metadata::list(&objects, &store).await?);
+    /// Like [`Self::open`], given a reader of the source's objects.
+    pub(crate) async fn read(objects: ObjectReader, query: &CatalogQuery) -> Result<Self> {
+        let (location, listing) = (objects.address(""), metadata::list(&objects).await?);
         let described = listing.arrays.values().flatten().map(|array| &array.attributes);
         let attributes = described.chain([&listing.attributes]);
         let referenced: BTreeSet<String> =
@@ -118,7 +114,7 @@ impl ZarrCatalog {
         for (name, array) in listing.arrays {
             let member = array.and_then(|array| {
                 let is_coordinate = referenced.contains(&name) || array.dims == [name.as_str()];
-                GroupMember::new(&location, &store, (&name, array), is_coordinate, query)
+                GroupMember::new(&location, (&name, array), is_coordinate, query)
             });
             match member {
                 Err(fault) if !query.includes(&name) => {
@@ -221,7 +217,7 @@ impl ZarrCatalog {
         let Some(labels @ (array, coordinate)) = named(dim) else { return Ok(()) };
         let bounds = coordinate.attributes.get("bounds").and_then(|name| named(name.as_str()?));
         let Some(bounds) = bounds else { return Ok(()) };
-        if absent_labels::is_outside_bounds(labels, bounds, chunk).await == Some(true) {
+        if absent_labels::is_outside_bounds(&self.objects, labels, bounds, chunk).await? {
             let chunk = self.objects.address(array.chunk_key(chunk).as_str());
             return Err(SourceError::AbsentLabels(chunk).into());
         }
@@ -250,7 +246,7 @@ async fn read_labels(
         let chunk = objects.address(array.chunk_key(chunk).as_str());
         return Err(SourceError::AbsentLabels(chunk).into());
     }
-    stored.fingerprint.labels = digests;
+    (stored.fingerprint.labels, stored.labels) = (digests, Some(bytes.clone()));
     let labels = labels::decode(coordinate, stored.values(bytes), &address, query)?;
     Ok((labels, absent.into_iter().next()))
 }
@@ -286,13 +282,12 @@ impl Catalog for ZarrCatalog {
     }
 
     async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
-        let stored @ StoredCoordinate { array, fingerprint } = &self.coordinates[name];
-        if fingerprint.labels != CoordinateDigests::default() {
-            // It labels a dimension, so it was fingerprinted when the catalog was opened.
-            let bytes = read_region(array, region).await;
-            let bytes =
-                bytes.map_err(|error| SourceError::reading(&self.objects.address(name), error))?;
-            return Ok(stored.values(bytes));
+        let stored @ StoredCoordinate { array, fingerprint, labels } = &self.coordinates[name];
+        if let Some(labels) = labels {
+            let part =
+                labels.extract_array_subset(&subset(region), array.shape(), array.data_type());
+            let part = part.map_err(|error| unreadable(&self.objects, array, &error.into()))?;
+            return Ok(stored.values(part.into_owned()));
         }
         let (digests, bytes, absent) =
             with_retries(|| CoordinateDigests::read(array, region, &self.objects, name)).await?;
@@ -308,6 +303,15 @@ impl Catalog for ZarrCatalog {
         let first_dim = coordinate.dims.first().cloned();
         self.copied.lock().push((first_dim, fingerprint));
         Ok(stored.values(bytes))
+    }
+
+    async fn read_variable(
+        &self,
+        _: &dyn StoreProvider,
+        name: &str,
+        region: &Region,
+    ) -> Result<Option<Vec<u8>>> {
+        self.variables[name].read_region(&self.objects, region).await.map(Some)
     }
 
     fn array(&self, name: &str) -> SourceArray {
@@ -350,7 +354,6 @@ impl Catalog for ZarrCatalog {
 impl GroupMember {
     fn new(
         location: &Location,
-        store: &Arc<dyn ObjectStore>,
         (name, description): (&str, ArrayDescription),
         is_coordinate: bool,
         query: &CatalogQuery,
@@ -359,9 +362,8 @@ impl GroupMember {
         let ArrayDescription { folder, object, metadata, dims, mut attributes, .. } = description;
         let unsupported = |problem| SourceError::unsupported(location.join(&folder), problem);
         let fill_masks = matches!(&metadata, ArrayMetadata::V2(v2) if !v2.fill_value.is_null());
-        let storage = Arc::new(AsyncObjectStore::new(Arc::clone(store)));
         let array: LabelArray =
-            match Array::new_with_metadata(storage as _, &format!("/{folder}"), metadata) {
+            match Array::new_with_metadata(Arc::new(()), &format!("/{folder}"), metadata) {
                 Ok(array) => array,
                 Err(ArrayCreateError::DataTypeCreateError(error)) => {
                     if is_coordinate {
@@ -382,7 +384,7 @@ impl GroupMember {
         let (encoding, shape) = (encoding.transpose().map_err(unsupported)?, array.shape().into());
         if is_coordinate {
             let coordinate = Coordinate { dims, shape, attributes, encoding };
-            let stored = StoredCoordinate { array, fingerprint };
+            let stored = StoredCoordinate { array, fingerprint, labels: None };
             return Ok(Self::Coordinate(Box::new((coordinate, stored))));
         }
         let Some(mut encoding) = encoding else {

@@ -5,28 +5,19 @@
 
 use std::{iter::once, ops::Range};
 
-use gridshift_grid::{Region, index::product};
-use gridshift_storage::{ObjectReader, Version, key_in, panics};
+use gridshift_grid::Region;
+use gridshift_storage::{ObjectReader, Version, key_in};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
-use zarrs::{
-    array::{Array, ArrayBytes, ArrayError, ArraySubset, ChunkKeyEncoding, CodecError},
-    storage::AsyncReadableStorageTraits,
-};
+use zarrs::array::{ArrayBytes, ArrayError, ChunkKeyEncoding};
 
+use super::region::{LabelArray, RegionValues, chunks_of, read_region, subset, unreadable};
 use crate::{Result, SourceError};
 
 /// The most digests for one coordinate. It bounds the size of every task.
 const MAX_RANGES: u64 = 64;
 /// The fewest labels along the first axis that get a digest of their own.
 const MIN_RANGE_LEN: u64 = 1024;
-/// Blosc holds a chunk as it is stored and decoded, and two or three buffers of a block's size.
-const COPIES_OF_A_CHUNK: u64 = 6;
-/// Damaged metadata can give a chunk any size.
-const MAX_CLAIMED_BYTES: u64 = 1 << 30;
-
-/// A coordinate's values, read through zarrs.
-pub(crate) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
 
 /// The digests of consecutive ranges of one coordinate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,24 +47,14 @@ impl CoordinateDigests {
         objects: &ObjectReader,
         folder: &str,
     ) -> Result<(Self, ArrayBytes<'static>, Vec<Vec<u64>>)> {
-        let failed = |error| SourceError::reading(&objects.address(folder), error);
+        let failed = |error| unreadable(objects, array, &error);
         let key_encoding = serde_json::json!(array.chunk_key_encoding().metadata()).to_string();
         let mut whole = Self { folder: folder.to_owned(), key_encoding, ranges: Vec::new() };
 
         // Versions are read first, so that labels which change in between are checked again later.
         let stored = chunks_of(array, held).map_err(failed)?;
-        let versions = whole.versions(objects, &stored).await?;
-        // zarrs panics on some damaged chunks, such as a string whose length passes the end.
-        let decoding = async {
-            let labels = read_region(array, held).await;
-            labels.map_err(|error| match chunk_named_in(&error, array, &stored) {
-                Some(chunk) => SourceError::reading(&objects.address(folder).join(&chunk), error),
-                None => failed(error),
-            })
-        };
-        let doing = || format!("reading the coordinate {}", objects.address(folder));
-        let labels = panics::as_error(decoding, doing).await;
-        let labels = labels.inspect_err(|_| claim_decoding_memory(array, held))?;
+        let RegionValues { values: labels, versions, absent } =
+            read_region(objects, array, held).await?;
 
         for indices in cut(held) {
             let chunks = chunks_of(array, &indices).map_err(failed)?;
@@ -81,9 +62,7 @@ impl CoordinateDigests {
             let labels_hash = hash_labels(array, &labels, held, &indices).map_err(failed)?;
             whole.ranges.push(RangeDigest { indices, chunks, versions_hash, labels_hash });
         }
-        let chunks = subset(&stored).indices().into_iter().zip(versions);
-        let absent = chunks.filter(|(_, version)| *version == Version::ABSENT);
-        Ok((whole, labels, absent.map(|(chunk, _)| chunk.to_vec()).collect()))
+        Ok((whole, labels, absent))
     }
 
     /// Drops the digests that cover none of the `wanted` indices of the first axis.
@@ -103,11 +82,16 @@ impl CoordinateDigests {
     }
 
     /// Whether `array` still has these labels.
-    pub async fn match_labels_of(&self, array: &LabelArray) -> Result<bool, ArrayError> {
+    pub async fn match_labels_of(
+        &self,
+        objects: &ObjectReader,
+        array: &LabelArray,
+    ) -> Result<bool> {
         let Some(held) = self.hull(|digest| &digest.indices) else { return Ok(true) };
-        let labels = read_region(array, &held).await?;
+        let labels = read_region(objects, array, &held).await?.values;
         for RangeDigest { indices, labels_hash, .. } in &self.ranges {
-            if hash_labels(array, &labels, &held, indices)? != *labels_hash {
+            let now = hash_labels(array, &labels, &held, indices);
+            if now.map_err(|error| unreadable(objects, array, &error))? != *labels_hash {
                 return Ok(false);
             }
         }
@@ -132,45 +116,6 @@ impl CoordinateDigests {
     }
 }
 
-/// The values of `array` in `region`. zarrs asks for a range of a chunk that it needs only in part, and
-/// takes a failure of that request for the codec's. So such chunks are then read whole (journal 813).
-pub(super) async fn read_region(
-    array: &LabelArray,
-    region: &Region,
-) -> Result<ArrayBytes<'static>, ArrayError> {
-    let error = match array.async_retrieve_array_subset(&subset(region)).await {
-        Err(error @ ArrayError::CodecError(CodecError::StorageError(_))) => error,
-        outcome => return outcome,
-    };
-    let whole = array.chunks_subset(&subset(&chunks_of(array, region)?))?;
-    let width = array.data_type().fixed_size().unwrap_or(size_of::<usize>()) as u64;
-    if product(whole.shape().iter().copied()).saturating_mul(width) > MAX_CLAIMED_BYTES {
-        return Err(error);
-    }
-    let values: ArrayBytes = array.async_retrieve_array_subset(&whole).await?;
-    let part = subset(region).relative_to(whole.start())?;
-    Ok(values.extract_array_subset(&part, whole.shape(), array.data_type())?.into_owned())
-}
-
-/// The key of the one of these `chunks` that a store's `error` is about. zarrs keeps only its text.
-fn chunk_named_in(error: &ArrayError, array: &LabelArray, chunks: &Region) -> Option<String> {
-    let ArrayError::StorageError(error) = error else { return None };
-    let (text, chunks) = (error.to_string(), subset(chunks).indices().into_iter());
-    let keys = chunks.map(|chunk| array.chunk_key_encoding().encode(&chunk).as_str().to_owned());
-    let folder = array.path().as_str();
-    keys.filter(|key| text.contains(&format!("{folder}/{key}"))).max_by_key(String::len)
-}
-
-/// A decompressor in C that lacks memory calls its input corrupt. This allocates what decoding the
-/// region `held` may have taken, so that a subprocess with too little fails as such, and gets more.
-fn claim_decoding_memory(array: &LabelArray, held: &Region) {
-    let chunk = array.chunk_shape(&vec![0; held.0.len()]).unwrap_or_default();
-    let elements = product(chunk.iter().map(|len| len.get())).saturating_mul(COPIES_OF_A_CHUNK);
-    let width = array.data_type().fixed_size().unwrap_or(0) as u64;
-    let bytes = elements.saturating_add(held.elements()).saturating_mul(width);
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(bytes.min(MAX_CLAIMED_BYTES) as usize)));
-}
-
 /// Cuts `whole` into ranges along its first axis. A scalar is one range.
 fn cut(whole: &Region) -> Vec<Region> {
     let Some((along, across)) = whole.0.split_first() else { return vec![whole.clone()] };
@@ -179,17 +124,6 @@ fn cut(whole: &Region) -> Vec<Region> {
         Region(once(start..along.end.min(start + step)).chain(across.iter().cloned()).collect())
     };
     along.clone().step_by(step as usize).map(digest).filter(|range| range.elements() > 0).collect()
-}
-
-fn subset(region: &Region) -> ArraySubset {
-    ArraySubset::new_with_ranges(&region.0)
-}
-
-fn chunks_of(array: &LabelArray, indices: &Region) -> Result<Region, ArrayError> {
-    let chunks = array.chunks_in_array_subset(&subset(indices))?;
-    let stored = chunks.filter(|chunks| chunks.inbounds_shape(array.chunk_grid_shape()));
-    let stored = stored.ok_or_else(|| ArrayError::Other("its chunks do not cover it".into()))?;
-    Ok(Region(stored.to_ranges()))
 }
 
 /// Hashes the versions of `chunks`, given the `versions` of all that are `stored`. The two regions

@@ -9,13 +9,11 @@ use gridshift_plan::AbsentChunks;
 use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
-use zarrs::array::Array;
-use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     chunks::{ChunkLayout, ZarrChunks},
-    coordinate_digests::{LabelArray, read_region},
     fingerprint::SourceFingerprint,
+    region::{LabelArray, read_region},
 };
 use crate::{
     ArrayDescriptor, Attributes, Result, Source, SourceError, inputs::InputNames,
@@ -76,38 +74,48 @@ impl ZarrArray {
 
     /// Each stored chunk in `region`.
     pub(crate) fn chunk_names(&self, region: &Region) -> Result<InputNames<'_>> {
+        Ok(stream::iter(self.chunks_in(region)?)
+            .map(|(_, key)| Ok(self.location.join(&key)))
+            .boxed())
+    }
+
+    /// The index and the key of each stored chunk in `region`, in C order.
+    pub(crate) fn chunks_in(
+        &self,
+        region: &Region,
+    ) -> Result<impl Iterator<Item = (Vec<u64>, String)> + Send + use<>> {
         let (chunks, _) = self.chunks()?;
         let numbers = chunks.stored_in(region);
-        let keys = (0..numbers.elements())
-            .map(move |at| chunks.stored_key(&ZarrChunks::index_at(&numbers, at)));
-        Ok(stream::iter(keys).map(|key| Ok(self.location.join(&key))).boxed())
+        Ok((0..numbers.elements()).map(move |at| {
+            let index = ZarrChunks::index_at(&numbers, at);
+            let key = chunks.stored_key(&index);
+            (index, key)
+        }))
     }
 
     /// The elements in `region`, in native byte order. Absent chunks are filled. This allocates by what
     /// the store claims, so it is only for planning.
     pub(crate) async fn read_region(
         &self,
-        stores: &dyn StoreProvider,
+        objects: &ObjectReader,
         region: &Region,
     ) -> Result<Vec<u8>> {
+        let bytes = read_region(objects, &self.array()?, region).await?.values.into_fixed();
+        let corrupt = |error| SourceError::corrupt(self.location.join(&self.folder), error);
+        Ok(bytes.map_err(corrupt)?.into_owned())
+    }
+
+    fn array(&self) -> Result<LabelArray> {
         let address = self.location.join(&self.folder);
         let metadata = serde_json::from_str(&self.metadata)
             .map_err(|error| SourceError::malformed(&address, error))?;
-        let storage = Arc::new(AsyncObjectStore::new(stores.store(&self.location)?));
-        let array = LabelArray::new_with_metadata(storage, &format!("/{}", self.folder), metadata)
-            .map_err(|error| SourceError::malformed(&address, error))?;
-        let read = read_region(&array, region).await;
-        let bytes = read.map_err(|error| SourceError::reading(&address, error))?.into_fixed();
-        Ok(bytes.map_err(|error| SourceError::corrupt(&address, error))?.into_owned())
+        LabelArray::new_with_metadata(Arc::new(()), &format!("/{}", self.folder), metadata)
+            .map_err(|error| SourceError::malformed(&address, error))
     }
 
     /// How the array's chunks are stored, and its fill value.
     pub(crate) fn chunks(&self) -> Result<(ZarrChunks, Vec<u8>)> {
-        let address = self.location.join(&self.folder);
-        let metadata = serde_json::from_str(&self.metadata)
-            .map_err(|error| SourceError::malformed(&address, error))?;
-        let array = Array::new_with_metadata(Arc::new(()), "/", metadata)
-            .map_err(|error| SourceError::malformed(&address, error))?;
+        let (array, address) = (self.array()?, self.location.join(&self.folder));
         let chunks = ZarrChunks {
             folder: self.folder.clone(),
             keys: array.chunk_key_encoding().clone(),
@@ -145,8 +153,7 @@ impl ArrayDescriptor for ZarrArray {
     }
 
     async fn check_unchanged(&self, stores: &dyn StoreProvider) -> Result<()> {
-        let (objects, store) = (stores.reader(&self.location)?, stores.store(&self.location)?);
-        self.fingerprint.check(&objects, &store).await
+        self.fingerprint.check(&stores.reader(&self.location)?).await
     }
 }
 

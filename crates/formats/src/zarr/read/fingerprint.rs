@@ -18,17 +18,16 @@ use futures::{
     future::{try_join, try_join_all},
 };
 use gridshift_storage::{ObjectReader, Version, with_retries};
-use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 use zarrs::array::{ArrayMetadata, ChunkGrid};
-use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     chunk_grid::grid_cuts,
-    coordinate_digests::{CoordinateDigests, LabelArray},
+    coordinate_digests::CoordinateDigests,
     metadata::{self, ArrayDescription, ZarrFormat},
+    region::LabelArray,
 };
 use crate::{Error, Result, SourceError, cf::decode};
 
@@ -78,17 +77,17 @@ impl SourceFingerprint {
     }
 
     /// Fails, naming an array, unless every fingerprint still matches the store.
-    pub async fn check(&self, objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<()> {
+    pub async fn check(&self, objects: &ObjectReader) -> Result<()> {
         for fingerprint in self.all() {
             if fingerprint.is_untouched(objects).await?
-                || fingerprint.still_matches(objects, store).await?
+                || fingerprint.still_matches(objects).await?
             {
                 continue;
             }
             // An append rewrites the metadata and the last chunk of labels, and the check may have
             // seen one of them half written. So look once more before failing the job (journal 031).
             tokio::time::sleep(SOURCE_RECHECK_DELAY).await;
-            if !fingerprint.still_matches(objects, store).await? {
+            if !fingerprint.still_matches(objects).await? {
                 return Err(SourceError::Redefined(objects.address(&fingerprint.folder)).into());
             }
         }
@@ -125,12 +124,8 @@ impl ArrayFingerprint {
         Ok(versions == planned && labels_are_untouched)
     }
 
-    async fn still_matches(
-        &self,
-        objects: &ObjectReader,
-        store: &Arc<dyn ObjectStore>,
-    ) -> Result<bool> {
-        match with_retries(|| self.matches_store(objects, store)).await {
+    async fn still_matches(&self, objects: &ObjectReader) -> Result<bool> {
+        match with_retries(|| self.matches_store(objects)).await {
             // Metadata or labels that cannot be read may mean anything, so they count as changed.
             Err(Error::Source(_) | Error::Storage(gridshift_storage::Error::Changing(_))) => {
                 Ok(false)
@@ -141,19 +136,13 @@ impl ArrayFingerprint {
 
     /// Reads the array again, and returns whether every planned chunk still has the same meaning
     /// and labels.
-    async fn matches_store(
-        &self,
-        objects: &ObjectReader,
-        store: &Arc<dyn ObjectStore>,
-    ) -> Result<bool> {
+    async fn matches_store(&self, objects: &ObjectReader) -> Result<bool> {
         let array = metadata::describe(objects, self.format, &self.folder).await?;
         let Some(array) = array.filter(|array| self.describes(array)) else { return Ok(false) };
-        let storage = Arc::new(AsyncObjectStore::new(Arc::clone(store)));
         let path = format!("/{}", self.folder);
-        let labels = LabelArray::new_with_metadata(storage, &path, array.metadata)
+        let labels = LabelArray::new_with_metadata(Arc::new(()), &path, array.metadata)
             .map_err(|error| SourceError::malformed(&array.object, error))?;
-        let are_same = self.labels.match_labels_of(&labels).await;
-        are_same.map_err(|error| SourceError::reading(&objects.address(&self.folder), error))
+        self.labels.match_labels_of(objects, &labels).await
     }
 
     fn describes(&self, array: &ArrayDescription) -> bool {

@@ -136,7 +136,7 @@ async fn plan(input: &[u8]) -> Result<()> {
     for request in [RequestFlags::default(), monthly] {
         let request = request.to_plan()?;
         let objects = ObjectReader::in_store(&location, store.clone());
-        let catalog = ZarrCatalog::read(store.clone(), objects, &(&request).into()).await?;
+        let catalog = ZarrCatalog::read(objects, &(&request).into()).await?;
         check_plan(&catalog, &request).await?;
     }
     Ok(())

@@ -6,17 +6,18 @@
 //! copy tells whether an absent document was lost. On a web server, which cannot list, it also gives
 //! the arrays' names.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{ByteSpan, Location, ObjectReader, Version, key_in, with_retries};
-use object_store::ObjectStore;
+use gridshift_storage::{
+    ByteSpan, EntryKind, Location, ObjectReader, Version, key_in, with_retries,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
 use super::{chunk_grid, codecs};
-use crate::{Attributes, Error, Result, SourceError, json, zarr::data_type};
+use crate::{Attributes, Result, SourceError, cf::decode::coordinate_names, json, zarr::data_type};
 
 /// How many arrays' metadata the planner reads at once.
 const CONCURRENT_METADATA_READS: usize = 32;
@@ -85,23 +86,20 @@ pub(crate) async fn describe(
     folder: &str,
 ) -> Result<Option<ArrayDescription>> {
     let location = &objects.address("");
-    DocumentReader { location, objects: objects.clone() }.array(format, folder).await
+    DocumentReader { location, objects, confirms_absence: false }.array(format, folder).await
 }
 
-/// Reads the metadata of the group or the lone array at the root of `store`.
-pub(crate) async fn list(
-    objects: &ObjectReader,
-    store: &Arc<dyn ObjectStore>,
-) -> Result<GroupListing> {
-    let (location, objects) = (&objects.address(""), objects.clone());
-    let documents = DocumentReader { location, objects };
+/// Reads the metadata of the group or the lone array at the root of `objects`.
+pub(crate) async fn list(objects: &ObjectReader) -> Result<GroupListing> {
+    let location = &objects.address("");
+    let documents = DocumentReader { location, objects, confirms_absence: false };
     for format in [ZarrFormat::V3, ZarrFormat::V2] {
         if let Some(array) = documents.array(format, "").await? {
             let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
             return Ok(GroupListing { attributes: Attributes::new(), arrays });
         }
         if let Some((attributes, copies)) = documents.group(format).await? {
-            let arrays = documents.members(format, store, copies).await?;
+            let arrays = documents.members(format, copies).await?;
             return Ok(GroupListing { attributes, arrays });
         }
     }
@@ -122,7 +120,9 @@ fn array_key(format: ZarrFormat, folder: &str) -> String {
 
 struct DocumentReader<'a> {
     location: &'a Location,
-    objects: ObjectReader,
+    objects: &'a ObjectReader,
+    /// Whether a document that is not found is looked for in the listing of its folder.
+    confirms_absence: bool,
 }
 
 impl DocumentReader<'_> {
@@ -151,31 +151,38 @@ impl DocumentReader<'_> {
     async fn members(
         &self,
         format: ZarrFormat,
-        store: &Arc<dyn ObjectStore>,
         mut copies: Option<Attributes>,
     ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
         let folders = if self.objects.can_list() {
-            let listed = with_retries(|| async {
-                let listed = store.list_with_delimiter(None).await;
-                listed.map_err(|error| Error::store("list", self.location, error))
-            });
-            listed.await?.common_prefixes.into_iter().map(String::from).collect()
+            self.objects.list("", EntryKind::Folder).await?
         } else {
             self.read_copies(format, &mut copies).await?;
             self.consolidated_names(format, copies.as_ref())?
         };
         let described = stream::iter(folders).map(|folder| async move {
-            match self.array(format, &folder).await {
+            match self.member(format, &folder).await {
                 Err(error) if error.is_transient() => Err(error),
                 array => Ok((folder, array.transpose())),
             }
         });
         let mut members: BTreeMap<_, _> =
             described.buffered(CONCURRENT_METADATA_READS).try_collect().await?;
+        let arrays = || members.values().flatten().flatten();
+        let dims: BTreeSet<_> = arrays().flat_map(|array| array.dims.clone()).collect();
+        let named =
+            arrays().flat_map(|array| coordinate_names(&array.attributes)).map(String::from);
+        for name in named.chain(dims.clone()).collect::<BTreeSet<_>>() {
+            if let Some(member @ None) = members.get_mut(&name)
+                && self.has_chunks(&name).await?
+            {
+                let object = self.location.join(&array_key(format, &name));
+                let problem = "it is missing, though its folder has chunks";
+                *member = Some(Err(SourceError::malformed(&object, problem)));
+            }
+        }
         // A dimension's coordinate may have lost its whole folder. Only a variable is removed so on
         // purpose (journal 806).
-        let arrays = members.values().flatten().flatten();
-        for dim in arrays.flat_map(|array| array.dims.clone()).collect::<Vec<_>>() {
+        for dim in dims {
             members.entry(dim).or_insert(None);
         }
         let absent_document = |folder: &str, array: &Option<Result<ArrayDescription>>| match array {
@@ -204,6 +211,31 @@ impl DocumentReader<'_> {
             Some((folder, lost.or(array)?))
         });
         Ok(checked.collect())
+    }
+
+    /// Like [`Self::array`], for a folder that a listing has shown. A gateway that restarts answers 404,
+    /// so a document in a bucket is absent only if the folder's listing lacks it too (journal 2402).
+    async fn member(&self, format: ZarrFormat, folder: &str) -> Result<Option<ArrayDescription>> {
+        let confirms_absence = self.objects.are_remote() && self.objects.can_list();
+        Self { confirms_absence, ..*self }.array(format, folder).await
+    }
+
+    /// Whether `folder` holds something that is named as a chunk is, and no document of a group.
+    async fn has_chunks(&self, folder: &str) -> Result<bool> {
+        if !self.objects.can_list() {
+            return Ok(false);
+        }
+        let mut names = self.objects.list(folder, EntryKind::File).await?;
+        names.extend(self.objects.list(folder, EntryKind::Folder).await?);
+        let is_chunk =
+            |name: &String| name.split('.').all(|part| part == "c" || part.parse::<u64>().is_ok());
+        let is_group = names.iter().any(|name| name == "zarr.json" || name == ".zgroup");
+        Ok(!is_group && names.iter().any(is_chunk))
+    }
+
+    async fn is_listed(&self, key: &str) -> Result<bool> {
+        let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
+        Ok(self.objects.list(folder, EntryKind::File).await?.iter().any(|listed| listed == name))
     }
 
     /// Reads the consolidated metadata of version 2, which is a document of its own, unless `copies`
@@ -299,6 +331,9 @@ impl DocumentReader<'_> {
                 Some(body) => {
                     let version = body.version;
                     Ok((Some(body.read().await?), version))
+                }
+                None if self.confirms_absence && self.is_listed(key).await? => {
+                    Err(gridshift_storage::Error::Changing(object.clone()).into())
                 }
                 None => Ok((None, Version::ABSENT)),
             }

@@ -16,6 +16,7 @@ mod fingerprint;
 mod fuzz;
 mod metadata;
 mod old_result;
+mod region;
 
 pub use self::descriptor::ZarrArray;
 pub(crate) use self::{catalog::ZarrCatalog, chunks::ZarrChunks};
