@@ -198,6 +198,19 @@ def test_no_uncommitted_integer_of_a_reduction_reads_as_a_number(
     np.testing.assert_array_equal(xr.open_zarr(dest)["t2m"], reduce(stored["t2m"]))
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.filterwarnings("ignore:.*(consolidated metadata|not recognized as a component)")
+def test_an_uncommitted_count_never_reads_as_zero(tmp_path, cluster, zarr_format):
+    source, dest = write(weather(4), tmp_path / "in", {"time": 1}), tmp_path / "out"
+    with Held(chunk_path(source, 3)):
+        job = cluster.submit(source, dest, "--reduce=mean", f"--zarr-format={zarr_format}")
+        unfinished = xr.open_zarr(dest).load()
+    assert unfinished["t2m"].isnull().all()
+    assert np.all(unfinished.get("t2m_count", -1) == -1)
+    cluster.wait(job)
+    assert xr.open_zarr(dest)["t2m_count"].equals(weather(4).t2m.count("time"))
+
+
 @pytest.mark.parametrize("dtype", ["i8", "u8"])
 def test_an_unfinished_array_rounds_no_integer(tmp_path, cluster, dtype):
     values = np.full((8, 2, 2), 2**60, dtype)

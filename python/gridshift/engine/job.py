@@ -57,6 +57,8 @@ class Job(ABC):
         """As `result`, but does not open the result."""
         # The final status is cached, because the cluster may be gone by the next call.
         status = self._final_status = self._final_status or self._wait(progress)
+        # A command may run several jobs, of which the last writes the result.
+        self.id = status.id
         for warning in status.warnings:
             warnings.warn(escape(warning), stacklevel=3)
         if status.state == "cancelled":
@@ -122,7 +124,7 @@ class AttachedJob(Job):
     def cancel(self) -> JobStatus:
         # On a cluster, closing stdin would leave the job to any request that has joined it.
         if self._cluster is not None and not self._run.ended():
-            engine.call("cancel", self._cluster, self.id)
+            engine.call("cancel", self._cluster, self.status().id)
         return self._withdraw()
 
     def _withdraw(self) -> JobStatus:

@@ -1,19 +1,23 @@
 //! Cancels a job without a coordinator, as the operator's client does when no node answers.
 //!
 //! It takes a coordinator's steps in the same order: record the reason in `closing/`, fence DEST,
-//! record the ending. Each may be repeated and the first record stands, so it is safe beside a
+//! publish, record the ending. Each may be repeated and the first record stands, so it is safe beside a
 //! coordinator, which ends every job that it finds in `closing/` (journal 047).
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use gridshift_runtime::Host;
 use gridshift_scheduler::{EndReason, FenceResult, Job};
-use gridshift_storage::StoreProvider;
+use gridshift_storage::{Claim, Destination, StoreProvider};
 use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, JobId, JobStatus,
-    coordinator::jobs::records::{self, StableFields, StoredJob, decode_plan},
+    coordinator::jobs::{
+        publication,
+        records::{self, StableFields, StoredJob, decode_plan},
+    },
     meta_store::MetaStore,
 };
 
@@ -66,24 +70,36 @@ async fn cancel(
             (stable.submission.dest.clone(), stable.claim, stable.blank_status(id))
         }
     };
-    let fencing = async {
-        let Some(claim) = claim else { return Ok(Vec::new()) };
-        host.destination(&dest)?.close(claim, gridshift_formats::metadata_format()).await
+    let job = stored.ok().and_then(|stored| restore(stored, host.stores()));
+    let ending = async {
+        let claimed = claim.map(|claim| host.destination(&dest).map(|dest| (dest, claim)));
+        end(claimed.transpose()?, job, reason, blank).await
     };
-    let manifests = fencing.await.map_err(|error| unconfirmed(&error))?;
-    let fence = FenceResult { manifests, error: None };
-
-    let status = match stored.ok().and_then(|stored| restore(stored, host.stores())) {
-        Some(mut job) => {
-            let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
-            job.add_manifests(&fence.manifests);
-            job.final_status(Instant::now(), &reason, false)
-        }
-        None => fence.status_without_plan(reason, blank),
-    };
+    let status = ending.boxed().await.map_err(|error| unconfirmed(&error))?;
     let earlier = records::write_ending(store, &status).await?;
     records::remove_job(store, id).await;
     Ok(earlier.unwrap_or(status))
+}
+
+/// Fences the `job` in the DEST that it has `claimed`, and returns its final status. Only a node can make
+/// the final check, so a complete job is committed only if it has passed that already.
+async fn end(
+    claimed: Option<(Destination, Claim)>,
+    job: Option<Job>,
+    reason: EndReason,
+    blank: JobStatus,
+) -> gridshift_storage::Result<JobStatus> {
+    let (mut fence, mut is_published) = (FenceResult::default(), false);
+    if let Some((dest, claim)) = claimed {
+        fence.manifests = dest.close(claim, gridshift_formats::metadata_format()).await?;
+        match &job {
+            Some(job) => is_published = publication::publish(&dest, job, false).await?,
+            None => publication::settle(&dest, claim).await?,
+        }
+    }
+    let Some(mut job) = job else { return Ok(fence.status_without_plan(reason, blank)) };
+    job.add_manifests(&fence.manifests);
+    Ok(job.final_status(Instant::now(), &reason.after_fence(&fence, is_published), false))
 }
 
 /// `None` if the job's plan cannot be read.

@@ -19,7 +19,7 @@ use rustix::{
 use super::{OpenRoot, PathHandle, describe_version, is_unfinished};
 use crate::{
     BOOKKEEPING, commit::records::layout::TRASH_PREFIX, commit::records::limits::MAX_PASSED_NAMES,
-    key_in,
+    key_in, watch::pulse,
 };
 
 /// How often a trash folder is emptied before it is given up, if its holder keeps filling it.
@@ -99,6 +99,7 @@ impl Trash {
         for name in self.root.find(key)?.names(|_| true)?.take_while(|_| depth > 0) {
             let name = name?;
             let child = key_in(key, &name);
+            pulse();
             if is_bookkeeping && is_unfinished(&name) {
                 self.remove(&child, None).ok();
             } else if !(key == BOOKKEEPING && name.starts_with(TRASH_PREFIX))

@@ -55,7 +55,7 @@ pub(super) struct AuthorizedSubmission {
 /// What a submission that is not refused turns out to be.
 enum Prepared {
     Joined(JobId),
-    /// The user has lost a grant, which the job may or may not need.
+    /// The user has lost a grant, which the job may or may not need, or a job has ended in DEST.
     Outdated,
     /// A job that is yet to be recorded.
     New(Box<Job>),
@@ -91,10 +91,14 @@ impl Acceptor {
     pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Option<JobId>, Error> {
         let id = authorized.id;
         let unversioned = authorized.submission.request.unversioned_function().map(str::to_owned);
-        let joined = match self.prepare(authorized).await {
+        let earlier = self.jobs_in(&authorized.real_dest);
+        self.outlast_ending(&earlier).await;
+        let earlier = &self.jobs_in(&authorized.real_dest);
+        let joined = match self.prepare(authorized, earlier).await {
             Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Some(id)),
             Ok(Prepared::Joined(job)) => Ok(Some(job)),
             Ok(Prepared::Outdated) => Ok(None),
+            Err(_) if self.outlast_ending(earlier).await => Ok(None),
             Err(error) => Err(match unversioned {
                 Some(function) => with_advice_on_versions(error, &function),
                 None => error,
@@ -104,13 +108,43 @@ impl Acceptor {
         joined
     }
 
+    /// The open jobs that write to `real_dest`.
+    fn jobs_in(&self, real_dest: &Location) -> Vec<JobId> {
+        let ids = self.context.scheduler.read(|scheduler| {
+            let records = scheduler.jobs().iter().map(Job::record);
+            let own = records.filter(|record| record.real_dest.as_ref() == Some(real_dest));
+            own.filter(|record| record.claim.is_some()).map(|record| record.id).collect()
+        });
+        ids.unwrap_or_default()
+    }
+
+    /// Waits for those of `jobs` that have begun to end, and returns whether any had. Such a job cannot be
+    /// joined, and a new claim would keep it from publishing its result (journal 2260).
+    async fn outlast_ending(&self, jobs: &[JobId]) -> bool {
+        let mut has_any_ended = false;
+        for &id in jobs {
+            let scheduler = &self.context.scheduler;
+            if scheduler.read(|scheduler| scheduler.jobs().active(id).is_none()) == Some(true) {
+                tracing::info!("a submission waits for the end of job {id}, in the same DEST");
+                self.directory.wait_for_end(id).await.ok();
+                has_any_ended = true;
+            }
+        }
+        has_any_ended
+    }
+
     /// Stops counting the job `id` as one that is being recorded.
     pub fn release(&self, id: JobId) {
         self.reserved.lock().remove(&id);
     }
 
-    /// Plans the submission. Then joins an identical job, or claims DEST for a new one.
-    async fn prepare(&self, authorized: AuthorizedSubmission) -> Result<Prepared, Error> {
+    /// Plans the submission. Then joins an identical job, or claims DEST for a new one. The `earlier`
+    /// jobs were open in DEST before the planning.
+    async fn prepare(
+        &self,
+        authorized: AuthorizedSubmission,
+        earlier: &[JobId],
+    ) -> Result<Prepared, Error> {
         let AuthorizedSubmission {
             id,
             caller,
@@ -160,11 +194,11 @@ impl Acceptor {
             admit_user().await?;
             return Ok(Prepared::Joined(job));
         }
-        // A job whose record is not read cannot be joined, and must not be fenced off instead.
-        for claim in self.directory.unloaded.unread_claims() {
-            if !submission.sink && dest.is_open_to(claim).await? {
-                return Err(Error::Overloaded);
-            }
+        if self.outlast_ending(earlier).await {
+            return Ok(Prepared::Outdated);
+        }
+        if !submission.sink {
+            self.check_has_no_unread_job(&dest).await?;
         }
         let users = policy.writable().keys().cloned().collect();
         let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
@@ -212,6 +246,16 @@ impl Acceptor {
             spending: Spending::default(),
         };
         Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
+    }
+
+    /// A job whose record is not read cannot be joined, and must not be fenced off instead.
+    async fn check_has_no_unread_job(&self, dest: &Destination) -> Result<(), Error> {
+        for claim in self.directory.unloaded.unread_claims() {
+            if dest.is_open_to(claim).await? {
+                return Err(Error::Overloaded);
+            }
+        }
+        Ok(())
     }
 
     /// Saves a new `job`, and gives it to the scheduler.

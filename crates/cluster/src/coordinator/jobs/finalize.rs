@@ -1,4 +1,4 @@
-//! Ends a job in three steps: record the reason, fence DEST, record the final status.
+//! Ends a job in four steps: record the reason, fence DEST, publish, record the final status.
 //!
 //! Each step may be repeated, and the first record stands, so a successor can finish what a crashed
 //! coordinator began. Clients learn of the end only after the fence, so nothing commits after it
@@ -10,20 +10,21 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
-use gridshift_storage::{Claim, Destination, Location, RecordBudget, panics};
+use gridshift_storage::{Claim, Destination, Error as StoreError, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
-    FinalCheck, JobDirectory,
+    FinalCheck, JobDirectory, publication,
     records::{self, ClaimedDest},
-    reference_tables, snapshot, unfenced,
+    reference_tables, unfenced,
 };
 use crate::{
     JobId, JobState, JobStatus, coordinator::context::CoordinatorContext, election::StoreAccess,
@@ -31,6 +32,10 @@ use crate::{
 
 /// How long the manifests are looked for in a DEST that has just failed.
 const MANIFESTS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a complete job goes on trying a DEST that has stopped answering. With the first and the last
+/// try, that stays within the three minutes of promise 11.
+const OUTAGE_PATIENCE: Duration = Duration::from_mins(1);
 
 /// Is given the output of each job that ends, just before clients learn of the end.
 pub(crate) type OutputObserver = Arc<dyn Fn(&CommittedOutput) + Send + Sync>;
@@ -77,7 +82,11 @@ impl Finalizer {
         let record = job.record();
         let fence = match ClaimedDest::of(record) {
             Some(claimed) if job.is_dest_gone() => self.put_off_fence(id, claimed).await,
-            _ => self.fence(id, &record.user, &record.submission.dest, record.claim).await,
+            Some(claimed) if reason.state == JobState::Committed => {
+                self.close(id, &claimed, OUTAGE_PATIENCE).await
+            }
+            Some(claimed) => self.close(id, &claimed, Duration::ZERO).await,
+            None => FenceResult::default(),
         };
 
         // A new snapshot, since the job's clock has run on.
@@ -87,14 +96,10 @@ impl Finalizer {
             reason = self.final_check.run(&job, &fence.manifests).await.err().unwrap_or(reason);
         }
         if fence.error.is_none() && job.is_complete(&fence.manifests) {
-            reason = Box::pin(self.record_verdict(&job, reason)).await;
+            reason = Box::pin(self.publish(&job, reason)).await;
         }
-        if reason.state == JobState::Committed && record.claim.is_some() {
-            let published = self.publish_revision(&job).await;
-            reason = published.err().or(self.lost_metadata(&job).await).unwrap_or(reason);
-        }
-        if reason.state == JobState::Committed {
-            reason = snapshot::commit(&self.context, &job).await.err().unwrap_or(reason);
+        if reason.state == JobState::Committed && !record.submission.dest.is_repository() {
+            reason = self.lost_metadata(&job).await.unwrap_or(reason);
         }
         let is_complete = reason.state == JobState::Committed;
         let removal = if is_complete { self.remove_intermediates(&job).await } else { Ok(()) };
@@ -114,41 +119,66 @@ impl Finalizer {
         }
     }
 
-    /// If readers do not see the result of the complete `job` yet, agrees with all other coordinators on whether
-    /// they will. Returns this one's `reason`, unless another has decided otherwise first (journal 1742).
-    async fn record_verdict(&self, job: &Job, reason: EndReason) -> EndReason {
-        let (record, has_passed) = (job.record(), reason.state == JobState::Committed);
-        let is_hidden = |claim: &Claim| claim.is_update() || record.submission.dest.is_repository();
-        let Some(claim) = record.claim.filter(is_hidden) else { return reason };
+    /// [Publishes](publication) the result of the complete `job`, if it is to be seen. Returns this
+    /// coordinator's `reason`, unless another has decided otherwise first, or publishing fails.
+    async fn publish(&self, job: &Job, reason: EndReason) -> EndReason {
+        let Some(claimed) = ClaimedDest::of(job.record()) else { return reason };
+        let has_passed = reason.state == JobState::Committed;
         if !has_passed {
             // The check of a coordinator that was paused may have failed only because of that.
             self.context.retry(|| self.context.lease.confirm()).await;
         }
-        let recording = async {
-            let dest = self.destination(&record.user, &record.submission.dest)?;
-            dest.record_verdict(claim, has_passed).await
+        let publish = || async {
+            let dest = self.destination(&claimed.user, &claimed.dest)?;
+            publication::publish(&dest, job, has_passed).await
         };
-        match panics::as_error(recording, || "recording the final check".into()).await {
+        match self.outlast_outage((job.id(), &claimed), OUTAGE_PATIENCE, publish).await {
             Ok(true) => EndReason { state: JobState::Committed, failure: None },
-            _ if !has_passed => reason,
-            Ok(false) => EndReason::failed(Failure::new(
+            Ok(false) if has_passed => EndReason::failed(Failure::new(
                 FailureKind::SourceChanged,
                 "an earlier coordinator could not confirm that the source is unchanged\n  Run it again with --update.",
             )),
-            Err(error) => EndReason::failed(&error),
+            Ok(false) => reason,
+            Err(error) => {
+                let reason = if has_passed { EndReason::failed(&error) } else { reason };
+                if !unfenced::may_pass(&error) {
+                    return reason;
+                }
+                self.hand_over_after(&error, job.id(), &claimed).await;
+                self.fence_later(job.id(), &claimed).await;
+                reason.after_fence(&FenceResult { manifests: Vec::new(), error: Some(error) }, true)
+            }
         }
     }
 
-    /// If `job` is an update, lets readers see its result.
-    async fn publish_revision(&self, job: &Job) -> Result<(), EndReason> {
-        let record = job.record();
-        let Some(claim) = record.claim else { return Ok(()) };
-        let publishing = async {
-            let dest = self.destination(&record.user, &record.submission.dest)?;
-            dest.publish_revision(claim, gridshift_formats::metadata_format()).await
-        };
-        let published = panics::as_error(publishing, || "publishing the update".into()).await;
-        published.map_err(|error| EndReason::failed(&error))
+    /// Repeats a `step` in the DEST that the job `id` has `claimed` while that store is out, for the
+    /// `patience`. Hands over if another node can reach the store.
+    async fn outlast_outage<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        (id, claimed): (JobId, &ClaimedDest),
+        patience: Duration,
+        step: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let mut first_failure = None;
+        loop {
+            let error = match step().await {
+                Err(error) if error.is_transient() => error,
+                outcome => return outcome,
+            };
+            if first_failure.get_or_insert_with(Instant::now).elapsed() >= patience {
+                return Err(error);
+            }
+            tracing::warn!(%error, "job {id} cannot be ended yet; retrying");
+            self.hand_over_after(&error, id, claimed).await;
+            sleep(self.context.timeouts.store_retry_interval()).await;
+        }
+    }
+
+    /// Hands over, and never returns, if another node would not have met this `error` in DEST.
+    async fn hand_over_after(&self, error: &StoreError, id: JobId, claimed: &ClaimedDest) {
+        let needs = StoreAccess::in_dest(&claimed.dest, &Failure::from(error));
+        let token_holder = claimed.dest.is_confined().then_some(claimed.user.as_str());
+        self.context.hand_over_if_lacking(needs, token_holder, Some(id)).await;
     }
 
     /// Why `job` fails if its result has lost metadata since that was written, as the job began. A
@@ -157,7 +187,7 @@ impl Finalizer {
         let record = job.record();
         let dest = self.destination(&record.user, &record.submission.dest).ok()?;
         let looking = panics::as_error(dest.lost_metadata(record.claim?), || "looking".into());
-        let looked: Result<_, gridshift_storage::Error> = looking.await;
+        let looked: Result<_, StoreError> = looking.await;
         let lost = looked.ok()??;
         let problem = format!(
             "{lost} was removed while the job ran\n  Run the same command again, which writes it anew."
@@ -166,7 +196,7 @@ impl Finalizer {
     }
 
     /// Removes what only the stages of `job` read. Its result must be complete.
-    async fn remove_intermediates(&self, job: &Job) -> Result<(), gridshift_storage::Error> {
+    async fn remove_intermediates(&self, job: &Job) -> Result<(), StoreError> {
         let record = job.record();
         let Some(claim) = record.claim.filter(|_| job.plan().physical.has_intermediates()) else {
             return Ok(());
@@ -223,8 +253,8 @@ impl Finalizer {
         if is_quick { add() } else { self.context.scope.blocking(add).await }
     }
 
-    /// Makes sure that nothing more can commit under `claim`, and publishes what has committed. A
-    /// job without a claim never touches DEST.
+    /// Fences the job `id`, which fails because its plan cannot be read. A job without a `claim` never
+    /// touches DEST.
     pub async fn fence(
         &self,
         id: JobId,
@@ -233,28 +263,41 @@ impl Finalizer {
         claim: Option<Claim>,
     ) -> FenceResult {
         let Some(claim) = claim else { return FenceResult::default() };
+        let claimed = ClaimedDest { user: user.to_owned(), dest: location.clone(), claim };
+        let mut fence = self.close(id, &claimed, Duration::ZERO).await;
+        if fence.error.is_none() {
+            let settle =
+                async { publication::settle(&self.destination(user, location)?, claim).await };
+            fence.error = settle.await.err().filter(unfenced::may_pass);
+            if fence.error.is_some() {
+                self.fence_later(id, &claimed).await;
+            }
+        }
+        fence
+    }
+
+    /// Makes sure that the job `id` can commit nothing more, and publishes what it has committed. Waits
+    /// for a DEST that is out for the `patience`.
+    async fn close(&self, id: JobId, claimed: &ClaimedDest, patience: Duration) -> FenceResult {
+        let ClaimedDest { user, dest: location, claim } = claimed;
         let dest = match self.destination(user, location) {
             Ok(dest) => dest,
             Err(error) => return FenceResult { manifests: Vec::new(), error: Some(error) },
         };
         let doing = || format!("reading the records in {location}");
-        let error: gridshift_storage::Error =
-            match panics::as_error(dest.close(claim, gridshift_formats::metadata_format()), doing)
-                .await
-            {
-                Ok(manifests) => return FenceResult { manifests, error: None },
-                Err(error) => error,
-            };
-        let needs = StoreAccess::in_dest(location, &Failure::from(&error));
-        let token_holder = location.is_confined().then_some(user);
-        let handover = self.context.hand_over_if_lacking(needs, token_holder, Some(id));
+        let close =
+            || panics::as_error(dest.close(*claim, gridshift_formats::metadata_format()), doing);
+        let error = match self.outlast_outage((id, claimed), patience, close).boxed().await {
+            Ok(manifests) => return FenceResult { manifests, error: None },
+            Err(error) => error,
+        };
+        let handover = self.hand_over_after(&error, id, claimed);
         // A sub-shuffle that cannot be published is committed all the same.
-        let reading = panics::as_error(dest.manifests_of(claim), doing);
+        let reading = panics::as_error(dest.manifests_of(*claim), doing);
         let patience = if error.is_transient() { MANIFESTS_TIMEOUT } else { Duration::MAX };
         let ((), manifests) = futures::join!(handover, timeout(patience, reading));
         if unfenced::may_pass(&error) {
-            let claimed = ClaimedDest { user: user.to_owned(), dest: location.clone(), claim };
-            self.fence_later(id, &claimed).await;
+            self.fence_later(id, claimed).await;
         }
         let manifests = manifests.ok().and_then(Result::ok).unwrap_or_default();
         FenceResult { manifests, error: Some(error) }
@@ -265,7 +308,7 @@ impl Finalizer {
     async fn put_off_fence(&self, id: JobId, claimed: ClaimedDest) -> FenceResult {
         self.fence_later(id, &claimed).await;
         let cause = object_store::Error::Generic { store: "store", source: "no answer".into() };
-        let error = gridshift_storage::Error::store("close", claimed.dest, cause);
+        let error = StoreError::store("close", claimed.dest, cause);
         FenceResult { manifests: Vec::new(), error: Some(error) }
     }
 
@@ -275,11 +318,7 @@ impl Finalizer {
         self.unfenced.notify_one();
     }
 
-    fn destination(
-        &self,
-        user: &str,
-        location: &Location,
-    ) -> Result<Destination, gridshift_storage::Error> {
+    fn destination(&self, user: &str, location: &Location) -> Result<Destination, StoreError> {
         let dest = self.context.destination(location)?;
         Ok(if location.is_confined() {
             dest.closing_within(self.manifest_budget(user))

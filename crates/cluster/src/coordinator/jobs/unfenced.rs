@@ -1,11 +1,15 @@
-//! Fences and sweeps the DEST of a job that ended while that could not be reached (journal 208).
+//! Fences and sweeps the DEST of a job that ended while that could not be reached (journal 208), and
+//! finishes an update that it has left half installed.
 
 use std::{sync::Arc, time::Duration};
 
 use gridshift_storage::panics;
 use tokio::{sync::Notify, time::sleep};
 
-use super::records::{self, ClaimedDest};
+use super::{
+    publication,
+    records::{self, ClaimedDest},
+};
 use crate::{Error, coordinator::context::CoordinatorContext};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -13,7 +17,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
 
 /// Whether fencing a DEST may succeed later, after it has failed with `error`.
 pub(super) fn may_pass(error: &gridshift_storage::Error) -> bool {
-    error.is_transient() || error.is_denial()
+    error.is_transient()
+        || error.is_denial()
+        || matches!(error, gridshift_storage::Error::UnfinishedUpdate { .. })
 }
 
 /// Works through `unfenced/`, at the start and whenever a record is `added`, until it is empty.
@@ -41,7 +47,9 @@ async fn fence_all(context: &CoordinatorContext) -> Result<bool, Error> {
             continue;
         };
         let close = async {
-            context.destination(&dest)?.close(claim, gridshift_formats::metadata_format()).await
+            let dest = context.destination(&dest)?;
+            dest.close(claim, gridshift_formats::metadata_format()).await?;
+            publication::settle(&dest, claim).await
         };
         match panics::as_error(close, || format!("reading the records in {dest}")).await {
             Err(error) if may_pass(&error) => is_done = false,

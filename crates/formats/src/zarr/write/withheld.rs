@@ -33,8 +33,9 @@ pub(super) fn documents(
             });
             let (showing, hiding): (Vec<_>, Vec<_>) = judged.partition(|&(_, shows)| shows);
             for (array, _) in hiding {
-                // A count of -1 only explains the missing value beside it.
-                if array.field != OutputArray::COUNT || array.is_rechunk || showing.is_empty() {
+                // A count of -1 only explains the missing value beside it. In format 2 it would be 0.
+                let is_count = array.field == OutputArray::COUNT && !array.is_rechunk;
+                if !is_count || array.is_v2 || showing.is_empty() {
                     of_parts.entry((index, part)).or_default().extend(
                         leading_to(array).into_iter().filter(|key| objects.contains_key(key)),
                     );

@@ -34,7 +34,7 @@ use crate::{
     multipart::unseen_bytes,
     read::bulk_stat::bulk_stat,
     remote::PlainWrites,
-    retry::{Patience, within},
+    retry::{Patience, with_deadline, within},
 };
 
 /// How many requests one step of the commit protocol keeps in flight to DEST.
@@ -103,14 +103,16 @@ impl DestClient {
             .map(Some)
     }
 
-    /// Does `work` on the file `key`, off the async threads.
+    /// Does `work` on the file `key`, off the async threads. It is not repeated. Long work must
+    /// [show its progress](crate::watch::pulse), or it times out.
     pub async fn blocking<T: Send + 'static>(
         &self,
         action: &'static str,
         key: &Path,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let outcome = listing::on_blocking_thread(key, work).await;
+        let work = Box::pin(listing::on_blocking_thread(key, work));
+        let outcome = with_deadline(Patience::USUAL, self.name(key), work).await;
         outcome.map_err(|cause| Error::store(action, self.name(key), cause))
     }
 
@@ -420,4 +422,22 @@ async fn content_of(key: &Path, object: GetResult) -> object_store::Result<Bytes
         (object.range.start, vec![0; (object.range.end - object.range.start) as usize]);
     let read = move || file.read_exact_at(&mut bytes, start).map(|()| bytes.into());
     listing::on_blocking_thread(key, read).await
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn work_on_a_stalled_mount_times_out() {
+    let (store, location) = (object_store::memory::InMemory::new(), "/dest".parse().unwrap());
+    let client = DestClient::new(Arc::new(store), location, RecordBudget::of_operator());
+    let (_mount, stalled) = std::sync::mpsc::channel::<()>();
+    let work = client.in_folder("publish", move |_| stalled.recv().map_err(io::Error::other));
+    let one_minute = async {
+        for _ in 0..120 {
+            tokio::time::advance(std::time::Duration::from_millis(500)).await;
+        }
+    };
+    tokio::select! {
+        outcome = work => assert!(outcome.unwrap_err().is_transient()),
+        () = one_minute => panic!("the work has no deadline"),
+    }
 }

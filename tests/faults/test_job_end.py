@@ -1,0 +1,155 @@
+"""A job is reported as committed only once readers see its result, whatever happens as it ends."""
+
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import gridshift as gs
+from support import files, gridshift, wait_until
+from support.data.archives import chunk_path, weather, write
+from support.faults import STORES_ERROR, Gate, Held, Proxy, completion_of, last_reply
+
+MIN, MAX = (("--by=year", f"--reduce={name}", "--update") for name in ("min", "max"))
+YEARS = weather().t2m.resample(time="YS")
+STEPS = {
+    "closing": rb"PUT \S*\.closed",
+    "verdict": rb"PUT \S*\.checked",
+    "commit": rb"PUT \S*\.next",
+    "chunk": completion_of("t2m/c/1/"),
+    "head": rb"(?si)PUT \S*/repo .*if-match",
+}
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+def result(s3, source, name="out") -> str:
+    gridshift("run", source, url := f"{s3.bucket()}/{name}", *MIN, env=s3.env)
+    return url
+
+
+class Outage(Proxy):
+    """A way to `s3` that fails with `status` from the request `first` on, until it `is_over`."""
+
+    def __init__(self, s3, first: bytes, status=503):
+        self.has_begun, self.is_over = threading.Event(), threading.Event()
+
+        def inspect(request: bytes) -> bytes | None:
+            if re.match(first, request):
+                self.has_begun.set()
+            is_out = self.has_begun.is_set() and not self.is_over.is_set()
+            return last_reply(status, STORES_ERROR) if is_out else None
+
+        super().__init__(("127.0.0.1", 0), (s3.host, s3.port), inspect)
+        self.env = s3.env_through(self.server_address[1])
+
+
+def killed_at(step, s3, new_cluster, source, url):
+    """A cluster whose only node was killed at this `step` of an update, and that job."""
+    with Gate(s3, STEPS[step]) as gate:
+        cluster = new_cluster(0, env=s3.env)
+        cluster.add(1, env=gate.node_env())
+        job = cluster.submit(source, url, *MAX)
+        gate.wait_for_sender()
+        cluster.kill()
+    return cluster, job
+
+
+@pytest.mark.parametrize(
+    ("name", "step", "state"),
+    [
+        ("out", "verdict", "cancelled"),
+        ("out", "commit", "committed"),
+        ("out", "chunk", "committed"),
+        ("out.icechunk", "verdict", "cancelled"),
+        ("out.icechunk", "head", "committed"),
+    ],
+)
+def test_a_cancel_without_nodes_says_what_readers_see(s3, new_cluster, source, name, step, state):
+    cluster, job = killed_at(step, s3, new_cluster, source, url := result(s3, source, name))
+    assert gridshift("cancel", cluster.location, job, env=s3.env)["state"] == state
+    seen = gs.open(s3.path(url), partial=state == "cancelled").t2m
+    assert seen.equals(YEARS.max() if state == "committed" else YEARS.min())
+
+
+def test_a_job_with_a_damaged_record_leaves_no_update_half_installed(s3, new_cluster, source):
+    cluster, job = killed_at("chunk", s3, new_cluster, source, url := result(s3, source))
+    (cluster.location / "jobs" / job).write_text("torn")
+    cluster.add(1)
+    cluster.wait(job, status=1)
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+
+
+@pytest.mark.parametrize(
+    ("name", "step"), [("out", "closing"), ("out", "chunk"), ("out.icechunk", "head")]
+)
+def test_a_complete_job_outlasts_an_outage_of_its_dest(s3, new_cluster, source, name, step):
+    url = result(s3, source, name)
+    with Outage(s3, STEPS[step]) as outage:
+        cluster = new_cluster(1, env=outage.env)
+        job = cluster.submit(source, url, *MAX)
+        wait_until(
+            lambda: "cannot be ended yet" in cluster.logs() or cluster.events("job_ended"),
+            "the requests to be given up",
+        )
+        outage.is_over.set()
+        cluster.wait(job)
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+
+
+@pytest.mark.parametrize(("name", "step"), [("out", "chunk"), ("out.icechunk", "head")])
+def test_a_coordinator_that_alone_cannot_publish_hands_over(s3, new_cluster, source, name, step):
+    url, cluster = result(s3, source, name), new_cluster(0, env=s3.env)
+    with Outage(s3, STEPS[step], status=403) as outage:
+        cluster.add(1, env=outage.env)
+        cluster.add(1)
+        cluster.run(source, url, *MAX)
+        assert outage.has_begun.is_set()
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+
+
+def test_the_cluster_finishes_a_half_installed_update_when_dest_is_back(s3, new_cluster, source):
+    url = result(s3, source)
+    with Outage(s3, STEPS["chunk"], status=403) as outage:
+        cluster = new_cluster(1, env=outage.env)
+        assert "may yet commit" in cluster.run(source, url, *MAX, status=1)["error"]
+        outage.is_over.set()
+        wait_until(lambda: not files(cluster.location / "unfenced"), "the installation")
+    assert gs.open(s3.path(url)).t2m.equals(YEARS.max())
+    gridshift("verify", url, env=s3.env)
+
+
+@pytest.mark.parametrize("name", ["out", "out.icechunk"])
+def test_the_same_update_waits_for_one_that_is_ending(s3, new_cluster, source, name):
+    url = result(s3, source, name)
+    with Gate(s3, STEPS["verdict"]) as gate, ThreadPoolExecutor() as pool:
+        cluster = new_cluster(1, env=gate.node_env())
+        first = cluster.submit(source, url, *MAX)
+        gate.wait_for_sender()
+        second = pool.submit(cluster.submit, source, url, *MAX)
+        wait_until(lambda: second.done() or "waits for the end" in cluster.logs(), "the second")
+        gate.deliver()
+        cluster.wait(first)
+        assert cluster.wait(second.result())["bytes_read"] == 0
+
+
+def test_an_overwrite_that_cannot_resume_its_last_attempt_returns_its_result(
+    cluster, source, tmp_path
+):
+    def overwrite():
+        yearly = gs.source(source).t2m.resample(time="YS").max()
+        return yearly.submit(tmp_path / "out", mode="w", cluster=cluster.location)
+
+    cluster.run(source, tmp_path / "out", *MIN)
+    with Held(chunk_path(source, 9)):
+        first = overwrite()
+        wait_until(lambda: first.status().sub_shuffles_committed, "the first year")
+        first.cancel()
+    (chunk := chunk_path(source, 0)).write_bytes(chunk.read_bytes())
+    with Held(chunk):
+        second = overwrite()
+    assert second.result().t2m.equals(YEARS.max())
