@@ -66,6 +66,17 @@ pub enum Error {
         problem: String,
     },
 
+    /// An append or a region write has committed, and could not be brought to its end.
+    #[error(
+        "the change of {dest} has begun, and is unfinished: {problem}\n  Make the same call again to finish it."
+    )]
+    UnfinishedEdit {
+        /// The store's location.
+        dest: Location,
+        /// What has stopped the edit.
+        problem: String,
+    },
+
     /// An earlier deletion may still reach a bucket that deletes by name alone.
     #[error(
         "{dest} is closed: a process that deleted there has not finished, and its requests could \
@@ -243,6 +254,7 @@ impl From<&Error> for Failure {
             Error::Occupied { dest, .. }
             | Error::PartlyDeleted { dest }
             | Error::UnfinishedUpdate { dest, .. }
+            | Error::UnfinishedEdit { dest, .. }
             | Error::RequestsPending { dest, .. }
             | Error::Altered { dest, .. }
             | Error::Collision { object: dest }

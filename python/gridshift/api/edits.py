@@ -2,19 +2,30 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+import contextlib
+import importlib
+import re
+import threading
+from collections.abc import Iterator, Mapping
+from fnmatch import fnmatchcase
+from glob import glob
 from typing import Any
 
 import xarray as xr
 
 from gridshift import stores
+from gridshift.api.lazy_files import place_holding
+from gridshift.api.logical_plan import with_all_inputs
 from gridshift.edit.placement import Edit
-from gridshift.edit.write import NewData, Target, write
+from gridshift.edit.target import Target, creation_lock, folder_beside
+from gridshift.edit.write import NewData, write
 from gridshift.engine.clusters import Cluster
-from gridshift.errors import RequestRefused
+from gridshift.errors import DestinationInUse, RequestRefused
 from gridshift.locations import Location
-from gridshift.result.store import StoredResult, planned_objects
+from gridshift.result.store import StoredResult, default_chunks, planned_objects
 from gridshift.result.temporary import temporary_store
+
+_importing_dask = threading.Lock()
 
 
 def edit_store(
@@ -26,10 +37,47 @@ def edit_store(
     **running: Any,
 ) -> xr.Dataset:
     """Puts the result of the Computation `lazy` into `store`. See `to_zarr`."""
-    target = Target.open(stores.register(store, options.get("storage_options")).rstrip("/"))
-    if target.store is None and edit.may_create():
-        created: xr.Dataset = lazy.to_zarr(store, cluster=cluster, **running, **options)
-        return created
+    _import_dask()
+    location = stores.register(store, options.get("storage_options")).rstrip("/")
+    target = None
+    with creation_lock(location) if edit.may_create() else contextlib.nullcontext():
+        if edit.may_create() and not (target := _whole_store(location)):
+            try:  # This also resumes a call that was killed as it created the store.
+                created: xr.Dataset = lazy.to_zarr(store, cluster=cluster, **running, **options)
+                return created
+            except DestinationInUse:
+                if not (target := _whole_store(location)):
+                    raise
+
+    def plan(target: Target) -> NewData:
+        return _new_data(lazy, target, options, cluster, running)
+
+    return write(edit, plan, target or Target.open(location))
+
+
+def _import_dask() -> None:
+    """xarray imports Dask at its first use, which fails if two threads do so at once."""
+    with _importing_dask:
+        if default_chunks() is not None:
+            importlib.import_module("dask.array")
+
+
+def _whole_store(location: str) -> Target | None:
+    """None if there is no store, or only a part of a result."""
+    try:
+        target = Target.open(location)
+    except DestinationInUse:
+        return None
+    return None if target.store is None else target
+
+
+def _new_data(
+    lazy: Any,
+    target: Target,
+    options: Mapping[str, Any],
+    cluster: Cluster,
+    running: Mapping[str, Any],
+) -> NewData:
     if (options.get("zarr_format") or target.zarr_format) != target.zarr_format:
         raise RequestRefused(f"{target.location} has zarr_format={target.zarr_format}")
     options = {**options, "zarr_format": target.zarr_format, "consolidated": None}
@@ -38,16 +86,32 @@ def edit_store(
     if len(StoredResult.groups(planned)) > 1:
         raise RequestRefused("a result that needs several groups cannot go into another store")
     requested = {str(name) for part in lazy._describe().parts.values() for name in part.data_vars}
-    with temporary_store(_folder_beside(target.location), cluster) as result:
 
-        def compute() -> str:
+    @contextlib.contextmanager
+    def compute() -> Iterator[str]:
+        with temporary_store(folder_beside(target.location), cluster) as result:
             lazy._start(result, cluster, dict(options), running["trace"]).wait(running["progress"])
-            return result
+            yield result
 
-        return write(edit, NewData(lazy._source + plan, requested, planned, compute), target)
+    nodes = with_all_inputs(variable.node for variable in lazy._written.values())
+    sources = {node.fields.get("source") or lazy._source for node in nodes if node.op == "scan"}
+    inside = {source for source in sources if _lies_in(source, target.location)}
+    reads_target = bool(inside) or any(_matches(source, target.location) for source in sources)
+    reads_others = inside != sources
+    return NewData(lazy._source + plan, requested, planned, compute, reads_target, reads_others)
 
 
-def _folder_beside(location: str) -> str:
-    """The folder that holds `location`. A store that is a whole bucket has none but itself."""
-    parent = location.rpartition("/")[0]
-    return location if parent.endswith(":/") else parent or "/"
+def _lies_in(source: str, location: str) -> bool:
+    return not source.startswith(("http://", "https://")) and bool(
+        place_holding([source], [location])
+    )
+
+
+def _matches(pattern: str, location: str) -> bool:
+    """Whether `location` is one of the stores that the glob `pattern` joins."""
+    if braces := re.search(r"\{([^{}]*)\}", pattern):
+        start, end = pattern[: braces.start()], pattern[braces.end() :]
+        return any(_matches(start + choice + end, location) for choice in braces[1].split(","))
+    if "://" in pattern:
+        return fnmatchcase(location, pattern.rstrip("/"))
+    return place_holding(glob(pattern, recursive=True), [location]) is not None

@@ -5,50 +5,32 @@ from __future__ import annotations
 import contextlib
 import hashlib
 import json
-import os
 import random
+import secrets
 import tempfile
 import time
 import warnings
 from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import cast
 
 import xarray as xr
 from zarr.abc.store import Store
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.sync import collect_aiterator, sync
 
-from gridshift import backend, engine
-from gridshift.edit.patch import Patch, read_document
+from gridshift import engine
+from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Edit, Placement, place
 from gridshift.edit.splice import Opened, check_fits, splice
-from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
-from gridshift.result.snapshot import pinned
-from gridshift.result.store import default_chunks, store_of
+from gridshift.edit.target import Target, root_of
+from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled
+from gridshift.result.store import store_of
 
-_MAX_ATTEMPTS = 32
-
-
-@dataclass(frozen=True)
-class Target:
-    """The store that is to be edited, in one of its states."""
-
-    location: str
-    version: str | None
-    finished: str | None
-    """The request of an interrupted edit, which was finished as the store was opened."""
-    store: Store | None
-    """None if there is no Zarr group."""
-    zarr_format: int = 3
-
-    @classmethod
-    def open(cls, location: str) -> Target:
-        base = engine.call("edit", location)
-        if "://" in location or os.path.isdir(location):
-            store = store_of(pinned(location, base["version"]))
-            for zarr_format, key in ((3, "zarr.json"), (2, ".zgroup")):
-                if read_document(store, key):
-                    return cls(location, **base, store=store, zarr_format=zarr_format)
-        return cls(location, **base, store=None)
+_MAX_ATTEMPTS = 1000
+_MAX_ATTEMPTS_WITHOUT_WINNER = 32
+"""How often in a row an edit may fail to apply although no other has changed the store."""
+_MAX_PAUSE_S = 2
 
 
 @dataclass(frozen=True)
@@ -60,52 +42,129 @@ class NewData:
     variables: Collection[str]
     planned: Mapping[str, bytes]
     """The metadata and coordinates of its result."""
-    compute: Callable[[], str]
-    """Runs the job, and returns the location of its result."""
+    compute: Callable[[], contextlib.AbstractContextManager[str]]
+    """Runs the job, and gives the location of its result, which is removed afterwards."""
+    reads_target: bool
+    reads_others: bool
 
 
-def write(edit: Edit, data: NewData, target: Target) -> xr.Dataset:
-    """Makes the `edit`, and opens the whole store lazily."""
-    request = hashlib.sha256(f"{edit} {data.request}".encode()).hexdigest()[:32]
-    if target.finished == request:
-        return _opened(target, None)
-    _place(edit, Opened.result(store_of(data.planned)), data.variables, target)
-    result = data.compute()
-    new = Opened.result(store_of(result))
-    for attempt in range(_MAX_ATTEMPTS):
-        with tempfile.TemporaryDirectory(prefix="gridshift-") as folder:
-            patch = Patch(folder, _existing(target))
-            placement, old = _place(edit, new, data.variables, target, patch)
-            splice(patch, placement, new, old)
-            description = _history_line(placement, new, request)
-            _add_attributes(patch, edit, new, description, target.zarr_format)
-            patch.consolidate()
-            fields = {"base": target.version, "request": int(request, 16)}
-            plan = fields | {"description": description} | patch.fields(result)
-            answer = engine.call("edit", target.location, plan=json.dumps(plan))
-        if answer["applied"]:
-            return _opened(target, answer.get("snapshot"))
-        time.sleep(random.uniform(0, 0.2 * attempt))
-        was_ours, target = target.version is not None, Target.open(target.location)
-        if was_ours and target.version is None and target.store is not None:
-            warnings.warn(
-                f"another program has changed {target.location}, so it is an ordinary Zarr store "
-                "from now on: open it with xarray. Gridshift can still append to it.",
-                stacklevel=4,
-            )
-        # Another caller may have finished this edit, and have removed the record of that.
-        history = Opened.any_store(_existing(target)).stored.attrs.get("history", "")
-        if edit.append_dim and description in history.splitlines():
-            return _opened(target, None)
-    raise DestinationInUse(f"{target.location} keeps being changed by others\n  Try again later.")
+@dataclass(frozen=True)
+class _Computed:
+    """The result of the job of an edit."""
+
+    data: NewData
+    location: str
+    opened: Opened
+    identity: str
+    """The digest of the request, and then that of the values (journal 2303)."""
 
 
-def _existing(target: Target) -> Store:
-    if target.store is None:
-        raise RequestRefused(
-            f"{target.location} holds no Zarr group\n  Write a whole result there first."
+def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
+    """Makes the `edit` exactly once, and opens the whole store lazily."""
+    call_id, interrupted = secrets.token_hex(8), target.finished or ""
+    computed, attempts_without_winner = None, 0
+    with contextlib.ExitStack() as results:
+        for attempt in range(_MAX_ATTEMPTS):
+            before = target
+            with tempfile.TemporaryDirectory(prefix="gridshift-") as folder:
+                try:
+                    if computed is None or computed.data.reads_target:
+                        results.close()
+                        computed = _compute(edit, plan(target), target, interrupted, results)
+                    if computed is None:
+                        return target.dataset()
+                    patch = _patch(edit, computed, target, folder, call_id)
+                except Exception as error:
+                    # What is read while another edit is being applied can fail in any way.
+                    if isinstance(error, JobCancelled) or before.is_same_state(
+                        target := Target.open(target.location)
+                    ):
+                        raise
+                    continue
+                answer = engine.call("edit", target.location, plan=patch)
+            if answer["applied"]:
+                return target.dataset(answer.get("snapshot"))
+            time.sleep(random.uniform(0, min(0.2 * attempt, _MAX_PAUSE_S)))
+            target = _reopened(target)
+            if call_id in target.root:  # Another call has taken this one for dead, and finished it.
+                return target.dataset()
+            attempts_without_winner = (attempts_without_winner + 1) * before.is_same_state(target)
+            if attempts_without_winner == _MAX_ATTEMPTS_WITHOUT_WINNER:
+                break
+    raise _busy(target)
+
+
+def _busy(target: Target) -> DestinationInUse:
+    return DestinationInUse(f"{target.location} keeps being changed by others\n  Try again later.")
+
+
+def _reopened(before: Target) -> Target:
+    target = Target.open(before.location)
+    if before.version is not None and target.version is None and target.store is not None:
+        warnings.warn(
+            f"another program has changed {target.location}, so it is an ordinary Zarr store "
+            "from now on: open it with xarray. Gridshift can still append to it.",
+            stacklevel=5,
         )
-    return target.store
+    return target
+
+
+def _compute(
+    edit: Edit, data: NewData, target: Target, interrupted: str, results: contextlib.ExitStack
+) -> _Computed | None:
+    """Runs the job. None if this call repeats the `interrupted` one, which is finished by now."""
+    request = _digest(f"{edit} {data.request}".encode())
+    # The interrupted edit has changed its own input, so it cannot be told by its values.
+    may_repeat = data.reads_target and interrupted.startswith(request)
+    if may_repeat and not data.reads_others:
+        return None
+    if not interrupted:  # An append that is repeated would be refused for its own labels.
+        _place(edit, Opened.result(store_of(data.planned)), data.variables, target)
+    location = results.enter_context(data.compute())
+    store = store_of(location)
+    # Any other edit can be made twice without harm.
+    is_compared = edit.append_dim is not None or data.reads_target
+    values = _digest(f"{edit} {_file_digests(store) if is_compared else ''}".encode())
+    if is_compared and interrupted.endswith(values):
+        return None
+    if may_repeat:
+        raise GridshiftError(
+            f"an interrupted call with this request has now been finished in {target.location}, "
+            "and nothing else was changed\n  The request reads that store and other sources. "
+            "Make it again only if it is to be applied a second time, as with new input."
+        )
+    return _Computed(data, location, Opened.result(store), request + values)
+
+
+def _digest(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()[:16]
+
+
+def _file_digests(result: Store) -> list[tuple[str, str]]:
+    """The key and the digest of each document and chunk of the arrays of `result`."""
+
+    def digest(key: str) -> tuple[str, str]:
+        found = sync(result.get(key, default_buffer_prototype()))
+        return key, _digest(found.to_bytes() if found else b"")
+
+    keys = sorted(key for key in collect_aiterator(result.list()) if "/" in key)
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(digest, (k for k in keys if not k.startswith("__gridshift/"))))
+
+
+def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id: str) -> str:
+    """Writes the new objects to `folder`, and returns the patch as the engine takes it."""
+    patch, new = Patch(folder, target.group()), computed.opened
+    # The engine compares the root with what the patch has read, and the job may have read earlier.
+    if root_of(patch, target.zarr_format) != target.root:
+        raise _busy(target)
+    placement, old = _place(edit, new, computed.data.variables, target, patch)
+    splice(patch, placement, new, old)
+    description = _history_line(placement, new, call_id)
+    _add_attributes(patch, edit, new, description, target.zarr_format)
+    patch.consolidate()
+    fields = {"base": target.version, "request": int(computed.identity, 16)}
+    return json.dumps(fields | {"description": description} | patch.fields(computed.location))
 
 
 def _place(
@@ -115,16 +174,16 @@ def _place(
     target: Target,
     through: Patch | None = None,
 ) -> tuple[Placement, Opened]:
-    old = Opened.any_store(_existing(target) if through is None else through)
+    old = Opened.any_store(target.group() if through is None else through)
     placement = place(edit, new.decoded, variables, old.decoded)
     check_fits(placement, new, old)
     return placement, old
 
 
-def _history_line(placement: Placement, new: Opened, request: str) -> str:
+def _history_line(placement: Placement, new: Opened, call_id: str) -> str:
     command = (new.stored.attrs.get("history") or "gridshift").splitlines()[-1]
     spans = (f"{dim}={span.start}:{span.stop}" for dim, span in placement.region.items())
-    return f"{command} (edit {request[:16]} of {', '.join(spans)})"
+    return f"{command} (edit {call_id} of {', '.join(spans)})"
 
 
 def _add_attributes(patch: Patch, edit: Edit, new: Opened, line: str, zarr_format: int) -> None:
@@ -134,14 +193,3 @@ def _add_attributes(patch: Patch, edit: Edit, new: Opened, line: str, zarr_forma
         stored = document.setdefault("attributes", {}) if zarr_format == 3 else document
         stored |= attrs if edit.mode != "r+" else {}
         stored["history"] = f"{stored.get('history', '')}\n{line}".lstrip()
-
-
-def _opened(target: Target, snapshot: str | None) -> xr.Dataset:
-    stored = pinned(target.location, snapshot)
-    # The next edit may have begun, which must not fail this one.
-    with contextlib.suppress(GridshiftError):
-        if target.version is not None:
-            return cast(xr.Dataset, backend.open_stored(stored))
-    return cast(
-        xr.Dataset, xr.open_zarr(store_of(stored), chunks=default_chunks(), consolidated=False)
-    )

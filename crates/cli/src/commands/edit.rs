@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::Write,
     path::PathBuf,
 };
 
@@ -13,7 +14,10 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::results::destination;
-use crate::output::{ExitState, Output};
+use crate::{
+    output::{ExitState, Output},
+    signals::stop_requested,
+};
 
 #[derive(Args)]
 pub struct EditCommand {
@@ -21,6 +25,9 @@ pub struct EditCommand {
     /// A file that describes the patch [default: print the state of DEST for which to make one]
     #[arg(long)]
     plan: Option<PathBuf>,
+    /// Only take the lock of edits in DEST, and hold it until stdin closes
+    #[arg(long)]
+    lock: bool,
 }
 
 /// The fields of a [`Patch`].
@@ -38,6 +45,15 @@ struct PatchFile {
 impl EditCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let (dest, format) = (destination(&self.dest)?, metadata_format());
+        if self.lock {
+            let stop = stop_requested(true)?;
+            let hold = async {
+                writeln!(std::io::stderr(), "{}", json!({ "state": "locked" })).ok();
+                stop.cancelled().await;
+                Ok(ExitState::Done)
+            };
+            return Ok(dest.with_edit_lock(hold).await?);
+        }
         let answer = match (self.plan.map(read_patch).transpose()?, Repository::of(&dest)) {
             (None, Some(repository)) => json!(repository.edit_base().await?),
             (None, None) => json!(dest.edit_base(format).await?),

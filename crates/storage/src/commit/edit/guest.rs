@@ -4,12 +4,10 @@
 //! goes on as in any result, and removes its records when it is done. Deleting such a claim removes no file
 //! of the store.
 
-use std::io;
-
-use super::Patch;
+use super::{CONCURRENT_READS, Patch, lock::lock_key};
 use crate::{
-    BOOKKEEPING, Claim, Destination, Manifest, ManifestLimits, MetadataFormat, RESULT_FORMAT,
-    Result, ResultFile, ResultMetadata, Sha256, Staged,
+    Claim, Destination, Error, Manifest, ManifestLimits, MetadataFormat, RESULT_FORMAT, Result,
+    ResultFile, ResultMetadata, Sha256, Staged,
     commit::{
         claim::ClaimRecord,
         client::each,
@@ -20,11 +18,7 @@ use crate::{
             limits::MAX_KEY_BYTES,
         },
     },
-    fs::OpenRoot,
 };
-
-/// How many of the files that are to be replaced are read at once.
-const CONCURRENT_READS: usize = 16;
 
 /// The format of another program's store, whose documents are compared byte for byte, like chunks.
 struct AnyFormat;
@@ -36,7 +30,7 @@ impl MetadataFormat for AnyFormat {
 }
 
 impl Destination {
-    /// Like [`Self::apply`]. If another edit ends the claim, false may also mean that it has finished this one.
+    /// Like [`Self::apply`], in a store that has no claim.
     pub(super) async fn apply_as_guest(&self, patch: &Patch) -> Result<bool> {
         self.check_can_revoke_uploads().await?;
         let ours = ClaimRecord {
@@ -46,25 +40,34 @@ impl Destination {
             is_guest: true,
             ..ClaimRecord::default()
         };
-        if self.create_claim_once(&ours).await?.id != ours.id {
-            return Ok(false);
+        match self.create_claim_once(&ours).await {
+            Ok(standing) if standing.id == ours.id => {}
+            // The claim that was in the way may have ended before it could be read. One that is damaged
+            // fails `edit_base`.
+            Ok(_) | Err(Error::DamagedResult { .. } | Error::Fenced { .. }) => return Ok(false),
+            Err(error) => return Err(error),
         }
-        let base = Revision::first(ours.id);
-        let outcome = match self.record_replaced_files(base, patch).await {
-            Ok(true) => Box::pin(self.revise(base, patch, &AnyFormat)).await,
-            unrecorded => unrecorded,
+        let revised = async {
+            let base = Revision::first(ours.id);
+            Ok(self.record_replaced_files(base, patch).await?
+                && self.is_as_seen(patch, |key| !patch.has(key)).await?
+                && Box::pin(self.revise(&self.recorded(base).await?, patch, &AnyFormat)).await?)
         };
+        let outcome: Result<bool> = revised.await;
         if !self.is_live(ours.id).await? {
             self.remove_records_of_guest(ours.id).await?;
             return Ok(outcome.unwrap_or(false));
         }
-        let ended = self.end_guest_claim(ours).await;
-        outcome.and_then(|is_applied| ended.map(|_| is_applied))
+        match (outcome, self.end_guest_claim(ours).await) {
+            (Ok(true), Err(error)) => Err(self.unfinished_edit(&error)),
+            (_, Ok(true)) => Ok(true),
+            (outcome, _) => outcome,
+        }
     }
 
     /// Makes `base` of the files that `patch` replaces. False if one is not as its maker saw it.
     async fn record_replaced_files(&self, base: Revision, patch: &Patch) -> Result<bool> {
-        self.exclude_earlier_deleters().await?;
+        self.exclude_earlier_removals().await?;
         let keys: Vec<_> = patch.keys().collect();
         let found = each(&keys, CONCURRENT_READS, |&key| async move {
             let bytes = self.client.read(&self.final_key(key)?, u64::MAX).await?;
@@ -106,11 +109,8 @@ impl Destination {
             if !claim.is_deleted {
                 // A base that is its own successor is an abort record.
                 let number = self.create_record(&layout::next(Revision::first(id)), &0).await?;
-                if number > 0 {
-                    Box::pin(self.install(Revision { claim: id, number }, None, &AnyFormat))
-                        .await?;
-                    is_done = true;
-                }
+                let revision = Revision { claim: id, number };
+                is_done = number > 0 && self.finish_or_give_up(revision, true, &AnyFormat).await?;
             }
             self.remove_as_guest(claim).await
         };
@@ -124,19 +124,19 @@ impl Destination {
     /// Removes `claim` and its records, and no file of the store.
     pub(super) async fn remove_as_guest(&self, claim: ClaimRecord) -> Result<()> {
         let (id, claim) = (claim.id, ClaimRecord { is_guest: true, ..claim });
-        Box::pin(self.delete_claim(Some(claim), DeleteOptions::new(u64::MAX, &AnyFormat))).await?;
+        let lock = lock_key();
+        let options =
+            DeleteOptions { spared: Some(&lock), ..DeleteOptions::new(u64::MAX, &AnyFormat) };
+        Box::pin(self.delete_claim(Some(claim), options)).await?;
         self.remove_records_of_guest(id).await
     }
 
-    /// Removes what was written under the claim `id` after its end, and the bookkeeping's empty folder.
+    /// Removes what was written under the claim `id` after its end.
     /// A write that may still arrive keeps a [guard](crate::commit::guard).
     async fn remove_records_of_guest(&self, id: u64) -> Result<()> {
         if self.client.records_uploads() {
             self.client.settle_uploads(id, false).await?;
         }
-        self.client.remove_tree(&layout::home(id)).await?;
-        let remove =
-            |root: io::Result<OpenRoot>| Ok(root?.find(BOOKKEEPING)?.remove_if_empty().ok());
-        self.client.in_folder("clean up", remove).await.map(drop)
+        self.client.remove_tree(&layout::home(id)).await
     }
 }

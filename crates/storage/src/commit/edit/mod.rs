@@ -5,7 +5,9 @@
 //! A result that another program has changed in the patch's way is first handed over to that program, and then
 //! edited as a [guest] (journal 1922). Only clients may call these methods: they hold all of DEST's manifests in memory.
 
+mod base;
 mod guest;
+mod lock;
 mod patch;
 
 use std::collections::BTreeMap;
@@ -13,12 +15,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::Serialize;
 
+use self::base::{BaseState, Recorded};
 pub use self::patch::Patch;
 use super::{
     Claim, Destination, KeptFrom, Manifest, ManifestLimits, MetadataFormat, ResultFile,
     ResultMetadata, Slot, Staged,
     client::{CONCURRENT_COMMIT_REQUESTS, each},
-    records::layout::{self, Revision},
+    records::{
+        envelope,
+        layout::{self, Revision},
+    },
 };
 use crate::{Error, Fence, Result};
 
@@ -26,6 +32,8 @@ use crate::{Error, Fence, Result};
 const FILES_PER_MANIFEST: usize = 10_000;
 /// How often DEST's state is read, since another edit may remove its records meanwhile.
 const MAX_LOOKS: usize = 4;
+/// How many of the store's files are read into memory at once.
+const CONCURRENT_READS: usize = 16;
 
 /// The state of DEST for which a patch is to be prepared.
 #[derive(Debug, Default, Serialize)]
@@ -43,13 +51,25 @@ fn version_of(revision: Revision) -> String {
 impl Destination {
     /// Finishes an edit or update that has committed, and refuses a result that is not whole.
     pub async fn edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
-        let mut outcome = self.try_edit_base(format).await;
-        for _ in 1..MAX_LOOKS {
-            if outcome.as_ref().is_err_and(|error| !error.is_transient()) {
-                outcome = self.try_edit_base(format).await;
-            }
+        if self.claim_record().await?.is_none() {
+            return Ok(EditBase::default());
         }
-        outcome
+        let look = async {
+            let mut outcome = self.try_edit_base(format).await;
+            for _ in 1..MAX_LOOKS {
+                if outcome.as_ref().is_err_and(|error| !error.is_transient()) {
+                    outcome = self.try_edit_base(format).await;
+                }
+            }
+            outcome
+        };
+        self.with_edit_lock(Box::pin(look)).await.map_err(|error| self.for_editors(error))
+    }
+
+    /// Replaces the advice to run an update, which is of no use to an edit.
+    fn for_editors(&self, error: Error) -> Error {
+        let Error::UnfinishedUpdate { problem, .. } = error else { return error };
+        self.occupied(format!("cannot be changed at present: {problem}\n  Try again later."))
     }
 
     async fn try_edit_base(&self, format: &dyn MetadataFormat) -> Result<EditBase> {
@@ -68,16 +88,42 @@ impl Destination {
         let (current, mut finished) = (history.incoming.unwrap_or(history.current), None);
         if history.incoming.is_some() {
             let update = self.update_record(current).await;
-            Box::pin(self.install(current, None, format)).await?;
+            if !self.finish_or_give_up(current, false, format).await? {
+                return self.remove_as_guest(record).await.map(|()| EditBase::default());
+            }
             finished = update.ok().map(|update| format!("{:032x}", update.request_hash));
         }
         // Only the first revision is ever published in part.
-        if current.number == 0 && !self.is_published(current).await? {
+        if current.number == 0 && !self.is_published(current, format).await? {
             self.check_revision(current).await?;
-            let problem = "holds an incomplete result, which its own request finishes";
+            let problem = "holds an incomplete result\n  Wait for its job, or finish it by running \
+                           its request again.";
             return Err(self.occupied(problem.into()));
         }
         Ok(EditBase { version: Some(version_of(current)), finished })
+    }
+
+    /// Installs the committed `revision`, unless it is an edit that would undo what another program has written
+    /// since. It then returns false, and the claim must be ended (journal 2306).
+    async fn finish_or_give_up(
+        &self,
+        revision: Revision,
+        is_guest: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
+        if self.client.len(&layout::installed(revision)).await?.is_none()
+            && self.client.len(&layout::edit(revision)).await?.is_some()
+            && Box::pin(self.is_overtaken(revision, is_guest, format)).await?
+            && self.hand_over(revision).await?
+        {
+            return Ok(false);
+        }
+        Box::pin(self.install(revision, None, format)).await.map(|()| true)
+    }
+
+    /// Makes `revision` its own successor, so that no other can follow it. False if one already has.
+    async fn hand_over(&self, revision: Revision) -> Result<bool> {
+        Ok(self.create_record(&layout::next(revision), &revision.number).await? == revision.number)
     }
 
     /// Refuses to update the result of the claim `id` after an edit, whose data the update would drop.
@@ -92,7 +138,7 @@ impl Destination {
     }
 
     /// Whether every sub-shuffle of `revision` has committed. Publishes those that a killed job has not.
-    async fn is_published(&self, revision: Revision) -> Result<bool> {
+    async fn is_published(&self, revision: Revision, format: &dyn MetadataFormat) -> Result<bool> {
         let limits = self.contents_of_other(revision).await?.limits;
         let all = self.map_manifests(revision, &limits, |_, read| read.map(Some)).await?;
         if all.is_empty() || all.len() as u64 != limits.sub_shuffles {
@@ -103,81 +149,120 @@ impl Destination {
             let Err(Error::Collision { .. } | Error::DamagedResult { .. }) = outcome else {
                 return outcome;
             };
-            // Another program may have rewritten a chunk. That is no obstacle while none is missing.
-            for file in committed.manifest.files.iter().filter(|file| !file.is_intermediate()) {
-                if self.client.len(&self.final_key(&file.key)?).await?.is_none() {
-                    return outcome;
+            // Another program may have rewritten a chunk, or as it appended, have removed an empty one.
+            let files = committed.manifest.files.iter().filter(|file| !file.is_intermediate());
+            match self.first_absent(files.map(|file| &file.key).collect()).await? {
+                Some(key) if !self.has_foreign_document(revision, format).await? => {
+                    Err(self.unsound(key, "is lost"))
                 }
+                _ => Ok(()),
             }
-            Ok(())
         });
         published.await.map(|_| true)
     }
 
-    /// Applies `patch`. Returns false, and has changed no file, if DEST is no longer as the patch expects.
+    /// Applies `patch`. Returns false if DEST is no longer as the patch expects, or if another edit has taken
+    /// this one for dead. That one may have finished it, which only the store's documents then tell.
     pub async fn apply(&self, patch: &Patch, format: &dyn MetadataFormat) -> Result<bool> {
-        let Some(version) = &patch.base else {
-            return Box::pin(self.apply_as_guest(patch)).await;
-        };
-        let Some(id) = self.claim_id().await? else { return Ok(false) };
-        let base = self.history(id).await?.current;
-        if *version != version_of(base) {
-            return Ok(false);
-        }
-        match Box::pin(self.revise(base, patch, format)).await {
-            // Unless another revision has committed, none can now, and `edit_base` ends the claim.
-            Err(Error::Collision { .. }) if self.successor(base).await?.is_none() => {
-                self.create_record(&layout::next(base), &base.number).await.map(|_| false)
+        let apply = async {
+            match &patch.base {
+                Some(version) => Box::pin(self.apply_to_result(version, patch, format)).await,
+                None => Box::pin(self.apply_as_guest(patch)).await,
             }
-            outcome => outcome,
-        }
+        };
+        self.with_edit_lock(apply).await.map_err(|error| self.for_editors(error))
     }
 
-    /// Makes `base` with `patch` the next revision. False if another has come first.
-    async fn revise(
+    async fn apply_to_result(
         &self,
-        base: Revision,
+        version: &str,
         patch: &Patch,
         format: &dyn MetadataFormat,
     ) -> Result<bool> {
+        let Some(id) = self.claim_id().await? else { return Ok(false) };
+        let history = self.history(id).await?;
+        let revision = history.current;
+        if version != version_of(revision) || history.incoming.is_some() {
+            return Ok(false);
+        }
+        let compared = async {
+            let base = self.recorded(revision).await?;
+            let state = self.compare_with_base(&base, patch, format).await?;
+            // What would hold up the installation must refuse the edit before it commits.
+            self.exclude_earlier_removals().await?;
+            if let Some(key) = self.stalled_upload(id).await? {
+                let problem = format!("its server may be writing {key} for up to 15 minutes");
+                return Err(self.unfinished(problem));
+            }
+            Ok((base, state))
+        };
+        let compared = compared.await;
+        if !self.is_live(id).await? || self.successor(revision).await?.is_some() {
+            return Ok(false);
+        }
+        // After a handover, `edit_base` ends the claim.
+        match compared? {
+            (_, BaseState::Outdated) => Ok(false),
+            (_, BaseState::Foreign) => self.hand_over(revision).await.map(|_| false),
+            (base, BaseState::Intact) => match Box::pin(self.revise(&base, patch, format)).await {
+                Err(Error::Collision { .. }) => self.hand_over(revision).await.map(|_| false),
+                outcome => outcome,
+            },
+        }
+    }
+
+    /// Makes `base` with `patch` the next revision. False if another has come first, or the claim has ended.
+    async fn revise(
+        &self,
+        base: &Recorded,
+        patch: &Patch,
+        format: &dyn MetadataFormat,
+    ) -> Result<bool> {
+        let id = base.revision.claim;
         let always = || async { Ok::<_, Error>(()) };
-        let generation = self.take_generation(base.claim, rand::random(), true, always).await?;
-        let claim =
-            Claim { id: base.claim, generation, revision: generation + 1, ..Claim::default() };
+        let generation = self.take_generation(id, rand::random(), true, always).await?;
+        let claim = Claim { id, generation, revision: generation + 1, ..Claim::default() };
         let Err(error) = Box::pin(self.write_revision(base, claim, patch, format)).await else {
             return Ok(true);
         };
         if error.is_transient() {
             return Err(error);
         }
-        let (ours, successor) = (Revision::of(claim), self.successor(base).await?);
+        let (ours, successor) = (Revision::of(claim), self.successor(base.revision).await?);
         // Once the claim has ended, its records no longer tell whether the revision has committed.
-        self.check_claim(base.claim).await?;
+        if !self.is_live(id).await? {
+            return Ok(false);
+        }
         if successor == Some(ours) {
-            return Err(error);
+            return Err(self.unfinished_edit(&error));
         }
         self.client.remove_tree(&ours.folder()).await?;
         let has_lost = successor.is_some() || matches!(error, Error::Fenced { .. });
         if has_lost { Ok(false) } else { Err(error) }
     }
 
+    /// The error for a `cause` that has come after the commit, and so must not pass for a refusal.
+    fn unfinished_edit(&self, cause: &Error) -> Error {
+        let problem = cause.to_string().lines().next().unwrap_or_default().to_owned();
+        Error::UnfinishedEdit { dest: self.location().clone(), problem }
+    }
+
     async fn write_revision(
         &self,
-        base: Revision,
+        recorded: &Recorded,
         claim: Claim,
         patch: &Patch,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
-        let contents = self.contents_of_other(base).await?;
+        let (base, contents) = (recorded.revision, &recorded.metadata);
         let is_metadata =
             |key: &&str| contents.objects.contains_key(*key) || patch.is_document(key);
         let (metadata_keys, chunks): (Vec<_>, Vec<_>) = patch.keys().partition(is_metadata);
         let metadata_keys = contents.objects.keys().map(String::as_str).chain(metadata_keys);
         let objects = self.patched_objects(base, metadata_keys.collect(), patch).await?;
 
-        let files = |_, read: Result<super::Committed>| read.map(|own| Some(own.manifest.files));
-        let mut kept = self.map_manifests(base, &contents.limits, files).await?.concat();
-        kept.retain(|file| !file.is_intermediate() && !patch.has(&file.key));
+        let kept = recorded.chunks.values().filter(|file| !patch.has(&file.key));
+        let kept: Vec<_> = kept.cloned().collect();
         let kept: Vec<_> = kept.chunks(FILES_PER_MANIFEST).zip(1..).collect();
         let kept_keys = kept.iter().flat_map(|(files, _)| *files).map(|file| file.key.as_str());
         let key_bytes = kept_keys
@@ -204,7 +289,8 @@ impl Destination {
             return Err(self.fenced(Fence::Updated));
         }
 
-        self.client.write(&layout::edit(Revision::of(claim)), Bytes::new()).await?;
+        let replaced = envelope::encode(&recorded.replaced_with(patch));
+        self.client.write(&layout::edit(Revision::of(claim)), replaced).await?;
         self.open(claim, 0).await?;
         let staged = each(&chunks, CONCURRENT_COMMIT_REQUESTS, |&key| {
             patch.with_bytes(key, move |bytes| self.stage(claim, 0, 0, ResultFile::new(key, bytes)))

@@ -1,0 +1,97 @@
+//! An advisory lock with a heartbeat, by which the edits of one store take turns (journal 2301).
+//!
+//! An edit cannot tell another that is running from one that was killed, and would fence off either. The lock
+//! tells them apart: its holder keeps rewriting it. No data depends on the lock. If two edits hold it at once,
+//! the put-if-absent of their commits still chooses one.
+
+use std::{pin::pin, time::Duration};
+
+use bytes::Bytes;
+use futures::{channel::oneshot, join};
+use object_store::path::Path;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{BOOKKEEPING, Destination, Result, StoreWatch, commit::records::layout, fs::OpenRoot};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A lock that stays unchanged for this long is taken over.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// A holder whose own requests have had no answer for this long sends no heartbeat.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the lock's creation may fail. An edit that ends removes the lock's folder.
+const MAX_FAILED_CREATIONS: u32 = 4;
+/// A lock holds its holder's id and a count of heartbeats.
+const MAX_LOCK_BYTES: u64 = 64;
+
+pub(super) fn lock_key() -> Path {
+    layout::bookkeeping().join("edit")
+}
+
+impl Destination {
+    /// Awaits `work` once no other process is editing DEST.
+    pub async fn with_edit_lock<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let holder = &format!("{:016x}", rand::random::<u64>());
+        self.acquire_lock(holder).await?;
+        let (watch, (running, ended)) = (StoreWatch::default(), oneshot::channel::<()>());
+        let work = async {
+            let _running = running;
+            StoreWatch::over(Some(watch.clone()), work).await
+        };
+        // A heartbeat is never cancelled, or it might arrive after the lock's release.
+        let heartbeats = async {
+            let (mut ended, mut count) = (pin!(ended), 0_u64);
+            while timeout(HEARTBEAT_INTERVAL, &mut ended).await.is_err() {
+                count += 1;
+                if watch.silence().duration < STALLED_AFTER && self.is_locked_by(holder).await {
+                    self.client.write(&lock_key(), format!("{holder} {count}").into()).await.ok();
+                }
+            }
+        };
+        let (outcome, ()) = join!(Box::pin(work), Box::pin(heartbeats));
+        // A lock that stays only delays the next edit.
+        timeout(ABANDONED_AFTER, Box::pin(self.release_lock(holder))).await.ok();
+        outcome
+    }
+
+    async fn acquire_lock(&self, holder: &str) -> Result<()> {
+        let (key, ours) = (lock_key(), Bytes::from(holder.to_owned()));
+        let (mut last_heartbeat, mut changed_at, mut failures) = (None, Instant::now(), 0);
+        loop {
+            let asked_at = Instant::now();
+            let heartbeat = self.client.read(&key, MAX_LOCK_BYTES).await?;
+            if heartbeat.as_ref() == Some(&ours) {
+                return Ok(());
+            } else if heartbeat.is_none() {
+                match self.client.put_if_absent(&key, &ours).await {
+                    Ok(true) => return Ok(()),
+                    Ok(false) => {}
+                    Err(error) if error.is_transient() || failures == MAX_FAILED_CREATIONS => {
+                        return Err(error);
+                    }
+                    Err(_) => failures += 1,
+                }
+            } else if heartbeat != last_heartbeat {
+                (last_heartbeat, changed_at) = (heartbeat, Instant::now());
+            } else if asked_at > changed_at + ABANDONED_AFTER {
+                self.client.remove(&layout::bookkeeping(), vec![key.clone()]).await?;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn is_locked_by(&self, holder: &str) -> bool {
+        let lock = self.client.read(&lock_key(), MAX_LOCK_BYTES).await;
+        matches!(lock, Ok(Some(lock)) if lock.starts_with(holder.as_bytes()))
+    }
+
+    /// Removes the lock, and the bookkeeping's folder if that is empty then.
+    async fn release_lock(&self, holder: &str) -> Result<()> {
+        if self.is_locked_by(holder).await {
+            self.client.remove(&layout::bookkeeping(), vec![lock_key()]).await?;
+        }
+        let remove =
+            |root: std::io::Result<OpenRoot>| Ok(root?.find(BOOKKEEPING)?.remove_if_empty().ok());
+        self.client.in_folder("clean up", remove).await.map(drop)
+    }
+}

@@ -1,0 +1,113 @@
+"""The store that an edit changes, which other calls may be changing too."""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import json
+import os
+import warnings
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any, cast
+
+import xarray as xr
+from zarr.abc.store import Store
+
+from gridshift import backend, engine
+from gridshift.edit.patch import read_document
+from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.result.snapshot import pinned
+from gridshift.result.store import default_chunks, store_of
+
+_ROOT_KEYS = {3: ("zarr.json",), 2: (".zgroup", ".zattrs", ".zmetadata")}
+"""By Zarr format, the documents of the root. The first makes it a group."""
+
+
+@dataclass(frozen=True)
+class Target:
+    """The store that is to be edited, in one of its states."""
+
+    location: str
+    version: str | None
+    finished: str | None
+    """The identity of an interrupted edit, which was finished as the store was opened."""
+    store: Store | None = None
+    """None if there is no Zarr group."""
+    zarr_format: int = 3
+    root: str = ""
+    """The root's documents as text. Every edit changes them, after all of its chunks."""
+
+    @classmethod
+    def open(cls, location: str) -> Target:
+        """Waits for an edit that is being applied."""
+        base = engine.call("edit", location)
+        if "://" in location or os.path.isdir(location):
+            store = store_of(pinned(location, base["version"]))
+            for zarr_format, (key, *_) in _ROOT_KEYS.items():
+                if read_document(store, key):
+                    root = root_of(store, zarr_format)
+                    return cls(location, **base, store=store, zarr_format=zarr_format, root=root)
+        return cls(location, **base)
+
+    def group(self) -> Store:
+        if self.store is None:
+            raise RequestRefused(
+                f"{self.location} holds no Zarr group\n  Write a whole result there first."
+            )
+        return self.store
+
+    def is_same_state(self, other: Target) -> bool:
+        return (self.version, self.root) == (other.version, other.root)
+
+    def dataset(self, snapshot: str | None = None) -> xr.Dataset:
+        """The whole store, lazily. Another edit may be under way, which must not fail this one."""
+        stored = pinned(self.location, snapshot)
+        with contextlib.suppress(GridshiftError):
+            if self.version is not None:
+                return cast(xr.Dataset, backend.open_stored(stored))
+        options: dict[str, Any] = {"chunks": default_chunks(), "consolidated": False}
+        state = self
+        while True:
+            try:
+                with warnings.catch_warnings():
+                    warnings.filterwarnings("ignore", "Object at __gridshift")
+                    return cast(xr.Dataset, xr.open_zarr(store_of(stored), **options))
+            except (ValueError, KeyError, OSError):
+                if state.is_same_state(state := Target.open(self.location)):
+                    raise
+
+
+def root_of(store: Store, zarr_format: int) -> str:
+    """The documents of the root of `store`, as text."""
+    return json.dumps([read_document(store, key) for key in _ROOT_KEYS[zarr_format]])
+
+
+def folder_beside(location: str) -> str:
+    """The folder that holds `location`. A store that is a whole bucket has none but itself."""
+    parent = location.rpartition("/")[0]
+    return location if parent.endswith(":/") else parent or "/"
+
+
+@contextlib.contextmanager
+def creation_lock(location: str) -> Iterator[None]:
+    """Makes the calls that may create a store at `location` take turns.
+
+    The lock lies beside the store, whose own folder the nodes must make. No data depends on it, so
+    a caller that may not write there goes without.
+    """
+    folder, name = folder_beside(location), location.rpartition("/")[2]
+    if folder != location:
+        digest = hashlib.sha256(os.fsencode(name)).hexdigest()
+        folder = f"{folder.rstrip('/')}/.gridshift-lock-{digest[:16]}"
+    holder = engine.Command(["edit", folder, "--lock"])
+    is_held = False
+    try:
+        holder.wait_for_progress()
+        is_held = True
+        yield
+    finally:
+        holder.close_stdin()
+        holder.ended(None if is_held else 1)
+        with contextlib.suppress(OSError):
+            os.rmdir(folder)

@@ -1,0 +1,97 @@
+"""Calls that change one store at once take effect one after another, and each exactly once."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xarray as xr
+
+import gridshift as gs
+from gridshift.edit import write as edit_steps
+from support.data.archives import weather, write
+
+DATA = weather(12, (3, 4))
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+@pytest.fixture
+def source(tmp_path):
+    return gs.source(write(DATA, tmp_path / "in.zarr", {"time": 6}))
+
+
+@pytest.fixture(params=["ours.zarr", "ours.icechunk", "theirs.zarr"])
+def store(request, source, tmp_path, cluster):
+    """A store of the first six days."""
+    path = tmp_path / request.param
+    if request.param == "theirs.zarr":
+        DATA.isel(time=slice(6)).to_zarr(path)
+    else:
+        source.isel(time=slice(6)).to_zarr(path, cluster=cluster.location)
+    return path
+
+
+def once_before(monkeypatch, step: str, action):
+    """Runs `action` before the next edit's first `step`."""
+    original = getattr(edit_steps, step)
+
+    def interleaved(*arguments):
+        monkeypatch.setattr(edit_steps, step, original)
+        action()
+        return original(*arguments)
+
+    monkeypatch.setattr(edit_steps, step, interleaved)
+
+
+@pytest.mark.parametrize("step", ["Patch", "_add_attributes"])
+def test_a_correction_in_place_is_computed_again_after_another(store, cluster, monkeypatch, step):
+    def add_one():
+        return (gs.source(store).t2m + 1).to_zarr(store, region="auto", cluster=cluster.location)
+
+    once_before(monkeypatch, step, add_one)
+    xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
+
+
+def test_an_append_that_reads_a_changing_store_tries_again(store, source, cluster, monkeypatch):
+    def append(days):
+        return source.isel(time=days).to_zarr(store, append_dim="time", cluster=cluster.location)
+
+    once_before(monkeypatch, "splice", lambda: append(slice(6, 9)))
+    xr.testing.assert_equal(append(slice(9, 12)), DATA)
+
+
+@pytest.mark.parametrize("name", ["new.zarr", "new.icechunk"])
+def test_calls_that_each_would_create_the_store_all_arrive(source, tmp_path, cluster, name):
+    def add(variable):
+        source.t2m.rename(variable).to_zarr(tmp_path / name, mode="a", cluster=cluster.location)
+
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(add, "abc"))
+    xr.testing.assert_equal(gs.open(tmp_path / name), xr.Dataset(dict.fromkeys("abc", DATA.t2m)))
+    assert not list(tmp_path.glob(".gridshift*"))
+
+
+FIRST_EDITS = """
+import sys, threading
+from concurrent.futures import ThreadPoolExecutor
+import gridshift
+
+source, store, cluster = sys.argv[1:]
+importers = set()
+
+def note(event, arguments):
+    if event == "import" and arguments[0].split(".")[0] == "dask":
+        importers.add(threading.get_ident())
+
+days = [gridshift.source(source).isel(time=slice(day, day + 1)) for day in range(4)]
+sys.addaudithook(note)
+with ThreadPoolExecutor() as threads:
+    list(threads.map(lambda day: day.to_zarr(store, region="auto", cluster=cluster), days))
+assert len(importers) <= 1
+"""
+
+
+def test_threads_that_make_the_first_edits_do_not_import_dask_at_once(source, tmp_path, cluster):
+    DATA.to_zarr(store := tmp_path / "out.zarr")
+    arguments = [tmp_path / "in.zarr", store, cluster.location]
+    subprocess.run([sys.executable, "-c", FIRST_EDITS, *arguments], check=True)

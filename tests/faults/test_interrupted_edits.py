@@ -1,0 +1,188 @@
+"""Appends and region writes that are killed or held up, and the calls that come after them."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+import numpy as np
+import psutil
+import pytest
+import xarray as xr
+
+import gridshift as gs
+from support import files, gridshift, wait_until
+from support.data.archives import weather, write
+from support.faults import Gate, Recorder, completion_of
+
+DATA = weather(12, (3, 4))
+CHUNKS = {"t2m": {"chunks": (2, 3, 4)}}
+APPEND = "gs.source(source).to_zarr(store, append_dim='time')"
+REGION = "gs.source(source).to_zarr(store, region='auto')"
+FIRST_MOVE = completion_of("out.zarr/t2m/c/")
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+class Bucket:
+    """A store in a bucket, and a script that changes it from a source that keeps changing."""
+
+    def __init__(self, s3, tmp_path):
+        self.s3, self.source = s3, tmp_path / "latest.zarr"
+        self.url = f"{s3.bucket()}/out.zarr"
+        self.folder = s3.path(self.url)
+
+    def by_xarray(self, data, **how):
+        data.to_zarr(gs.stores.zarr_store(self.url, read_only=False), **how)
+
+    def start(self, call, data=None, env=None):
+        if data is not None:
+            data.to_zarr(self.source, mode="w")
+        code = f"import sys, gridshift as gs; source, store = sys.argv[1:]; {call}"
+        command = [sys.executable, "-c", code, self.source, self.url]
+        return subprocess.Popen(command, env=os.environ | (env or {}))
+
+    def run(self, call, data=None):
+        if data is not None:
+            data.to_zarr(self.source, mode="w")
+        return eval(call, {"gs": gs, "source": self.source, "store": self.url})
+
+    def kill_at(self, request, call, data=None):
+        with Gate(self.s3, request) as gate, self.start(call, data, gate.node_env()) as python:
+            try:
+                gate.wait_for_sender()
+            finally:
+                family = [psutil.Process(python.pid)]
+                family += family[0].children(recursive=True)
+                for process in family:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.kill()
+                psutil.wait_procs(family, 5)
+
+    def holds(self, expected):
+        xr.testing.assert_equal(xr.open_zarr(self.folder), expected)
+
+
+@pytest.fixture
+def bucket(s3, tmp_path, monkeypatch):
+    for variable, value in s3.env.items():
+        monkeypatch.setenv(variable, value)
+    return Bucket(s3, tmp_path)
+
+
+def days(start, stop, data=DATA):
+    return data.isel(time=slice(start, stop))
+
+
+@pytest.mark.parametrize("data", [DATA, DATA.drop_vars("time")], ids=["labelled", "unlabelled"])
+def test_the_append_after_a_killed_one_writes_its_own_steps(bucket, data):
+    bucket.by_xarray(days(0, 4, data), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, APPEND, days(4, 8, data))
+    bucket.run(APPEND, days(8, 12, data))
+    bucket.holds(data)
+
+
+def test_a_killed_append_without_labels_is_not_made_twice(bucket):
+    data = DATA.drop_vars("time")
+    bucket.by_xarray(days(0, 4, data), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, APPEND, days(4, 12, data))
+    bucket.run(APPEND)
+    bucket.holds(data)
+
+
+def test_a_killed_region_that_is_repeated_takes_a_correction_of_its_source(bucket):
+    bucket.run("gs.source(source).to_zarr(store)", DATA)
+    bucket.kill_at(FIRST_MOVE, REGION, DATA + 1)
+    bucket.run(REGION, DATA + 2)
+    bucket.holds(DATA + 2)
+    gridshift("verify", bucket.url)
+
+
+def test_a_killed_correction_in_place_is_applied_once(bucket):
+    in_place = "(gs.source(store) + 1).to_zarr(store, mode='a')"
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, in_place)
+    bucket.run(in_place)
+    bucket.holds(DATA + 1)
+
+
+def test_a_killed_sum_of_the_store_and_a_source_is_neither_skipped_nor_doubled(bucket):
+    add = "(gs.source(store) + gs.source(source)).to_zarr(store, mode='r+')"
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, add, DATA)
+    with pytest.raises(gs.GridshiftError, match="has now been finished"):
+        bucket.run(add)
+    bucket.holds(DATA + DATA)
+
+
+def test_a_call_that_is_killed_as_it_creates_the_store_is_resumed(bucket):
+    create = "gs.source(source).to_zarr(store, mode='a')"
+    bucket.kill_at(rb"PUT \S*/slots/", create, DATA)
+    bucket.run(create)
+    bucket.holds(DATA)
+    gridshift("verify", bucket.url)
+
+
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_a_killed_append_that_xarray_has_redone_is_given_up(bucket, is_ours):
+    if is_ours:
+        bucket.run("gs.source(source).chunk(time=2).to_zarr(store)", days(0, 4))
+    else:
+        bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, APPEND, days(4, 8))
+    masked = DATA.copy(deep=True)
+    masked.t2m[4:6] = np.nan
+    bucket.by_xarray(days(4, 8, masked), append_dim="time")
+    bucket.run(APPEND, days(8, 12))
+    bucket.holds(masked)
+
+
+def test_a_running_edit_is_awaited_and_not_aborted(bucket, s3, tmp_path):
+    bucket.by_xarray(DATA * 0, encoding=CHUNKS)
+    write(DATA, bucket.source, {})
+    region = "gs.source(source).isel(time=slice({}, {})).to_zarr(store, region='auto')".format
+    with (
+        Recorder(s3, rb"\w+ \S*out.zarr/__gridshift") as second_sent,
+        Gate(s3, rb"PUT \S*out.zarr/\S*/staging/") as gate,
+        bucket.start(region(0, 6), env=gate.node_env()) as first,
+    ):
+        gate.wait_for_sender()
+        with bucket.start(region(6, 12), env=second_sent.node_env()) as second:
+            wait_until(lambda: len(second_sent.held) > 3, "the second call's look at the store")
+            sent = second_sent.held[:4]
+            gate.deliver()
+    assert (first.returncode, second.returncode) == (0, 0)
+    assert all(request.startswith(b"GET") for request in sent)
+    bucket.holds(DATA)
+    assert not files(bucket.folder / "__gridshift")
+
+
+def test_a_claim_that_ends_before_it_is_read_is_a_lost_race(bucket, s3):
+    bucket.by_xarray(DATA * 0, encoding=CHUNKS)
+    with (
+        Gate(s3, completion_of("out.zarr/__gridshift/claim.json")) as gate,
+        bucket.start(REGION, DATA, gate.node_env()) as call,
+    ):
+        gate.wait_for_sender()
+        gate.lose(412)
+    assert call.returncode == 0
+    bucket.holds(DATA)
+
+
+def test_a_write_that_is_refused_for_a_late_request_never_takes_effect(bucket, s3):
+    with (
+        Gate(s3, FIRST_MOVE) as gate,
+        bucket.start("gs.source(source).to_zarr(store)", DATA, gate.node_env()),
+    ):
+        gate.wait_for_sender()
+        (record,) = bucket.folder.glob("__gridshift/*/upload/*")
+        late = record.read_bytes()
+        gate.deliver()
+    bucket.run(REGION, DATA + 1)
+    record.parent.mkdir(exist_ok=True)
+    record.write_bytes(late)
+    with pytest.raises(gs.RequestRefused, match="Try again later"):
+        bucket.run(REGION, DATA * 0)
+    record.unlink()
+    gridshift("verify", bucket.url)
+    bucket.run(REGION, days(0, 1) + 1)
+    bucket.holds(DATA + 1)
