@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import importlib
 import re
 import threading
@@ -16,13 +17,15 @@ import xarray as xr
 from gridshift import stores
 from gridshift.api.lazy_files import place_holding
 from gridshift.api.logical_plan import with_all_inputs
-from gridshift.edit.placement import Edit
+from gridshift.edit.meaning import CHECKED_ELSEWHERE
+from gridshift.edit.opened import Opened
+from gridshift.edit.region import Edit
 from gridshift.edit.target import Target, creation_lock, folder_beside
 from gridshift.edit.write import NewData, write
 from gridshift.engine.clusters import Cluster
 from gridshift.errors import DestinationInUse, RequestRefused
 from gridshift.locations import Location
-from gridshift.result.store import StoredResult, default_chunks, planned_objects
+from gridshift.result.store import StoredResult, default_chunks, planned_objects, store_of
 from gridshift.result.temporary import temporary_store
 
 _importing_dask = threading.Lock()
@@ -85,6 +88,9 @@ def _new_data(
     planned, _ = planned_objects(lazy._source, plan)
     if len(StoredResult.groups(planned)) > 1:
         raise RequestRefused("a result that needs several groups cannot go into another store")
+    if (decoded := _with_ranges_applied(lazy, planned, target)) is not None:
+        lazy, plan = decoded, decoded._split(options)[0]
+        planned, _ = planned_objects(lazy._source, plan)
     requested = {str(name) for part in lazy._describe().parts.values() for name in part.data_vars}
 
     @contextlib.contextmanager
@@ -99,6 +105,29 @@ def _new_data(
     reads_target = bool(inside) or any(_matches(source, target.location) for source in sources)
     reads_others = inside != sources
     return NewData(lazy._source + plan, requested, planned, compute, reads_target, reads_others)
+
+
+def _with_ranges_applied(lazy: Any, planned: Mapping[str, bytes], target: Target) -> Any:
+    """`lazy`, decoding each plain copy whose valid range the store lacks. None if there is none.
+
+    A copy keeps flagged values, and only its attribute marks them. The engine decodes them as the
+    source's `valid_range=` says.
+    """
+    new = Opened.result(store_of(planned))
+    ranged = [name for name in lazy._written if name in new.stored and new.coding(name).has_range()]
+    if not ranged:
+        return None
+    old, variables = Opened.any_store(target.group()), dict(lazy._written)
+    for name in ranged:
+        if name in old.stored and new.coding(name).has_range_beyond(old.coding(name)):
+            attrs = new.stored[name].attrs
+            kept = {key: attrs[key] for key in attrs.keys() - CHECKED_ELSEWHERE}
+            variables[name] = variables[name].with_quantity(
+                variables[name], dict(sorted(kept.items()))
+            )
+    decoded = copy.copy(lazy)
+    decoded._written = variables
+    return decoded
 
 
 def _lies_in(source: str, location: str) -> bool:

@@ -31,6 +31,8 @@ class Patch(BasicStore):
         self._seen: dict[str, int | None] = {}
         self.taken: dict[str, str] = {}
         """The keys that get an object of the new result as it is, each with that object's key."""
+        self.unread = set[str]()
+        """The keys whose objects are replaced whole. They are not read, so a lost one is mended."""
 
     def with_read_only(self, read_only: bool = False) -> Patch:
         view = copy.copy(self)
@@ -43,7 +45,7 @@ class Patch(BasicStore):
         prototype: BufferPrototype | None = None,
         byte_range: ByteRequest | None = None,
     ) -> Buffer | None:
-        store = self._folder if key in self._written else self._base
+        store = self._folder if key in self._written or key in self.unread else self._base
         found = await store.get(key, prototype or default_buffer_prototype(), byte_range)
         if store is self._base and byte_range is None:
             digest = None if found is None else hashlib.sha256(found.to_bytes()).digest()

@@ -2,78 +2,44 @@
 
 from __future__ import annotations
 
+import copy
 import itertools
 import math
 import os
-import warnings
 from collections.abc import Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from typing import Any, cast
 
-import xarray as xr
+import numpy as np
 import zarr
-from zarr.abc.store import Store
 from zarr.core.sync import collect_aiterator
 from zarr.storage import StorePath
 
-from gridshift.edit.coding import Coding, check_cell_methods, check_units
+from gridshift.edit.coding import Coding, cannot_hold
+from gridshift.edit.filters import are_kept, lossy_codecs
+from gridshift.edit.opened import Opened, has_unequal_chunks
 from gridshift.edit.patch import DOCUMENTS, Patch, read_document
 from gridshift.edit.placement import Placement
 from gridshift.errors import RequestRefused
-from gridshift.result.store import StoredResult
 
 _MAX_BLOCK_BYTES = 128 << 20
 """A block has as many of the store's files as one file of the new data spans, up to this size."""
 _MAX_BYTES_AT_ONCE = 1 << 30
 
 
-@dataclass(frozen=True)
-class Opened:
-    """The root group of a store, lazily, both decoded and as it is stored."""
-
-    store: Store
-    decoded: xr.Dataset
-    stored: xr.Dataset
-
-    @classmethod
-    def any_store(cls, store: Store) -> Opened:
-        if _has_unequal_chunks(store):
-            raise RequestRefused(
-                "the store has chunks of unequal length, and cannot be changed in part\n"
-                '  Bring it up to date with mode="update".'
-            )
-        with warnings.catch_warnings(action="ignore"):  # Of folders that are no Zarr nodes.
-            stored = xr.open_zarr(store, chunks=None, consolidated=False, decode_cf=False)
-        return cls(store, xr.decode_cf(stored), stored)
-
-    @classmethod
-    def result(cls, store: Store) -> Opened:
-        root = StoredResult.groups(store, decode_times=False)[""]
-        stored = xr.open_dataset(root, decode_cf=False, cache=False)
-        return cls(store, xr.decode_cf(stored), stored)
-
-    def coding(self, name: str) -> Coding:
-        return Coding.of(name, self.decoded, self.stored)
-
-
-def _has_unequal_chunks(store: Store) -> bool:
-    """Whether `store` holds a rechunk into periods, in either layout."""
-    root = read_document(store, "zarr.json") or {"attributes": read_document(store, ".zattrs")}
-    nodes = (root.get("consolidated_metadata") or {}).get("metadata", {}).values()
-    grids = {node["chunk_grid"]["name"] for node in nodes if "chunk_grid" in node}
-    return "split_into_groups" in (root.get("attributes") or ()) or "rectilinear" in grids
-
-
 def check_fits(placement: Placement, new: Opened, old: Opened) -> None:
     """Refuses what can be refused before any value is computed."""
-    if placement.added and _has_unequal_chunks(new.store):
+    if placement.added and has_unequal_chunks(new.store):
         raise RequestRefused("a new variable needs chunks of one length\n  Give chunk a number.")
+    for name in placement.added:
+        if any(read_document(old.store, f"{name}/{key}") for key in ("zarr.json", ".zgroup")):
+            raise RequestRefused(
+                f"the store has a group {name!r}, which cannot be changed in part\n"
+                "  Rename the variable, or write to another store."
+            )
     for name in placement.written:
-        check_units(name, new.decoded, old.decoded)
-        check_cell_methods(name, new.decoded, old.decoded)
         if name in new.decoded.coords and not old.coding(name).is_same_as(new.coding(name)):
-            old.coding(name).encode(new.decoded.variables[name].to_base_variable())
+            old.coding(name).convert(new.stored.variables[name].values, new.coding(name))
 
 
 def splice(patch: Patch, placement: Placement, new: Opened, old: Opened) -> None:
@@ -86,23 +52,34 @@ def splice(patch: Patch, placement: Placement, new: Opened, old: Opened) -> None
                 patch.taken[key] = key
     for name in placement.written:
         region = {dim: placement.region[dim] for dim in old.stored.variables[name].dims}
-        target = _grown(patch, name, [span.stop for span in region.values()])
-        if not (
-            old.coding(name).is_same_as(new.coding(name)) and _take(patch, target, region, new)
-        ):
-            _write(target, region, new, old.coding(name))
+        target, document = _grown(patch, name, [span.stop for span in region.values()])
+        is_same = old.coding(name).is_same_as(new.coding(name))
+        if not (is_same and name not in new.paths and _take(patch, target, region, new)):
+            patch.unread.update(_covered_keys(target, region))
+            _write(target, region, new, old.coding(name), lossy_codecs(document))
 
 
-def _grown(patch: Patch, name: str, ends: list[int]) -> zarr.Array[Any]:
-    """The array `name`, which reaches at least to `ends`."""
+def _grown(patch: Patch, name: str, ends: list[int]) -> tuple[zarr.Array[Any], dict[str, Any]]:
+    """The array `name`, which reaches at least to `ends`, and its document."""
     key = f"{name}/zarr.json" if patch.read_document(f"{name}/zarr.json") else f"{name}/.zarray"
     with patch.document(key) as document:
         document["shape"] = list(map(max, document["shape"], ends))
     # An absent chunk would fail the job of whoever reads the store.
     array = zarr.AsyncArray(
-        cast(Any, document), StorePath(patch, name), {"write_empty_chunks": True}
+        cast(Any, copy.deepcopy(document)), StorePath(patch, name), {"write_empty_chunks": True}
     )
-    return zarr.Array(array)
+    return zarr.Array(array), document
+
+
+def _covered_keys(target: zarr.Array[Any], region: Mapping[Hashable, slice]) -> list[str]:
+    """The files of `target` that lie wholly in `region`."""
+    axes = zip(region.values(), target.shards or target.chunks, target.shape, strict=True)
+    files = [
+        range(-(-span.start // edge), span.stop // edge if span.stop < end else -(-end // edge))
+        for span, edge, end in axes
+    ]
+    key_of = target.metadata.encode_chunk_key
+    return [f"{target.path}/{key_of(index)}" for index in itertools.product(*files)]
 
 
 def _take(
@@ -110,7 +87,7 @@ def _take(
 ) -> bool:
     """Takes the new files as they are, if they are the very files that `target` needs."""
     ours, theirs = (read_document(own, f"{target.path}/zarr.json") for own in (new.store, patch))
-    fields = ("data_type", "chunk_grid", "codecs", "dimension_names")
+    fields = ("data_type", "chunk_grid", "codecs", "dimension_names", "fill_value")
     if not (ours and theirs and all(ours.get(field) == theirs.get(field) for field in fields)):
         return False
     axes = list(zip(region.values(), target.shards or target.chunks, target.shape, strict=True))
@@ -126,11 +103,14 @@ def _take(
 
 
 def _write(
-    target: zarr.Array[Any], region: Mapping[Hashable, slice], new: Opened, coding: Coding
+    target: zarr.Array[Any],
+    region: Mapping[Hashable, slice],
+    new: Opened,
+    coding: Coding,
+    lossy: list[Mapping[str, Any]],
 ) -> None:
     """Writes the new values in blocks of whole files, so that no two threads share a file."""
-    is_same = coding.is_same_as(new.coding(target.path))
-    source = (new.stored if is_same else new.decoded).variables[target.path]
+    source, source_coding = new.stored.variables[target.path], new.coding(target.path)
     shape = _block_shape(target, [source.encoding["preferred_chunks"].get(dim) for dim in region])
 
     def write(block: tuple[slice, ...]) -> None:
@@ -138,13 +118,41 @@ def _write(
             dim: slice(own.start - span.start, own.stop - span.start)
             for (dim, span), own in zip(region.items(), block, strict=True)
         }
-        values = source.to_base_variable().isel(shifted).load().transpose(*region)
-        target[block] = values.values if is_same else coding.encode(values)
+        numbers = source.to_base_variable().isel(shifted).load().transpose(*region).values
+        if not coding.is_same_as(source_coding):
+            numbers = coding.convert(numbers, source_coding)
+        if lossy:
+            _write_and_read_back(target, block, numbers, lossy)
+        else:
+            target[block] = numbers
 
     blocks = itertools.product(*map(_cut, region.values(), shape))
     fitting = _MAX_BYTES_AT_ONCE // (8 * math.prod(shape))
     with ThreadPoolExecutor(max(1, min(fitting, len(os.sched_getaffinity(0))))) as threads:
         list(threads.map(write, blocks))
+
+
+def _write_and_read_back(
+    target: zarr.Array[Any],
+    block: tuple[slice, ...],
+    numbers: np.ndarray,
+    lossy: list[Mapping[str, Any]],
+) -> None:
+    """Refuses `numbers` if the `lossy` codecs spoil them, or the other numbers in their files."""
+    edges = list(zip(block, target.shards or target.chunks, strict=True))
+    files = tuple(
+        slice(own.start // edge * edge, -(-own.stop // edge) * edge) for own, edge in edges
+    )
+    within = tuple(
+        slice(own.start % edge, own.start % edge + own.stop - own.start) for own, edge in edges
+    )
+    written = np.array(target[files])
+    written[within] = numbers
+    target[block] = numbers
+    read = np.asarray(target[files])
+    if not (is_kept := are_kept(written, read, lossy)).all():
+        reason = f"its filters would give back {read[~is_kept][0]}"
+        raise cannot_hold(target.path, written[~is_kept][0], reason)
 
 
 def _block_shape(target: zarr.Array[Any], source_files: list[tuple[int, ...] | None]) -> list[int]:

@@ -20,9 +20,12 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 
 from gridshift import engine
+from gridshift.edit.links import all_linked
+from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
-from gridshift.edit.placement import Edit, Placement, place
-from gridshift.edit.splice import Opened, check_fits, splice
+from gridshift.edit.placement import Placement, place
+from gridshift.edit.region import Edit
+from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import Target, root_of
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled
 from gridshift.result.store import store_of
@@ -158,10 +161,10 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
     # The engine compares the root with what the patch has read, and the job may have read earlier.
     if root_of(patch, target.zarr_format) != target.root:
         raise _busy(target)
-    placement, old = _place(edit, new, computed.data.variables, target, patch)
+    placement, new, old = _place(edit, new, computed.data.variables, target, patch)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
-    _add_attributes(patch, edit, new, description, target.zarr_format)
+    _add_attributes(patch, edit, placement, new, description, target.zarr_format)
     patch.consolidate()
     fields = {"base": target.version, "request": int(computed.identity, 16)}
     return json.dumps(fields | {"description": description} | patch.fields(computed.location))
@@ -173,11 +176,14 @@ def _place(
     variables: Collection[str],
     target: Target,
     through: Patch | None = None,
-) -> tuple[Placement, Opened]:
+) -> tuple[Placement, Opened, Opened]:
+    """The place of `new`, `new` under the store's names, and the store. Only a result that is
+    computed is placed `through` a patch."""
     old = Opened.any_store(target.group() if through is None else through)
-    placement = place(edit, new.decoded, variables, old.decoded)
+    new = new.named_like(old, variables)
+    placement = place(edit, new.decoded, variables, old.decoded, is_computed=through is not None)
     check_fits(placement, new, old)
-    return placement, old
+    return placement, new, old
 
 
 def _history_line(placement: Placement, new: Opened, call_id: str) -> str:
@@ -186,10 +192,21 @@ def _history_line(placement: Placement, new: Opened, call_id: str) -> str:
     return f"{command} (edit {call_id} of {', '.join(spans)})"
 
 
-def _add_attributes(patch: Patch, edit: Edit, new: Opened, line: str, zarr_format: int) -> None:
+def _add_attributes(
+    patch: Patch, edit: Edit, placement: Placement, new: Opened, line: str, zarr_format: int
+) -> None:
     """Adds `line` to the store's history. As in xarray, a region sets no other attributes."""
-    attrs = {name: value for name, value in new.stored.attrs.items() if name != "history"}
+    attrs = {
+        key: own for key, own in new.stored.attrs.items() if key not in ("history", "coordinates")
+    }
+    # xarray takes an array for a coordinate if the root or any variable lists it.
+    listed = all_linked(new.stored[placement.added], ["coordinates"])
+    gained = set(placement.added) & new.decoded.coords.keys() - new.decoded.indexes.keys() - listed
     with patch.document("zarr.json" if zarr_format == 3 else ".zattrs") as document:
         stored = document.setdefault("attributes", {}) if zarr_format == 3 else document
         stored |= attrs if edit.mode != "r+" else {}
+        if gained:
+            stored["coordinates"] = " ".join(
+                [*stored.get("coordinates", "").split(), *sorted(map(str, gained))]
+            )
         stored["history"] = f"{stored.get('history', '')}\n{line}".lstrip()

@@ -4,12 +4,12 @@
 //! tells them apart: its holder keeps rewriting it. No data depends on the lock. If two edits hold it at once,
 //! the put-if-absent of their commits still chooses one.
 
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{channel::oneshot, join};
+use futures::{StreamExt, stream::FuturesUnordered};
 use object_store::path::Path;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{BOOKKEEPING, Destination, Result, StoreWatch, commit::records::layout, fs::OpenRoot};
 
@@ -33,24 +33,27 @@ impl Destination {
     pub async fn with_edit_lock<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let holder = &format!("{:016x}", rand::random::<u64>());
         self.acquire_lock(holder).await?;
-        let (watch, (running, ended)) = (StoreWatch::default(), oneshot::channel::<()>());
-        let work = async {
-            let _running = running;
-            StoreWatch::over(Some(watch.clone()), work).await
-        };
-        // A heartbeat is never cancelled, or it might arrive after the lock's release.
-        let heartbeats = async {
-            let (mut ended, mut count) = (pin!(ended), 0_u64);
-            while timeout(HEARTBEAT_INTERVAL, &mut ended).await.is_err() {
-                count += 1;
-                if watch.silence().duration < STALLED_AFTER && self.is_locked_by(holder).await {
-                    self.client.write(&lock_key(), format!("{holder} {count}").into()).await.ok();
+        let watch = StoreWatch::default();
+        let mut work = Box::pin(StoreWatch::over(Some(watch.clone()), work));
+        // A heartbeat does not wait for the last one, which may have stalled.
+        let (key, mut heartbeats) = (&lock_key(), FuturesUnordered::new());
+        let (mut due, mut count) = (Instant::now() + HEARTBEAT_INTERVAL, 0_u64);
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                outcome = &mut work => break outcome,
+                Some(_) = heartbeats.next() => {}
+                () = sleep_until(due) => {
+                    (due, count) = (Instant::now() + HEARTBEAT_INTERVAL, count + 1);
+                    if watch.silence().duration < STALLED_AFTER {
+                        heartbeats.push(self.client.write(key, format!("{holder} {count}").into()));
+                    }
                 }
             }
         };
-        let (outcome, ()) = join!(Box::pin(work), Box::pin(heartbeats));
-        // A lock that stays only delays the next edit.
-        timeout(ABANDONED_AFTER, Box::pin(self.release_lock(holder))).await.ok();
+        // A lock that stays, or that a late heartbeat brings back, only delays the next edit.
+        timeout(ABANDONED_AFTER, heartbeats.count()).await.ok();
+        timeout(ABANDONED_AFTER, Box::pin(self.release_lock())).await.ok();
         outcome
     }
 
@@ -80,16 +83,9 @@ impl Destination {
         }
     }
 
-    async fn is_locked_by(&self, holder: &str) -> bool {
-        let lock = self.client.read(&lock_key(), MAX_LOCK_BYTES).await;
-        matches!(lock, Ok(Some(lock)) if lock.starts_with(holder.as_bytes()))
-    }
-
     /// Removes the lock, and the bookkeeping's folder if that is empty then.
-    async fn release_lock(&self, holder: &str) -> Result<()> {
-        if self.is_locked_by(holder).await {
-            self.client.remove(&layout::bookkeeping(), vec![lock_key()]).await?;
-        }
+    async fn release_lock(&self) -> Result<()> {
+        self.client.remove(&layout::bookkeeping(), vec![lock_key()]).await?;
         let remove =
             |root: std::io::Result<OpenRoot>| Ok(root?.find(BOOKKEEPING)?.remove_if_empty().ok());
         self.client.in_folder("clean up", remove).await.map(drop)

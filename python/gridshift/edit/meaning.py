@@ -1,0 +1,100 @@
+"""Whether an array of the new data means the same as the store's array of that name.
+
+An attribute that both have must be equal, unless it is known to say nothing about the values. One
+that only either has contradicts nothing: arithmetic, for one, drops them all (journal 2311).
+"""
+
+from __future__ import annotations
+
+import math
+import re
+from collections.abc import Hashable, Iterator, Mapping
+from typing import Any
+
+import xarray as xr
+
+from gridshift.edit.coding import CODING_KEYS, are_equal, comparable
+from gridshift.edit.links import LINKS
+from gridshift.errors import RequestRefused
+
+CHECKED_ELSEWHERE = {*CODING_KEYS, *LINKS, "ancillary_variables", "coordinates"} - {"units"}
+"""Values are converted to the store's coding, and the arrays that are named are compared."""
+_DESCRIPTIVE = re.compile(
+    r"""
+    _.* | .*(long|short|var|cf)_?name | name | title | summary | keywords | notes? | axis
+    | .*(history|comment|descr|_desc|source|reference|institution|contact|author|licen[cs]e).*
+    | .*(version|file|path|url|doi|uuid|tracking_id|checksum|chunk|creat|modif|process|generat).*
+    | (.*_)?(date|updated?|timestamp)(_.*)? | original_.* | time_coverage_(start|end|duration)
+    | (start|end|begin|stop)_?time | time_(start|end|origin)
+    | (actual|data|display|colorbar|unpacked_valid)_?(range|min|max).* | v?(min|max)(imum)?
+    | fmissing_value | GeoTransform | spatial_ref
+    | GRIB_(?!(paramId|units|stepType|typeOfLevel|gridType|uvRelativeToGrid)$).*
+    """,
+    re.VERBOSE | re.IGNORECASE,
+)
+"""Names, provenance, and summaries of one file's values or extent."""
+_CELL_METHOD = re.compile(r"((?:[^\s:()]+:\s*)+)((?:\([^)]*\)|[^\s:()]+(?![^\s(])|\s+)*)")
+"""One entry of `cell_methods`: its dimensions, and its method with any remarks."""
+_REPEATABLE_METHODS = ("mean", "sum", "minimum", "maximum")
+_MAX_COMPARED_ELEMENTS = 1 << 24
+
+
+def check_attributes(name: str, new: xr.Variable, old: xr.Variable) -> None:
+    """Refuses attributes of `new` that contradict those of `old`."""
+    common = new.attrs.keys() & old.attrs.keys()
+    # Libraries word one projection differently. Its parameters are then attributes of their own.
+    skipped = CHECKED_ELSEWHERE | ({"crs_wkt"} if "grid_mapping_name" in common else set())
+    for key in sorted(common - skipped):
+        ours, theirs = new.attrs[key], old.attrs[key]
+        if are_equal(ours, theirs) or _DESCRIPTIVE.fullmatch(key):
+            continue
+        if key == "units" and _angle(ours) != _angle(theirs):
+            raise RequestRefused(
+                f"{name} is in {ours!r}, and in the store it is in {theirs!r}\n"
+                "  Convert it. If both mean the same, give it the store's units with assign_attrs."
+            )
+        if key != "units" and not (key == "cell_methods" and _is_same_statistic(ours, theirs)):
+            raise RequestRefused(
+                f"{name} has the {key} {ours!r}, and in the store it has {theirs!r}\n"
+                "  Write it under another name or to another store. If both mean the same, give it "
+                "the store's with assign_attrs."
+            )
+
+
+def _angle(units: object) -> str:
+    """`units`, with one spelling for all that CF has of degrees north and east."""
+    return re.sub(r"^degrees?[_ ]?(north|east|N|E)?$", "degrees", str(units))
+
+
+def _is_same_statistic(ours: object, theirs: object) -> bool:
+    """Whether two `cell_methods` agree along each dimension that the store's name."""
+    new, old = _methods_by_dimension(str(ours)), _methods_by_dimension(str(theirs))
+    if not (new and old):
+        return str(ours).startswith(str(theirs))
+    return all(new.get(dim) == methods for dim, methods in old.items())
+
+
+def _methods_by_dimension(cell_methods: str) -> dict[str, list[str]]:
+    """A maximum of maxima counts as one maximum, and so does a mean, a sum or a minimum."""
+    methods: dict[str, list[str]] = {}
+    for dims, text in _CELL_METHOD.findall(cell_methods):
+        method = " ".join(text.split())
+        for dim in dims.replace(":", " ").split():
+            applied = methods.setdefault(dim, [])
+            last = applied[-1].partition(" (")[0] if applied else None
+            if method != last or method not in _REPEATABLE_METHODS:
+                applied.append(method)
+    return methods
+
+
+def has_same_values(new: xr.Variable, old: xr.Variable, region: Mapping[Hashable, slice]) -> bool:
+    """Whether `new` equals the `region` of `old`."""
+    new, old = new.to_base_variable(), old.to_base_variable().isel(region, missing_dims="ignore")
+    blocks: list[dict[Hashable, slice]] = [{}]
+    if old.size > _MAX_COMPARED_ELEMENTS:
+        step = max(1, _MAX_COMPARED_ELEMENTS // math.prod(old.shape[1:]))
+        blocks = [{old.dims[0]: slice(at, at + step)} for at in range(0, old.shape[0], step)]
+    pairs: Iterator[tuple[Any, Any]] = (
+        comparable(new[block].compute().transpose(*old.dims), old[block]) for block in blocks
+    )
+    return all(ours.equals(theirs) for ours, theirs in pairs)

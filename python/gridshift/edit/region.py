@@ -1,0 +1,142 @@
+"""The positions that an edit writes, from the arguments of `to_zarr` and the labels."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, get_args
+
+import numpy as np
+import xarray as xr
+
+from gridshift.edit.coding import comparable
+from gridshift.errors import RequestRefused
+
+Region = Mapping[str, slice | Literal["auto"]] | Literal["auto"] | None
+EditMode = Literal["a", "a-", "r+"]
+
+
+@dataclass(frozen=True)
+class Edit:
+    """The arguments of xarray's `to_zarr` that change a store."""
+
+    mode: str
+    append_dim: str | None
+    region: Region
+
+    @classmethod
+    def of(cls, mode: str | None, append_dim: str | None, region: Region) -> Edit | None:
+        """None if these arguments write a whole result."""
+        if append_dim is None and region is None:
+            return cls(mode, None, None) if mode and mode in get_args(EditMode) else None
+        if append_dim is not None and region is not None:
+            raise RequestRefused("give either append_dim or region")
+        if not (region is None or isinstance(region, Mapping) or region == "auto"):
+            raise RequestRefused('region is "auto", or a dict of slices and "auto" by dimension')
+        word, modes = ("append_dim", ("a", "a-")) if region is None else ("region", ("r+", "a"))
+        if mode is not None and mode not in modes:
+            raise RequestRefused(f"{word} does not go with mode={mode!r}\n  Leave the mode out.")
+        return cls(mode or modes[0], append_dim, region)
+
+    def dims_in(self, store: xr.Dataset) -> set[Hashable]:
+        """The dimensions of `store` along which the edit appends, or chooses a region."""
+        if self.append_dim is not None:
+            return {self.append_dim}
+        return set(store.indexes if self.region == "auto" else self.region or ())
+
+    def may_create(self) -> bool:
+        """Whether the edit writes a whole result where there is no store."""
+        return self.mode != "r+" and self.append_dim is None and self.region is None
+
+
+def region_of(edit: Edit, new: xr.Dataset, old: xr.Dataset) -> dict[Hashable, slice]:
+    """The positions of `new` in `old`, along each of its dimensions."""
+    region = {dim: slice(0, size) for dim, size in new.sizes.items()}
+    asked: Mapping[Any, Any] = edit.region if isinstance(edit.region, Mapping) else {}
+    if edit.region == "auto":
+        asked = {dim: "auto" for dim in new.indexes if dim in old.dims}
+    if edit.append_dim is not None:
+        asked = {edit.append_dim: None}
+    for dim, where in asked.items():
+        if dim not in new.dims or dim not in old.dims:
+            lacking = "the store" if dim in new.dims else "the new data"
+            raise RequestRefused(f"{lacking} has no dimension {dim!r}")
+        if dim == edit.append_dim:
+            _check_follows(dim, new, old)
+            region[dim] = slice(old.sizes[dim], old.sizes[dim] + new.sizes[dim])
+        else:
+            region[dim] = _located(dim, new, old) if where == "auto" else _given(dim, where, old)
+    for dim, size in new.sizes.items():
+        room = region[dim].stop - region[dim].start if dim in asked else old.sizes.get(dim, size)
+        if room != size:
+            raise RequestRefused(
+                f"the new data has {size} elements along {dim}, and its place in the store {room}\n"
+                '  Use append_dim to add labels, or region="auto" to rewrite some.'
+            )
+    return region
+
+
+def _check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
+    """Refuses labels that the store has, or that would break the order of its own."""
+    if (dim in new.indexes) != (dim in old.indexes):
+        raise RequestRefused(f"only one of the store and the new data has labels along {dim}")
+    if dim not in new.indexes:
+        return
+    added, stored = _labels(dim, new, old)
+    if stored.dtype.kind == "f" and added.dtype.kind in "iuf":
+        added = added.astype(old[dim].dtype)  # As the store will hold them.
+    joined = stored.append(added) if len(stored) else added
+    repeats = added[joined.duplicated()[len(stored) :]]
+    if len(repeats):
+        raise RequestRefused(
+            f"appending would repeat the label {dim}={repeats[0]}\n"
+            '  Select what comes after the store\'s last, or rewrite labels with region="auto".'
+        )
+    if not len(stored) or isinstance(stored[0], str):
+        return
+    if _is_sorted(stored) and not _is_sorted(joined):
+        raise RequestRefused(
+            f"appending would leave {dim} out of order: the store ends at {stored[-1]}, and the "
+            f"new labels run from {added[0]} to {added[-1]}\n  Append only what comes later."
+        )
+
+
+def _labels(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> list[Any]:
+    """The labels of `new` and of `old` along `dim`, as two indexes that can be compared."""
+    labels = comparable(*(own.variables[dim].to_base_variable() for own in (new, old)))
+    indexes = [own.to_index() for own in labels]
+    kinds = {(own.dtype.kind == "M", getattr(own, "calendar", None)) for own in indexes if len(own)}
+    if len(kinds) > 1:
+        raise RequestRefused(f"{dim} has another type or calendar than in the store")
+    return indexes
+
+
+def _is_sorted(labels: Any) -> bool:
+    return bool(labels.is_monotonic_increasing or labels.is_monotonic_decreasing)
+
+
+def _located(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> slice:
+    if dim not in new.indexes or dim not in old.indexes or not old.indexes[dim].is_unique:
+        raise RequestRefused(f'region="auto" needs unique labels along {dim}\n  Give a slice.')
+    labels, stored = _labels(dim, new, old)
+    positions = stored.get_indexer(labels)
+    if (positions < 0).any():
+        raise RequestRefused(
+            f"the store has no label {dim}={labels[positions < 0][0]}\n  Add it with append_dim."
+        )
+    if (np.diff(positions) != 1).any():
+        raise RequestRefused(
+            f"the new labels along {dim} are not consecutive in the store, or in another order\n"
+            "  Write each run of labels by itself, in the store's order."
+        )
+    return slice(int(positions[0]), int(positions[-1]) + 1)
+
+
+def _given(dim: Hashable, where: object, old: xr.Dataset) -> slice:
+    if isinstance(where, slice) and where.step in (None, 1):
+        ends = (where.start, where.stop)
+        if all(end is None or isinstance(end, int | np.integer) for end in ends):
+            return slice(*where.indices(old.sizes[dim])[:2])
+    raise RequestRefused(
+        f'the region along {dim} is "auto" or a slice of positions, without a step'
+    )

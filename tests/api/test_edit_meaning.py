@@ -1,0 +1,253 @@
+"""New values mean what their store says that they mean, and nothing else in the store changes."""
+
+import itertools
+
+import numcodecs
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift as gs
+from support import gridshift, tree_hashes
+from support.data.archives import weather
+
+DATA = weather(8, (3, 4))
+YEAR = weather(365, (2, 2))
+APPEND, AUTO = {"append_dim": "time"}, {"region": "auto"}
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Store:
+    def __init__(self, folder, cluster):
+        self.path, self._cluster, self._numbers = folder / "out.zarr", cluster, itertools.count()
+
+    def lazy(self, data, encoding=None, **options):
+        """`data` from a NetCDF file."""
+        data.to_netcdf(path := self.path.with_name(f"{next(self._numbers)}.nc"), encoding=encoding)
+        return gs.source(path, **options)
+
+    def write(self, data, **how):
+        data = self.lazy(data) if isinstance(data, xr.Dataset) else data
+        return data.to_zarr(self.path, cluster=self._cluster.location, **how)
+
+    def refuses(self, message, data, **how):
+        before = tree_hashes(self.path)
+        with pytest.raises(gs.RequestRefused, match=message):
+            self.write(data, **how)
+        assert tree_hashes(self.path) == before
+
+    def read(self):
+        return xr.load_dataset(self.path, engine="zarr")
+
+
+@pytest.fixture
+def store(tmp_path, cluster):
+    return Store(tmp_path, cluster)
+
+
+def early(data=DATA):
+    return data.isel(time=slice(4))
+
+
+def late(data=DATA):
+    return data.isel(time=slice(4, None))
+
+
+def with_attrs(name, data=DATA, **attrs):
+    data = data.copy(deep=True)
+    data[name].attrs.update(attrs)
+    return data
+
+
+def projected(meridian, name="crs"):
+    attrs = {"grid_mapping_name": "transverse_mercator", "longitude_of_central_meridian": meridian}
+    return with_attrs("t2m", grid_mapping=name).assign({name: ((), 0, attrs)})
+
+
+@pytest.mark.parametrize(
+    ("name", "key", "stored", "new"),
+    [
+        ("t2m", "standard_name", "air_temperature", "dew_point_temperature"),
+        ("t2m", "flag_meanings", "land sea", "sea land"),
+        ("t2m", "height_m", 2, 10),
+        ("t2m", "cell_methods", "time: mean", "time: mean time: maximum"),
+        ("t2m", "cell_methods", "area: time: mean", "area: time: mean time: sum"),
+        ("lat", "units", "m", "km"),
+        ("lat", "positive", "up", "down"),
+    ],
+)
+def test_an_attribute_that_contradicts_the_store_is_refused(store, name, key, stored, new):
+    early(with_attrs(name, **{key: stored})).to_zarr(store.path)
+    store.refuses(repr(new), late(with_attrs(name, **{key: new})), **APPEND)
+
+
+def test_attributes_that_differ_from_file_to_file_are_no_obstacle(store):
+    def file(number, methods, degrees):
+        texts = dict.fromkeys(("history", "long_name", "creation_date", "GRIB_dataDate"), number)
+        attrs = {"actual_range": [number, 9], "cell_methods": methods, "height": np.float32(0.1)}
+        return with_attrs("lat", with_attrs("t2m", **texts, **attrs), units=degrees)
+
+    early(file(1, "area: time: mean", "degrees_north")).to_zarr(store.path)
+    store.write(late(file(2, "area: time: mean time: mean", "degree_N")), **APPEND)
+    xr.testing.assert_equal(store.read(), DATA)
+
+
+@pytest.mark.parametrize("name", ["crs", "spatial_ref"])
+def test_only_the_projection_of_the_store_is_accepted_under_any_name(store, name):
+    early(projected(9.0)).to_zarr(store.path)
+    store.refuses("central_meridian", late(projected(15.0, name)), **APPEND)
+    store.refuses("central_meridian", early(projected(15.0, name)), **AUTO)
+    store.write(late(projected(9.0, name)), **APPEND)
+    xr.testing.assert_equal(store.read(), projected(9.0))
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_variable_does_not_replace_a_group(store, zarr_format):
+    DATA.to_zarr(store.path, group="t2m", zarr_format=zarr_format)
+    store.refuses("has a group 't2m'", DATA, mode="a")
+
+
+@pytest.mark.parametrize("region", ["auto", {"time": "auto"}], ids=str)
+@pytest.mark.parametrize("assign", [xr.Dataset.assign, xr.Dataset.assign_coords])
+def test_a_region_moves_no_station_of_another_variable(store, region, assign):
+    DATA.assign(pr=DATA.t2m).assign_coords(height=("lat", [1.0, 2, 3])).to_zarr(store.path)
+    moved = assign(DATA, height=("lat", [3.0, 2, 1]))
+    store.refuses("height has other values", moved, region=region)
+
+
+@pytest.mark.parametrize("bounds", ["time_bounds", "time_bnds", None])
+def test_a_year_does_not_replace_its_january(store, bounds):
+    daily, months = store.lazy(YEAR).t2m, YEAR.resample(time="MS").max()
+    if bounds:
+        edges = xr.date_range("2019", periods=13, freq="MS").values
+        months[bounds] = ("time", "nv"), np.stack([edges[:-1], edges[1:]], 1)
+        months.time.attrs["bounds"], months.time.encoding["units"] = bounds, "days since 2019-01-01"
+    months.assign(t2m=months.t2m * 0).to_zarr(store.path)
+    store.refuses("has other values|also cover", daily.resample(time="YS").max(), **AUTO)
+    for part in (slice("2019-01", "2019-02"), slice("2019-03", None)):
+        store.write(daily.sel(time=part).resample(time="MS").max(), **AUTO)
+    xr.testing.assert_equal(store.read(), months)
+
+
+def test_a_label_that_the_store_rounds_is_appended_once(store):
+    years = DATA.assign_coords(time=2020 + np.arange(8) / 10)
+    early(years).to_zarr(store.path, encoding={"time": {"dtype": "f4"}})
+    store.write(years.isel(time=[6]), **APPEND)
+    store.refuses("repeat the label", years.isel(time=[6]), **APPEND)
+
+
+def test_a_count_that_statistics_share_changes_only_with_all_of_them(store):
+    whole, masked = (
+        store.lazy(data).t2m.resample(time="MS")
+        for data in (YEAR, YEAR.where(YEAR.time.dt.day > 20))
+    )
+    store.write(whole.agg(["mean", "max"]))
+    store.refuses("t2m_count has other values", masked.mean().rename("t2m_mean"), **AUTO)
+    store.refuses("t2m_count has other values", masked.agg(["min", "sum"]), mode="a")
+    store.refuses("t2m_count", masked.mean().rename("t2m_mean"), compact=True, **AUTO)
+    store.write(whole.mean().rename("t2m_mean"), **AUTO)
+    store.write(masked.agg(["mean", "max"]), mode="r+")
+    assert store.read().t2m_count.max() == 11
+
+
+@pytest.mark.parametrize("is_ours", [False, True])
+def test_a_new_coordinate_is_added_or_refused(store, is_ours):
+    store.write(DATA) if is_ours else DATA.to_zarr(store.path)
+    new = DATA.assign_coords(height=("lat", [120.0, 340, 560]))
+    store.refuses("no coordinate 'height'", new, mode="r+")
+    xr.testing.assert_equal(store.write(new, mode="a"), new)
+    xr.testing.assert_equal(store.read(), new)
+
+
+def test_flagged_values_do_not_become_data(store):
+    flagged = with_attrs("t2m", valid_range=[150.0, 350.0])
+    flagged.t2m[5, 0, 0] = -9999
+    early().to_zarr(store.path)
+    with pytest.raises(gs.GridshiftError, match="-9999"):
+        store.write(late(flagged), **APPEND)
+    store.write(store.lazy(late(flagged), valid_range="apply"), **APPEND)
+    xr.testing.assert_equal(store.read(), flagged.where(flagged > 0))
+
+
+def test_data_does_not_become_flagged(store):
+    early(with_attrs("t2m", valid_max=350.0)).to_zarr(store.path)
+    store.refuses("valid_max", late(DATA + 100), **APPEND)
+    store.write(late(), **APPEND)
+    xr.testing.assert_equal(store.read(), DATA)
+
+
+@pytest.mark.parametrize(
+    ("codec", "spoilt"),
+    [
+        (numcodecs.FixedScaleOffset(280, 100, "f4", "i2"), 700),
+        (numcodecs.FixedScaleOffset(280, 100, "f4", "i2"), np.nan),
+        (numcodecs.AsType("f2", "f4"), 1e6),
+        (numcodecs.Delta("f4"), np.nan),
+        (numcodecs.BitRound(10), None),
+        (numcodecs.Quantize(1, "f4"), None),
+    ],
+    ids=str,
+)
+def test_filters_may_round_a_value_and_not_spoil_it(store, codec, spoilt):
+    data = DATA.fillna(280)
+    encoding = {"t2m": {"filters": [codec], "chunks": (8, 3, 4)}}
+    data.to_zarr(store.path, zarr_format=2, encoding=encoding)
+    if spoilt is not None:
+        store.refuses("cannot hold t2m", early(data.where(data.lat != 0, spoilt)), **AUTO)
+    store.write(early(data + 1), **AUTO)
+    xr.testing.assert_allclose(early(store.read()), early(data + 1), atol=0.2)
+
+
+def test_text_of_netcdf_equals_the_bytes_that_xarray_has_stored(store):
+    names = np.array([b"Abisko", b"Kiruna", "Luleå".encode()])
+    data = DATA.assign_coords(lat=names, kind=np.array(b"sea_ice"))
+    early(data).isel(lat=slice(2)).to_zarr(store.path)
+    store.write(late(data).isel(lat=slice(2)), **APPEND)
+    store.refuses("repeat the label", data.isel(lat=[1]), append_dim="lat")
+    store.write(data.isel(lat=[2]), append_dim="lat")
+    xr.testing.assert_equal(store.read(), data)
+
+
+def test_a_store_with_two_marks_for_missing_values_takes_computed_ones(store):
+    source = store.lazy(DATA, {"t2m": {"missing_value": np.float32(1e20), "_FillValue": None}})
+    store.write(early(source))
+    store.write(late(source) * 1, **APPEND)
+    xr.testing.assert_equal(store.read(), DATA)
+
+
+def test_durations_get_the_units_of_the_store(store):
+    data = DATA.isel(time=slice(5)).assign_coords(time=np.arange(5) * np.timedelta64(12, "h"))
+    early(data).to_zarr(store.path)
+    store.write(late(data), **APPEND)
+    xr.testing.assert_equal(store.read(), data)
+
+
+def test_dates_of_another_calendar_may_have_gaps(store):
+    data = weather(730, (2, 2), calendar="noleap")
+    data.t2m[:, :, 0] = np.nan
+
+    def hottest(row, since):
+        part = store.lazy(data.isel(lat=[row]), {"time": {"units": f"days since {since}-01-01"}})
+        return part.t2m.idxmax("time")
+
+    store.write(hottest(0, 2000))
+    stored = store.write(hottest(1, 2019), append_dim="lat").t2m
+    xr.testing.assert_equal(stored.compute(), data.t2m.idxmax("time"))
+    gridshift("verify", store.path)
+
+
+@pytest.mark.parametrize("start", ["1674", "2258"])
+def test_appends_cross_the_ends_of_numpys_dates(store, start):
+    data = weather(12, (2, 2), start, "YS", use_cftime=True)
+    store.write(early(data))
+    for steps in (slice(4, 8), slice(8, 12)):
+        store.write(data.isel(time=steps) * 0, **APPEND)
+    for steps in (slice(0, 4), slice(4, 12)):
+        store.write(data.isel(time=steps), **AUTO)
+    xr.testing.assert_equal(store.read(), data)
+
+
+@pytest.mark.xfail(reason="arithmetic drops the units", raises=pytest.fail.Exception)
+def test_degrees_celsius_without_units_are_not_appended_to_kelvins(store):
+    early().to_zarr(store.path)
+    store.refuses("units", store.lazy(late()) - 273.15, **APPEND)

@@ -1,0 +1,84 @@
+"""An edit vouches only for the files that it has checked."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import gridshift as gs
+from support import gridshift, tree_hashes
+from support.data.archives import weather, write
+
+DATA = weather(30, (3, 4))
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:Object at")
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "out.zarr"
+
+
+@pytest.fixture
+def edit(path, tmp_path, cluster):
+    """Writes some days to a result of 14, whose second chunk is filled in part."""
+    source = gs.source(write(DATA, tmp_path / "in.zarr", {"time": 10}))
+
+    def edit(start, stop, **how):
+        days = source.isel(time=slice(start, stop)).chunk(time=10)
+        return days.to_zarr(path, cluster=cluster.location, **how)
+
+    edit(0, 14, encoding={"t2m": {"chunks": (10, 3, 4), "shards": None}})
+    return edit
+
+
+@pytest.mark.parametrize("how", [{"append_dim": "time"}, {"region": "auto"}], ids=str)
+@pytest.mark.parametrize("flaw", ["is lost", "is a copy from before"])
+def test_an_edit_does_not_hide_a_damaged_chunk(edit, path, flaw, how):
+    earlier = (chunk := path / "t2m/c/1/0/0").read_bytes()
+    edit(14, 16, append_dim="time")
+    edit(16, 18, append_dim="time")
+    chunk.unlink() if flaw == "is lost" else chunk.write_bytes(earlier)
+    before, start = tree_hashes(path), 18 if "append_dim" in how else 11
+    with pytest.raises(gs.RequestRefused, match=f"t2m/c/1/0/0 {flaw}"):
+        edit(start, start + 1, **how)
+    assert tree_hashes(path) == before
+
+
+def test_a_lost_chunk_is_named_until_a_region_replaces_all_of_it(edit, path):
+    edit(14, 25, append_dim="time")
+    (path / "t2m/c/1/0/0").unlink()
+    edit(25, 30, append_dim="time")
+    assert gridshift("verify", path, status=1)["findings"][0]["key"] == "t2m/c/1/0/0"
+    edit(9, 21, region="auto")
+    gridshift("verify", path)
+    xr.testing.assert_equal(gs.open(path), DATA)
+
+
+def test_an_edit_elsewhere_does_not_adopt_what_xarray_has_appended(edit, path):
+    DATA.isel(time=slice(14, 30)).to_zarr(path, append_dim="time")
+    with pytest.warns(UserWarning, match="ordinary Zarr store"):
+        edit(0, 5, region="auto")
+    gridshift("delete", path, status=2)
+    xr.testing.assert_equal(xr.open_zarr(path), DATA)
+
+
+def test_an_append_does_not_vouch_for_a_changed_label(edit, path):
+    zarr.open_array(path / "time")[0] -= 5
+    with pytest.warns(UserWarning, match="ordinary Zarr store"):
+        edit(14, 20, append_dim="time")
+    gridshift("verify", path, status=2)
+
+
+def test_attributes_that_a_user_has_added_stay_and_so_does_the_result(edit, path):
+    zarr.open_array(path / "t2m").attrs["comment"] = "checked"
+    zarr.consolidate_metadata(path)
+    assert edit(14, 30, append_dim="time").t2m.comment == "checked"
+    gridshift("verify", path)
+
+
+@pytest.mark.xfail(reason="other programs write plain Zarr unconditionally", raises=AssertionError)
+def test_an_append_outlasts_another_program_that_has_the_array_open(edit, path):
+    array = zarr.open_array(path / "t2m")
+    edit(14, 30, append_dim="time")
+    array.attrs["comment"] = "checked"
+    np.testing.assert_array_equal(zarr.open_array(path / "t2m"), DATA.t2m)
