@@ -15,12 +15,12 @@ use crate::{BOOKKEEPING, Destination, Result, StoreWatch, commit::records::layou
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A lock that stays unchanged for this long is taken over.
-const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+const ABANDONED_AFTER: Duration = Duration::from_secs(6);
 /// A holder whose own requests have had no answer for this long sends no heartbeat.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often the lock's creation may fail. An edit that ends removes the lock's folder.
-const MAX_FAILED_CREATIONS: u32 = 4;
+/// How many polls in a row may fail. A long wait makes many requests, and an edit that ends removes the lock's folder.
+const MAX_FAILED_POLLS: u32 = 3;
 /// A lock holds its holder's id and a count of heartbeats.
 const MAX_LOCK_BYTES: u64 = 64;
 
@@ -61,23 +61,24 @@ impl Destination {
         let (key, ours) = (lock_key(), Bytes::from(holder.to_owned()));
         let (mut last_heartbeat, mut changed_at, mut failures) = (None, Instant::now(), 0);
         loop {
-            let asked_at = Instant::now();
-            let heartbeat = self.client.read(&key, MAX_LOCK_BYTES).await?;
-            if heartbeat.as_ref() == Some(&ours) {
-                return Ok(());
-            } else if heartbeat.is_none() {
-                match self.client.put_if_absent(&key, &ours).await {
-                    Ok(true) => return Ok(()),
-                    Ok(false) => {}
-                    Err(error) if error.is_transient() || failures == MAX_FAILED_CREATIONS => {
-                        return Err(error);
-                    }
-                    Err(_) => failures += 1,
+            let poll = async {
+                let asked_at = Instant::now();
+                let Some(heartbeat) = self.client.read(&key, MAX_LOCK_BYTES).await? else {
+                    return self.client.put_if_absent(&key, &ours).await;
+                };
+                let is_ours = heartbeat == ours;
+                if last_heartbeat.as_ref() != Some(&heartbeat) {
+                    (last_heartbeat, changed_at) = (Some(heartbeat), Instant::now());
+                } else if asked_at > changed_at + ABANDONED_AFTER {
+                    self.client.remove(&layout::bookkeeping(), vec![key.clone()]).await?;
                 }
-            } else if heartbeat != last_heartbeat {
-                (last_heartbeat, changed_at) = (heartbeat, Instant::now());
-            } else if asked_at > changed_at + ABANDONED_AFTER {
-                self.client.remove(&layout::bookkeeping(), vec![key.clone()]).await?;
+                Ok(is_ours)
+            };
+            match poll.await {
+                Ok(true) => return Ok(()),
+                Ok(false) => failures = 0,
+                Err(error) if failures == MAX_FAILED_POLLS => return Err(error),
+                Err(_) => failures += 1,
             }
             sleep(POLL_INTERVAL).await;
         }
