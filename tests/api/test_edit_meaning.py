@@ -107,6 +107,12 @@ def test_a_variable_does_not_replace_a_group(store, zarr_format):
     store.refuses("has a group 't2m'", DATA, mode="a")
 
 
+def test_a_variable_does_not_hide_the_groups_of_a_result(store):
+    daily = store.lazy(YEAR).t2m
+    store.write(gs.Dataset({freq: daily.resample(time=freq).max() for freq in ("MS", "YS")}))
+    store.refuses("in groups", daily, mode="a")
+
+
 @pytest.mark.parametrize("region", ["auto", {"time": "auto"}], ids=str)
 @pytest.mark.parametrize("assign", [xr.Dataset.assign, xr.Dataset.assign_coords])
 def test_a_region_moves_no_station_of_another_variable(store, region, assign):
@@ -129,9 +135,12 @@ def test_a_year_does_not_replace_its_january(store, bounds):
     xr.testing.assert_equal(store.read(), months)
 
 
-def test_a_label_that_the_store_rounds_is_appended_once(store):
+@pytest.mark.parametrize(
+    "coding", [{"dtype": "f4"}, {"dtype": "i4", "scale_factor": 0.03}], ids=str
+)
+def test_a_label_that_the_store_rounds_is_appended_once(store, coding):
     years = DATA.assign_coords(time=2020 + np.arange(8) / 10)
-    early(years).to_zarr(store.path, encoding={"time": {"dtype": "f4"}})
+    early(years).to_zarr(store.path, encoding={"time": coding})
     store.write(years.isel(time=[6]), **APPEND)
     store.refuses("repeat the label", years.isel(time=[6]), **APPEND)
 

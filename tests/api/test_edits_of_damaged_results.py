@@ -69,6 +69,16 @@ def test_an_append_does_not_vouch_for_a_changed_label(edit, path):
     gridshift("verify", path, status=2)
 
 
+def test_an_append_follows_one_by_xarray_that_has_removed_an_empty_chunk(edit, path):
+    masked = DATA.copy(deep=True)
+    masked.t2m[10:20] = np.nan
+    masked.isel(time=slice(10, 14)).to_zarr(path, region="auto")
+    masked.isel(time=slice(14, 20)).to_zarr(path, append_dim="time")
+    assert not (path / "t2m/c/1/0/0").exists()
+    with pytest.warns(UserWarning, match="ordinary Zarr store"):
+        xr.testing.assert_equal(edit(20, 30, append_dim="time"), masked)
+
+
 def test_attributes_that_a_user_has_added_stay_and_so_does_the_result(edit, path):
     zarr.open_array(path / "t2m").attrs["comment"] = "checked"
     zarr.consolidate_metadata(path)

@@ -52,11 +52,25 @@ def test_a_correction_in_place_is_computed_again_after_another(store, cluster, m
     xr.testing.assert_equal(add_one().t2m, DATA.t2m[:6] + 1 + 1)
 
 
-def test_an_append_that_reads_a_changing_store_tries_again(store, source, cluster, monkeypatch):
+def test_an_edit_that_reads_a_half_installed_append_tries_again(
+    source, tmp_path, cluster, monkeypatch
+):
     def append(days):
         return source.isel(time=days).to_zarr(store, append_dim="time", cluster=cluster.location)
 
-    once_before(monkeypatch, "splice", lambda: append(slice(6, 9)))
+    def place_during_an_append(*arguments):
+        monkeypatch.undo()
+        earlier = (document := store / "time/zarr.json").read_bytes()
+        append(slice(6, 9))
+        later = document.read_bytes()
+        document.write_bytes(earlier)
+        try:
+            return edit_steps._place(*arguments)
+        finally:
+            document.write_bytes(later)
+
+    DATA.isel(time=slice(6)).to_zarr(store := tmp_path / "out.zarr")
+    monkeypatch.setattr(edit_steps, "_place", place_during_an_append)
     xr.testing.assert_equal(append(slice(9, 12)), DATA)
 
 

@@ -23,7 +23,7 @@ from gridshift.api.schema import (
     merge_parts,
 )
 from gridshift.api.variable import Variable
-from gridshift.edit.placement import Edit, EditMode, Region
+from gridshift.edit.region import Edit, EditMode, Region
 from gridshift.engine.clusters import (
     Cluster,
     NamedCluster,

@@ -15,10 +15,7 @@ import xarray as xr
 from gridshift.edit.coding import comparable
 from gridshift.edit.links import BOUNDS, LABELS, LINKS, all_linked, counts_of, linked
 from gridshift.edit.meaning import check_attributes, has_same_values
-from gridshift.edit.region import Edit as Edit
-from gridshift.edit.region import EditMode as EditMode
-from gridshift.edit.region import Region as Region
-from gridshift.edit.region import region_of
+from gridshift.edit.region import Edit, region_of
 from gridshift.errors import RequestRefused
 
 

@@ -62,7 +62,7 @@ def region_of(edit: Edit, new: xr.Dataset, old: xr.Dataset) -> dict[Hashable, sl
             lacking = "the store" if dim in new.dims else "the new data"
             raise RequestRefused(f"{lacking} has no dimension {dim!r}")
         if dim == edit.append_dim:
-            _check_follows(dim, new, old)
+            check_follows(dim, new, old)
             region[dim] = slice(old.sizes[dim], old.sizes[dim] + new.sizes[dim])
         else:
             region[dim] = _located(dim, new, old) if where == "auto" else _given(dim, where, old)
@@ -76,15 +76,13 @@ def region_of(edit: Edit, new: xr.Dataset, old: xr.Dataset) -> dict[Hashable, sl
     return region
 
 
-def _check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
+def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
     """Refuses labels that the store has, or that would break the order of its own."""
     if (dim in new.indexes) != (dim in old.indexes):
         raise RequestRefused(f"only one of the store and the new data has labels along {dim}")
     if dim not in new.indexes:
         return
     added, stored = _labels(dim, new, old)
-    if stored.dtype.kind == "f" and added.dtype.kind in "iuf":
-        added = added.astype(old[dim].dtype)  # As the store will hold them.
     joined = stored.append(added) if len(stored) else added
     repeats = added[joined.duplicated()[len(stored) :]]
     if len(repeats):

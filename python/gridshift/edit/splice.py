@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, cast
 
 import numpy as np
+import xarray as xr
 import zarr
 from zarr.core.sync import collect_aiterator
 from zarr.storage import StorePath
@@ -20,6 +21,7 @@ from gridshift.edit.filters import are_kept, lossy_codecs
 from gridshift.edit.opened import Opened, has_unequal_chunks
 from gridshift.edit.patch import DOCUMENTS, Patch, read_document
 from gridshift.edit.placement import Placement
+from gridshift.edit.region import check_follows
 from gridshift.errors import RequestRefused
 
 _MAX_BLOCK_BYTES = 128 << 20
@@ -27,7 +29,7 @@ _MAX_BLOCK_BYTES = 128 << 20
 _MAX_BYTES_AT_ONCE = 1 << 30
 
 
-def check_fits(placement: Placement, new: Opened, old: Opened) -> None:
+def check_fits(placement: Placement, new: Opened, old: Opened, append_dim: str | None) -> None:
     """Refuses what can be refused before any value is computed."""
     if placement.added and has_unequal_chunks(new.store):
         raise RequestRefused("a new variable needs chunks of one length\n  Give chunk a number.")
@@ -39,7 +41,10 @@ def check_fits(placement: Placement, new: Opened, old: Opened) -> None:
             )
     for name in placement.written:
         if name in new.decoded.coords and not old.coding(name).is_same_as(new.coding(name)):
-            old.coding(name).convert(new.stored.variables[name].values, new.coding(name))
+            numbers = old.coding(name).convert(new.stored.variables[name].values, new.coding(name))
+            if name == append_dim:  # The store may round a new label to one that it has.
+                rounded = xr.Dataset({name: old.coding(name).decode(numbers).values})
+                check_follows(name, rounded, old.decoded)
 
 
 def splice(patch: Patch, placement: Placement, new: Opened, old: Opened) -> None:

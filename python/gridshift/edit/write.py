@@ -27,8 +27,8 @@ from gridshift.edit.placement import Placement, place
 from gridshift.edit.region import Edit
 from gridshift.edit.splice import check_fits, splice
 from gridshift.edit.target import Target, root_of
-from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled
-from gridshift.result.store import store_of
+from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
+from gridshift.result.store import claim_at, store_of
 
 _MAX_ATTEMPTS = 1000
 _MAX_ATTEMPTS_WITHOUT_WINNER = 32
@@ -182,7 +182,13 @@ def _place(
     old = Opened.any_store(target.group() if through is None else through)
     new = new.named_like(old, variables)
     placement = place(edit, new.decoded, variables, old.decoded, is_computed=through is not None)
-    check_fits(placement, new, old)
+    check_fits(placement, new, old, edit.append_dim)
+    # `gridshift.open` shows the groups of a result only while its root has no variable.
+    if target.version and not old.stored.variables and claim_at(target.location):
+        raise RequestRefused(
+            "the result has its variables in groups, and cannot be changed in part\n"
+            '  Bring it up to date with mode="update".'
+        )
     return placement, new, old
 
 
