@@ -122,8 +122,18 @@ fn choose(
         grids.iter().zip(axes).map(|(grids, axis)| common(grids, &axis.range)).collect();
 
     let largest_chunk = large.iter().map(|input| input.largest_chunk_elements()).max().unwrap_or(0);
-    let once = elements_read(&large, &boxes);
     let max_elements = max_elements(largest_chunk);
+    // Along an axis that no input has, all are only repeated, so a box may end anywhere.
+    for (at, axis) in axes.iter().enumerate() {
+        if inputs.iter().flat_map(|input| &input.axes).all(|own| own.along != Some(at)) {
+            let others = boxes.iter().enumerate().filter(|(other, _)| *other != at);
+            let repeats = (max_elements / product(others.map(|(_, edges)| longest(edges)))).max(1);
+            check_count(&axis.dim, "input chunks", axis.len().div_ceil(repeats))?;
+            boxes[at] =
+                axis.range.clone().step_by(repeats as usize).chain([axis.range.end]).collect();
+        }
+    }
+    let once = elements_read(&large, &boxes);
     let are_too_large =
         |boxes: &[Edges]| product(boxes.iter().map(|edges| longest(edges))) > max_elements;
     let joins = may_join && are_too_large(&boxes);

@@ -162,7 +162,8 @@ fn boxes_along(
 }
 
 /// For each of `inputs`, the `slices` with boxes of that input's own chunks as their input chunks.
-/// Along an axis that it lacks, an input is repeated in the shortest chunks that any input has there.
+/// Along an axis that it lacks, an input is repeated in the shortest chunks that any input has there, or
+/// if none has the axis, in single elements.
 ///
 /// A batch has as many boxes as would fit if all were the largest. So all are made about that large,
 /// or a batch would be one map, and send each tile a few values.
@@ -173,7 +174,7 @@ pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<
             let others = inputs.iter().flat_map(|other| &other.axes).filter(is_along);
             let shortest = || others.min_by_key(|own| own.longest_chunk());
             let Some(own) = input.axes.iter().find(is_along).or_else(shortest) else {
-                return vec![1];
+                return vec![1; length(&slice.footprint) as usize];
             };
             let wanted = own.shifted(&slice.footprint);
             let clipped = |chunk| {
