@@ -45,6 +45,9 @@ def longest_and_count(both, code, dim="time"):
         ("x.drop_sel(time=['2000-02-29', '2000-12-31'])", (1461, 3)),
         ("x.isel(time=[0, 1, 5, 9, 13, 17])", (2, 5)),
         ("x.isel(time=slice(None, None, 7))", (261, 1)),
+        ("x.isel(time=[9, 292])", (1, 2)),
+        ("x.isel(time=[9, 139, 292])", (1, 3)),
+        ("x.isel(time=[30, 59, 90, 120])", (4, 1)),
         ("x.isel(time=slice(0, 4)).assign_coords(time=x.time.values[[9, 10, 11, 20]])", (3, 2)),
         (f"{SUMMERS}.drop_vars('time')", (460, 1)),
         (

@@ -9,6 +9,8 @@ use crate::{Labels, Period};
 
 /// The distances of neighbours, in steps. Months, dekads and pentads vary by less.
 const NEIGHBOURS: Range<f64> = 0.75..1.25;
+/// By how much the distances of a stride may differ, in steps. Dates that are stored as floats are rounded.
+const STRIDE_TOLERANCE: f64 = 1e-3;
 /// The least distance across a missing step, in steps. From 1 January to 1 March is 59/31.
 const MIN_GAP: f64 = 1.75;
 /// The days that a series of 365 days a year leaves out of a leap year, counted from 0: 29 February,
@@ -33,10 +35,28 @@ impl Labels {
         Some(*all.select_nth_unstable_by(middle, |a, b| a.abs().total_cmp(&b.abs())).1)
     }
 
+    /// Whether the labels at `indices` are a stride: at least two of their distances, and at least half,
+    /// are the same `step`. Months, which differ by up to three days, count as equally long.
+    fn is_stride(&self, indices: &Range<u64>, step: f64) -> bool {
+        let is_whole_months = |index: u64| {
+            let Self::Times(times) = self else { return false };
+            let day = |at, ahead| times.calendar.date(day_of(times.instant(at)) + ahead).day;
+            // The ends of two months are followed by the same day.
+            (0..2).any(|ahead| day(index - 1, ahead) == day(index, ahead))
+        };
+        let is_one_step = |&index: &u64| {
+            let excess = (self.distance_to(index) - step).abs();
+            excess < STRIDE_TOLERANCE * step.abs()
+                || excess <= (3 * DAY) as f64 && is_whole_months(index)
+        };
+        let later = indices.clone().skip(1);
+        later.clone().filter(is_one_step).count() >= later.count().div_ceil(2).max(2)
+    }
+
     /// Those of `indices` before which steps are missing, except where a group begins anyway.
     ///
-    /// If the labels were picked from a `whole`, and two of them are neighbours there, they have its
-    /// step. The error is an index whose label is neither the next step nor after a gap.
+    /// Labels that were picked from a `whole` have its step, unless they are a stride, of which no two
+    /// are neighbours there. The error is an index whose label is neither the next step nor after a gap.
     pub fn gaps(
         &self,
         indices: &Range<u64>,
@@ -47,8 +67,11 @@ impl Labels {
         let has_step = |step: &f64| {
             later.clone().any(|index| NEIGHBOURS.contains(&(self.distance_to(index) / step)))
         };
-        let inherited = whole.and_then(|whole| whole.step(&(0..whole.count()))).filter(has_step);
-        let Some(step) = inherited.or_else(|| self.step(indices)) else { return Ok(Vec::new()) };
+        let own = self.step(indices);
+        let inherited = (whole.and_then(|whole| whole.step(&(0..whole.count()))))
+            .filter(|step| has_step(step) || !own.is_some_and(|own| self.is_stride(indices, own)))
+            .map(|step| own.filter(|_| !has_step(&step)).map_or(step, |own| step.copysign(own)));
+        let Some(step) = inherited.or(own) else { return Ok(Vec::new()) };
         let times = if let Self::Times(times) = self { Some(times) } else { None };
         let absent_days = LazyCell::new(|| match whole.unwrap_or(self) {
             Self::Times(all) => all.absent_leap_days(),
@@ -144,6 +167,8 @@ mod tests {
         };
         assert_eq!(of_picks(&[0, 1, 8, 15]), Ok(vec![2, 3]));
         assert_eq!(of_picks(&[1, 8, 15, 29]), Ok(vec![3]));
+        assert_eq!(of_picks(&[1, 8, 16, 25]), Ok(vec![1, 2, 3]));
+        assert_eq!(of_picks(&[25, 16, 8, 1]), Ok(vec![1, 2, 3]));
     }
 
     #[test]
