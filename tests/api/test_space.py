@@ -205,6 +205,10 @@ def test_a_list_on_an_unusual_grid_takes_each_part_once(cluster, tmp_path, grid,
         (range(-180, 180, 30), "120..220", [120, 150, -180, -150]),
         (range(-180, 180, 10), "350..370", [-10, 0, 10]),
         (range(-180, 180, 90), "0..360", [0, 90, -180, -90]),
+        (range(0, 360, 90), "-100..", [270, 0, 90, 180]),
+        (range(0, 360, 90), "..-30", [180, 270]),
+        (range(-180, 180, 90), "..280", [0, 90, -180, -90]),
+        (range(-180, 180, 90), "200..", [-90, 0]),
         (range(0, 360, 30), "nearest:-70", [300]),
         (range(-180, 180, 30), "nearest:290", [-60]),
     ],
@@ -218,7 +222,9 @@ def test_longitudes_of_another_convention_are_refused_with_their_spelling(
     assert xr.open_zarr(tmp_path / "out").lon.values.tolist() == lon
 
     method, _, ends = wanted.rpartition(":")
-    at = float(ends) if method else slice(*map(float, ends.split("..")))
+    at = (
+        float(ends) if method else slice(*(float(end) if end else None for end in ends.split("..")))
+    )
     with pytest.raises(gridshift.RequestRefused, match="the grid's longitudes run from"):
         gridshift.source(path).x.sel(lon=at, method=method or None).compute()
     for several in ([grid[1], at], xr.DataArray([at, grid[1]], dims="station")) if method else ():

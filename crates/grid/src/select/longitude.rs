@@ -82,21 +82,8 @@ fn turned(degrees: f64, turns: i32) -> f64 {
 /// All the turns that can bring one of [`degrees`] to another.
 const TURNS: Range<i32> = -6..7;
 
-/// A warning if `sel` is an open range whose end follows another convention than the `labels`.
-pub fn longitude_warning(sel: &Sel, labels: &Labels) -> Option<String> {
-    let (LabelQuery::Between(Some(end), None) | LabelQuery::Between(None, Some(end))) = &sel.wanted
-    else {
-        return None;
-    };
-    let grid = Longitudes::of(labels, 0..labels.count())?;
-    let end = degrees(end).filter(|end| !grid.spans(*end))?;
-    let is_inside = |alias| grid.west() < alias && alias < grid.east();
-    (TURNS.map(|turns| turned(end, turns)).any(is_inside))
-        .then(|| format!("{sel} selects all the longitudes of the grid"))
-}
-
 /// Why `sel` is refused, and what to write, if it names longitudes in another convention than the
-/// `labels` at `indices`, and so would miss some of them (journal 1144).
+/// `labels` at `indices`, and so would select others (journal 1144).
 pub(super) fn other_convention(
     sel: &Sel,
     labels: &Labels,
@@ -108,6 +95,20 @@ pub(super) fn other_convention(
             let (first, last) = (degrees(first)?, degrees(last)?);
             let ranges = grid.ranges_of_box(first.min(last), first.max(last))?;
             ("a part of this box would be left out", "a list or a mask", ranges)
+        }
+        LabelQuery::Between(Some(end), None) | LabelQuery::Between(None, Some(end)) => {
+            // From -180, and up to 360, lies the whole globe in any convention.
+            let is_a_part = |end: &f64| -TURN / 2.0 < *end && *end < TURN;
+            let end = degrees(end).filter(|end| is_a_part(end) && !grid.spans(*end))?;
+            let mut aliases = TURNS.map(|turns| turned(end, turns));
+            let alias = aliases.find(|alias| grid.west() < *alias && *alias < grid.east())?;
+            let spelling = match sel.wanted {
+                LabelQuery::Between(None, _) if end > alias => format!("0..,..{alias}"),
+                LabelQuery::Between(None, _) => format!("180..{alias}"),
+                _ if end < alias => format!("{alias}..,..180"),
+                _ => format!("{alias}..0"),
+            };
+            ("this range would not end at that meridian", "a list or a mask", spelling)
         }
         LabelQuery::Nearest(label) => {
             let wanted = degrees(label).filter(|wanted| !grid.spans(*wanted))?;

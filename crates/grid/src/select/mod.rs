@@ -7,7 +7,7 @@ use std::{cmp::Ordering, ops::Range};
 
 use self::longitude::{ACROSS_THE_SEAM, other_convention};
 pub use self::{
-    longitude::{is_longitude, longitude_warning, on_the_grid},
+    longitude::{is_longitude, on_the_grid},
     selector::{Isel, LabelQuery, Sel},
 };
 

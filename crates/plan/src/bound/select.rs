@@ -33,19 +33,11 @@ pub(super) fn bind(
     let (mut arrays, mut done) = (input.to_vec(), BTreeMap::new());
     for array in &mut arrays {
         let Some(axis) = array.axis(graph, dim) else { continue };
-        let labels = graph.labels(axis);
-        let longitudes = labels.filter(|_| graph.is_longitude(axis, dim));
         let listed = pieces(operator, graph, axis)?;
         let is_list = listed.is_some();
         let selections = listed.unwrap_or_else(|| vec![operator.selection()]);
         let each = selections.iter().map(|selection| positions(graph, axis, selection));
         let mut ranges = each.collect::<Result<Vec<_>, _>>()?;
-        let warnings = selections.iter().filter_map(|selection| match selection {
-            Selection::ByLabel(sel) => select::longitude_warning(sel, longitudes?),
-            Selection::ByIndex(_) => None,
-        });
-        let warnings: Vec<_> = warnings.collect();
-        graph.warnings.extend(warnings);
         if is_list {
             check_count(dim, "selected elements", total(ranges.iter().map(length)))?;
             check_disjoint(operator, &ranges)?;
