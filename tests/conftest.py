@@ -110,6 +110,12 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture(autouse=True)
+def no_internal_errors(monkeypatch):
+    """A job would hide an internal error of `compute` in memory, by giving the right values."""
+    monkeypatch.setattr("gridshift.result.in_memory.warn_of_internal_error", pytest.fail)
+
+
 @pytest.fixture
 def new_both(cluster, tmp_path):
     """`new_both(name=dataset)` stores archives, to run the same code on xarray and on Gridshift."""

@@ -121,6 +121,9 @@ enum Command {
     /// Print which of some results a web server shows as an input, for the Python package
     #[command(hide = true)]
     FindInput(results::FindInputCommand),
+    /// Print units in one spelling, for the Python package
+    #[command(hide = true)]
+    SpellUnits(commands::units::SpellUnitsCommand),
     /// Read a source's metadata for a node, in a sandboxed child process
     #[command(name = gridshift_cluster::SANDBOX_SUBCOMMAND, hide = true)]
     Sandbox,
@@ -188,6 +191,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
         Command::Delete(delete) => delete.execute(output).await,
         Command::Share(share) => share.execute(output).await,
         Command::FindInput(find) => find.execute(output).await,
+        Command::SpellUnits(spell) => Ok(spell.execute(output)),
         Command::Edit(edit) => edit.execute(output).await,
         Command::Snapshot(snapshot) => snapshot.execute(output).await,
         Command::Synth(synth) => synth.execute(output).await,

@@ -10,7 +10,7 @@ use crate::{
     join::Stores,
     kerchunk,
     literal::{self, LiteralCatalog},
-    netcdf,
+    netcdf, pins,
     source::JoinedCatalog,
     synthetic::SyntheticCatalog,
     virtual_zarr::{VirtualCatalog, VirtualStore},
@@ -54,6 +54,9 @@ pub async fn open_catalog(
     joined.label_times(query).await?;
     joined.read_new_indexes(query).await?;
     joined.schema().check_units(query)?;
+    if let Some(plan) = &query.pinning_plan {
+        Box::pin(pins::check(&joined, plan)).await?;
+    }
     Ok(Box::new(joined))
 }
 

@@ -28,7 +28,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_failure::Failure;
-use gridshift_formats::{CatalogQuery, ResultSink, ZarrSink, attachments_of, open_catalog};
+use gridshift_formats::{CatalogQuery, attachments_of, open_catalog, preview};
 use gridshift_plan::{LogicalPlan, PhysicalPlan, SubShuffle};
 use gridshift_scheduler::{CommitTally, JobPlan};
 use gridshift_storage::{Counts, Location, RecentSince};
@@ -133,7 +133,7 @@ impl Question {
         if let Err(declined) = sizing::check_totals(&physical, budget) {
             return Ok(Err(declined));
         }
-        let metadata = ZarrSink.metadata(&*catalog, &physical).await?;
+        let metadata = preview(&*catalog, &physical).await?;
         // The descriptors now also cover the coordinates that were copied into the result.
         let mut plan = JobPlan::bind(&*catalog, physical, &stores)?;
         if plan.has_tables() {

@@ -48,8 +48,9 @@ mod view;
 mod weighting;
 
 pub use bound::{
+    OutputLabels,
     graph::AxisRole,
-    label_digests,
+    output_labels, pinned_coordinates, pins_coordinates,
     recipe::recipes,
     scan::{SCALAR_AXIS, is_scalar},
     write::ResultArray,

@@ -9,18 +9,20 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from gridshift import engine
+from gridshift.api import label_notes
 from gridshift.api.indexers import as_names
 from gridshift.api.lineage import have_a_common_lineage
-from gridshift.api.reindex import Reindexing
-from gridshift.api.stack import check_stacks_agree
+from gridshift.api.reindex import (
+    DoubtfulLabels,
+    Reindexing,
+    check_dates_differ_by_more_than_rounding,
+    check_stacked_cells,
+)
 from gridshift.errors import RequestRefused
 
 _CONCURRENT_DESCRIPTIONS = 8
 """How many arrays the engine is asked about at once."""
-
-
-class _RoundedPart(RequestRefused):
-    """One array has a part of another's labels, in another precision. The engine cannot tell."""
 
 
 def align(
@@ -61,9 +63,11 @@ def with_common_labels(
     """Like `align`, but an array without labels along a dimension gets none."""
     places = [at for at, operand in enumerate(objects) if _is_array(operand)]
     arrays = [objects[at] for at in places]
-    check_stacked_cells(arrays, join, as_names(exclude))
+    if join != "override":
+        check_stacked_cells(arrays, as_names(exclude))
     if not (dims := _doubtful_dims(arrays, as_names(exclude))):
         return objects
+    arrays = with_one_date_type(arrays, dims)
     frames = [_labels_of(template, dims) for template in templates_of(arrays)]
     try:
         labels = xr.align(*frames, join=join)
@@ -71,9 +75,10 @@ def with_common_labels(
         raise RequestRefused(f"cannot align: {error}") from error
     if join != "override":
         check_differ_by_more_than_rounding(frames)
+        check_have_same_units(arrays, dims)
     changed = {
-        at: with_labels(objects[at], frame, wanted, join, fill_value)
-        for at, frame, wanted in zip(places, frames, labels, strict=True)
+        at: with_labels(array, frame, wanted, join, fill_value)
+        for at, array, frame, wanted in zip(places, arrays, frames, labels, strict=True)
     }
     return tuple(changed.get(at, operand) for at, operand in enumerate(objects))
 
@@ -81,21 +86,70 @@ def with_common_labels(
 def for_arithmetic(operands: Sequence[Any], join: str | None = None) -> Sequence[Any]:
     """`operands`, aligned as xarray's operators do. If that fails, the engine will say why."""
     join = join or xr.get_options()["arithmetic_join"]  # type: ignore[no-untyped-call]
-    check_stacked_cells(operands, join, ())  # The engine does not know those of a concatenation.
+    if join != "override":
+        check_stacked_cells(operands)  # The engine does not know those of a concatenation.
     try:
         return with_common_labels(operands, join)
-    except _RoundedPart:
+    except DoubtfulLabels:
         raise
     except ValueError:  # Also for dates that xarray cannot decode.
         return operands
 
 
-def check_stacked_cells(arrays: Sequence[Any], join: Any, excluded: Collection[str]) -> None:
-    """Refuses lazy `arrays` that `join` would have to align along a stacked dimension."""
-    lazy = (array for array in arrays if isinstance(array, Reindexing) and join != "override")
-    check_stacks_agree(
-        (variable for array in lazy for variable in array._written.values()), excluded
-    )
+def with_one_date_type(arrays: Sequence[Any], names: Collection[str]) -> list[Any]:
+    """`arrays`, whose dates of one calendar have one type in each of the coordinates `names`.
+
+    A run to 2300 has dates of cftime, and the historical run before it has NumPy's.
+    """
+    arrays, templates = list(arrays), templates_of(arrays)
+    for name in names:
+        labels = {at: own[name] for at, own in enumerate(templates) if name in own.coords}
+        if date_type := label_notes.common_date_type(*map(np.asarray, labels.values())):
+            for at in (at for at in labels if labels[at].dtype.kind == "M"):
+                if isinstance(arrays[at], Reindexing):
+                    arrays[at] = arrays[at]._noting({name: date_type})
+                else:
+                    dates = label_notes.as_dates(labels[at].values, date_type)
+                    arrays[at] = arrays[at].assign_coords({name: (labels[at].dims, dates)})
+    return arrays
+
+
+def check_have_same_units(
+    arrays: Sequence[Any], names: Collection[Any] | None = None, even_if_equal: bool = False
+) -> None:
+    """Refuses `arrays` whose coordinates `names`, by default their indexes, have other units.
+
+    xarray would join the bare numbers. Where those are all equal, an attribute is merely wrong.
+    """
+    names = _doubtful_dims(arrays, ()) if names is None else names
+    templates = templates_of(arrays) if names else []
+    for name in names:
+        labels = [
+            template.coords.variables[name]
+            for array, template in zip(arrays, templates, strict=True)
+            if name in template.coords
+            and "units" in template.coords.variables[name].attrs
+            and not _is_recomputed(array, name)
+        ]
+        units = sorted({str(own.attrs["units"]) for own in labels})
+        if units[1:] and (
+            even_if_equal or any(not np.array_equal(own, labels[0]) for own in labels)
+        ):
+            spelled = engine.call("spell-units", *(f"--units={own}" for own in units))["units"]
+            if len({*spelled} - {None}) > 1:
+                raise DoubtfulLabels(
+                    f"the labels of {name} have different units: {' and '.join(map(repr, units))}\n"
+                    "  Convert them with assign_coords, and give them the same units."
+                )
+
+
+def _is_recomputed(array: Any, name: str) -> bool:
+    """Whether the coordinate `name` may have been converted, which leaves its old units."""
+    if not isinstance(array, Reindexing):  # In xarray, arithmetic drops the encoding from a file.
+        read = array.coords.variables.values()
+        return any(labels.encoding for labels in read) and not array[name].encoding
+    notes = (label_notes.note_of(variable.node, name) for variable in array._written.values())
+    return label_notes.RECOMPUTED in notes
 
 
 def templates_of(arrays: Sequence[Any]) -> list[Any]:
@@ -133,8 +187,11 @@ def check_differ_by_more_than_rounding(frames: Sequence[xr.Dataset]) -> None:
     """Refuses one grid in two precisions. xarray would keep the few labels that are equal in both,
     or interleave the two, and say nothing."""
     first: dict[Any, np.ndarray] = {}
+    dates: dict[Any, Any] = {}
     of_type: dict[Any, dict[Any, np.ndarray]] = {}
     for dim, index in (pair for frame in frames for pair in frame.indexes.items()):
+        if index.dtype.kind == "M" and not index.equals(dates.setdefault(dim, index)):
+            check_dates_differ_by_more_than_rounding(dim, dates[dim], index)
         if index.dtype.kind != "f" or index.size < 2:
             continue
         ours, theirs = first.setdefault((dim, index.size), index.values), index.values
@@ -145,7 +202,7 @@ def check_differ_by_more_than_rounding(frames: Sequence[xr.Dataset]) -> None:
             )
         of_type.setdefault(dim, {})[theirs.dtype.name] = theirs
         if _overlap_once_rounded(**of_type[dim]):
-            raise _RoundedPart(
+            raise DoubtfulLabels(
                 f"some labels of {dim} differ only by rounding to float32\n"
                 '  Give one array those of the other, with reindex_like(other, method="nearest", '
                 "tolerance=1e-4)."

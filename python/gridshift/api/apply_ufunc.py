@@ -160,7 +160,9 @@ class _Call:
     def __init__(self, signature: _Signature, args: Sequence[Any]) -> None:
         # An argument that is in memory meets the lazy ones by position.
         held = {dim for arg in args if isinstance(arg, xr.DataArray) for dim in arg.dims}
-        args = [arg._pinned(held) if isinstance(arg, DataArray) else arg for arg in args]
+        args = [
+            arg._meeting(*args)._pinned(held) if isinstance(arg, DataArray) else arg for arg in args
+        ]
         self._signature, self._args = signature, args
         self._lazy = [arg for arg in args if isinstance(arg, DataArray)]
         if not self._lazy:

@@ -5,12 +5,14 @@ from __future__ import annotations
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 
-from gridshift.api.logical_plan import Node
+from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.origins import origin_of
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
 _ADVICE = "\n  Call chunk just before map_blocks. Lengths count from the first element."
+_BY_PARTS = "by parts"
+"""In place of a rule: Dask would cut the dimension where the pieces that it was made of end."""
 
 
 def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -> list[Variable]:
@@ -27,6 +29,21 @@ def with_xarrays_chunks(variables: Sequence[Variable], whole: Collection[str]) -
                 raise RequestRefused(
                     f"{dim} was selected or grouped after its chunks were set{_ADVICE}"
                 )
+            if rule == _BY_PARTS and dim not in whole:
+                raise RequestRefused(
+                    f"{dim} was concatenated or stacked from arrays that have chunks{_ADVICE}"
+                )
+        if len({rule for rule, *_ in found}) > 1 and dim not in whole:
+            # Dask cuts the result wherever any operand is cut.
+            (cut, *others) = {
+                None if is_changed and isinstance(rule, int) else rule
+                for rule, is_changed, _ in found
+                if rule != "all"
+            }
+            if others or cut is None:
+                raise RequestRefused(f"the operands have different chunks along {dim}{_ADVICE}")
+            rules[dim] = cut
+            continue
         if not found or dim in whole or not all(is_inherited for *_, is_inherited in found):
             continue
         (rule, *others) = {
@@ -69,13 +86,27 @@ def _chunks_along(
         earlier_name = next((old for old, new in names.items() if new == dim), dim)
         if change.get("expand", {}).get("dim") != dim:
             yield from _chunks_along(earlier_name, node.inputs[0], seen, is_changed)
+    elif node.op == "concat" and fields["dim"] == dim:
+        if any(_has_chunks(earlier) for earlier in with_all_inputs(node.inputs)):
+            yield _BY_PARTS, is_changed, False
+    elif node.op == "take" and fields["dim"] == dim and fields["positions"].keys() != {dim}:
+        for old in fields["positions"]:
+            if any(rule != "all" for rule, *_ in _chunks_along(old, node.inputs[0], set())):
+                yield _BY_PARTS, is_changed, False
     elif node.op == "sparse_weights":
         if all(dim not in dict(matrix["to"]) for matrix in fields["matrices"]):
             yield from _chunks_along(dim, node.inputs[0], seen, is_changed)
-    elif dim not in fields.get("over", ()) or fields.get("grouping"):
+    elif dim not in fields.get("over", ()) or fields.get("grouping") or fields.get("blocks"):
+        is_changed |= dim in (fields.get("blocks") or ())
         if node.op == "take" or (node.op == "select" and "digest" not in fields["by"]):
             is_changed |= fields["dim"] == dim
         elif grouping := fields.get("grouping"):
             is_changed |= grouping["dim"] == dim
         for earlier in node.inputs:
             yield from _chunks_along(dim, earlier, seen, is_changed)
+
+
+def _has_chunks(node: Node) -> bool:
+    """Whether xarray would have a Dask array from `node` on."""
+    origin = origin_of(node)
+    return node.op == "rechunk" or bool(origin and origin.chunks)

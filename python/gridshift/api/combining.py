@@ -55,6 +55,17 @@ class Combining(Stacking):
         broadcast: Self = ours._each(repeated)._with_coordinates(labels)
         return broadcast.transpose(*sizes)
 
+    def _where_dropping(self, cond: Any, other: Any) -> Self:
+        if not isinstance(cond, xr.DataArray):
+            raise RequestRefused(
+                "where can drop labels only by a condition that is an xarray.DataArray\n"
+                "  Compute the condition first, or leave out drop."
+            )
+        self, cond = with_common_labels([self, cond], "inner")
+        kept = {str(dim): cond.any(set(cond.dims) - {dim}).values for dim in cond.dims}
+        dropped: Self = self.where(cond, other).isel(kept)
+        return dropped
+
     def _with_equal_labels(self, other: Any) -> tuple[Any, ...]:
         return tuple(with_common_labels([self, other], "exact"))
 

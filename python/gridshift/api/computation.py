@@ -11,7 +11,7 @@ from typing import Any, Literal, Unpack
 import xarray as xr
 
 from gridshift import engine, stores
-from gridshift.api import logical_plan
+from gridshift.api import label_notes, logical_plan
 from gridshift.api.edits import edit_store
 from gridshift.api.estimate import Plan
 from gridshift.api.opened import check_have_their_units
@@ -107,7 +107,8 @@ class Computation(Request):
         if isinstance(cluster, NamedCluster):
             temp_store = temp_store or cluster.temp_store
         with temporary_store(temp_store, cluster) as dest:
-            self._start(dest, cluster, options).wait(progress)
+            plan, _ = self._split_undecoded(options)
+            self._start(dest, cluster, options, plan=plan).wait(progress)
             stored, planned = _open_groups(dest), self._describe().parts
             parts = self._parts(stored, only_requested=True)
             parts = {path: _as_if_compact(part, planned[path]) for path, part in parts.items()}
@@ -124,7 +125,7 @@ class Computation(Request):
         check_have_their_units(
             logical_plan.with_all_inputs(own.node for own in self._written.values())
         )
-        plan, flags = self._split(options | WHOLE_AND_COMPACT)
+        plan, flags = self._split_undecoded(options | WHOLE_AND_COMPACT)
         limit = _MAX_INPUT_BYTES if cluster is None else _MAX_INPUT_BYTES_BESIDE_CLUSTER
         flags += engine.flags({"max_input": limit, "functions": cluster is None})
         return in_memory.computed(self._source, plan, flags, progress)
@@ -341,7 +342,7 @@ def _overwrites(mode: str) -> bool:
 
 
 def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
-    """`part` with extremes of float32 in that type, and without mention of its counts.
+    """`part` with the `planned` types of extremes and labels, and without mention of its counts.
 
     The job itself is not compact, since cached and precomputed results could not serve it then.
     """
@@ -350,7 +351,7 @@ def _as_if_compact(part: xr.Dataset, planned: xr.Dataset) -> xr.Dataset:
             part[name] = part[name].astype("float32", copy=False)
         if "ancillary_variables" not in array.attrs:
             part[name].attrs.pop("ancillary_variables", None)
-    return part
+    return label_notes.as_noted(part, label_notes.notes_for(planned.coords.variables))
 
 
 def _open_groups(result: Stored, chunks: Any = None) -> dict[str, xr.Dataset]:

@@ -15,9 +15,10 @@ import xarray as xr
 from gridshift.api import alignment, logical_plan
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.operands import LITERAL_NAME, literal
-from gridshift.api.reindex import are_same, fill_values, gap
+from gridshift.api.reindex import are_same, check_stacked_cells, fill_values, with_gaps
+from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
-from gridshift.api.variable import Variable, concatenated, in_one_source
+from gridshift.api.variable import Variable, in_one_source
 from gridshift.errors import RequestRefused
 
 _LENGTH = "length of the part"
@@ -49,6 +50,8 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         raise RequestRefused("none of the parts is lazy\n  Use xarray.concat.")
     if options.get("data_vars") == "different":
         raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
+    names = {name for template in alignment.templates_of(parts) for name in template.coords}
+    parts = alignment.with_one_date_type(parts, names)
     templates = alignment.templates_of(parts)
     name, labels, corner = _as_in_xarray(templates, dim, fill_value, options)
     for key, coordinate in labels.coords.items():
@@ -57,12 +60,15 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
                 f"{key} is a dimension of one part, and another coordinate of another\n"
                 "  Drop that coordinate first."
             )
-    alignment.check_stacked_cells(parts, options.get("join"), [name])
     frames = [
         template.coords.to_dataset().drop_dims(name, errors="ignore") for template in templates
     ]
     if options.get("join") != "override":
+        check_stacked_cells(parts, [name])
         alignment.check_differ_by_more_than_rounding(frames)
+        alignment.check_have_same_units(parts, labels.indexes.keys() - {name})
+    along = [key for key, coordinate in labels.coords.items() if name in coordinate.dims]
+    alignment.check_have_same_units(parts, along, even_if_equal=True)
     lazy = [
         _lazy(
             alignment.with_labels(
@@ -131,7 +137,7 @@ def _pinned(part: Any, labels: xr.Dataset) -> Any:
     """`part`, which the engine refuses to read unless it still has the `labels` that it gave."""
     if not isinstance(part, Lazy):
         return part
-    pinned = part._pinned(labels.dims)
+    pinned = part._pinned(labels.dims, labels.coords)
     described = pinned._describe()
 
     def with_selected(name: str, variable: Variable) -> Variable:
@@ -176,11 +182,18 @@ class _Joiner:
                 )
             return variables[having[0]]
         arrays = [self._templates[at][name] if name else self._templates[at] for at in having]
+        if len({str(plain_attributes(coding_in(array.attrs))) for array in arrays}) > 1:
+            raise RequestRefused(
+                "the attributes of the parts pack or mask them differently\n"
+                "  Open them with mask_and_scale=True, or assign such attributes to the result."
+            )
         dtype = max((array.dtype for array in arrays), key=lambda dtype: dtype.kind == "f")
-        each = [self._stretch(at, name, variables.get(at), dtype) for at in range(len(self._parts))]
-        joined = concatenated(each, self._dim).transposed([*map(str, expected.dims)])
+        each = [self._stretch(at, variables.get(at)) for at in range(len(self._parts))]
+        joined = with_gaps(each, self._dim, fill_values([name], self._fill_value).get(name), dtype)
+        keeps_attributes = joined.node.op == "concat" and 0 in variables and variables[0].source
+        joined = joined.transposed([*map(str, expected.dims)])
         attributes = self._with_true_units(expected.attrs, arrays)
-        if each[0].source and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
+        if keeps_attributes and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
             return joined
         return joined.without_attributes().relabel({"attributes": plain_attributes(attributes)})
 
@@ -198,10 +211,9 @@ class _Joiner:
             )
         return {key: value for key, value in attributes.items() if key != "units"}
 
-    def _stretch(self, place: int, name: str, variable: Variable | None, dtype: Any) -> Variable:
-        """The `variable` of the part at this `place`, or else as long a gap among `dtype`s."""
+    def _stretch(self, place: int, variable: Variable | None) -> tuple[Variable | None, int]:
+        """The `variable` of the part at this `place`, if that has it, and the part's length."""
         length = self._templates[place].sizes.get(self._dim, 1)
-        if variable:
-            is_short = length > 1 and self._dim not in variable.dims
-            return variable.expanded(self._dim, length) if is_short else variable
-        return gap(self._dim, length, fill_values([name], self._fill_value).get(name), dtype)
+        if variable and length > 1 and self._dim not in variable.dims:
+            variable = variable.expanded(self._dim, length)
+        return variable, length

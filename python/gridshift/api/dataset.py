@@ -54,7 +54,7 @@ from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
-from gridshift.api.stack import check_stacks_agree
+from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.values import ArrayValues, Values
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -89,7 +89,7 @@ class Lazy(
             raise RequestRefused("the weights must be a DataArray")
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
-        self, weights = for_arithmetic([self, weights], join="inner")
+        self, weights = for_arithmetic([self._meeting(weights), weights], join="inner")
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
             named = None if dim is None or dim is ... else self._reduced_dims(dim)
@@ -144,7 +144,7 @@ class Lazy(
         `template`, an xarray object or a lazy one, has the shape, the labels and the attributes of
         the result. Without it, `func` is first called here on an empty block.
         """
-        call = MapBlocks(func, [self, *args], kwargs or {}, template)
+        call = MapBlocks(func, [self._meeting(*args), *args], kwargs or {}, template)
         if isinstance(call.template, xr.Dataset):
             return Dataset._of(call.variables())._made_of(self)
         array = DataArray._of(call.variables())
@@ -158,11 +158,17 @@ class Lazy(
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        operands = [
+            operand._meeting(*operands)
+            if isinstance(operand, Lazy) and operand._source
+            else operand
+            for operand in operands
+        ]
         are_datasets = [isinstance(operand, Dataset | xr.Dataset) for operand in operands]
         if named == "common" and are_datasets == [False, True]:  # The Dataset's order holds.
             operands = for_arithmetic(operands[::-1])[::-1]
         elif function != "where":  # With three operands, xarray needs equal labels too.
-            operands = for_arithmetic(operands)
+            operands = for_arithmetic(operands, "inner" if function == "mask" else None)
         given = operands = [as_lazy(operand, beside=operands) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             operands = grouped[0]._ungrouped(operands, is_operator=named == "common")
@@ -408,6 +414,8 @@ class Dataset(Lazy, DatasetShorthands):
 
     def fillna(self, value: Any) -> Self:
         """The elements, with `value` in place of NaN. A variable that `value` lacks is kept."""
+        if isinstance(value, Dataset | xr.Dataset) and self.keys().isdisjoint(value):
+            return copy.copy(self)
         filled = super().fillna(value)
         changed = self._changed(lambda name, variable: filled._variables.get(name, variable))
         changed._shares_coordinates &= filled._shares_coordinates and len(filled) == len(self)

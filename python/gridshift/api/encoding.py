@@ -19,12 +19,15 @@ _SWITCHES = ("fletcher32", "contiguous", "szip", "zstd", "bzip2", "blosc", "filt
 _BLOSC_SHUFFLES = {0: "noshuffle", 1: "shuffle", 2: "bitshuffle", -1: "shuffle", None: "shuffle"}
 
 
-def in_plan(encoding: Encoding | None, is_netcdf: bool) -> dict[str, str] | None:
-    """`encoding` as the field of a plan's `write`."""
+def in_plan(
+    encoding: Encoding | None, is_netcdf: bool, defaults: Encoding
+) -> dict[str, str] | None:
+    """`encoding` as the field of a plan's `write`. `defaults` are by the variables' paths."""
     flat: dict[str, Mapping[str, Any]] = {}
     for key, own in _checked(encoding or {}).items():
         in_group = _checked(own) if str(key).startswith("/") else {"": own}
         flat |= {f"{key}/{name}".strip("/"): settings for name, settings in in_group.items()}
+    flat |= {path: {**own, **flat.get(path, {})} for path, own in defaults.items() if own}
     return {name: _text(name, dict(own), is_netcdf) for name, own in flat.items()} or None
 
 

@@ -79,7 +79,9 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
 
     first, values = in_source[places[0]], operands[1:] if function == "where" else operands
     shown_order = None if inputs == places else [inputs.index(place) for place in places]
-    fields = {"expr": expr, "name": first.name, "order": shown_order}
+    fields: dict[str, Any] = {"expr": expr, "name": first.name, "order": shown_order}
+    if function.startswith(("int", "uint")):  # It fails on a missing value, so it leaves none.
+        fields["attributes"] = {"_FillValue": None}
     node = Node("map", fields, tuple(in_source[place].node for place in inputs))
     is_boolean = function in _PREDICATES or (
         function in _KEEP_BOOLEANS and all(map(_is_boolean, values))
@@ -121,7 +123,7 @@ def _has_promoting_gaps(operand: Any) -> bool:
     return isinstance(operand, Variable) and any(
         _picks_whole_numbers_with_gaps(operand.source, node)
         for node in _origins_of_type(operand.node)
-        if node.op == "aggregate" and node.fields["grouping"] and _function(node) in _KEEP_TYPES
+        if node.op == "aggregate" and node.fields["grouping"] and node.function() in _KEEP_TYPES
     )
 
 
@@ -149,7 +151,7 @@ def _picks_whole_numbers_with_gaps(source: str, aggregate: Node) -> bool:
 
 
 def _makes_bytes(node: Node) -> bool:
-    types = [_function(node)]
+    types = [node.function()]
     if node.op == "scan" and node.opened:
         types = [node.opened.variables[name]["dtype"] for name in node.fields["variables"]]
     return "int8" in types or "uint8" in types
@@ -159,7 +161,7 @@ def _may_make_booleans(node: Node) -> bool:
     if node.op == "scan" and node.opened:
         return _makes_bytes(node)
     is_of_user = node.op in ("scan", "literal", "function", "pick")
-    return is_of_user or _function(node) in _PREDICATES | _KEEP_BOOLEANS - _KEEP_TYPES
+    return is_of_user or node.function() in _PREDICATES | _KEEP_BOOLEANS - _KEEP_TYPES
 
 
 def _origins_of_type(node: Node) -> set[Node]:
@@ -169,11 +171,11 @@ def _origins_of_type(node: Node) -> set[Node]:
         if (own := pending.pop()) in seen:
             continue
         seen.add(own)
-        function = _function(own)
+        function = own.function()
         if own.op in _MOVES or (own.op == "aggregate" and function in _KEEP_TYPES):
             pending.append(own.inputs[0])
         elif own.op == "map" and function in _KEEP_TYPES:
-            pending += _value_inputs(own)
+            pending += own.value_inputs()
         elif own.op == "concat":
             pending += own.inputs
     return seen
@@ -225,11 +227,11 @@ def _quantile_of_rounded(node: Node) -> Node | None:
     @functools.cache
     def rewritten(own: Node) -> Node:
         inputs = own.inputs
-        if _function(own) == "quantile":
+        if own.function() == "quantile":
             inputs = (_rounded(inputs[0]), *inputs[1:])
         elif own.op in _MOVES:
             inputs = (rewritten(inputs[0]), *inputs[1:])
-        elif own.op == "concat" or (own.op == "map" and _function(own) in _PASS_VALUES_ON):
+        elif own.op == "concat" or (own.op == "map" and own.function() in _PASS_VALUES_ON):
             inputs = tuple(map(rewritten, inputs))
         return own if inputs == own.inputs else replace(own, inputs=inputs)
 
@@ -245,7 +247,7 @@ def _rounded(node: Node) -> Node:
 def _adds(node: Node) -> bool:
     """Whether `node` may pass on sums or means as they are, with all their bits."""
     return any(
-        origin.op == "series" or _function(origin) in ("sum", "mean", "median")
+        origin.op == "series" or origin.function() in ("sum", "mean", "median")
         for origin in _value_origins(node)
     )
 
@@ -257,30 +259,10 @@ def _value_origins(node: Node) -> Iterator[Node]:
         if (current := pending.pop()) in seen:
             continue
         seen.add(current)
-        function = _function(current)
+        function = current.function()
         if current.op == "concat":
             pending += current.inputs
         elif current.op not in _MOVES and function not in _PASS_VALUES_ON:
             yield current
         else:
-            pending += _value_inputs(current) if current.op == "map" else current.inputs[:1]
-
-
-def _value_inputs(node: Node) -> list[Node]:
-    """The inputs of a map that are arguments of its last function, but for a condition."""
-    *_, last = expr = node.fields["expr"]
-    arguments = [expr[at] for at in last["call"][1]] if "call" in last else [last]
-    values = {"where": arguments[1:], "mask": arguments[:1]}.get(_function(node) or "", arguments)
-    return [node.inputs[value["input"]] for value in values if "input" in value]
-
-
-def _function(node: Node) -> str | None:
-    """The function of a series, the reduction of an aggregate, or the last function of a map."""
-    if node.op == "series":
-        own = node.fields["function"]
-        kind: str = own if isinstance(own, str) else next(iter(own)).removesuffix("_up_to")
-        return own[kind]["reduction"] if kind == "rolling" else kind
-    if node.op == "map":
-        name: str = node.fields["expr"][-1].get("call", ["positive"])[0]
-        return name
-    return node.fields["functions"][0]["name"] if node.op == "aggregate" else None
+            pending += current.value_inputs() if current.op == "map" else current.inputs[:1]

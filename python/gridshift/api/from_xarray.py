@@ -19,12 +19,15 @@ import zarr
 from zarr.storage import FsspecStore, LocalStore
 
 from gridshift import stores
-from gridshift.api import old_results
+from gridshift.api import label_notes, old_results
 from gridshift.api.computation import VALID_RANGE
 from gridshift.api.open_files import is_still_at
 from gridshift.api.operands import check_are_plain, scalar
 from gridshift.api.origins import Origin
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
+from gridshift.api.undecoded import coding_in
+from gridshift.api.user_functions import plain_attributes
+from gridshift.api.variable import Variable
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.icechunk_stores import is_icechunk
@@ -81,23 +84,38 @@ def from_xarray(
                 "  Pass it as it was opened, and change it afterwards. Or load it, or store it."
             ) from None
         lazy = source(_copy(data.drop_vars(numbers), temp_store))
+        lazy = lazy._changed(lambda key, variable: _with_coding(variable, data[key].attrs))
     noted = {
         key: replace(own, node=origins[key].noted_on(own.node)) if key in origins else own
         for key in data.variables
         if (own := lazy._variables.get(key))
     }
+    notes = label_notes.notes_for(data.coords.variables)
+    noted = {
+        key: replace(own, node=label_notes.noted(own.node, notes)) for key, own in noted.items()
+    }
     scalars = {}
     # One that the files name as a coordinate, as after `reset_coords`, is there already.
     for key in (key for key in numbers if key not in lazy.coords):
         try:
-            scalars[str(key)] = scalar(data[key])
+            scalars[str(key)] = _with_coding(scalar(data[key]), data[key].attrs)
         except RequestRefused:
             warnings.warn(f"leaving out {key}: its type is {data[key].dtype}", stacklevel=3)
-    if scalars:
-        every = noted | scalars
-        return type(lazy)._of_unjoined({key: every[key] for key in data.variables if key in every})
-    lazy = type(lazy)._of(noted)
+    every, attributes = noted | scalars, lazy._attributes
+    put_together = lazy._of_unjoined if scalars else lazy._of
+    lazy = put_together({key: every[key] for key in data.variables if key in every})
+    lazy._attributes = attributes
     return lazy[name] if name else lazy
+
+
+def _with_coding(variable: Variable, attrs: Mapping[Any, Any]) -> Variable:
+    """`variable`, with those of `attrs` that say how to decode it once it is stored."""
+    coding = plain_attributes(coding_in(attrs))
+    return variable.relabel({"attributes": coding}) if coding else variable
+
+
+def _are_edited(attrs: Mapping[Any, Any], stored: Mapping[Any, Any]) -> bool:
+    return plain_attributes(attrs) != plain_attributes(stored)
 
 
 def _final(attrs: Mapping[Any, Any]) -> dict[Any, Any]:
@@ -162,7 +180,10 @@ def _from_files(data: xr.Dataset, source: Callable[..., Any]) -> Any:
         selection = _Selection(data[name], opened)
         stored = source_of(*(part.place for part in selection.parts))
         lazy[name] = selection.of(stored, data.variables.keys())
-    return stored._of({name: array._operand(name) for name, array in lazy.items()})
+    dataset = stored._of({name: array._operand(name) for name, array in lazy.items()})
+    if data.attrs and _are_edited(data.attrs, selection.parts[0].place.as_stored.attrs):
+        dataset._attributes = plain_attributes(data.attrs, keeps_time=True)
+    return dataset
 
 
 @dataclass(frozen=True, eq=False)
@@ -355,22 +376,13 @@ class _Selection:
         for name, own in self._array.coords.items():
             if name not in labels or not own.variable.equals(labels[name].variable):
                 raise NotFromFiles(f"its coordinate {name} is not that of its files")
-            units = {
-                str(coordinate.attrs["units"])
-                for coordinate in (own, labels[name])
-                if "units" in coordinate.attrs
-            }
-            if len(units) > 1:
+            if own.attrs and _are_edited(own.attrs, first.stored.coords.get(name, own).attrs):
                 lazy = lazy.assign_coords({name: own.drop_attrs().assign_attrs(_final(own.attrs))})
         lazy = lazy._without_coordinates(set(labels).difference(kept))
-        attrs = _final(self._array.attrs)
-        if str(attrs.get("units")) != str(first.stored.attrs.get("units")):
-            # The climate indices convert their thresholds by the units.
-            if "units" not in attrs:
-                raise NotFromFiles("its units were removed")
-            lazy = lazy.assign_attrs(attrs)
-        elif str(self._array.attrs) != str(first.stored.attrs):
-            warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
+        if _are_edited(self._array.attrs, first.stored.attrs):
+            if first.stored.attrs.keys() - self._array.attrs.keys():
+                lazy = lazy._each(Variable.without_attributes)
+            lazy = lazy.assign_attrs(_final(self._array.attrs) | coding_in(self._array.attrs))
         # The object is a snapshot: a selection that kept everything looks like none (journal 1121).
         whole = {dim: (size, digests[dim]) for dim, size in self._sizes.items() if dim not in box}
         has_range = any(key in part.stored.attrs for part in self.parts for key in VALID_RANGE)

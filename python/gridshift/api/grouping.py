@@ -26,6 +26,9 @@ from gridshift.api.time_axis import has_dates
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 
+_IN_ANY_ORDER = {"count", "sum", "mean", "var", "std", "min", "max", "median", "quantile"}
+"""The reductions that are known not to depend on the order of their elements."""
+
 
 class Groupable(Relabelling, Reductions):
     """The methods that group and reduce a lazy array."""
@@ -83,9 +86,10 @@ class Groupable(Relabelling, Reductions):
                 is_labels = name == group or self.coords[name].ndim > 1
                 group = self._coordinate(group) if is_labels else group
         if isinstance(group, xr.DataArray) and group.ndim > 1:
+            self = self._meeting(group)._pinned(group.dims)
             grouped = self._by_region(group, is_ordered=False)
             in_order = functools.partial(self._by_region, group, is_ordered=True)
-            return Regions(**vars(grouped), _in_order=in_order)
+            return Regions(**vars(replace(grouped, _in_order=in_order)))
         groups, dates = list(group) if isinstance(group, list | tuple) else [group], {}
         for at, own in enumerate(groups):
             if isinstance(own, xr.DataArray) and has_dates(own) and own.notnull().all():
@@ -99,7 +103,7 @@ class Groupable(Relabelling, Reductions):
             raise RequestRefused("the keys of a groupby must lie along one dimension")
         (dim,) = dims
         if not all(isinstance(key, str) for _, key in keys):  # A given key goes by position.
-            self = self._pinned([dim])
+            self = self._meeting(*groups)._pinned([dim])
         grouping = Grouping(dim, {"keys": [key for _, key in keys]})
         # A coordinate's name has become its labels, so this is a dimension that has none.
         has_labels = not isinstance(group, str) or group != dim
@@ -207,6 +211,8 @@ class Resample(Reductions):
     """The labels of each key that holds dates. The plan has their positions in their place."""
     _swapped: Mapping[str, str] = field(default_factory=dict, repr=False, kw_only=True)
     """The dimension of an auxiliary coordinate that is resampled, and that coordinate."""
+    _in_order: Callable[[], GroupBy] | None = field(default=None, repr=False, kw_only=True)
+    """If the cells of a raster are listed chunk by chunk, gives them row by row, as in xarray."""
 
     def reduce(
         self,
@@ -228,7 +234,9 @@ class Resample(Reductions):
             raise RequestRefused("grouped windows can only be reduced")
         array = self._array._pinned([along])
         function = {"grouped_cumsum": group_runs(self._grouping, array._coordinate(along))}
-        return array._each(lambda variable: variable.along(along, function))
+        sums = array._each(lambda variable: variable.along(along, function))
+        unswapped = {coordinate: dim for dim, coordinate in self._swapped.items()}
+        return sums.swap_dims(unswapped) if unswapped else sums
 
     def any(self, dim: Dims = None) -> Any:
         """Whether any element of each group is true."""
@@ -239,6 +247,9 @@ class Resample(Reductions):
         return replace(self, _array=self._array.astype(bool)).min(dim)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        if self._in_order and (how.replacement or not _IN_ANY_ORDER.issuperset(how.names)):
+            in_order = self._in_order()
+            self = replace(self, _array=in_order._array, _grouping=in_order._grouping)
         array, how = self._array, replace(how, grouped=self._grouping)
         if self._swapped and dim is not None and dim is not ...:
             dim = [self._swapped.get(name, name) for name in as_names(dim)]
@@ -323,12 +334,6 @@ class GroupBy(Resample, Elementwise):
 class Regions(GroupBy):
     """An array grouped by a raster of labels. A reduction takes the cells of each region."""
 
-    _in_order: Callable[[], GroupBy] = field(repr=False, kw_only=True)
-
-    def reduce(self, func: Callable[..., Any], dim: Dims = None, **kwargs: Any) -> Any:
-        """Reduces each region with `func`, which gets its cells row by row, as in xarray."""
-        return self._in_order().reduce(func, dim, **kwargs)
-
     def _ungrouped(self, *_: Any, **__: Any) -> NoReturn:
         raise RequestRefused(
             "an array that is grouped by a raster can only be reduced\n"
@@ -354,7 +359,7 @@ class Windows:
             raise RequestRefused(f"the windows lie along {self._dim!r}, so group that dimension")
         grouping = replace(grouped._grouping, fields={**grouped._grouping.fields, **self._fields})
         return GroupedWindows(
-            self._array, self._dim, grouping, self._window_dim, _has_labels=grouped._has_labels
+            **vars(replace(grouped, _grouping=grouping)), _window_dim=self._window_dim
         )
 
     def __getattr__(self, name: str) -> NoReturn:

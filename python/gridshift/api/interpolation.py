@@ -13,7 +13,8 @@ from gridshift.api import sparse
 from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
 from gridshift.api.operands import literal
-from gridshift.api.reindex import Reindexing
+from gridshift.api.reindex import Reindexing, are_same
+from gridshift.api.time_axis import time_unit
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.weights.matrix import Matrix, Stencil, linear, nearest, placed
@@ -38,6 +39,8 @@ class Interpolating(Reindexing):
         Longitudes do not wrap, as they do in `regrid`.
         """
         wanted, extrapolates = {**(coords or {}), **by_name}, _extrapolates(method, kwargs or {})
+        self, wanted = self._meeting(*wanted.values())._with_date_types_of(wanted)
+        self._check_are_not_stacked("interpolate", wanted)
         known = self._template().coords.to_dataset()
         unlabelled = [dim for dim in wanted if dim in self.sizes and dim not in known.coords]
         known = known.assign_coords({dim: np.arange(self.sizes[dim]) for dim in unlabelled})
@@ -53,7 +56,7 @@ class Interpolating(Reindexing):
                 "xarray needs SciPy to interpolate the array's auxiliary coordinates\n"
                 "  Install that, or use reset_coords(drop=True) first."
             ) from error
-        points = {dim: expected[dim].to_base_variable() for dim in wanted}
+        points: dict[str, Any] = {dim: _points(known, dim, at) for dim, at in wanted.items()}
         moved = {dim: at for dim, at in points.items() if not at.equals(known.variables[dim])}
 
         @functools.cache
@@ -76,6 +79,7 @@ class Interpolating(Reindexing):
             if name not in known.coords
             or name in unlabelled
             or (new_dims | moved.keys()).intersection(known[name].dims)
+            or (name in wanted and not are_same(labels, known.variables[name]))
         }
         pinned = self._pinned([*wanted, *new_dims])
         return pinned._each(interpolated)._with_coordinates(coordinates)
@@ -109,12 +113,23 @@ class Interpolating(Reindexing):
             if name not in {*self.coords, *self.dims} or self._coordinate(name).ndim != 1:
                 raise RequestRefused(f"integrate takes a coordinate of one dimension, not {name}")
             labels = self._coordinate(name).variable
-            steps = np.diff(_as_numbers(labels, labels.values[0], datetime_unit))
+            unit = datetime_unit or time_unit(labels.values)
+            steps = np.diff(_as_numbers(labels, labels.values[0], unit))
             widths = (np.append(steps, 0) + np.append(0, steps)) / 2
             self = self._pinned(labels.dims)._each(
                 functools.partial(_integral, widths=xr.DataArray(widths, dims=labels.dims))
             )
         return self
+
+
+def _points(known: xr.Dataset, dim: str, at: Any) -> xr.Variable:
+    """The values of the indexer `at`, as xarray reads them among the `known` labels of `dim`.
+
+    xarray labels its result with the coordinates of a DataArray, which need not be its values.
+    """
+    bare = at.variable if isinstance(at, xr.DataArray) else at
+    labels = xr.Dataset(coords={dim: known.variables[dim]})
+    return labels.interp({dim: bare}).variables[dim].to_base_variable()
 
 
 def _integral(variable: Variable, widths: xr.DataArray) -> Variable:
@@ -182,22 +197,22 @@ def _matrix(
         labels_at: Any = points[dim]
         at = _as_numbers(labels_at.set_dims(list(new)), origin)
         is_inside = np.isfinite(at) if extrapolates else (labels[0] <= at) & (at <= labels[-1])
+        if method == "nearest" and known[dim].dtype == "float32" and len(group) == 1:
+            labels = labels.astype("float32")  # SciPy finds the midpoints in the labels' own type.
         stencil = (linear if method == "linear" else nearest)(labels, at)
         stencils[dim] = placed(stencil, order, is_inside)
     return Matrix.of_stencils(stencils, sizes, new)
 
 
 def _as_numbers(labels: xr.Variable, origin: Any, unit: Any = "s") -> np.ndarray:
-    """`labels` as float64. Dates and durations count from `origin`, in `unit` or else their own."""
+    """`labels` as float64. Dates and durations count from `origin`, in `unit`."""
     values = labels.values
     if values.dtype.kind in "iuf":
         return values.astype("float64")
     try:
-        if values.dtype.kind in "Mm":
-            unit, elapsed = unit or np.datetime_data(values.dtype)[0], values - origin
-        else:
-            elapsed = np.asarray(values - origin).astype("timedelta64[us]")
-        return np.asarray(elapsed / np.timedelta64(1, unit or "s"))
+        elapsed = np.asarray(values - origin)
+        elapsed = elapsed if values.dtype.kind in "Mm" else elapsed.astype("timedelta64[us]")
+        return np.asarray(elapsed / np.timedelta64(1, unit))
     except TypeError as error:
         raise RequestRefused(
             f"cannot compute with the labels along {labels.dims}: {error}"

@@ -78,7 +78,8 @@ def _with_all_labels(
             dim for dim, index in part.indexes.items() if not index.equals(template.indexes[dim])
         ]
         if dims:
-            array = _reindexed(array, {str(dim): template.variables[dim] for dim in dims})
+            labels = {str(dim): template.variables[dim] for dim in dims}
+            array = _reindexed(array._pinned(dims), labels)
             array = _with_joined_coordinates(array, template)
         (variables[name],) = array._variables.values()
     # A variable without labels along a dimension gets those of the others.
@@ -109,10 +110,7 @@ def _with_joined_coordinates(array: ArrayShorthands, template: xr.Dataset) -> Ar
     known = set(array.coords)
     for name, labels in template.coords.variables.items():
         if labels.ndim and name not in template.dims and name not in known:
-            # Text cannot hold NaN. Its gaps are empty, as when xarray writes them to a file.
-            is_text = labels.dtype.hasobject and any(isinstance(x, str) for x in labels.values.flat)
-            filled = xr.DataArray(labels).fillna("").variable if is_text else labels
-            array = array._with_coordinates({name: filled})
+            array = array._with_coordinates({name: labels})
     return array
 
 
@@ -157,7 +155,8 @@ def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Vari
     xarray would drop the labels that the Dataset lacks. That is refused.
     """
     (variable,) = added._variables.values()
-    if not have_same_labels(dataset._written | {"added values": variable}):
+    is_aligned = have_same_labels(dataset._written | {"added values": variable})
+    if not is_aligned:
         for dim in dataset.indexes.keys() & added.indexes.keys():
             ours, theirs = dataset.indexes[dim], added.indexes[dim]
             if not theirs.isin(ours).all():
@@ -165,12 +164,15 @@ def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Vari
                     f"the new variable has labels along {dim} that the Dataset lacks\n"
                     "  Select the same labels first, or keep them all with gridshift.merge."
                 )
-            if not ours.equals(theirs) and not ours.is_monotonic_increasing:  # A join sorts them.
+            # A later join sorts the labels, and has only those of the variables that are left.
+            is_left_to_join = ours.is_monotonic_increasing and name not in dataset._written
+            if not ours.equals(theirs) and not is_left_to_join:
                 added = _reindexed(added, {dim: dataset._coordinate(dim).variable})
         (variable,) = added._variables.values()
     # The Dataset's coordinates hold, and stay even if they came from a variable that is replaced.
     variable = variable.without_coordinates({*map(str, dataset.coords)} - {*variable.dims})
-    if name in dataset._written and dataset.coords.keys() - {*dataset._written[name].dims}:
+    replaced = dataset._written.get(name)
+    if replaced and (not is_aligned or dataset.coords.keys() - {*replaced.dims}):
         variable = variable.relabel("share", dataset._variables[name])
     return variable
 

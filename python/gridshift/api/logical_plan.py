@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -46,10 +46,32 @@ class Node:
     """For a scan, what its source was like when it was opened."""
     intervals: Mapping[str, Any] | None = None
     """For the labels of bins, the interval of pandas that each text stands for."""
+    label_notes: Mapping[str, str] = field(default_factory=dict)
+    """For some coordinates, what the engine does not know of them. See `label_notes.py`."""
 
     def then(self, op: str, **fields: Any) -> Node:
         """An operator that reads only this one."""
         return Node(op, fields, (self,))
+
+    def function(self) -> str | None:
+        """The function of a series, the reduction of an aggregate, or the last one of a map."""
+        if self.op == "series":
+            own = self.fields["function"]
+            kind: str = own if isinstance(own, str) else next(iter(own)).removesuffix("_up_to")
+            return own[kind]["reduction"] if kind == "rolling" else kind
+        if self.op == "map":
+            name: str = self.fields["expr"][-1].get("call", ["positive"])[0]
+            return name
+        return self.fields["functions"][0]["name"] if self.op == "aggregate" else None
+
+    def value_inputs(self) -> list[Node]:
+        """The inputs of a map that are arguments of its last function, but for a condition."""
+        *_, last = expr = self.fields["expr"]
+        arguments = [expr[at] for at in last["call"][1]] if "call" in last else [last]
+        values = {"where": arguments[1:], "mask": arguments[:1]}.get(
+            self.function() or "", arguments
+        )
+        return [self.inputs[value["input"]] for value in values if "input" in value]
 
     def scanning(self, variables: Sequence[str]) -> Node:
         """The same chain of operators on other variables."""

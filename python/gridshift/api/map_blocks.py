@@ -35,7 +35,10 @@ class MapBlocks:
         if any(isinstance(value, Computation) for value in kwargs.values()):
             raise RequestRefused("kwargs cannot hold lazy arrays\n  Pass them in args.")
         # Each block's coordinates are cut by position from those that are known now.
-        args = [arg._pinned(arg.sizes) if isinstance(arg, Computation) else arg for arg in args]
+        args = [
+            arg._pinned(arg.sizes, arg.coords) if isinstance(arg, Computation) else arg
+            for arg in args
+        ]
         self._udf, self._args, self._kwargs = function(func), args, kwargs
         self._lazy = [
             (variable, _arrays_of(arg)[name if _is_dataset(arg) else None])

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api.alignment import templates_of, with_common_labels
+from gridshift.api.alignment import check_have_same_units, templates_of, with_common_labels
 from gridshift.api.concat import are_one_variable, concat
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.source import source
@@ -42,6 +42,8 @@ def merge(
     names = [name for part in given for name in part]
     # A job stores each variable with its own labels, and its readers make the outer join.
     is_plain = join == "outer" and fill_value is None and len(set(names)) == len(names)
+    if is_plain:
+        check_have_same_units(given)
     aligned = given if is_plain else with_common_labels(given, join, fill_value=fill_value)
     datasets, variables = [*map(as_lazy, aligned)], {}
     for name in dict.fromkeys(names):
@@ -158,6 +160,7 @@ def combine_by_coords(data_objects: Iterable[Any], **options: Any) -> Dataset:
 def _in_order_of_labels(parts: Sequence[Dataset], options: Mapping[str, Any]) -> Dataset:
     first, *_ = indexes = [template.indexes for template in templates_of(parts)]
     dims = [dim for dim in first if not all(first[dim].equals(other.get(dim)) for other in indexes)]
+    check_have_same_units(parts, dims)
     try:
         labels = ({dim: of_part[dim] for dim in dims} for of_part in indexes)
         numbered = [xr.DataArray(number, at, dims, "part") for number, at in enumerate(labels)]

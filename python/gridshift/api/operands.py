@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from gridshift.api import label_notes
 from gridshift.api.logical_plan import Node
 from gridshift.api.variable import DUMMY_DIM, Variable
 from gridshift.errors import RequestRefused
@@ -105,15 +106,20 @@ def _literal(
     auxiliary = {str(name): it.dims for name, it in coordinates.items() if it.dims != (name,)}
     fields = {"dims": dims, "shape": values.shape or (1,), "values": numbers, "coordinates": labels}
     node = Node("literal", {**fields, "coordinate_dims": auxiliary or None})
+    node = label_notes.noted(node, label_notes.notes_for(coordinates))
     return Variable("", node, LITERAL_NAME, dims, values.dtype == bool)
 
 
 def check_are_plain(name: Hashable, coordinate: AnyVariable) -> None:
-    """Refuses the labels that only pandas has: dates with a time zone, tuples and intervals."""
+    """Refuses packed labels, and those that only pandas has: time zones, tuples and intervals."""
     if getattr(coordinate.dtype, "tz", None):
         raise RequestRefused(
             f"the labels of {name} have a time zone\n"
             "  Remove it with the index's tz_convert(None) for UTC, or tz_localize(None)."
+        )
+    if coordinate.attrs.get("scale_factor", 1) != 1 or coordinate.attrs.get("add_offset", 0) != 0:
+        raise RequestRefused(
+            f"the labels of {name} are still packed\n  Open the data with mask_and_scale=True."
         )
     first = coordinate.values.flat[0] if coordinate.dtype.kind == "O" and coordinate.size else None
     if isinstance(first, tuple):
@@ -124,7 +130,7 @@ def check_are_plain(name: Hashable, coordinate: AnyVariable) -> None:
 
 def check_labels_are_alike(coordinate: AnyVariable) -> None:
     """Refuses labels that cannot be stored together, as joining two calendars gives."""
-    if coordinate.dtype.hasobject and len({type(label) for label in coordinate.values.flat}) > 1:
+    if coordinate.dtype == object and len({type(label) for label in coordinate.values.flat}) > 1:
         raise RequestRefused(
             f"the labels of {coordinate.dims[0]} are of several calendars or types\n"
             "  Put the variables in the groups of a DataTree."
@@ -134,6 +140,8 @@ def check_labels_are_alike(coordinate: AnyVariable) -> None:
 def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
     """Labels as the engine would find them in a source."""
     values = coordinate.values
+    if label_notes.note_for(values) == label_notes.TEXT_WITH_GAPS:
+        values = np.where(values == values, values, "")
     if all(isinstance(label, str | bytes) for label in values.flat):
         return {
             "text": [

@@ -38,4 +38,4 @@ class Positions(Groupable):
             found = variable.aggregate(how, in_dataset=self._in_xarray is xr.Dataset)
             return call("int64", [found])
 
-        return self._pinned([along])._with_coordinates({along: positions})._each(position)
+        return self._pinned([along], ())._with_coordinates({along: positions})._each(position)

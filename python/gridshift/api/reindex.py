@@ -6,7 +6,7 @@ in which a gap repeats a neighbour, and a `map` that masks the gaps.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -16,6 +16,7 @@ from gridshift.api.expressions import call
 from gridshift.api.operands import literal
 from gridshift.api.relabel import Relabelling
 from gridshift.api.selected import numbered, position_name
+from gridshift.api.stacked_index import check_stacks_agree
 from gridshift.api.take import Take
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
@@ -26,6 +27,10 @@ _OF_QUANTITY = ("units", "long_name", "standard_name")
 _LONG_GAPS_SHARE = 0.1
 """Gaps at the ends of a dimension that are this share of it are concatenated, and not masked."""
 _PAD_MODES = ("constant", "edge", "reflect", "symmetric", "wrap")
+
+
+class DoubtfulLabels(RequestRefused):
+    """Labels that xarray would align, and that may not mean what they seem to."""
 
 
 class Reindexing(Relabelling):
@@ -45,6 +50,10 @@ class Reindexing(Relabelling):
         With `method` "nearest", "ffill" or "bfill", it gets the element of a neighbouring label.
         """
         labels = {**(indexers or {}), **by_name}
+        self, labels = self._meeting(*labels.values())._with_date_types_of(labels)
+        self._check_are_not_stacked("reindex", labels)
+        for dim in labels.keys() & self.indexes.keys() if method is None else ():
+            check_dates_differ_by_more_than_rounding(dim, self.indexes[dim], labels[dim])
         return self._rearranged(
             "reindex",
             lambda x: x.reindex(
@@ -56,7 +65,8 @@ class Reindexing(Relabelling):
 
     def reindex_like(self, other: Any, **options: Any) -> Self:
         """`reindex` with the labels that `other`, lazy or of xarray, has along these dimensions."""
-        shared = [dim for dim in self.dims if dim in other.dims]
+        check_stacked_cells([self, other])
+        shared = [dim for dim in self.dims if dim in other.dims and not self._levels_of(dim)]
         for dim in shared:
             if dim not in {*other.indexes, *self.indexes} and other.sizes[dim] != self.sizes[dim]:
                 raise RequestRefused(f"cannot reindex: {dim} has no labels, and another length")
@@ -84,7 +94,8 @@ class Reindexing(Relabelling):
                     f"padding {dim} would give it labels that are no dates\n"
                     "  Use reindex with the dates that you want, or drop_vars first."
                 )
-        return self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constant_values)
+        constants = self._in_own_types(constant_values)
+        return self._rearranged("pad", lambda x: x.pad(widths, mode), widths, constants)
 
     def convert_calendar(
         self,
@@ -106,6 +117,22 @@ class Reindexing(Relabelling):
             missing,
         )
 
+    def _check_are_not_stacked(self, action: str, dims: Iterable[str]) -> None:
+        for dim in filter(self._levels_of, dims):
+            raise RequestRefused(f"cannot {action} the stacked {dim}\n  Do that before stacking.")
+
+    def _in_own_types(self, fill_value: Any) -> dict[Hashable, Any]:
+        """The `fill_value` of each variable, such that it keeps a type that can hold the value."""
+        fills = fill_values(self._written, fill_value)
+        for name, template in self._templates_by_name().items():
+            if name in fills and (given := np.asarray(fills[name])).dtype.kind in "biuf":
+                fills[name] = number = given.item()
+                if template.dtype.kind == "b" and number in (0, 1):
+                    fills[name] = bool(number)
+                elif template.dtype.kind in "iu" and float(number).is_integer():
+                    fills[name] = int(number)
+        return fills
+
     def _rearranged(
         self, action: str, move: Callable[[Any], Any], dims: Iterable[str], fill_value: Any = None
     ) -> Self:
@@ -113,8 +140,8 @@ class Reindexing(Relabelling):
         dims = list(dims)
         if unknown := [dim for dim in dims if dim not in self.dims]:
             raise RequestRefused(f"there is no dimension {unknown[0]!r}; choose from {self.dims}")
-        moved, taken = self._expected(action, lambda x: move(numbered(x))), self._pinned(dims)
-        before, templates = numbered(self._template()), self._templates_by_name()
+        moved = self._expected(action, lambda x: move(numbered(x)))
+        before, templates, steps = numbered(self._template()), self._templates_by_name(), []
         for dim in dims:
             positions = moved[position_name(dim)].values
             if not positions.size:
@@ -122,17 +149,21 @@ class Reindexing(Relabelling):
             exists = ~np.isnan(positions)
             positions = with_neighbours_in_gaps(positions, exists)
             before, kept = before[{dim: positions}], _without_long_gaps_at_the_ends(exists)
-            taken = taken._each(Take(dim, {dim: positions[kept]}).of)
-            if not exists[kept].all():
-                taken = taken._filled(xr.DataArray(exists[kept], dims=dim), fill_value, templates)
             if any(widths := (kept.start, exists.size - kept.stop)):
-                taken = taken._between_gaps(dim, widths, fill_value, templates)
                 before = before.drop_vars([key for key in before.coords if dim in before[key].dims])
+            steps.append((dim, positions[kept], exists[kept], widths))
         changed = {
             name: labels
             for name, labels in moved.coords.variables.items()
             if name not in before.coords or not are_same(labels, before.variables[name])
         }
+        taken = self._pinned(dims, changed)
+        for dim, positions, exists, widths in steps:
+            taken = taken._each(Take(dim, {dim: positions}).of)
+            if not exists.all():
+                taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, templates)
+            if any(widths):
+                taken = taken._between_gaps(dim, widths, exists.size, fill_value, templates)
         return taken._with_coordinates(changed)
 
     def _templates_by_name(self) -> dict[str, xr.DataArray]:
@@ -144,6 +175,7 @@ class Reindexing(Relabelling):
         self,
         dim: str,
         widths: tuple[int, int],
+        length: int,
         fill_value: Any,
         templates: Mapping[str, xr.DataArray],
     ) -> Self:
@@ -151,9 +183,9 @@ class Reindexing(Relabelling):
         fills = fill_values(self._written, fill_value)
 
         def padded(name: str, variable: Variable) -> Variable:
-            fill, dtype = fills.get(name), templates[name].dtype
-            before, after = ([gap(dim, width, fill, dtype)] if width else [] for width in widths)
-            joined = concatenated([*before, variable, *after], dim).transposed(variable.dims)
+            parts = [(None, widths[0]), (variable, length), (None, widths[1])]
+            joined = with_gaps(parts, dim, fills.get(name), templates[name].dtype)
+            joined = joined.transposed(variable.dims)
             return with_attributes_of(joined, variable, templates[name].attrs)
 
         return self._changed(lambda name, it: padded(name, it) if dim in it.dims else it)
@@ -176,14 +208,52 @@ class Reindexing(Relabelling):
         return self._changed(filled)
 
 
-def gap(dim: str, length: int, fill_value: Any, beside: np.dtype) -> Variable:
-    """`length` times `fill_value` or NaN, in a type that gives xarray's when joined `beside`."""
-    if fill_value is None or np.isnan(fill_value):
-        fill_value = np.float64(np.nan) if beside.kind == "b" else np.float32(np.nan)
-    elif beside.kind == "f" or (beside.kind in "iu" and isinstance(fill_value, int | np.integer)):
-        small = np.min_scalar_type(fill_value).type(fill_value)
-        fill_value = small if small.item() == fill_value else fill_value
-    return literal(xr.DataArray(np.full(length, fill_value), dims=dim))
+def with_gaps(
+    parts: Sequence[tuple[Variable | None, int]], dim: str, fill_value: Any, dtype: np.dtype
+) -> Variable:
+    """`parts` of a `dtype`, with their lengths, one after another. None is `fill_value` or NaN.
+
+    The result has the type that masking the gaps would give, however long they are.
+    """
+    is_nan = fill_value is None or np.isnan(fill_value)
+    # Beside any type, False keeps that type.
+    filler = (np.float64 if dtype.kind == "b" else np.float32)(np.nan) if is_nan else False
+    each = [
+        part or literal(xr.DataArray(np.full(length, filler), dims=dim))
+        for part, length in parts
+        if part or length
+    ]
+    exists = np.concatenate([np.full(length, part is not None) for part, length in parts])
+    if is_nan or exists.all():
+        return concatenated(each, dim)
+    mask = literal(xr.DataArray(exists, dims=dim))
+    return call("where", [mask, concatenated(each, dim), fill_value], order=[1, 0, 2])
+
+
+def check_stacked_cells(arrays: Sequence[Any], excluded: Collection[str] = ()) -> None:
+    """Refuses lazy and xarray `arrays` that would have to be aligned along a stacked dimension."""
+    lazy = [array for array in arrays if isinstance(array, Reindexing) and array._source]
+    check_stacks_agree(
+        (variable for array in lazy for variable in array._written.values()), excluded
+    )
+    for array in lazy:
+        if any(array._levels_of(dim) for dim in array.dims if dim not in excluded):
+            array._meeting(*arrays)
+
+
+def check_dates_differ_by_more_than_rounding(dim: Any, ours: Any, theirs: Any) -> None:
+    """Refuses dates that miss each other by under a microsecond, to which `coarsen` rounds."""
+    ours, theirs = np.asarray(ours), np.asarray(theirs)
+    if ours.dtype.kind == theirs.dtype.kind == "M":
+        only_ours, only_theirs = np.setdiff1d(ours, theirs), np.setdiff1d(theirs, ours)
+        microsecond = np.timedelta64(1, "us")
+        after = np.searchsorted(only_ours, only_theirs - microsecond, "right")
+        if (np.searchsorted(only_ours, only_theirs + microsecond) > after).any():
+            raise DoubtfulLabels(
+                f"some labels of {dim} differ only by rounding to a microsecond\n"
+                '  Give one array those of the other, with reindex_like(other, method="nearest", '
+                'tolerance="1us").'
+            )
 
 
 def _without_long_gaps_at_the_ends(exists: np.ndarray) -> slice:

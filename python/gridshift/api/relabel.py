@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import xarray as xr
 
+from gridshift.api.label_notes import RECOMPUTED
 from gridshift.api.selections import Selections
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -59,7 +60,7 @@ class Relabelling(Selections):
             raise RequestRefused(
                 f"{lazy[0]} is no coordinate\n  Compute it, and use assign_coords."
             )
-        swapped = self._pinned(names)
+        swapped = self._pinned(names, ())
         for old, new in (pair for pair in names.items() if pair[0] != pair[1]):
             swapped = swapped._with_index(
                 new, lambda variable, pair={old: new}: variable.renamed(pair, "swap"), expected
@@ -88,7 +89,16 @@ class Relabelling(Selections):
             if name in given or name not in before.coords
         }
         dims = {dim for labels in assigned.values() for dim in labels.dims}
-        return self._pinned(dims)._with_coordinates(assigned)
+        recomputed = {
+            str(name): RECOMPUTED
+            for name in assigned.keys() & before.coords.keys()
+            if assigned[name].dtype.kind in "iuf"
+            and assigned[name].attrs.get("units") == before[name].attrs.get("units")
+        }
+        # Bare values may have been made from any coordinate along their dimensions.
+        are_labelled = all(isinstance(labels, xr.DataArray) for labels in given.values())
+        pinned = self._meeting(*given.values())._pinned(dims, () if are_labelled else None)
+        return pinned._with_coordinates(assigned)._noting(recomputed)
 
     def _renamed(self, names: Mapping[str, str]) -> Self:
         """The same variables with other `names` of their dimensions and coordinates."""
@@ -129,6 +139,6 @@ class Relabelling(Selections):
             with contextlib.suppress(RequestRefused):
                 if dim in (made := self._each(make_dim)).indexes:
                     return made
-        made = self._without_coordinates([dim])._each(make_dim)
+        made = self._pinned((), [dim])._without_coordinates([dim])._each(make_dim)
         labels = expected.coords.variables
         return made._with_coordinates({dim: labels[dim]}) if dim in labels else made

@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from types import MappingProxyType
 from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api import chains, logical_plan
+from gridshift.api import chains, logical_plan, undecoded
 from gridshift.api.encoding import Encoding, in_plan
 from gridshift.api.intervals import with_intervals
+from gridshift.api.label_notes import with_noted_labels
 from gridshift.api.logical_plan import Node
 from gridshift.api.opened import required_units
 from gridshift.api.schema import (
@@ -73,7 +74,7 @@ class _Described(NamedTuple):
     parts: Mapping[str, xr.Dataset]
     """The template of each variable by itself."""
     label_digests: Mapping[str, Mapping[str, str]]
-    """For each variable, the digest of each dimension's labels."""
+    """For each variable, the digest of each dimension, and of each `VARIABLE/COORDINATE`."""
     companions: Mapping[str, xr.DataArray]
     """The bounds and the grid mappings, which xarray shows as data variables."""
 
@@ -172,27 +173,37 @@ class Request(Schema):
 
     def _planned(self) -> tuple[dict[str, bytes], dict[str, dict[str, str]]]:
         """The metadata that a job would write, and the digests of each variable's labels."""
-        plan, _ = self._split(WHOLE_AND_COMPACT)
+        plan, _ = self._split_undecoded(WHOLE_AND_COMPACT)
         objects, digests = planned_objects(self._source, plan)
         by_output = zip(self._outputs(), digests, strict=True)
         by_path = {path: by_dim for (paths, *_), by_dim in by_output for path in paths}
         return objects, {path: by_path[path] for path in self._written}
 
-    def _pinned(self, dims: Iterable[Any]) -> Self:
-        """A copy that the engine refuses to run if `dims` have other labels by then (journal 165).
+    def _pinned(self, dims: Iterable[Any], coordinates: Collection[Any] | None = None) -> Self:
+        """A copy that the engine refuses to run if `dims` have other labels by then, or these
+        `coordinates` other values or bounds. By default they are all along any of `dims`.
 
-        Positions are worked out from today's labels, and a source may gain files in the meantime.
+        Positions are worked out from today's labels, and a source may change in the meantime
+        (journals 165 and 2360).
         """
         pinned, dims = copy.copy(self), set(dims)
-        if not dims:
+        if not dims and not coordinates:
             return pinned
         pinned._variables = self._variables
         described = (self if self._variables is self._written else pinned)._describe()
+        if coordinates is None:
+            every = described.template.coords.variables.items()
+            coordinates = [name for name, labels in every if dims.intersection(labels.dims)]
         pinned._variables = {}
-        for name, variable in self._variables.items():
+        for path, variable in self._variables.items():
+            digests = described.label_digests[path]
             for dim in sorted(dims.intersection(variable.dims)):
-                variable = variable.select(dim, {"digest": described.label_digests[name][dim]})
-            pinned._variables[name] = variable
+                variable = variable.select(dim, {"digest": digests[dim]})
+            listed = sorted(f"/{name}" for name in coordinates)
+            if listed := [name for name in listed if variable.name + name in digests]:
+                of_all = "".join(f"/{digests[variable.name + name]}" for name in listed)
+                variable = variable.select("".join(listed), {"digest": of_all})
+            pinned._variables[path] = variable
         pinned._described = described._replace(variables=pinned._variables)
         return pinned
 
@@ -216,6 +227,7 @@ class Request(Schema):
             names = [*requested[path], *([f"{name}_count"] if has_count else [])]
             places[path] = group, [array for array in names if array in stored[group]]
         parts = {}
+        distant = stored[""].encoding.get(in_memory.DISTANT_DATES, ()) if "" in stored else ()
         for path, (group, names) in places.items():
             taken = {name for other, arrays in places.values() if other == group for name in arrays}
             companions = [name for name in stored[group].variables if name not in taken]
@@ -224,7 +236,10 @@ class Request(Schema):
             whole = stored[group].set_coords(unlisted) if unlisted else stored[group]
             parts[path] = whole[requested[path] if only_requested else names + companions]
             if only_requested:
-                parts[path] = with_intervals(parts[path], self._written[path].node)
+                node = self._written[path].node
+                for name in requested[path]:
+                    parts[path].variables[name].attrs.update(undecoded.coding_of(node))
+                parts[path] = with_intervals(with_noted_labels(parts[path], node, distant), node)
         return parts
 
     @staticmethod
@@ -243,8 +258,33 @@ class Request(Schema):
 
         A plan that may be saved `requires_units` of its sources, if its numbers rest on those.
         """
+        stored, encodings = copy.copy(self), {}
+        stored._written = dict(self._written)
+        for path, variable in self._written.items():
+            if not (coding := undecoded.coding_to_store(path, variable.node)):
+                continue
+            array, *others = self._describe().parts[path].data_vars.values()
+            if others:
+                raise RequestRefused(
+                    f"agg cannot keep the {min(coding)} of {path}\n  Decode it first."
+                )
+            if array.dtype.kind in "iuf":
+                stored._written[path], encodings[path] = undecoded.decoded(
+                    variable, coding, array.dtype
+                )
+        by_place = {"/".join(self._place(path)).strip("/"): own for path, own in encodings.items()}
+        return stored._split_undecoded(options, requires_units, is_netcdf, by_place)
+
+    def _split_undecoded(
+        self,
+        options: Options,
+        requires_units: bool = False,
+        is_netcdf: bool = False,
+        default_encoding: Encoding | None = None,
+    ) -> tuple[str, list[str]]:
+        """Like `_split`, for the values as `compute` gives them."""
         of_write: dict[str, Any] = {name: options.get(name) for name in _OF_WRITE}
-        of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf)
+        of_write["encoding"] = in_plan(options.get("encoding"), is_netcdf, default_encoding or {})
         outputs = [(node, fields) for _, node, fields in self._outputs()]
         nodes = logical_plan.with_all_inputs(node for node, _ in outputs) if requires_units else ()
         plan = logical_plan.to_json(

@@ -120,15 +120,15 @@ def without_values(stored: xr.Dataset) -> xr.Dataset:
     return template.load()
 
 
+def with_room_for_nan(part: xr.Dataset) -> xr.Dataset:
+    """xarray cannot fill the gaps of an auxiliary coordinate that has NumPy's type of strings."""
+    names = [name for name in part.coords if name not in part.xindexes]
+    text = [name for name in names if part[name].ndim and part[name].dtype.kind == "T"]
+    return part.assign_coords({name: part[name].variable.astype(object) for name in text})
+
+
 def outer_join(parts: Sequence[xr.Dataset]) -> xr.Dataset:
     """One Dataset with the variables of all `parts`, and with all their labels."""
-
-    def with_room_for_nan(part: xr.Dataset) -> xr.Dataset:
-        # xarray cannot fill the gaps of a coordinate that has NumPy's type of strings.
-        names = [name for name in part.coords if name not in part.dims]
-        text = [name for name in names if part[name].ndim and part[name].dtype.kind == "T"]
-        return part.assign_coords({name: part[name].variable.astype(object) for name in text})
-
     parts = [*map(with_room_for_nan, parts)] if parts[1:] else parts
     return xr.merge(parts, compat="minimal", join="outer", combine_attrs="override")
 

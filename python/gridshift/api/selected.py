@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from gridshift.api.schema import with_room_for_nan
 from gridshift.api.take import Take
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -60,15 +61,14 @@ def position_name(dim: Hashable) -> str:
 def numbered(template: Any) -> xr.Dataset:
     """The coordinates of `template`, with a variable of the positions along each dimension."""
     sizes = template.sizes.items()
-    return xr.Dataset(
-        {position_name(dim): (dim, np.arange(n)) for dim, n in sizes}, template.coords
-    )
+    positions = {position_name(dim): (dim, np.arange(n)) for dim, n in sizes}
+    return with_room_for_nan(xr.Dataset(positions, template.coords))
 
 
-def selected_by(select: Callable[[xr.Dataset], xr.Dataset], template: Any) -> Selected:
-    """What `select` keeps of an array like `template`."""
+def selected_by(select: Callable[[xr.Dataset], xr.Dataset], template: xr.Dataset) -> Selected:
+    """What `select` keeps of a `numbered` template."""
     try:
-        selected = select(numbered(template))
+        selected = select(template)
     except (KeyError, IndexError, ValueError, TypeError, NotImplementedError) as error:
         reason = error.args[0] if error.args else error
         raise RequestRefused(f"cannot make this selection: {reason}") from error
@@ -101,6 +101,10 @@ def selected_by(select: Callable[[xr.Dataset], xr.Dataset], template: Any) -> Se
         or (name in along and name not in along[name])
         or of_arrays.intersection(labels.dims)
     }
+    for name, labels in selected.coords.variables.items():
+        # One label of a level of a stacked dimension becomes a scalar.
+        if not labels.ndim and name in template.coords and {*template[name].dims} - {*single}:
+            coordinates[name] = labels
     for name, labels in coordinates.items():
         if name in selected.dims and of_arrays.intersection(labels.dims) - {name}:
             raise RequestRefused(

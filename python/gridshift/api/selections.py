@@ -11,6 +11,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api.arguments import MeetingLabels
 from gridshift.api.computation import Computation, corner_of
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.in_place import InPlace
@@ -25,13 +26,13 @@ from gridshift.api.indexers import (
     without_periods,
 )
 from gridshift.api.operands import holding
-from gridshift.api.selected import selected_by
+from gridshift.api.selected import numbered, selected_by
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.plain import AnyVariable
 
 
-class Selections(InPlace, Elementwise):
+class Selections(InPlace, MeetingLabels, Elementwise):
     """Selections by label and by position. Only the chunks that hold their elements are read."""
 
     _shares_coordinates = True
@@ -57,6 +58,7 @@ class Selections(InPlace, Elementwise):
         latitudes descend. DataArrays of xarray along common dimensions select points.
         """
         chosen = {**(indexers or {}), **by_name}
+        scalars = self._scalars_of(chosen)
         for name in [name for name in chosen if name not in self.dims and name in self.coords]:
             self = self._sel_by_auxiliary(name, chosen.pop(name), method, tolerance, drop)
         for dim, at in list(chosen.items()):
@@ -72,6 +74,7 @@ class Selections(InPlace, Elementwise):
             for dim, at in chosen.items()
             if not is_plain
             or has_gaps(at)
+            or self._levels_of(dim)
             or (method and isinstance(at, slice))
             or (may_be_duration(at) and self._has_durations(dim))
         }
@@ -84,10 +87,24 @@ class Selections(InPlace, Elementwise):
                 for end in (np.nanmin(labels), np.nanmax(labels)):
                     self._is_one_label(dim, Nearest(end.item()))
         if by_xarray:
-            return self._take_as(
+            self, by_xarray = self._with_date_types_of(by_xarray)
+            self = self._indexed(
                 lambda eager: eager.sel(by_xarray, method, tolerance), by_xarray, drop
             )
-        return self
+        return self._with_coordinates(scalars) if scalars else self
+
+    def _scalars_of(self, indexers: Mapping[str, Any]) -> dict[Hashable, xr.Variable]:
+        """The new scalar coordinates on which `indexers` agree, such as the name of a station."""
+        given = [
+            xr.Dataset(coords={name: labels.to_base_variable()})
+            for dim, at in indexers.items()
+            if isinstance(at, xr.DataArray)
+            for name, labels in at.coords.variables.items()
+            if not labels.ndim and name not in (dim, *self.dims) and name not in self.coords
+        ]
+        scalars = xr.merge(given, compat="minimal").coords.variables if given else {}
+        taken = getattr(self._template(), "data_vars", ()) if scalars else ()
+        return {name: labels for name, labels in scalars.items() if name not in taken}
 
     def _sel_by_auxiliary(
         self, name: str, at: Any, method: str | None, tolerance: Any, drop: bool
@@ -103,7 +120,7 @@ class Selections(InPlace, Elementwise):
             indexed = numbered if name in numbered.xindexes else numbered.set_xindex(name)
             return indexed.sel({name: at}, method, tolerance)
 
-        return self._take_as(select, dims, drop)
+        return self._take_as(select, dims, drop, read=[name])
 
     def _has_durations(self, dim: str) -> bool:
         """Whether the labels of `dim` are durations, which the engine knows only as numbers."""
@@ -117,20 +134,21 @@ class Selections(InPlace, Elementwise):
         if not chosen:
             return copy.copy(self)
         by_xarray = {dim: at for dim, at in chosen.items() if has_gaps(at)}
+        scalars = self._scalars_of(chosen)
         for dim, at in chosen.items():
             if dim not in by_xarray:
                 self = self._select(dim, index_selector(dim, at), not isinstance(at, slice), drop)
-        return (
-            self._take_as(lambda eager: eager.isel(by_xarray), by_xarray, drop)
-            if by_xarray
-            else self
-        )
+        if by_xarray:
+            self = self._indexed(lambda eager: eager.isel(by_xarray), by_xarray, drop)
+        return self._with_coordinates(scalars) if scalars else self
 
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
         """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
         keys = variables if isinstance(variables, list) else [variables]
         names = [name for key in keys for name in getattr(key, "dims", [key])]
-        return self._take_as(lambda eager: eager.sortby(variables, ascending=ascending), names)
+        return self._meeting(*keys)._take_as(
+            lambda eager: eager.sortby(variables, ascending=ascending), names
+        )
 
     def chunk(self, chunks: Mapping[str, Any] | int | None = None, **by_name: Any) -> Self:
         """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
@@ -153,15 +171,31 @@ class Selections(InPlace, Elementwise):
 
         return self._each(rechunk) if rules else self
 
-    def _take_as(
-        self, select: Callable[[Any], Any], names: Iterable[Any], drop: bool = False
+    def _indexed(
+        self, select: Callable[[Any], Any], indexers: Mapping[str, Any], drop: bool
     ) -> Self:
-        """The elements that `select` would keep of an xarray object with the same coordinates."""
-        template, dims = self._template(), list(self.sizes)
+        """`_take_as` for `sel` and `isel`. A mask may have been made from any coordinate."""
+        has_mask = any(np.asarray(at).dtype == bool for at in indexers.values())
+        met = self._meeting(*indexers.values())
+        return met._take_as(select, indexers, drop, read=None if has_mask else ())
+
+    def _take_as(
+        self,
+        select: Callable[[Any], Any],
+        names: Iterable[Any],
+        drop: bool = False,
+        read: Collection[str] | None = None,
+    ) -> Self:
+        """The elements that `select` would keep of an xarray object with the same coordinates.
+
+        Beside the indexes it looks only at the coordinates in `read`, if that is given.
+        """
+        dims = list(self.sizes)
         if all(isinstance(name, str) and name in dims for name in names):
             dims = list(names)
-        selected = selected_by(select, template)
-        self = self._pinned(dims).isel(selected.single, drop)
+        selected = selected_by(select, self._with_stacked_indexes(numbered(self._template()), dims))
+        pinned = None if read is None else {*read, *selected.coordinates}
+        self = self._pinned(dims, pinned).isel(selected.single, drop)
         for take in selected.takes:
             if not take.positions.keys() & self.dims:
                 raise RequestRefused(f"no variable has the dimension {' or '.join(take.positions)}")
@@ -190,16 +224,6 @@ class Selections(InPlace, Elementwise):
             return variable
 
         return self._each(assign)
-
-    def _where_dropping(self, cond: Any, other: Any) -> Self:
-        if not isinstance(cond, xr.DataArray):
-            raise RequestRefused(
-                "where can drop labels only by a condition that is an xarray.DataArray\n"
-                "  Compute the condition first, or leave out drop."
-            )
-        masked = self.where(cond, other)
-        kept = {str(dim): cond.any(set(cond.dims) - {dim}).values for dim in cond.dims}
-        return masked.isel(kept)
 
     def _select(
         self, dim: str, by: Mapping[str, Any], squeeze: bool = False, drop: bool = False

@@ -10,12 +10,14 @@ from typing import Any, Self, TypeVar, cast
 import numpy as np
 import xarray as xr
 
+from gridshift.api.alignment import for_arithmetic
 from gridshift.api.combining import Combining
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.indexers import as_names
 from gridshift.api.reductions import Dims
 from gridshift.api.reindex import with_attributes_of
+from gridshift.api.time_axis import time_unit
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 
@@ -53,12 +55,12 @@ class Shorthands(Combining, Groupable):
     def drop_sel(self, labels: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """All but the elements with these labels."""
         given = {**(labels or {}), **by_name}
-        return self._take_as(lambda eager: eager.drop_sel(given), given)
+        return self._take_as(lambda eager: eager.drop_sel(given), given, read=())
 
     def drop_isel(self, indexers: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
         """All but the elements at these positions."""
         given = {**(indexers or {}), **by_name}
-        return self._take_as(lambda eager: eager.drop_isel(given), given)
+        return self._take_as(lambda eager: eager.drop_isel(given), given, read=())
 
     def drop_duplicates(self, dim: Any, *, keep: Any = "first") -> Self:
         """One element for each label of `dim`, as after concatenating periods that overlap."""
@@ -66,15 +68,21 @@ class Shorthands(Combining, Groupable):
 
     def head(self, indexers: Any = None, **by_name: int) -> Self:
         """The first so many elements along some dimensions, or 5 along each."""
-        return self._take_as(lambda eager: eager.head(indexers, **by_name), by_name or self.dims)
+        return self._take_as(
+            lambda eager: eager.head(indexers, **by_name), by_name or self.dims, read=()
+        )
 
     def tail(self, indexers: Any = None, **by_name: int) -> Self:
         """The last so many elements along some dimensions, or 5 along each."""
-        return self._take_as(lambda eager: eager.tail(indexers, **by_name), by_name or self.dims)
+        return self._take_as(
+            lambda eager: eager.tail(indexers, **by_name), by_name or self.dims, read=()
+        )
 
     def thin(self, indexers: Any = None, **by_name: int) -> Self:
         """Every nth element along some dimensions."""
-        return self._take_as(lambda eager: eager.thin(indexers, **by_name), by_name or self.dims)
+        return self._take_as(
+            lambda eager: eager.thin(indexers, **by_name), by_name or self.dims, read=()
+        )
 
     def reset_coords(self, names: Any = None, *, drop: bool = False) -> Self:
         """The same values without these coordinates, or all that are no index. It needs `drop`."""
@@ -97,6 +105,7 @@ class Shorthands(Combining, Groupable):
     ) -> Self:
         """Moves the elements towards later labels, and fills in NaN or `fill_value`."""
         shifted, templates = self, self._templates_by_name()
+        fill_value = self._in_own_types(fill_value)
         for dim, shift in {**(shifts or {}), **by_name}.items():
             wanted = self._positions(dim) - shift
             nearest = wanted.clip(0, wanted.size - 1)
@@ -130,7 +139,7 @@ class Shorthands(Combining, Groupable):
         here, labels = self._positions(coord), self._coordinate(coord).values
         if labels.dtype.kind in "Mm" or hasattr(labels[0], "calendar"):
             is_cftime = labels.dtype.kind == "O"
-            unit: Any = datetime_unit or ("s" if is_cftime else np.datetime_data(labels.dtype)[0])
+            unit: Any = datetime_unit or time_unit(labels)
             elapsed = labels - labels.min()
             labels = (elapsed.astype("m8[us]") if is_cftime else elapsed) / np.timedelta64(1, unit)
         if labels.dtype.kind not in "iuf" or here.size < 2:
@@ -183,6 +192,8 @@ class ArrayShorthands(Shorthands):
     def dot(self, other: Any, dim: Dims = None) -> Self:
         """The exact sum of the products along `dim`, by default the dimensions that both have."""
         common = [own for own in self.dims if own in other.dims]
+        is_exact = xr.get_options()["arithmetic_join"] == "exact"  # type: ignore[no-untyped-call]
+        self, other = for_arithmetic([self, other], "exact" if is_exact else "inner")
         products, over = self * other, common if dim is None else dim
         if not over:
             return cast(Self, products)

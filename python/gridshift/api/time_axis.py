@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api.schema import Schema
@@ -11,6 +12,11 @@ from gridshift.errors import RequestRefused
 def has_dates(labels: xr.DataArray) -> bool:
     """Whether `labels` are dates, of NumPy or of cftime."""
     return labels.dtype.kind in "MO" and hasattr(labels, "dt")
+
+
+def time_unit(labels: np.ndarray) -> str:
+    """The unit in which xarray counts along dates or durations: their type's, or else seconds."""
+    return np.datetime_data(labels.dtype)[0] if labels.dtype.kind in "Mm" else "s"
 
 
 def time_coordinate(array: Schema) -> str:

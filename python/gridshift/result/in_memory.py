@@ -24,6 +24,8 @@ from gridshift.escape import escape
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.store import DATE_KEYS, attrs_of, is_written_by_job, store_of
 
+DISTANT_DATES = "distant_dates"
+"""The key in the root's encoding of the sources' indexes whose dates nanoseconds cannot hold."""
 Groups = dict[str, xr.Dataset]
 """The root, whose name is empty, and each named group."""
 _Values = tuple[list[str | None], np.ndarray]
@@ -41,6 +43,8 @@ def computed(
                 report = _follow(engine, report, progress)
             if "declined" in report:
                 engine.close()  # Its threads may still wait for a store.
+                if report["is_internal"]:
+                    warn_of_internal_error(report["declined"])
                 return None
             if failure := Failure.from_report(report.get("function_failed", {})):
                 raise JobFailed.of(failure)
@@ -56,6 +60,11 @@ def computed(
     for warning in report["warnings"]:
         warnings.warn(escape(warning), stacklevel=4)
     return opened({key: base64.b64decode(text) for key, text in report["objects"].items()}, arrays)
+
+
+def warn_of_internal_error(reason: str) -> None:
+    """Says why a job has to do what this machine's memory should have done."""
+    warnings.warn(escape(f"running a job, after an internal error: {reason}"), stacklevel=5)
 
 
 def _follow(engine: Engine, report: Report, progress: bool | None) -> Report:
@@ -91,7 +100,10 @@ def opened(
         else:
             values = _in_order(arrays[group, name], dims)
         groups.setdefault(group, {})[name] = _variable(dims, values, attrs_of(node))
-    return {name: _decoded(own, nodes[name]["attributes"]) for name, own in groups.items()}
+    decoded = {name: _decoded(own, nodes[name]["attributes"]) for name, own in groups.items()}
+    if listed := objects.get(f"__gridshift/{DISTANT_DATES}.json"):
+        decoded[""].encoding[DISTANT_DATES] = json.loads(listed)
+    return decoded
 
 
 def _coordinate(objects: Mapping[str, bytes], path: str, node: dict[str, Any]) -> np.ndarray:

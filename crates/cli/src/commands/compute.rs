@@ -70,7 +70,12 @@ impl ComputeCommand {
             Err(Declined::FunctionFailed(failure)) => {
                 output.answer(&json!({ "function_failed": { "failure": failure } }), &failure);
             }
-            Err(declined) => output.answer(&json!({ "declined": declined.to_string() }), declined),
+            Err(declined) => {
+                let is_internal = matches!(declined, Declined::Internal(_));
+                let report =
+                    json!({ "declined": declined.to_string(), "is_internal": is_internal });
+                output.answer(&report, declined);
+            }
         }
         Ok(ExitState::Done)
     }

@@ -16,3 +16,4 @@ pub mod serve;
 pub mod snapshot;
 pub mod status;
 pub mod synth;
+pub mod units;

@@ -9,9 +9,9 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{
-    ResultSink, ZarrSink, computed_baselines, local_files, open_catalog, stored_baselines,
+    computed_baselines, label_digests, local_files, open_catalog, preview, stored_baselines,
 };
-use gridshift_plan::{PhysicalPlan, label_digests, recipes};
+use gridshift_plan::{PhysicalPlan, recipes};
 use gridshift_storage::{Location, OsStores};
 use serde_json::json;
 
@@ -60,8 +60,9 @@ impl SchemaCommand {
             output.answer(&answer, Vec::from_iter(found).join("\n"));
             return Ok(ExitState::Done);
         }
-        let objects = in_base64(ZarrSink.metadata(&*catalog, &plan).await?);
-        let digests = label_digests(catalog.dataset(), &request)?;
+        // The digests come first, so that a coordinate which changes meanwhile fails its pin.
+        let digests = label_digests(&*catalog, &request).await?;
+        let objects = in_base64(preview(&*catalog, &plan).await?);
         let schema = json!({ "objects": objects, "label_digests": digests });
         output.answer(&schema, "the schema is printed only with --json");
         Ok(ExitState::Done)

@@ -43,11 +43,13 @@ impl<'a> DerivedAttributes<'a> {
                                        write it, and compute with it in xarray";
                         return Err(InvalidRequest::Plan(problem.into()));
                     }
-                    let given = serde_json::from_str(attributes).unwrap_or_default();
+                    let given: Attributes = serde_json::from_str(attributes).unwrap_or_default();
+                    let has_no_gaps =
+                        given.get("_FillValue").is_some_and(serde_json::Value::is_null);
                     let quantity = quantity_of.map(|at| &all.derived[at].0);
                     (
                         attributes::of_map(&sources, quantity, &given),
-                        operands.iter().any(|&at| all.derived[at].1),
+                        !has_no_gaps && operands.iter().any(|&at| all.derived[at].1),
                     )
                 }
                 Derivation::Concat(parts) => {

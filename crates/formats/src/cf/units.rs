@@ -38,7 +38,7 @@ const NO_UNITS: [&str; 9] =
     ["", "1", "-", "none", "unknown", "dimensionless", "level", "layer", "index"];
 
 /// The units in `attributes` in one spelling, if there are any.
-pub(crate) fn spelled_alike(attributes: &Attributes) -> Option<String> {
+pub fn spelled_alike(attributes: &Attributes) -> Option<String> {
     let given = attributes.get("units")?.as_str()?.to_lowercase();
     let given =
         given.replace([' ', '_', '^', '*', '[', ']', '(', ')'], "").replace(['°', 'º'], "deg");

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,6 +12,7 @@ use gridshift_plan::{
         Aggregate, Change, CoordinateLabels, ExtraBytes, OldResult, Operator, Relabel, Scan,
         Selector,
     },
+    pins_coordinates,
 };
 use gridshift_storage::ReadAccess;
 
@@ -45,6 +47,8 @@ pub struct CatalogQuery {
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The qualified names of the variables that must have certain units, each with those.
     pub required_units: Vec<(String, String)>,
+    /// The request, if it pins coordinates. It is refused unless they still have their values.
+    pub pinning_plan: Option<Arc<LogicalPlan>>,
     /// The arrays that are written out in the request.
     pub literals: Vec<Literal>,
     /// The labels that the request computes with.
@@ -164,6 +168,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),
             required_units: plan.required_units(),
+            pinning_plan: pins_coordinates(plan).then(|| Arc::new(plan.clone())),
             literals,
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
             needs_all_dates,

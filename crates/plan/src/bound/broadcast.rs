@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{InvalidRequest, Labels};
+use gridshift_grid::{InvalidRequest, Labels, RawTimes, Times};
 
 use super::{
     array::{Array, AxisLink},
@@ -154,7 +154,9 @@ pub(super) fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -
     let units = graph.duration_units(a).zip(graph.duration_units(b));
     match (&a.labels, &b.labels, graph.labels(a), graph.labels(b)) {
         _ if a == b => true,
-        _ if units.is_some_and(|(ours, theirs)| ours != theirs) => false,
+        _ if units.is_some_and(|(ours, theirs)| ours != theirs) => {
+            nanoseconds(graph, a).is_some_and(|ours| Some(ours) == nanoseconds(graph, b))
+        }
         (AxisLabels::Quantiles(ours), AxisLabels::Quantiles(theirs), ..) => {
             ours[range(a)] == theirs[range(b)]
         }
@@ -182,6 +184,23 @@ pub(super) fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -
         }
         _ => a.len() == b.len() && (graph.source_of(a), &a.dim) != (graph.source_of(b), &b.dim),
     }
+}
+
+/// The labels of `axis` in nanoseconds, if they are durations.
+fn nanoseconds(graph: &Graph, axis: &Axis) -> Option<Vec<i128>> {
+    let indices = axis.range.clone();
+    let raw = match graph.labels(axis)? {
+        Labels::Integers(values) => {
+            RawTimes::Ints(indices.map(|at| values.get(at).try_into().ok()).collect::<Option<_>>()?)
+        }
+        Labels::Floats { values, .. } => {
+            RawTimes::Floats(indices.map(|at| values[at as usize]).collect())
+        }
+        Labels::Text(_) | Labels::Times(_) => return None,
+    };
+    let units = format!("{} since 1970-01-01", graph.duration_units(axis)?);
+    let times = Times::decode(raw, &units, "proleptic_gregorian").ok()?;
+    Some((0..times.count()).map(|at| times.nanos_since_1970(at)).collect())
 }
 
 fn describe(graph: &Graph, axis: &Axis) -> String {

@@ -6,6 +6,9 @@
 //! A climate index needs less than the same labels, so it has a coarser digest (journal 992). `days`
 //! fits any times with one step for each day. With numbers of months after it, as in `days 1 7`, they
 //! must also begin on the first of such a month, and end on the day before one.
+//!
+//! The planner has not read the other coordinates, so it only lists those that a plan pins. They are
+//! checked when the source is opened (journal 2360).
 
 use std::collections::BTreeMap;
 
@@ -16,9 +19,29 @@ use super::{
     array::Array,
     graph::{Axis, Graph},
 };
+use crate::schema::coordinate::Coordinate;
 
 /// In place of a dimension: all those of which one element was selected, and which are now scalars.
 const SELECTED: &str = "...";
+
+/// The coordinates of `arrays` that have these `names`, each with the one of `digests` that it must have.
+///
+/// Both are lists such as `/height/time`. The name of a dimension has no slash, and so is an empty list.
+pub(super) fn pinned(
+    arrays: &[Array],
+    names: &str,
+    digests: &str,
+) -> Result<Vec<(Coordinate, String)>, InvalidRequest> {
+    let (mut digests, mut pinned) = (digests.split('/').skip(1), Vec::new());
+    for name in names.split('/').skip(1) {
+        let digest = digests.next().unwrap_or_default();
+        for array in arrays {
+            let lost = || InvalidRequest::ChangedLabels(name.into());
+            pinned.push((array.schema.coordinate(name).ok_or_else(lost)?.clone(), digest.into()));
+        }
+    }
+    Ok(pinned)
+}
 
 /// The digest of the labels of each dimension of `arrays`.
 pub(super) fn of_arrays(graph: &Graph, arrays: &[Array]) -> BTreeMap<String, String> {

@@ -39,7 +39,13 @@ use std::collections::BTreeMap;
 use gridshift_grid::{Dataset, InvalidRequest};
 
 use self::{graph::Graph, operators::bind_operators, write::BoundResult};
-use crate::logical::LogicalPlan;
+use crate::{
+    logical::{
+        LogicalPlan,
+        operator::{Operator, Select, Selector},
+    },
+    schema::coordinate::Coordinate,
+};
 
 /// Binds `plan` to `dataset`, or says what to change about it.
 pub(crate) fn bind<'a>(
@@ -53,16 +59,48 @@ pub(crate) fn bind<'a>(
     write::bind(&graph, yielded.len(), plan.write(), &inputs).map(|result| (graph, result))
 }
 
-/// For each output of `plan`, the digest of the labels of each of its dimensions.
-pub fn label_digests(
+/// What a client can pin of one output of a plan.
+pub struct OutputLabels {
+    /// The digest of the labels of each dimension.
+    pub digests: BTreeMap<String, String>,
+    /// The coordinates of each variable. Their values must be read to get their digests.
+    pub coordinates: BTreeMap<String, Vec<Coordinate>>,
+}
+
+/// The labels of each output of `plan`.
+pub fn output_labels(
     dataset: &Dataset,
     plan: &LogicalPlan,
-) -> Result<Vec<BTreeMap<String, String>>, InvalidRequest> {
+) -> Result<Vec<OutputLabels>, InvalidRequest> {
     let (graph, yielded) = bind_operators(dataset, plan, false)?;
-    Ok(plan
-        .write()
-        .outputs
-        .iter()
-        .map(|output| digest::of_arrays(&graph, &yielded[output.input]))
-        .collect())
+    let of_arrays = |arrays: &[array::Array]| OutputLabels {
+        digests: digest::of_arrays(&graph, arrays),
+        coordinates: (arrays.iter())
+            .map(|array| (array.variable.clone(), array.schema.coordinates.clone()))
+            .collect(),
+    };
+    Ok(plan.write().outputs.iter().map(|output| of_arrays(&yielded[output.input])).collect())
+}
+
+/// Whether `plan` has any [`pinned_coordinates`].
+pub fn pins_coordinates(plan: &LogicalPlan) -> bool {
+    plan.operators().iter().any(|operator| {
+        matches!(operator, Operator::Select(Select { dim, by: Selector::Digest(_), .. })
+            if dim.contains('/'))
+    })
+}
+
+/// The coordinates that `plan` pins, each with the digest that its values must have.
+pub fn pinned_coordinates(
+    dataset: &Dataset,
+    plan: &LogicalPlan,
+) -> Result<Vec<(Coordinate, String)>, InvalidRequest> {
+    let ((_, yielded), mut pinned) = (bind_operators(dataset, plan, false)?, Vec::new());
+    for operator in plan.operators() {
+        if let Operator::Select(Select { input, dim, by: Selector::Digest(digests), .. }) = operator
+        {
+            pinned.extend(digest::pinned(&yielded[*input], dim, digests)?);
+        }
+    }
+    Ok(pinned)
 }

@@ -32,7 +32,7 @@ pub(crate) mod shard;
 mod tests;
 pub(crate) mod user_attributes;
 mod v2;
-mod views;
+pub(crate) mod views;
 mod withheld;
 
 use std::{collections::BTreeMap, ops::Range};

@@ -21,7 +21,7 @@ const MAX_ELEMENTS: u64 = 1 << 28;
 
 /// The values of `view`, which is the coordinate `name`. `None` if they are those that several arrays
 /// have in common, and these differ.
-pub(super) fn read<'a>(
+pub(crate) fn read<'a>(
     catalog: &'a dyn Catalog,
     name: &'a str,
     view: &'a CoordinateView,

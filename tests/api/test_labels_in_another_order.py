@@ -1,0 +1,139 @@
+"""Labels decide where a value goes: not positions, chunks, or an indexer's own coordinates."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+from gridshift import RequestRefused
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+GIVEN = """
+up = computed(t.sortby('lat').max('time'))
+north = (up.lat > 0) & (up.lon < 100)
+obs = xr.Dataset(
+    {'t': ('station', [1.0, 2, 3]), 'y': ('station', [2, 0, 1])},
+    {'station': ['Oslo', 'Lima', 'Cairo'], 'lat': ('station', [50.0, -12, 30])},
+).assign_coords(lon=('station', [10.0, -77, 31]))
+lima = obs.sel(station='Lima')
+fc = xr.Dataset(coords={'time': t.time.values[1], 'step': np.array([6, 30], 'm8[h]')})
+zone = (computed(t.max('time')) * 40 // 1 % 3).rename('zone')
+cells, flipped = (own.stack(cell=['lat', 'lon']) for own in (t, t.sortby('lat')))
+"""
+
+
+@pytest.fixture
+def both(new_both):
+    labels = {
+        "time": pd.date_range("2019", periods=8),
+        "lat": [55.0, 30, 5, -20],
+        "lon": np.arange(0.0, 360, 60),
+    }
+    t = xr.DataArray(np.random.default_rng(0).random((8, 4, 6)), labels, name="t")
+    both = new_both(ds=t.to_dataset().chunk(lon=2, lat=2))
+    both.run("t = ds.t" + GIVEN)
+    return both
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "t.interp(lat=t.lat - 5)",
+        "t.interp(lat=obs.lat, lon=obs.lon % 360)",
+        "t.interp(lat=obs.lat, lon=100.0)",
+        "t.interp(time=fc.time + fc.step)",
+        "t.interp(lat=lima.lat, lon=lima.lon % 360)",
+        "t.where(north, drop=True)",
+        "ds.where(north.isel(lat=[3, 0], lon=[1, 4, 0]), -1, drop=True)",
+        "t.where(north, 2 * t, drop=True) if lib is not xr else t.where(north, drop=True)",
+        "ds.assign(t=t.diff('time')).isel(time=[0, 1])",
+        "ds.assign(t=t.sortby('lon', ascending=False)).isel(lon=0)",
+        "ds.assign(t=t.drop_vars('lon'))",
+        "t.sel(lat=lima.lat, lon=60, method='nearest')",
+        "t.sel(lat=lima.lat, lon=60, method='nearest', drop=True)",
+        "ds.isel(lat=lima.y, lon=0)",
+        "lib.concat([t.isel(lat=obs.y[at], lon=at) for at in (2, 0, 1)], 'station') - obs.t",
+        "t.groupby(zone).first()",
+        "t.groupby(zone.T).last()",
+        "t.groupby_bins(zone, 2).last()",
+        "t.groupby_bins(zone, 2).reduce(lambda values, axis: values.take(2, axis))",
+        "cells.sortby('cell')",
+        "cells.isel(cell=[3, 1, 3]).drop_duplicates('cell')",
+        "cells.drop_sel(cell=[(30.0, 60.0)]) if lib is not xr else cells.drop_isel(cell=7)",
+        "cells.sel(cell=[(30.0, 60.0), (5.0, 0.0)])",
+        "cells.sel(lat=30.0)",
+        "cells.where(cells.lat > 0).reindex_like(cells)",
+        "t.rolling(time=3).construct('w').groupby(t.time.dt.floor('2D').rename('day'))"
+        ".mean(['time', 'w'])",
+        "t.swap_dims(time='step').resample(time='2D').cumsum().isel(step=3).drop_vars('time')"
+        " if lib is not xr else t[2:4].sum('time')",
+    ],
+)
+def test_the_result_is_xarrays(both, code):
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
+@pytest.mark.parametrize(
+    ("code", "reason"),
+    [
+        ("cells.reindex_like(flipped)", "different cells"),
+        ("cells.reindex_like(computed(flipped))", "different cells"),
+        ("cells.where(flipped.lat > 0)", "different cells"),
+        ("cells.where(flipped.lat > 0, drop=True)", "different cells"),
+        ("lib.where(flipped.lat > 0, cells, 0)", "different cells"),
+        ("cells.weighted(abs(flipped.lat))", "different cells"),
+        ("cells.isel(cell=flipped.lat > 0)", "different cells"),
+        ("cells.sortby(flipped.lat)", "different cells"),
+        ("cells.groupby(flipped.lat.rename('band'))", "different cells"),
+        ("cells.assign_coords(band=flipped.lat)", "different cells"),
+        ("lib.apply_ufunc(np.add, cells, flipped.lat)", "different cells"),
+        ("cells.map_blocks(np.add, [flipped.lat])", "different cells"),
+        ("cells.drop_sel(cell=[7])", "cannot make this selection"),
+        ("cells.reindex(cell=np.arange(24))", "before stacking"),
+    ],
+)
+def test_stacked_cells_are_not_taken_by_position(both, code, reason):
+    with pytest.raises(RequestRefused, match=reason):
+        eval(code, both.lazy)
+
+
+@pytest.mark.parametrize("join", ["outer", "left", "right"])
+def test_dot_and_where_keep_the_common_labels_under_any_arithmetic_join(both, join):
+    with xr.set_options(arithmetic_join=join):
+        both.assert_same("t[:6].dot(t[2:], 'time')")
+        both.assert_same("t[:6].where(t[2:] > 0.5)")
+
+
+ANOMALY = "(x := {}).map_blocks(lambda block: block - block.mean(), template=x).compute()"
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "lib.concat([t[:3].chunk(time=-1), t[3:].chunk(time=-1)], 'time')",
+        "lib.concat([t[:3].chunk(time=2), t[3:].chunk(time=2)], 'time')",
+        "lib.concat([t.chunk(lat=2), 2 * t], 'run')",
+        "t.chunk(time=4).coarsen(time=2).mean()",
+        "t.chunk(lat=2).stack(cell=['lat', 'lon'], create_index=False)",
+        "t.chunk(time=3) + t.chunk(time=4)",
+    ],
+)
+def test_map_blocks_does_not_guess_chunks_that_a_step_has_changed(both, code):
+    with pytest.raises(RequestRefused, match="Call chunk just before"):
+        eval(ANOMALY.format(code), both.lazy)
+    again = ANOMALY.format(f"({code}).chunk(2)")
+    both.assert_same(again.removesuffix(".compute()"), again)
+
+
+def test_map_blocks_cuts_where_any_operand_is_cut(both):
+    code = ANOMALY.format("t.chunk(time=-1) + t.chunk(time=3)")
+    both.assert_same(code.removesuffix(".compute()"), code)
+
+
+def test_nearest_breaks_ties_of_float32_labels_as_xarray_does():
+    x = xr.DataArray(np.arange(40.0), {"lon": (9 + 0.1 * np.arange(40)).astype("f4")})
+    coarse = x.coarsen(lon=2).mean()
+    ours = gridshift.source(x).interp_like(coarse, method="nearest").compute()
+    xr.testing.assert_equal(ours, x.interp_like(coarse, method="nearest"))
