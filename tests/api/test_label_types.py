@@ -128,6 +128,12 @@ def test_another_spelling_and_converted_labels_are_joined(levels, code):
     levels.assert_same(code)
 
 
+@pytest.mark.parametrize("test", ["> 0", ".isnull()"])
+def test_a_test_of_an_empty_period_is_a_boolean(new_both, test):
+    both = new_both(ds=along("time", pd.date_range("2019", periods=3, freq="2MS")))
+    assert_alike(both, "(ds.x > 0.5).resample(time='MS').max()" + test)
+
+
 def test_equal_lead_times_match_in_any_units(new_both):
     hours, days = (along("step", pd.to_timedelta([0, 24, 48], "h")) for _ in range(2))
     hours.step.encoding["units"], days.step.encoding["units"] = "hours", "days"

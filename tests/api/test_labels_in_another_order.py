@@ -85,6 +85,7 @@ def test_the_result_is_xarrays(both, code):
         ("lib.where(flipped.lat > 0, cells, 0)", "different cells"),
         ("cells.weighted(abs(flipped.lat))", "different cells"),
         ("cells.isel(cell=flipped.lat > 0)", "different cells"),
+        ("cells.regions((flipped.lat > 0) * 1)", "different cells"),
         ("cells.sortby(flipped.lat)", "different cells"),
         ("cells.groupby(flipped.lat.rename('band'))", "different cells"),
         ("cells.assign_coords(band=flipped.lat)", "different cells"),
@@ -130,6 +131,29 @@ def test_map_blocks_does_not_guess_chunks_that_a_step_has_changed(both, code):
 def test_map_blocks_cuts_where_any_operand_is_cut(both):
     code = ANOMALY.format("t.chunk(time=-1) + t.chunk(time=3)")
     both.assert_same(code.removesuffix(".compute()"), code)
+
+
+def test_weights_of_regions_are_an_operand_like_any_other(both, tmp_path):
+    both.run("masks = xr.concat([north, ~north], 'region').astype(float)")
+    code = "t.assign_coords(crs=((), 0, {'grid_mapping_name': 'x'})).weighted(masks).mean(up.dims)"
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+    file = tmp_path / "masks.nc"
+    gridshift.source(both.eager["masks"].rename("m")).to_netcdf(
+        file, cluster=both.options["cluster"]
+    )
+    with xr.open_dataarray(file, chunks={}) as masks:
+        t = both.lazy["t"]
+        for means in (t.weighted(masks).mean(["lat", "lon"]), t.regions(masks).mean()):
+            with pytest.raises(gridshift.DestinationInUse, match="the request reads it"):
+                means.to_netcdf(file)
+
+
+@pytest.mark.parametrize("west", [9, -2])
+def test_nearest_fills_a_gap_between_tenths_as_xarray_does(west):
+    x = xr.DataArray(np.arange(60.0), {"lon": (west + 0.1 * np.arange(60)).round(1)})
+    x = x.where((x % 2 == 0) & (x % 10 != 4))
+    ours = gridshift.source(x).interpolate_na("lon", "nearest").compute()
+    xr.testing.assert_equal(ours, x.interpolate_na("lon", "nearest"))
 
 
 def test_nearest_breaks_ties_of_float32_labels_as_xarray_does():

@@ -99,6 +99,13 @@ def test_an_assigned_mask_is_declared(tmp_path, cluster, stored, key, suffix):
     assert result.encoding[key] == -999
 
 
+def test_an_assigned_valid_range_is_declared_unless_it_is_the_sources(tmp_path, stored):
+    v = archive(tmp_path / "plain.nc").assign_attrs(valid_max=np.int16(999))
+    v.to_netcdf(path := tmp_path / "in.nc")
+    result = stored((gridshift.source(path).v * 9).assign_attrs(v.attrs, valid_min=0.0)).v
+    assert (result.attrs["valid_min"], result.attrs.get("valid_max")) == (0, None)
+
+
 def test_attributes_that_were_edited_in_xarray_are_kept(tmp_path, stored):
     archive(path := tmp_path / "in.nc")
     with xr.open_dataset(path) as opened:

@@ -15,7 +15,13 @@ import xarray as xr
 from gridshift.api import alignment, logical_plan
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.operands import LITERAL_NAME, literal
-from gridshift.api.reindex import are_same, check_stacked_cells, fill_values, with_gaps
+from gridshift.api.reindex import (
+    are_same,
+    check_stacked_cells,
+    fill_values,
+    with_gaps,
+    with_more_attributes,
+)
 from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, in_one_source
@@ -195,7 +201,7 @@ class _Joiner:
         attributes = self._with_true_units(expected.attrs, arrays)
         if keeps_attributes and plain_attributes(attributes) == plain_attributes(arrays[0].attrs):
             return joined
-        return joined.without_attributes().relabel({"attributes": plain_attributes(attributes)})
+        return with_more_attributes(joined.without_attributes(), plain_attributes(attributes))
 
     def _with_true_units(
         self, attributes: Mapping[str, Any], arrays: Sequence[xr.DataArray]

@@ -52,6 +52,7 @@ from gridshift.api.positions import Positions
 from gridshift.api.reductions import Dims, is_false
 from gridshift.api.registry import reductions
 from gridshift.api.regridding import Regridding
+from gridshift.api.reindex import with_more_attributes
 from gridshift.api.rolling import AlongSeries
 from gridshift.api.shorthands import ArrayShorthands, DatasetShorthands, Shorthands
 from gridshift.api.stacked_index import check_stacks_agree
@@ -259,7 +260,7 @@ class DataArray(Lazy, ArrayShorthands, ArrayValues):
     def assign_attrs(self, attrs: Mapping[str, Any] | None = None, **by_name: Any) -> DataArray:
         """The same values with more attributes, such as the `units` that an expression lacks."""
         given = user_functions.plain_attributes({**(attrs or {}), **by_name})
-        return self._each(lambda variable: variable.relabel({"attributes": given}))
+        return self._each(lambda variable: with_more_attributes(variable, given))
 
     def to_dataset(self, dim: str | None = None, *, name: str | None = None) -> Dataset:
         """A Dataset that has only this array, or a variable for each label of `dim`."""

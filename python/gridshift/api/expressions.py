@@ -79,9 +79,7 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
 
     first, values = in_source[places[0]], operands[1:] if function == "where" else operands
     shown_order = None if inputs == places else [inputs.index(place) for place in places]
-    fields: dict[str, Any] = {"expr": expr, "name": first.name, "order": shown_order}
-    if function.startswith(("int", "uint")):  # It fails on a missing value, so it leaves none.
-        fields["attributes"] = {"_FillValue": None}
+    fields = {"expr": expr, "name": first.name, "order": shown_order}
     node = Node("map", fields, tuple(in_source[place].node for place in inputs))
     is_boolean = function in _PREDICATES or (
         function in _KEEP_BOOLEANS and all(map(_is_boolean, values))

@@ -56,9 +56,12 @@ class Filling(Groupable):
             )
         starts = np.flatnonzero(np.diff(steps, prepend=0))
         counts = np.diff(starts, append=steps.size)
+        runs = list(zip(steps[starts].tolist(), counts.tolist(), strict=True))
+        if method == "nearest" and labels.dtype.kind == "f" and runs[1:]:
+            runs.insert(0, (float(labels[0]), 0))  # The rounding of a midpoint decides a tie.
         how = {
             "method": method,
-            "steps": list(zip(steps[starts].tolist(), counts.tolist(), strict=True)),
+            "steps": runs,
             "limit": None if limit is None else positive_integer("the limit", limit),
             "max_gap": max_gap,
         }

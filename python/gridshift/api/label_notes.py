@@ -22,6 +22,8 @@ TEXT_WITH_GAPS = "text with gaps"
 """Text among which there is NaN. The engine, like any file, has empty text in its place."""
 RECOMPUTED = "recomputed"
 """Numbers that the user has replaced without changing their `units`, which may thus be untrue."""
+PACKED = "packed"
+"""Numbers that have a `scale_factor` or an `add_offset`, which the engine does not store."""
 _CFTIME = "cftime "
 _GREGORIAN = {_CFTIME + calendar for calendar in ("standard", "proleptic_gregorian")}
 _MICROSECONDS = "microseconds since 1970-01-01"
@@ -42,6 +44,9 @@ def note_for(values: np.ndarray) -> str | None:
 
 def notes_for(coordinates: Mapping[Hashable, AnyVariable]) -> dict[str, str]:
     each = {str(name): note_for(np.asarray(labels.values)) for name, labels in coordinates.items()}
+    for name, labels in coordinates.items():
+        if (labels.attrs.get("scale_factor", 1), labels.attrs.get("add_offset", 0)) != (1, 0):
+            each[str(name)] = PACKED
     return {name: note for name, note in each.items() if note}
 
 
@@ -114,7 +119,7 @@ def as_noted(result: xr.Dataset, notes: Mapping[str, str]) -> xr.Dataset:
             if note == TEXT_WITH_GAPS:
                 values = labels.values.astype(object)
                 values[values == ""] = np.nan
-            elif note != RECOMPUTED and note_for(labels.values) not in (None, note):
+            elif note not in (RECOMPUTED, PACKED) and note_for(labels.values) not in (None, note):
                 values = as_dates(labels.values, note)
             else:
                 continue

@@ -111,15 +111,11 @@ def _literal(
 
 
 def check_are_plain(name: Hashable, coordinate: AnyVariable) -> None:
-    """Refuses packed labels, and those that only pandas has: time zones, tuples and intervals."""
+    """Refuses the labels that only pandas has: dates with a time zone, tuples and intervals."""
     if getattr(coordinate.dtype, "tz", None):
         raise RequestRefused(
             f"the labels of {name} have a time zone\n"
             "  Remove it with the index's tz_convert(None) for UTC, or tz_localize(None)."
-        )
-    if coordinate.attrs.get("scale_factor", 1) != 1 or coordinate.attrs.get("add_offset", 0) != 0:
-        raise RequestRefused(
-            f"the labels of {name} are still packed\n  Open the data with mask_and_scale=True."
         )
     first = coordinate.values.flat[0] if coordinate.dtype.kind == "O" and coordinate.size else None
     if isinstance(first, tuple):

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import functools
 import math
 from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from numbers import Real
 from typing import Any, Generic, Literal, Self, TypeVar
 
@@ -13,6 +14,8 @@ import xarray as xr
 from gridshift.api import sparse
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import call
+from gridshift.api.old_results import check_is_not_old
+from gridshift.api.origins import Origin
 from gridshift.api.selections import Selections
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -102,12 +105,18 @@ class Regridding(Selections):
         weights
             The weight of each cell, such as its area or `np.cos(np.deg2rad(ds.lat))`.
         """
-        given = (
+        masks, weights = (
             operand.compute() if isinstance(operand, Computation) else operand
             for operand in (masks, weights)
         )
-        matrix, coordinates = of_regions(self._template(), *given)
-        return Regions(self._pinned(matrix.old), matrix, coordinates)
+        return self._regions(masks, weights, are_fractions=True)
+
+    def _regions(self, masks: Any, weights: Any, are_fractions: bool) -> Regions[Self]:
+        operands = [own for own in (masks, weights) if isinstance(own, xr.DataArray)]
+        # Reading the values hides their files.
+        origin = Origin(tuple(file for own in operands for file in Origin.of(own).files), {})
+        matrix, coordinates = of_regions(self._template(), masks, weights, are_fractions)
+        return Regions(self._meeting(*operands)._pinned(matrix.old), matrix, coordinates, origin)
 
     def _weighted_by_region(
         self, name: str, weights: Any, over: Sequence[str] | None
@@ -126,10 +135,11 @@ class Regridding(Selections):
         if len(new) != 1 or weights.ndim != len(over) + 1 or not is_plain:
             return None
         try:
-            matrix, coordinates = of_regions(self._template(), weights, None, are_fractions=False)
+            regions = self._regions(weights, None, are_fractions=False)
         except RequestRefused:  # Such as weights that are negative, or change with time.
             return None
-        reduced = Regions(self._pinned(matrix.old), matrix, coordinates)._reduce(name, True)
+        check_is_not_old(weights)
+        reduced = regions._reduce(name, True, keeps_grid_mapping=True)
         return reduced._each(lambda it: it.transposed(sorted(it.dims, key=new.__contains__)))
 
 
@@ -162,6 +172,7 @@ class Regions(Generic[LazyT]):
     _array: LazyT = field(repr=False)
     _matrix: Matrix = field(repr=False)
     _coordinates: Mapping[Hashable, xr.Variable] = field(repr=False)
+    _origin: Origin = field(repr=False)
 
     def mean(self, *, skipna: bool = True) -> LazyT:
         """The weighted mean of each region. It is NaN where no cell has a value."""
@@ -187,17 +198,21 @@ class Regions(Generic[LazyT]):
         """The greatest value among the cells that have any weight in each region."""
         return self._reduce("max", skipna)
 
-    def _reduce(self, name: str, skipna: bool | None) -> LazyT:
+    def _reduce(self, name: str, skipna: bool | None, keeps_grid_mapping: bool = False) -> LazyT:
         share = 0.0 if skipna or skipna is None else None
         method = " ".join([*(f"{dim}:" for dim in self._matrix.old), _CELL_METHODS.get(name, name)])
-        template = self._array._template()
+        template, noted = self._array._template(), functools.cache(self._origin.noted_on)
 
         def reduced(path: str, variable: Variable) -> Variable:
             statistic, is_extreme = name.replace("std", "var"), name in ("min", "max")
             result = sparse.weighted(variable, [self._matrix], statistic, share, is_extreme)
             if result is variable:
                 return variable
-            result = sparse.off_its_grid(result, grid_variables(self._array))
+            *others, weights = result.node.inputs
+            inputs = (*others, noted(weights))
+            result = replace(result, node=replace(result.node, inputs=inputs))
+            if not keeps_grid_mapping:
+                result = sparse.off_its_grid(result, grid_variables(self._array))
             attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
             described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
             if statistic != "var":

@@ -12,7 +12,9 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api.computation import VALID_RANGE, template_of
 from gridshift.api.expressions import call
+from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.operands import literal
 from gridshift.api.relabel import Relabelling
 from gridshift.api.selected import numbered, position_name
@@ -269,6 +271,20 @@ def with_attributes_of(
     """`changed`, with the units and the other `attributes` that its `original` has."""
     others = {key: value for key, value in attributes.items() if key not in _OF_QUANTITY}
     return changed.with_quantity(original, plain_attributes(others))
+
+
+def with_more_attributes(variable: Variable, attributes: Mapping[str, Any]) -> Variable:
+    """`variable` with these plain `attributes`, but for a valid range that is that of a source.
+
+    That describes the numbers which the source stores, and may not fit what is made of them.
+    """
+    added, nodes = dict(attributes), with_all_inputs([variable.node])
+    for scan in (node for node in nodes if node.opened and added.keys() & VALID_RANGE):
+        stored = plain_attributes(template_of(Variable(variable.source, scan, "", ())).attrs)
+        for key in added.keys() & VALID_RANGE:
+            if added[key] == stored.get(key):
+                del added[key]
+    return variable.relabel({"attributes": added})
 
 
 def are_same(ours: xr.Variable, theirs: xr.Variable) -> bool:

@@ -261,6 +261,11 @@ class Request(Schema):
         stored, encodings = copy.copy(self), {}
         stored._written = dict(self._written)
         for path, variable in self._written.items():
+            for name in undecoded.packed_labels(variable.node):
+                if name in self._describe().parts[path].coords:
+                    raise RequestRefused(
+                        f"the labels of {name} are still packed\n  Open the data with mask_and_scale=True."
+                    )
             if not (coding := undecoded.coding_to_store(path, variable.node)):
                 continue
             array, *others = self._describe().parts[path].data_vars.values()

@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from gridshift.api.label_notes import PACKED
 from gridshift.api.logical_plan import Node, with_all_inputs
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -50,6 +51,12 @@ def coding_to_store(name: str, node: Node) -> dict[str, Any]:
             "  Open the data with mask_and_scale=True, or unpack it first."
         )
     return coding_of(node)
+
+
+def packed_labels(node: Node) -> set[str]:
+    """The coordinates that an xarray object has brought to `node` without unpacking them."""
+    notes = (pair for earlier in with_all_inputs([node]) for pair in earlier.label_notes.items())
+    return {name for name, note in notes if note == PACKED}
 
 
 def _followed(node: Node) -> Mapping[str, Any]:

@@ -225,7 +225,7 @@ pub(crate) fn derived(source: &Attributes) -> Attributes {
 }
 
 /// The attributes `source` with those that are `added`, which are a JSON object, or else without any. Those
-/// that decoding needs stay as they are.
+/// that decoding needs stay as they are, but for a new valid range.
 pub(crate) fn edited(source: &Attributes, added: Option<&str>) -> Attributes {
     let is_for_decoding = |key: &str| {
         ABOUT_STORED_VALUES.contains(&key) && key != "actual_range"
@@ -236,7 +236,8 @@ pub(crate) fn edited(source: &Attributes, added: Option<&str>) -> Attributes {
     match added {
         Some(added) => {
             let added: Attributes = serde_json::from_str(added).unwrap_or_default();
-            attributes.extend(added.into_iter().filter(|(key, _)| !is_for_decoding(key)));
+            let may_be_added = |key: &str| !is_for_decoding(key) || key.starts_with("valid_");
+            attributes.extend(added.into_iter().filter(|(key, _)| may_be_added(key)));
             // Null names no array, so it removes what described another grid.
             let names_grid = |key: &str| ["grid_mapping", "cell_measures"].contains(&key);
             attributes.retain(|key, value| !(value.is_null() && names_grid(key)));

@@ -85,7 +85,7 @@ impl<'a> DerivedAttributes<'a> {
             };
             all.may_lack_booleans.push(match derivation {
                 Derivation::Map { operands, .. } | Derivation::Concat(operands) => {
-                    operands.iter().any(|&at| all.may_lack_booleans[at])
+                    derived.1 && operands.iter().any(|&at| all.may_lack_booleans[at])
                 }
                 Derivation::Reduce { reduction, reduces_booleans, .. } => {
                     reduction.picks_a_value() && *reduces_booleans && derived.1

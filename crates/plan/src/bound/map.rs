@@ -43,7 +43,11 @@ pub(super) fn bind(
         &mut graph.derivations[array.derivation]
     {
         *quantity_of = quantity;
-        *attributes = serde_json::json!(map.attributes).to_string();
+        let mut given = serde_json::json!(map.attributes);
+        if map.expr.is_never_missing() {
+            given["_FillValue"] = serde_json::Value::Null;
+        }
+        *attributes = given.to_string();
     }
     array.variable = map.name.clone().unwrap_or(array.variable);
     Ok(array)

@@ -13,7 +13,8 @@ pub enum Derivation {
     Map {
         /// The derivations of the operands.
         operands: Vec<usize>,
-        /// The attributes that the plan gives the derivation, as a JSON object.
+        /// The attributes that the plan gives the derivation, as a JSON object. A `_FillValue` of null
+        /// says that no value is missing.
         attributes: String,
         /// The derivation whose units and names the array has, if any.
         quantity_of: Option<usize>,

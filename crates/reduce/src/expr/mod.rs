@@ -118,6 +118,14 @@ impl Expr {
         self.0.iter().map(needed).max().unwrap_or(0)
     }
 
+    /// Whether the result has no missing value, whatever the inputs have. That holds for a comparison,
+    /// a test, and a cast to integers, which fails on one.
+    pub fn is_never_missing(&self) -> bool {
+        let starts = ["greater", "less", "equal", "not_equal", "is", "int", "uint"];
+        matches!(self.0.last(), Some(Node::Call(name, _))
+            if starts.iter().any(|start| name.starts_with(start)))
+    }
+
     /// Checks the types, and returns how the result's elements are held. They are never packed.
     pub fn result(&self, inputs: &[Encoding]) -> Result<Encoding, InvalidRequest> {
         Self::common_result(std::slice::from_ref(self), inputs)

@@ -35,6 +35,7 @@ pub struct Interpolation {
     /// How to fill.
     pub method: InterpolationMethod,
     /// The distances between neighbouring labels, each with how often it occurs in a row.
+    /// An entry that occurs 0 times is the first label, on whose rounding a tie depends.
     pub steps: Vec<(f64, u64)>,
     /// Only so many values at the start of each gap are filled.
     pub limit: Option<u64>,
@@ -45,7 +46,7 @@ pub struct Interpolation {
 impl Interpolation {
     /// Whether the labels of a series of `len` values rise, and there is one for each.
     pub(super) fn is_valid(&self, len: u64) -> bool {
-        self.steps.iter().all(|(step, _)| *step > 0.0)
+        self.steps.iter().all(|&(step, count)| step > 0.0 || count == 0)
             && total(self.steps.iter().map(|(_, count)| *count)) == len.saturating_sub(1)
     }
 
@@ -65,6 +66,8 @@ impl Interpolation {
         let steps = self.steps.iter().flat_map(|&(step, count)| repeat_n(step, count as usize));
         // The distance of each missing value from the last valid one.
         let mut offsets = Vec::with_capacity(series.len());
+        let first_label = self.steps.first().filter(|(_, count)| *count == 0);
+        let mut last_valid_label = first_label.map(|(label, _)| *label);
         for (at, step) in (1..series.len()).zip(steps) {
             let span = offsets.last().unwrap_or(&0.0) + step;
             if series[at].is_nan() {
@@ -76,19 +79,21 @@ impl Interpolation {
             if !ends[0].is_nan() && self.max_gap.is_none_or(|max_gap| span <= max_gap) {
                 let filled = offsets.iter().take(self.limit.unwrap_or(u64::MAX) as usize);
                 for (value, &offset) in series[start..].iter_mut().zip(filled) {
-                    *value = self.between(ends, offset, span);
+                    *value = self.between(ends, last_valid_label.unwrap_or(0.0), offset, span);
                 }
             }
             offsets.clear();
+            last_valid_label = last_valid_label.map(|label| label + span);
         }
     }
 
-    /// The value at `offset` from the first of two, which lie `span` apart. Infinities give what they
-    /// do in `numpy.interp`.
+    /// The value at `offset` from the first of two, which lie at `label` and `span` further. Infinities
+    /// give what they do in `numpy.interp`.
     #[allow(clippy::float_cmp)]
-    fn between(&self, [first, last]: [f64; 2], offset: f64, span: f64) -> f64 {
+    fn between(&self, [first, last]: [f64; 2], label: f64, offset: f64, span: f64) -> f64 {
         if self.method == InterpolationMethod::Nearest {
-            return if 2.0 * offset <= span { first } else { last };
+            let middle = label / 2.0 + (label + span) / 2.0; // As SciPy rounds it.
+            return if label + offset <= middle { first } else { last };
         }
         let slope = (last - first) / span;
         match slope * offset + first {
