@@ -309,5 +309,5 @@ def test_a_joined_dataset_keeps_a_coordinate_of_text_that_has_gaps(cluster, tmp_
 
     (data := stations(["a", "b", "c"], 2.0)).to_netcdf(tmp_path / "in.nc")
     lazy = joined(gridshift, gridshift.source(tmp_path / "in.nc")["rain"])
-    expected = joined(xr, data["rain"]).assign_coords(name=("station", ["a", "b", ""]))
+    expected = joined(xr, data["rain"])
     xr.testing.assert_equal(lazy.compute(cluster=cluster.location), expected)

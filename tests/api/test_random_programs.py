@@ -36,7 +36,7 @@ def test_a_random_program_gives_xarrays_answer(spreading_cluster, tmp_path, seed
 
 
 @pytest.mark.xfail(reason="a known difference (journal 1904)", raises=AssertionError)
-@pytest.mark.parametrize("seed", [97047, 97055, 97097, 97200, 97258, 97298])
+@pytest.mark.parametrize("seed", [97047, 97097, 97200, 97258, 97298])
 def test_a_seed_with_a_known_difference_gives_xarrays_answer(spreading_cluster, tmp_path, seed):
     _, findings = fuzz(seed, SIZES[seed % len(SIZES)], 25, tmp_path, spreading_cluster.location)
     assert not findings

@@ -264,7 +264,8 @@ class Request(Schema):
             for name in undecoded.packed_labels(variable.node):
                 if name in self._describe().parts[path].coords:
                     raise RequestRefused(
-                        f"the labels of {name} are still packed\n  Open the data with mask_and_scale=True."
+                        f"the labels of {name} are still packed\n"
+                        "  Open the data with mask_and_scale=True."
                     )
             if not (coding := undecoded.coding_to_store(path, variable.node)):
                 continue

@@ -92,7 +92,7 @@ impl Interpolation {
     #[allow(clippy::float_cmp)]
     fn between(&self, [first, last]: [f64; 2], label: f64, offset: f64, span: f64) -> f64 {
         if self.method == InterpolationMethod::Nearest {
-            let middle = label / 2.0 + (label + span) / 2.0; // As SciPy rounds it.
+            let middle = label.midpoint(label + span); // As SciPy rounds it.
             return if label + offset <= middle { first } else { last };
         }
         let slope = (last - first) / span;
