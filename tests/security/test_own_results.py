@@ -397,3 +397,21 @@ def test_no_node_opens_a_checkpoint_that_a_user_has_made(site):
         update = ("run", site.era, dest, "--var=t2m", "--by=year", "--reduce=max", "--update")
         site.shell("ada", site.binary, *update, f"--cluster={site.folder}")
         assert not any(event.mask & flags.ACCESS for event in watch.read(timeout=0))
+
+
+@pytest.mark.xfail(reason="a grant to write lets jobs read all of a folder", raises=AssertionError)
+def test_in_a_common_folder_no_job_copies_another_users_private_result(site):
+    (common := site.home / "common-source").mkdir()
+    os.chown(common, UIDS["nodes"], UIDS["nodes"])
+    for user in ("ada", "bo"):
+        gridshift("allow", site.folder, f"--user={user}", f"--write={common}")
+    site.do("ada", "run", site.era, common / "private.zarr", *MEAN)
+    site.do("bo", "run", common / "private.zarr", common / "copy.zarr", "--var=t2m", status=2)
+
+
+@pytest.mark.xfail(reason="only the nodes may enter the checkpoints", raises=AssertionError)
+def test_a_user_deletes_their_result_with_its_checkpoints(site):
+    site.do("ada", "run", site.era, dest := site.ada / "stopped.zarr", *MEAN)
+    (records,) = (path for path in (dest / "__gridshift").iterdir() if len(path.name) == 16)
+    site.shell("nodes", "mkdir", "-m700", records / "checkpoints", records / "checkpoints/0")
+    assert site.shell("ada", site.binary, "delete", dest).returncode == 0
