@@ -262,3 +262,39 @@ def test_bounds_that_a_join_pads_are_not_dated_at_the_epoch(tmp_path, cluster):
     found = xr.load_dataset(tmp_path / "out.nc")
     assert "time_bounds" not in found.variables
     assert list(found["monthly"].dropna("time", how="all")["time"].dt.month) == [1, 2]
+
+
+def test_each_source_has_its_own_rule_for_valid_ranges(tmp_path, cluster):
+    sources, data = [], weather(4).fillna(280).t2m.assign_attrs(valid_range=[0.0, 1.0])
+    for rule in ("apply", "ignore"):
+        data.to_dataset(name=rule).to_netcdf(tmp_path / f"{rule}.nc")
+        sources.append(gridshift.source(tmp_path / f"{rule}.nc", valid_range=rule))
+
+    gridshift.merge(sources).to_netcdf(tmp_path / "both.nc", cluster=cluster.location)
+
+    with netCDF4.Dataset(tmp_path / "both.nc") as file:
+        assert [np.ma.count_masked(file[rule][:]) for rule in ("apply", "ignore")] == [data.size, 0]
+
+
+def test_an_encoding_without_a_name_covers_a_sources_ancillary_variable(tmp_path, cluster):
+    t2m = weather(4).t2m.astype("f8")
+    source = xr.Dataset({"t2m": t2m.assign_attrs(ancillary_variables="error"), "error": t2m / 100})
+    source.to_netcdf(tmp_path / "in.nc")
+    cluster.run(tmp_path / "in.nc", tmp_path / "out.nc", "--encoding=dtype=float32")
+    assert xr.load_dataset(tmp_path / "out.nc").error.dtype == "float32"
+
+
+@pytest.mark.xfail(reason="CDO takes both month and height for levels")
+def test_cdo_reads_a_climatology_with_a_scalar_height(tmp_path, cluster):
+    height = ((), 2.0, {"units": "m", "axis": "Z", "positive": "up", "standard_name": "height"})
+    (data := weather(365).assign_coords(height=height)).to_netcdf(tmp_path / "in.nc")
+    cluster.run(tmp_path / "in.nc", tmp_path / "out.nc", "--by=time.month", "--reduce=mean")
+    assert cdo_values("-selname,t2m", tmp_path / "out.nc").size == 12 * data.t2m[0].size
+
+
+def test_a_level_of_deflate_needs_no_zlib_beside_it(tmp_path, cluster):
+    t2m = gridshift.source(write(weather(4), tmp_path / "in.zarr", {"time": 2})).t2m
+    asked = {"complevel": 9, "shuffle": False}
+    t2m.to_netcdf(tmp_path / "out.nc", encoding={"t2m": asked}, cluster=cluster.location)
+    stored = xr.load_dataset(tmp_path / "out.nc").t2m.encoding
+    assert {key: stored[key] for key in asked} == asked

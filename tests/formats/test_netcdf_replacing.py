@@ -94,11 +94,25 @@ def test_a_longer_result_adds_its_steps_without_an_overwrite(save, source, out, 
         xr.testing.assert_equal(joined.t2m, daily(data.t2m.sel(time=slice("2019", "2020"))))
 
 
-@pytest.mark.parametrize("name", ["p_{year}.nc", "p_2020.nc"])
+@pytest.mark.parametrize("options", [[], ["--overwrite"]])
+def test_a_pattern_keeps_the_steps_that_a_rolling_source_has_lost(source, cluster, out, options):
+    cluster.run(source, out / "p_{year}.nc", *DAILY)
+    before = contents(out)
+    change(source, DAYS.sel(time="2020-11"))
+
+    error = cluster.run(source, out / "p_{year}.nc", *DAILY, *options, status=2)["error"]
+
+    assert "lacks 336 of its" in error
+    assert contents(out) == before
+
+
 @pytest.mark.parametrize(
-    ("changed", "words"),
-    [(DAYS.sel(time="2020-11"), "lacks 336 of its"), (DAYS.sel(time="2020") + 1, "other values")],
-    ids=["fewer steps", "other values"],
+    ("name", "changed", "words"),
+    [
+        ("p_2020.nc", DAYS.sel(time="2020-11"), "lacks 336 of its"),
+        ("p_2020.nc", DAYS.sel(time="2020") + 1, "other values"),
+        ("p_{year}.nc", DAYS.sel(time="2020") + 1, "other values"),
+    ],
 )
 def test_the_same_command_on_a_changed_source_needs_an_overwrite(
     source, cluster, out, name, changed, words
@@ -121,7 +135,7 @@ def test_the_same_command_on_a_changed_source_needs_an_overwrite(
 def test_python_replaces_by_default_only_a_file_that_is_named_in_full(save, source, out):
     save(slice(None))
     change(source, DAYS.sel(time=slice("2019-12", None)))
-    with pytest.raises(gridshift.DestinationInUse, match='mode="w"'):
+    with pytest.raises(gridshift.DestinationInUse, match="lacks 334 of its steps"):
         save(slice(None))
     assert steps_in(out / "p_2019.nc") == 365
     save("2019", name="p_2019.nc")

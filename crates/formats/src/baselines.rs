@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{Input, Region, Variable};
+use gridshift_grid::{Input, Region, Variable, index::length};
 use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan};
 use gridshift_storage::{Location, StoreProvider};
 use serde::Serialize;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use crate::{Catalog, Error, Result, Source, SourceArray, read_chunks};
 
@@ -42,7 +42,9 @@ pub fn stored_baselines(
             let _table_folder = write_table(stores, &mut array, &region)?;
             // The job itself reports an absent chunk.
             let source = array.open(stores, AbsentChunks::Fill)?;
-            digests.insert(hash(&(name, regions)), digest(&*source, variable, &chunks)?);
+            let (of_chunks, of_elements) = digest(&*source, variable, &chunks, &region)?;
+            digests.insert(hash(&(name, regions)), of_chunks);
+            digests.insert(hash(&("elements", name, &region)), of_elements);
         }
     }
     Ok(digests)
@@ -102,8 +104,14 @@ fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
     chunks
 }
 
-fn digest(source: &dyn Source, variable: &Variable, chunks: &[Input]) -> Result<String> {
-    let mut digest = Xxh3::new();
+/// A hash of the whole `chunks`, and one of their elements in `region` that does not depend on the chunks.
+fn digest(
+    source: &dyn Source,
+    variable: &Variable,
+    chunks: &[Input],
+    region: &Region,
+) -> Result<(String, String)> {
+    let (mut digest, mut sum) = (Xxh3::new(), 0_u64);
     digest.update(hash(&variable.encoding).as_bytes());
     for chunk in chunks {
         let len = chunk.region.elements() as usize * variable.encoding.dtype.bytes();
@@ -112,8 +120,25 @@ fn digest(source: &dyn Source, variable: &Variable, chunks: &[Input]) -> Result<
         let bytes = &mut bytemuck::cast_slice_mut(&mut words)[..len];
         read_chunks(source, std::slice::from_ref(chunk), bytes, len)?;
         digest.update(bytes);
+        for (offset, element) in bytes.chunks(variable.encoding.dtype.bytes()).enumerate() {
+            if let Some(position) = position_in(region, &chunk.region, offset as u64) {
+                sum =
+                    sum.wrapping_add(xxh3_64_with_seed(element, xxh3_64(&position.to_le_bytes())));
+            }
+        }
     }
-    Ok(format!("{:016x}", digest.digest()))
+    Ok((format!("{:016x}", digest.digest()), hash(&(&variable.encoding, sum))))
+}
+
+/// Where the element at `offset` in `chunk` lies in `region`, if it does. Both count in row-major order.
+fn position_in(region: &Region, chunk: &Region, mut offset: u64) -> Option<u64> {
+    let (mut position, mut stride) = (0, 1);
+    for (wanted, held) in region.0.iter().zip(&chunk.0).rev() {
+        let index = Some(held.start + offset % length(held)).filter(|at| wanted.contains(at))?;
+        position += (index - wanted.start) * stride;
+        (offset, stride) = (offset / length(held), stride * length(wanted));
+    }
+    Some(position)
 }
 
 fn hash(value: &impl Serialize) -> String {

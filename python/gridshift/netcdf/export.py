@@ -9,7 +9,7 @@ import os
 import re
 import shutil
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
@@ -131,15 +131,24 @@ class NetCdfExport:
 
     def _copy(self, part: xr.Dataset, new: Path) -> Path:
         """Writes `part` to `new`, and returns that."""
-        operators = json.loads(self._plan)["operators"]
-        range_rules = {operator.get("valid_range") for operator in operators}
-        if "apply" not in range_rules:
-            part, warnings = numbers.without_ranges_that_mask(part)
-            if "ignore" not in range_rules:
-                self.warnings += [warning for warning in warnings if warning not in self.warnings]
+        part, warnings = numbers.without_ranges_that_mask(part, self._range_rule)
+        self.warnings += [warning for warning in warnings if warning not in self.warnings]
         with writer.returning_freed_blocks() if self._memory_bytes else contextlib.nullcontext():
             writer.write(part, new, self._staging.storage(part), self.staging, self._threads)
         return new
+
+    def _range_rule(self, name: Hashable) -> str | None:
+        """The `valid_range` option of the scan from which the result's variable `name` comes."""
+        operators = json.loads(self._plan)["operators"]
+        write, rules = operators[-1], dict[Hashable, str | None]()
+        for output in write.get("outputs", [write]):
+            scan = output
+            while inputs := ([scan["input"]] if "input" in scan else scan.get("inputs")):
+                scan = operators[inputs[0]]
+            names = [output["name"]] if output.get("name") else scan.get("variables") or [None]
+            rules |= dict.fromkeys(names, scan.get("valid_range"))
+        # A scan may also read variables that it does not name.
+        return rules.get(name, rules.get(None, next(iter(rules.values()))))
 
     def _seal(self, new: Path, file: Path) -> None:
         """Makes `new` ready to become `file`."""
@@ -229,17 +238,16 @@ class NetCdfExport:
     def _check_may_replace(self, file: Path, part: xr.Dataset) -> None:
         """No step is lost unless the user has asked for this file to be replaced (journal 1081).
 
-        Overwriting a pattern asks for the steps that the result covers, and for all that the same
-        request wrote before.
+        Overwriting a pattern asks for the steps that the result covers.
         """
         if not trailer.is_unchanged(file):
             raise _refusal(file, "Gridshift did not write it, or it was changed since")
         theirs = trailer.origin_of(file)
         is_rerun = theirs.request == self._origin.request
-        if self._overwrite and (is_rerun or not self._is_pattern):
+        if self._overwrite and not self._is_pattern:
             return
         if lost := contents.lost_steps(file, part, may_regroup=self._overwrite):
-            remedy = _OVERWRITE if is_rerun or not self._is_pattern else "remove the file"
+            remedy = "remove the file" if self._is_pattern else _OVERWRITE
             raise _refusal(
                 file,
                 f"the new result lacks {len(lost)} of its steps, from {lost[0]} to {lost[-1]}",

@@ -8,6 +8,7 @@ A valid range changes no stored number (journal 1082).
 from __future__ import annotations
 
 import math
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import numpy as np
@@ -69,15 +70,26 @@ def has_ranges(dataset: xr.Dataset) -> bool:
     return any(array.attrs.keys() & _RANGES for array in dataset.values())
 
 
-def without_ranges_that_mask(dataset: xr.Dataset) -> tuple[xr.Dataset, list[str]]:
-    """Renames each valid range by which netCDF4 and CDO would hide a value, and warns of it."""
+def without_ranges_that_mask(
+    dataset: xr.Dataset, rule_of: Callable[[Hashable], str | None]
+) -> tuple[xr.Dataset, list[str]]:
+    """Renames each valid range by which netCDF4 and CDO would hide a value, and warns of it.
+
+    `rule_of` says whether the user has chosen to apply a variable's range, or to ignore it.
+    """
     dataset, warnings = dataset.copy(), []
     for name, variable in dataset.variables.items():
-        if variable.chunks is None or not variable.attrs.keys() & _RANGES:
+        if (
+            variable.chunks is None
+            or not variable.attrs.keys() & _RANGES
+            or rule_of(name) == "apply"
+        ):
             continue
         if (numbers := _Numbers(variable)).bounds and numbers.any(numbers.is_outside_range):
             for key in numbers.bounds:
                 variable.attrs[f"source_{key}"] = _parse(variable.attrs.pop(key))
+            if rule_of(name) == "ignore":
+                continue
             keys = " and ".join(numbers.bounds)
             warnings.append(
                 f"{name} has values outside its {keys}. They are kept, and the range has the "

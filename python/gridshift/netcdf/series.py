@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import json
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -10,6 +11,15 @@ import xarray as xr
 
 from gridshift import engine
 from gridshift.result.store import intermediate_checksums
+
+_DATA_SET_ATTRIBUTES = (
+    *("institution_id", "source_id", "experiment_id", "variant_label", "grid_label"),
+    *("institute_id", "model_id", "realization", "initialization_method", "physics_version"),
+    *("driving_source_id", "driving_experiment_id", "driving_variant_label", "domain_id"),
+    *("driving_model_id", "driving_model_ensemble_member", "rcm_version_id"),
+    *("source", "product_version"),
+)
+"""The global attributes by which CMIP6, CMIP5, CORDEX, CF and ACDD tell data sets apart."""
 
 
 class Origin(NamedTuple):
@@ -23,6 +33,8 @@ class Origin(NamedTuple):
     """The name that the user gave."""
     baselines: Mapping[str, str]
     """Hashes of the values that other periods may use too, by their names (journal 1200)."""
+    facts: Mapping[str, str] = {}
+    """What the recipes leave out: which output has each name, and which data set the source is."""
 
     def continues(self, other: Origin) -> bool:
         """Whether both belong to one series. Two names decide that, whatever the recipes are."""
@@ -30,12 +42,10 @@ class Origin(NamedTuple):
             return self.series == other.series
         if self.series in other.recipes or other.series in self.recipes:
             return True
-        return self.has_the_recipe_of(other) and all(
-            other.baselines.get(name, values) == values for name, values in self.baselines.items()
-        )
+        return self.has_the_recipe_of(other) and _agree(self.baselines, other.baselines)
 
     def has_the_recipe_of(self, other: Origin) -> bool:
-        return not set(self.recipes).isdisjoint(other.recipes)
+        return not set(self.recipes).isdisjoint(other.recipes) and _agree(self.facts, other.facts)
 
     def names(self) -> list[str]:
         """What another request can give as `series` to continue this one."""
@@ -59,7 +69,14 @@ def origin_of(
     if committed is not None and found["computed"]:
         checksums = intermediate_checksums(committed)
         baselines |= {name: _hash(checksums.get(at)) for name, at in found["computed"].items()}
-    return Origin(_hash(source, plan), recipes, series, baselines)
+    outputs = enumerate(json.loads(plan)["operators"][-1].get("outputs", ()))
+    facts = {f"output {output['name']}": str(at) for at, output in outputs if output.get("name")}
+    facts |= {key: str(result.attrs[key]) for key in _DATA_SET_ATTRIBUTES if key in result.attrs}
+    return Origin(_hash(source, plan), recipes, series, baselines, facts)
+
+
+def _agree(first: Mapping[str, str], second: Mapping[str, str]) -> bool:
+    return all(first[name] == second[name] for name in first.keys() & second.keys())
 
 
 def _hash(*parts: object) -> str:

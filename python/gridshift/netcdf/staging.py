@@ -81,4 +81,7 @@ class Staging:
     def _settings(self, name: Hashable, part: xr.Dataset) -> dict[str, str]:
         """The variable's encoding. As in the engine, one without a name is not for counts."""
         counts = (variable.attrs.get("ancillary_variables") for variable in part.variables.values())
-        return self._asked.get(name, {} if name in counts else self._asked.get("", {}))
+        is_count = (
+            name in counts and part[name].attrs.get("standard_name") == "number_of_observations"
+        )
+        return self._asked.get(name, {} if is_count else self._asked.get("", {}))
