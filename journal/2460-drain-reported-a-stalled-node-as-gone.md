@@ -6,6 +6,6 @@
 
 **Cause.** Its absence from the members was taken for its exit.
 
-**Fix.** `drain` ends with the check of `down`: the process or its port must be gone, or the command fails and names the node. A machine that accepts no connection at all still counts as gone.
+**Fix.** `drain` ends with the check of `down`: the process or its port must be gone, or the command fails and names the node. Independent testing of the core (m03) met the same mistake without a fault: when all nodes are drained, the lease stands still while the last one saves. The check then waits for the ten minutes of a drain. A machine that accepts no connection at all still counts as gone.
 
 **Test.** `test_drain_names_a_node_that_has_stalled`.

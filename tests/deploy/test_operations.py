@@ -134,6 +134,12 @@ def test_down_on_a_copy_stops_nothing(tmp_path, new_cluster):
     assert gridshift("down", tmp_path / "link")["nodes_stopped"] == 2
 
 
+def test_up_on_a_copy_adds_no_node_to_the_original(tmp_path, new_cluster):
+    nodes = new_cluster(1)
+    shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
+    assert "a copy" in gridshift("up", tmp_path / "copy", "--on=manual", status=2)["error"]
+
+
 def test_down_names_a_node_that_does_not_stop(new_cluster):
     nodes = new_cluster(1, "--silence=60s")
     (paused,) = nodes.add(1, "--silence=60s")

@@ -1,11 +1,13 @@
 """Nodes that are stopped or drained save their work in DEST, and other nodes go on from it."""
 
+import contextlib
 import stat
+import subprocess
 
 import pytest
 import zarr
 
-from support import gridshift, wait_until
+from support import BINARY, gridshift, wait_until
 from support.binary import start
 from support.events import log_filter
 from support.half_read import CHUNKS, HalfRead
@@ -165,3 +167,49 @@ def test_the_job_of_a_tokens_holder_is_handed_over_too(tmp_path, new_cluster):
     )
     shared.command("ada", "cancel", nodes.location, job)
     assert not list(shared.ada.glob("out/__gridshift/*/checkpoints"))
+
+
+@contextlib.contextmanager
+def drain_that_waits(job: HalfRead, nodes, name: str):
+    """Runs `gridshift drain` while the held chunk keeps the nodes from finishing their batches."""
+    with job.held():
+        submitted = nodes.submit(*job.arguments)
+        wait_until(lambda: job.is_past_half(nodes.status(submitted)), "most of the input")
+        with subprocess.Popen([BINARY, "drain", nodes.location, name]) as command:
+            try:
+                wait_until(lambda: "hands over its work" in nodes.logs(), "the drain to begin")
+                yield command
+            finally:
+                command.kill()
+
+
+def test_sigterm_during_a_drain_saves_the_work_in_time(tmp_path, new_cluster):
+    job, nodes = HalfRead(tmp_path), new_cluster(1, "--silence=10m", env=HalfRead.env)
+    with drain_that_waits(job, nodes, nodes.status()["nodes"][0]["id"]):
+        nodes.nodes[0].terminate()
+        assert nodes.nodes[0].wait(60) == 0
+    assert job.checkpoints()
+
+
+@pytest.mark.xfail(reason="a job removes the checkpoints of its claim", raises=AssertionError)
+def test_an_old_job_leaves_the_checkpoints_of_its_successor(tmp_path, new_cluster):
+    job, first = HalfRead(tmp_path), new_cluster(1, env=HalfRead.env)
+    old = stop_halfway(job, first)
+    stop_halfway(job, new_cluster(1, env=HalfRead.env))
+    gridshift("cancel", first.location, old, status=None)
+    assert job.checkpoints()
+
+
+@pytest.mark.xfail(reason="only staging folders are searched", raises=AssertionError)
+def test_another_cluster_keeps_the_shards_that_a_rechunk_has_put_in_a_repository(
+    tmp_path, new_cluster
+):
+    env = ONE_CHUNK_A_BATCH | {"GRIDSHIFT_LOG": log_filter("shard_restored")}
+    job = HalfRead(tmp_path, (), rows_per_chunk=7)
+    job.dest = tmp_path / "out.icechunk"
+    job.arguments = (job.source, job.dest, *job.request)
+    stop_halfway(job, new_cluster(2, env=env))
+
+    (nodes := new_cluster(2, env=env)).run(*job.arguments)
+
+    assert any(event["is_staged"] for event in nodes.events("shard_restored"))

@@ -3,12 +3,12 @@
 use anyhow::{Result, bail};
 use clap::Args;
 use futures::future::try_join_all;
-use gridshift_cluster::NodeStatus;
+use gridshift_cluster::{Node, NodeStatus};
 use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::{
-    launch::{require_stopped, wait_until_stopped},
+    launch::{DEFAULT_STOP_TIMEOUT, require_stopped, wait_until_stopped},
     options::ClientArgs,
     output::{ExitState, Output, UsageError, units::count},
 };
@@ -37,9 +37,16 @@ impl DrainCommand {
             )));
         }
         let stops = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
-        try_join_all(nodes.iter().map(|node| client.drain(node))).await?;
+        let confirmed = try_join_all(nodes.iter().map(|node| client.drain(node))).await?;
+        let limit =
+            if confirmed.contains(&false) { Node::DRAIN_TIMEOUT } else { DEFAULT_STOP_TIMEOUT };
         // The coordinator also drops a node that has only stalled, and has not heard the request.
-        require_stopped(stops, &options, "drain a stalled one again when it wakes").await?;
+        require_stopped(
+            stops,
+            options.patience_or(limit),
+            "drain a stalled one again when it wakes",
+        )
+        .await?;
         let ids: Vec<_> = nodes.iter().map(|node| node.id).collect();
         let text = format!("{} drained", count(ids.len() as u64, "node"));
         output.answer(&json!({ "nodes_drained": ids }), text);

@@ -24,7 +24,7 @@ pub use self::{
     local::PrivateCluster,
     record::Launch,
     slurm::Allocation,
-    watch::{require_stopped, status_if_up, wait_until_stopped},
+    watch::{DEFAULT_STOP_TIMEOUT, require_stopped, status_if_up, wait_until_stopped},
 };
 use crate::{
     options::{ClientArgs, NodeArgs},
@@ -73,6 +73,7 @@ impl UpCommand {
             bail!(UsageError("the options for Slurm need --on slurm".into()));
         }
         OsStores.check_writable(&cluster).await?;
+        refuse_a_copy(&cluster).await?;
         let status = match (on, scheduler) {
             (Launcher::Dask, Some(address)) => {
                 dask::up(&cluster, &address, nodes.get(), &node, output).await?
@@ -113,7 +114,7 @@ pub struct DownCommand {
 
 impl DownCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        self.refuse_a_copy().await?;
+        refuse_a_copy(&self.cluster).await?;
         // A folder without an identity has no nodes yet, but may have a launch in Slurm's queue.
         if let Ok(client) = self.client.connect_for_query(&self.cluster).await {
             client.check_version().await?;
@@ -136,25 +137,6 @@ impl DownCommand {
         Ok(ExitState::Done)
     }
 
-    /// A copy of CLUSTER has the original's keys and addresses. Unlike another path to the original,
-    /// it has a lease that nobody renews.
-    async fn refuse_a_copy(&self) -> Result<()> {
-        let cluster = &self.cluster;
-        let Ok(Some(status)) = timeout(COPY_CHECK_TIMEOUT, status_if_up(cluster)).await else {
-            return Ok(());
-        };
-        let theirs = OsStores.resolve_links(&status.cluster.parse()?).await?;
-        if theirs != OsStores.resolve_links(cluster).await?
-            && Client::connect(cluster, None).await?.is_deserted().await?
-        {
-            bail!(UsageError(format!(
-                "{cluster} is a copy of {theirs}, on which its nodes run\n  \
-                 Nothing was stopped. Give that folder to stop them."
-            )));
-        }
-        Ok(())
-    }
-
     async fn stop_nodes(&self) -> Result<usize> {
         let client = match self.client.connect_for_query(&self.cluster).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::NoCluster(_))) => {
@@ -175,7 +157,12 @@ impl DownCommand {
         let nodes = client.status().await?.nodes;
         let stops: Vec<_> = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         client.shut_down().await?;
-        require_stopped(stops, &self.client, "a paused one will when it wakes").await?;
+        require_stopped(
+            stops,
+            self.client.patience_or(DEFAULT_STOP_TIMEOUT),
+            "a paused one will when it wakes",
+        )
+        .await?;
         Ok(nodes.len())
     }
 
@@ -188,4 +175,22 @@ impl DownCommand {
             .await
             .is_some_and(|outcome| outcome.is_ok()))
     }
+}
+
+/// A copy of CLUSTER has the original's keys and addresses. Unlike another path to the original,
+/// it has a lease that nobody renews.
+async fn refuse_a_copy(cluster: &Location) -> Result<()> {
+    let Ok(Some(status)) = timeout(COPY_CHECK_TIMEOUT, status_if_up(cluster)).await else {
+        return Ok(());
+    };
+    let theirs = OsStores.resolve_links(&status.cluster.parse()?).await?;
+    if theirs != OsStores.resolve_links(cluster).await?
+        && Client::connect(cluster, None).await?.is_deserted().await?
+    {
+        bail!(UsageError(format!(
+            "{cluster} is a copy of {theirs}, on which its nodes run\n  \
+                 Nothing was done. Give that folder instead."
+        )));
+    }
+    Ok(())
 }

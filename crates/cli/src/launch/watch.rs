@@ -12,10 +12,10 @@ use tokio::{
 };
 
 use super::host_name::host_name;
-use crate::{options::ClientArgs, output::units::count};
+use crate::output::units::count;
 
 /// How long a command waits for nodes to end, unless `--patience` is given.
-const DEFAULT_STOP_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DEFAULT_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `down` tries to connect to a remote node before it takes the node for stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -45,10 +45,9 @@ pub fn wait_until_stopped(node: &NodeStatus) -> impl Future<Output = ()> {
 /// Waits for each node's [`wait_until_stopped`], and fails with the names of those that go on.
 pub async fn require_stopped(
     stops: Vec<(&NodeStatus, impl Future<Output = ()>)>,
-    client: &ClientArgs,
+    patience: Duration,
     advice: &str,
 ) -> Result<()> {
-    let patience = client.patience_or(DEFAULT_STOP_TIMEOUT);
     let if_running = async |(node, stop): (&NodeStatus, _)| {
         let NodeStatus { id, pid, host, .. } = node;
         let stopped = timeout(patience, stop).await;

@@ -248,12 +248,12 @@ impl Client {
     }
 
     /// Has `node` hand over its work, and waits until it has left. Only the operator may.
-    pub async fn drain(&self, node: &NodeStatus) -> Result<(), Error> {
+    /// Returns false if no coordinator is left to confirm that, so that the node may still be saving.
+    pub async fn drain(&self, node: &NodeStatus) -> Result<bool, Error> {
         tokio::select! {
             biased;
-            response = self.call(ClientRequest::Drain(node.id)) => response.map(drop),
-            // After the last node, nobody is left to answer.
-            () = self.until_deserted() => Ok(()),
+            response = self.call(ClientRequest::Drain(node.id)) => response.map(|_| true),
+            () = self.until_deserted() => Ok(false),
         }
     }
 

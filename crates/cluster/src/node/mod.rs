@@ -55,9 +55,6 @@ use crate::{
     },
 };
 
-/// How long a node may take to save its work for `gridshift drain`.
-const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
-
 /// Runs a node on this machine, as [`Node::run`] says. Once `drain` is ready, the node takes no new
 /// work, and leaves when it has none.
 pub async fn run_node(
@@ -153,6 +150,9 @@ impl Node {
     /// process 30 s after SIGTERM.
     pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
+    /// How long a node may take to save its work for `gridshift drain`.
+    pub const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
+
     /// A node that does nothing until it is [run](Self::run).
     pub fn new(
         host: Arc<impl Host + SourceOpener>,
@@ -194,19 +194,29 @@ impl Node {
     /// of the protocol.
     pub async fn run(&self, leave: impl Future<Output = Duration>) -> Result<(), Error> {
         let mut following = Box::pin(Follower::new(self).run().fuse());
+        let mut leave = Box::pin(leave.fuse());
         let (outcome, notice) = tokio::select! {
             biased;
-            notice = leave => (None, notice),
-            () = self.hand_over.cancelled() => (None, DRAIN_TIMEOUT),
+            notice = &mut leave => (None, notice),
+            () = self.hand_over.cancelled() => (None, Self::DRAIN_TIMEOUT),
             outcome = &mut following => (Some(outcome), Self::HAND_OVER_TIMEOUT),
         };
         self.is_draining.store(true, Relaxed);
         self.worker.status_changed().notify_one();
+        let handing_over = async {
+            // A signal cuts the time of a drain short.
+            let shorter = tokio::select! {
+                biased;
+                () = self.worker.hand_over(notice) => return,
+                shorter = leave, if notice == Self::DRAIN_TIMEOUT => shorter,
+            };
+            self.worker.hand_over(shorter).await;
+        };
         // Heartbeats go on, so that the node keeps its shards until their checkpoint is complete.
         tokio::select! {
             biased;
             () = std::future::ready(()), if notice.is_zero() => {}
-            () = self.worker.hand_over(notice) => {}
+            () = handing_over => {}
             never = following.then(|_| std::future::pending::<Infallible>()) => match never {},
         }
         let (leader_deadline, deadline) = if matches!(outcome, Some(Ok(()))) {

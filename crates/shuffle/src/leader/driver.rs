@@ -447,8 +447,10 @@ impl LeaderDriver {
             self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, &as_read));
         let sealed = sealing.await;
         // A recent file can change under the same listed version, so a checkpoint may prove stale only here.
-        let may_be_stale =
-            self.attempt.resumed_order.is_some() && matches!(sealed, Err(Unsealed::Versions(_)));
+        // So may what was read under an earlier leader. A source that lacks chunks may be being deleted.
+        let has_earlier_reads = self.attempt.resumed_order.is_some()
+            || (self.epoch > 0 && !versions.contains(&Version::ABSENT));
+        let may_be_stale = has_earlier_reads && matches!(sealed, Err(Unsealed::Versions(_)));
         if may_be_stale {
             Box::pin(self.checkpoints.remove_all()).await;
         }
