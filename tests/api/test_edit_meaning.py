@@ -70,6 +70,7 @@ def projected(meridian, name="crs"):
         ("t2m", "standard_name", "air_temperature", "dew_point_temperature"),
         ("t2m", "flag_meanings", "land sea", "sea land"),
         ("t2m", "height_m", 2, 10),
+        ("t2m", "reference_period", "1961-1990", "1991-2020"),
         ("t2m", "cell_methods", "time: mean", "time: mean time: maximum"),
         ("t2m", "cell_methods", "area: time: mean", "area: time: mean time: sum"),
         ("lat", "units", "m", "km"),
@@ -113,12 +114,12 @@ def test_a_variable_does_not_hide_the_groups_of_a_result(store):
     store.refuses("in groups", daily, mode="a")
 
 
-@pytest.mark.parametrize("region", ["auto", {"time": "auto"}], ids=str)
+@pytest.mark.parametrize("how", [AUTO, {"region": {"time": "auto"}}, {"mode": "r+"}], ids=str)
 @pytest.mark.parametrize("assign", [xr.Dataset.assign, xr.Dataset.assign_coords])
-def test_a_region_moves_no_station_of_another_variable(store, region, assign):
+def test_a_region_moves_no_station_of_another_variable(store, how, assign):
     DATA.assign(pr=DATA.t2m).assign_coords(height=("lat", [1.0, 2, 3])).to_zarr(store.path)
     moved = assign(DATA, height=("lat", [3.0, 2, 1]))
-    store.refuses("height has other values", moved, region=region)
+    store.refuses("height has other values", moved, **how)
 
 
 @pytest.mark.parametrize("bounds", ["time_bounds", "time_bnds", None])
@@ -253,6 +254,49 @@ def test_appends_cross_the_ends_of_numpys_dates(store, start):
         store.write(data.isel(time=steps) * 0, **APPEND)
     for steps in (slice(0, 4), slice(4, 12)):
         store.write(data.isel(time=steps), **AUTO)
+    xr.testing.assert_equal(store.read(), data)
+
+
+def test_an_earlier_date_does_not_follow_the_only_one(store):
+    DATA.isel(time=[3]).to_zarr(store.path)
+    store.refuses("out of order", DATA.isel(time=[2]), **APPEND)
+
+
+def regional_model():
+    """Daily output on a rotated grid, with all that such files have beside their values."""
+    data = weather(8, (3, 4), calendar="noleap").rename(lat="rlat", lon="rlon")
+    edges, grid = xr.date_range("2019", periods=9, calendar="noleap").values, ("rlat", "rlon")
+    data["time_bnds"] = ("time", "bnds"), np.stack([edges[:-1], edges[1:]], 1)
+    data.time.attrs["bounds"], data.time.encoding["units"] = "time_bnds", "days since 1950-01-01"
+    data.coords["lat"] = grid, np.ones((3, 4), "f4"), {"bounds": "lat_vertices"}
+    data.coords["height"], data.coords["expver"] = 2.0, ("time", ["0001"] * 8)
+    data["lat_vertices"], data["area"] = (
+        ((*grid, "nv"), np.ones((3, 4, 4))),
+        (grid, np.ones((3, 4))),
+    )
+    data["rotated_pole"] = (), np.array(b"", "S1"), {"grid_north_pole_latitude": np.float32(42.3)}
+    data["warm"] = data.t2m.dims, data.t2m.values > 280
+    data["packed"] = data.t2m.assign_attrs(valid_range=np.float32([150.1, 400]))
+    data.packed.encoding = {
+        "dtype": "i2",
+        "scale_factor": 0.01,
+        "add_offset": 280,
+        "_FillValue": -1,
+    }
+    links = {"grid_mapping": "rotated_pole", "cell_measures": "area: area"}
+    return with_attrs("t2m", data, **links, bias=np.float32("nan"), tags=["a", "b"], empty="")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_every_edit_fits_the_store_that_xarray_has_made_of_the_same_file(store, zarr_format):
+    source = store.lazy(regional_model())
+    data = xr.load_dataset(store.path.with_name("0.nc"))
+    early(data).to_zarr(store.path, zarr_format=zarr_format)
+    store.write(late(source), **APPEND)
+    store.write(source.isel(time=slice(2, 7), rlat=slice(1, 3)), **AUTO)
+    store.write(early(source.packed) * 1, region={"time": slice(4)})
+    for mode in ("r+", "a", "a-"):
+        store.write(source, mode=mode)
     xr.testing.assert_equal(store.read(), data)
 
 

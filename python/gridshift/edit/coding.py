@@ -75,9 +75,7 @@ class Coding:
                 converted = self._encode(values)
                 is_kept = self._are_close(*comparable(values, self.decode(converted)))
                 if self.has_range_beyond(source) and values.dtype.kind in "iuf":
-                    # The range of packed numbers may bound either them or their values.
-                    is_outside = self._is_outside(converted) & self._is_outside(values.values)
-                    is_kept = is_kept & ~is_outside
+                    is_kept = is_kept & ~self._are_invalid(converted, values.values)
             except (TypeError, ValueError, OverflowError, AttributeError):
                 is_kept = np.zeros(values.shape, bool)
         if not is_kept.all():
@@ -105,6 +103,14 @@ class Coding:
         if (is_date := values.notnull().values).any():
             numbers[is_date] = encoded(values.values[is_date])
         return numbers
+
+    def _are_invalid(self, numbers: np.ndarray, values: np.ndarray) -> np.ndarray:
+        """A range bounds the stored `numbers`. One in floats may instead bound their `values`."""
+        kinds = {np.asarray(self.attrs[key]).dtype.kind for key in _RANGE if key in self.attrs}
+        is_ambiguous = "f" in kinds or "_Unsigned" in self.attrs
+        return np.asarray(
+            self._is_outside(numbers) & (not is_ambiguous or self._is_outside(values))
+        )
 
     def _is_outside(self, numbers: np.ndarray) -> np.ndarray:
         ends = self.attrs.get("valid_min", -np.inf), self.attrs.get("valid_max", np.inf)
@@ -167,9 +173,19 @@ def _with_dates_like(variable: xr.Variable, model: xr.Variable) -> xr.Variable:
 
 def are_equal(ours: Any, theirs: Any) -> bool:
     """Whether two attributes are equal. Writers print a float32 with more or fewer digits."""
-    one, other = (np.array(own, object).ravel().tolist() for own in (ours, theirs))
-    if not all(isinstance(item, int | float | np.number) for item in one + other):
-        return bool(str(ours).split() == str(theirs).split() or one == other)
-    is_exact = all(isinstance(item, int | np.integer) for item in one + other)
-    error = 0 if is_exact else float(np.finfo("f4").eps)
-    return len(one) == len(other) and np.allclose(one, other, error, 0, equal_nan=True)
+    one, other = _items(ours), _items(theirs)
+    return len(one) == len(other) and all(map(_are_equal_items, one, other))
+
+
+def _items(attribute: Any) -> list[Any]:
+    """The numbers and the words of `attribute`. JSON has only text for NaN and infinity."""
+    items: list[Any] = []
+    for item in np.array(attribute, object).ravel().tolist():
+        items += item.split() if isinstance(item, str) else [item]
+    return [float(item) if item in ("NaN", "Infinity", "-Infinity") else item for item in items]
+
+
+def _are_equal_items(one: Any, other: Any) -> bool:
+    if isinstance(one, float | np.floating) and isinstance(other, float | np.floating):
+        return bool(np.isclose(one, other, float(np.finfo("f4").eps), 0, equal_nan=True))
+    return bool(one == other)

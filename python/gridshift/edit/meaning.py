@@ -22,12 +22,13 @@ CHECKED_ELSEWHERE = {*CODING_KEYS, *LINKS, "ancillary_variables", "coordinates"}
 _DESCRIPTIVE = re.compile(
     r"""
     _.* | .*(long|short|var|cf)_?name | name | title | summary | keywords | notes? | axis
-    | .*(history|comment|descr|_desc|source|reference|institution|contact|author|licen[cs]e).*
-    | .*(version|file|path|url|doi|uuid|tracking_id|checksum|chunk|creat|modif|process|generat).*
-    | (.*_)?(date|updated?|timestamp)(_.*)? | original_.* | time_coverage_(start|end|duration)
+    | (.*_)?(history|comments?|description|desc|source|references|institution|contact|author)(_.*)?
+    | (.*_)?(licen[cs]e|version|files?|filename|path|url|doi|uuid|checksum|chunk(size)?s)(_.*)?
+    | (.*_)?(creat(ed|ion|or)|modified|process(ed|ing)|generated|date|updated?|timestamp)(_.*)?
+    | reference | tracking_id | original_.* | time_coverage_(start|end|duration)
     | (start|end|begin|stop)_?time | time_(start|end|origin)
     | (actual|data|display|colorbar|unpacked_valid)_?(range|min|max).* | v?(min|max)(imum)?
-    | fmissing_value | GeoTransform | spatial_ref
+    | fmissing_value | GeoTransform
     | GRIB_(?!(paramId|units|stepType|typeOfLevel|gridType|uvRelativeToGrid)$).*
     """,
     re.VERBOSE | re.IGNORECASE,
@@ -43,8 +44,8 @@ def check_attributes(name: str, new: xr.Variable, old: xr.Variable) -> None:
     """Refuses attributes of `new` that contradict those of `old`."""
     common = new.attrs.keys() & old.attrs.keys()
     # Libraries word one projection differently. Its parameters are then attributes of their own.
-    skipped = CHECKED_ELSEWHERE | ({"crs_wkt"} if "grid_mapping_name" in common else set())
-    for key in sorted(common - skipped):
+    wordings = {"crs_wkt", "spatial_ref"} if "grid_mapping_name" in common else set()
+    for key in sorted(common - CHECKED_ELSEWHERE - wordings):
         ours, theirs = new.attrs[key], old.attrs[key]
         if are_equal(ours, theirs) or _DESCRIPTIVE.fullmatch(key):
             continue

@@ -49,9 +49,11 @@ def place(
             raise RequestRefused(
                 f"{name} has the dimensions {old[name].dims} in the store, not {new[name].dims}"
             )
-    written = _written(edit, new, requested, old, in_part)
-    counts = {count for name in requested for count in counts_of(new, name)}
     values = {name for name in requested if not _is_label(name, edit, old)}
+    if not values and not edit.dims_in(old):  # Labels that are written alone are meant to change.
+        values = set(requested)
+    written = _written(edit, new, values, old, in_part)
+    counts = {count for name in requested for count in counts_of(new, name)}
     skipped = values.intersection(shared) - written  # With mode="a-".
     skipped |= counts - {count for name in values - skipped for count in counts_of(new, name)}
     for name in (name for name in shared if name not in skipped):
@@ -96,10 +98,10 @@ def _added(
                 f"the store has no coordinate {name!r}\n"
                 '  Leave it out with drop_vars, or add all of it first, with mode="a".'
             )
-    added = fitting & {*requested, *coordinates}
-    for _ in range(2):  # A count may have a grid mapping too.
-        for name in list(added):
-            added |= fitting & {*linked(new.variables[name], LINKS), *counts_of(new, name)}
+    added = fitting & {*requested, *coordinates, *all_linked(new, ["grid_mapping"])}
+    for name in list(added):
+        added |= fitting & {*linked(new.variables[name], LINKS), *counts_of(new, name)}
+        added |= fitting & all_linked(new, BOUNDS) if name in requested else set()
     for name in added.intersection(map(str, old.dims)):
         if new[name].dims != (name,):
             raise RequestRefused(f"{name!r} is a dimension of the store\n  Rename the variable.")
@@ -113,7 +115,7 @@ def _written(
     shared = {str(name) for name in new.variables if name in old.variables}
     written = {name for name in shared if edit.append_dim in new[name].dims}
     if edit.mode != "a-":
-        written |= {name for name in shared if name in requested and not _is_label(name, edit, old)}
+        written |= shared.intersection(requested)
     # An array that describes others changes only with all of them.
     described: dict[str, set[str]] = {}
     for dataset in (new, old):
@@ -121,7 +123,7 @@ def _written(
             for count in counts_of(dataset, name):
                 described.setdefault(count, set()).add(name)
     variables = set(map(str, old.data_vars)) - all_linked(old, LABELS) - described.keys()
-    for name in shared - all_linked(old, LABELS) if edit.region else ():
+    for name in shared - all_linked(old, LABELS) - all_linked(new, LABELS) if edit.region else ():
         dims = set(old[name].dims)
         # As ERA5's `expver`, which a revision changes.
         is_auxiliary = name in old.coords and name not in old.indexes
@@ -131,15 +133,14 @@ def _written(
 
 
 def _is_label(name: str, edit: Edit, old: xr.Dataset) -> bool:
-    """Whether the store's array `name` says what other values mean, which an edit in part keeps."""
-    if edit.append_dim is None and edit.region is None:
-        return False
+    """Whether the store's array `name` says what other values mean, and so must stay as it is."""
     if edit.append_dim in old.variables.get(name, xr.Variable((), 0)).dims:
         return False
     if name in old.coords or name in all_linked(old, LABELS):
         return True
     is_linked = name in old.variables and name in all_linked(old, LINKS)
-    return is_linked and edit.dims_in(old).isdisjoint(old[name].dims)
+    dims = edit.dims_in(old)
+    return is_linked and bool(dims) and dims.isdisjoint(old[name].dims)
 
 
 def _check_cells_hold_no_other_label(

@@ -92,7 +92,9 @@ def check_follows(dim: Hashable, new: xr.Dataset, old: xr.Dataset) -> None:
         )
     if not len(stored) or isinstance(stored[0], str):
         return
-    if _is_sorted(stored) and not _is_sorted(joined):
+    # A single label has no order, but time runs forward.
+    is_reversed = len(stored) == 1 and hasattr(stored, "year") and added[0] < stored[0]
+    if is_reversed or (_is_sorted(stored) and not _is_sorted(joined)):
         raise RequestRefused(
             f"appending would leave {dim} out of order: the store ends at {stored[-1]}, and the "
             f"new labels run from {added[0]} to {added[-1]}\n  Append only what comes later."
