@@ -184,7 +184,7 @@ def drain_that_waits(job: HalfRead, nodes, name: str):
 
 
 def test_sigterm_during_a_drain_saves_the_work_in_time(tmp_path, new_cluster):
-    job, nodes = HalfRead(tmp_path), new_cluster(1, "--silence=10m", env=HalfRead.env)
+    job, nodes = HalfRead(tmp_path), new_cluster(1, "--silence=30s", env=HalfRead.env)
     with drain_that_waits(job, nodes, nodes.status()["nodes"][0]["id"]):
         nodes.nodes[0].terminate()
         assert nodes.nodes[0].wait(60) == 0
