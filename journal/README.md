@@ -2,7 +2,7 @@
 
 Each entry records a design decision, a measurement or a bug: the problem, what was tried, the numbers, and the choice.
 An entry describes the project when it was written, so a bug that it calls open may have been fixed since.
-[The architecture](../docs/architecture.md) and the [known issues](../docs/known-issues.md) describe the present.
+[The architecture](../docs/architecture.md) and the [known issues](../README.md#known-issues) describe the present.
 
 Entries up to 051 use words that have since been replaced: see the
 [table of old words and new](060-typed-events-and-standard-names.md#old-words-and-new).
