@@ -23,9 +23,11 @@ def store(tmp_path):
 def add(cluster, tmp_path):
     """Writes a result into the series, and says whether it was taken."""
 
-    def add(result):
+    def add(result, **options):
         try:
-            return bool(result.to_netcdf(tmp_path / "p_{year}.nc", cluster=cluster.location))
+            return bool(
+                result.to_netcdf(tmp_path / "p_{year}.nc", cluster=cluster.location, **options)
+            )
         except gridshift.DestinationInUse:
             return False
 
@@ -42,6 +44,26 @@ def test_two_variables_keep_their_own_names(store, add):
     assert add(extremes("2019", "high", "low"))
     assert not add(extremes("2020", "low", "high"))
     assert add(extremes("2020", "high", "low"))
+
+
+def test_two_variables_keep_the_names_that_their_source_gives_them(tmp_path, add):
+    wind = gridshift.source(write(YEARS.rename(t2m="u").assign(v=-YEARS.t2m), tmp_path / "in", {}))
+
+    def extremes(year, of_u, of_v):
+        own = wind.sel(time=year)
+        return gridshift.Dataset({of_u: own.u.max("lon"), of_v: own.v.min("lon")})
+
+    assert add(extremes("2019", "u", "v"))
+    assert not add(extremes("2020", "v", "u"))
+
+
+def test_an_overwrite_keeps_the_sum_of_a_year_that_its_source_has_partly_lost(store, add):
+    def sums(data):
+        return store("in.zarr", data, time=100).resample(time="YS").sum()
+
+    assert add(sums(YEARS))
+    assert not add(sums(YEARS.sel(time=slice("2019-11", None))), mode="w")
+    assert add(sums(YEARS + 1), mode="w")
 
 
 def test_a_stored_threshold_counts_by_its_values_whatever_its_chunks(store, add):

@@ -67,8 +67,9 @@ def _of_values(given: dict[str, Any]) -> dict[str, Any]:
 
 def _of_netcdf(given: dict[str, Any]) -> dict[str, Any]:
     # A file is deflated by default, so these need no `zlib` beside them.
-    if given.keys() & {"complevel", "shuffle"} and not given.keys() & {"zlib", "compression"}:
-        given["zlib"] = given.setdefault("complevel", 1) != 0
+    tuned = {key: given[key] for key in ("complevel", "shuffle") if given.get(key) is not None}
+    if tuned and not given.keys() & {"zlib", "compression"}:
+        given |= {"complevel": 1, "shuffle": True, **tuned, "zlib": tuned.get("complevel") != 0}
     level, shuffles = given.pop("complevel", 4), given.pop("shuffle", True)
     level, codec = given.pop("compression_opts", level), None
     if given.get("compression") not in (None, False, "zlib", "gzip"):

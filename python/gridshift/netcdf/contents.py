@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Hashable
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +51,19 @@ def changed_variable(file: Path, new_file: Path) -> str | None:
             if name not in new.variables or not _bare(old[name]).equals(_bare(new[name])):
                 return str(name)
     return None
+
+
+def counts_fewer_steps(file: Path, new_file: Path) -> bool:
+    """Whether a statistic in `new_file` was made of fewer values, even in its fullest cell."""
+
+    def most(dataset: xr.Dataset, name: Hashable) -> float:
+        counts, time = dataset[name], labels.time_dim(dataset)
+        totals = counts.sum([dim for dim in counts.dims if dim == time])
+        return float(totals.max().compute(scheduler="synchronous"))
+
+    with _open(file) as old, _open(new_file) as new:
+        names = old.filter_by_attrs(standard_name="number_of_observations").keys() & new.keys()
+        return any(most(new, name) < most(old, name) for name in names)
 
 
 def _bare(array: xr.DataArray) -> xr.DataArray:

@@ -113,6 +113,10 @@ class NetCdfExport:
             for file, version in versions.items():
                 if version is not None and not self._overwrite:
                     _check_has_the_same_values(file, folder / file.name)
+                elif (
+                    version and self._is_pattern and self._origin.continues(trailer.origin_of(file))
+                ):
+                    _check_counts_as_much(file, folder / file.name)
             for file, version in versions.items():
                 try:
                     files.publish(folder / file.name, file, version)
@@ -290,6 +294,12 @@ def _check_has_the_same_values(file: Path, new: Path) -> None:
     if name := contents.changed_variable(file, new):
         problem = f"the new result has other values of {escape(name)}"
         raise _refusal(file, problem, f"Choose another name, or {_OVERWRITE}.")
+
+
+def _check_counts_as_much(file: Path, new: Path) -> None:
+    if contents.counts_fewer_steps(file, new):
+        problem = "the new result was made of fewer steps of its source"
+        raise _refusal(file, problem, "Choose another name. To give them up, remove the file.")
 
 
 def _refusal(

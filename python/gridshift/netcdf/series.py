@@ -17,9 +17,9 @@ _DATA_SET_ATTRIBUTES = (
     *("institute_id", "model_id", "realization", "initialization_method", "physics_version"),
     *("driving_source_id", "driving_experiment_id", "driving_variant_label", "domain_id"),
     *("driving_model_id", "driving_model_ensemble_member", "rcm_version_id"),
-    *("source", "product_version"),
+    "product_version",
 )
-"""The global attributes by which CMIP6, CMIP5, CORDEX, CF and ACDD tell data sets apart."""
+"""The global attributes by which CMIP6, CMIP5, CORDEX and ACDD tell data sets apart."""
 
 
 class Origin(NamedTuple):
@@ -69,8 +69,8 @@ def origin_of(
     if committed is not None and found["computed"]:
         checksums = intermediate_checksums(committed)
         baselines |= {name: _hash(checksums.get(at)) for name, at in found["computed"].items()}
-    outputs = enumerate(json.loads(plan)["operators"][-1].get("outputs", ()))
-    facts = {f"output {output['name']}": str(at) for at, output in outputs if output.get("name")}
+    outputs = json.loads(plan)["operators"][-1].get("outputs", ())
+    facts = {"names": _hash([output.get("name") for output in outputs])} if outputs[1:] else {}
     facts |= {key: str(result.attrs[key]) for key in _DATA_SET_ATTRIBUTES if key in result.attrs}
     return Origin(_hash(source, plan), recipes, series, baselines, facts)
 
