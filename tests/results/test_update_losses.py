@@ -1,5 +1,8 @@
 """An update drops only what its source could give again, and nothing that a user has added."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -10,6 +13,8 @@ import support
 from support import tree_hashes
 from support.data.archives import weather, write
 from support.data.growing import GrowingArchive
+from support.data.repositories import commit, repository
+from support.faults import Gate
 from support.multi_user import MultiUserCluster
 
 DATA = weather(1461, (4, 5), "2010-01-01")
@@ -169,3 +174,192 @@ def test_a_user_with_a_token_is_protected_too(new_cluster, tmp_path):
     assert xr.open_zarr(dest).t2m.sel(time="2013").comment == "mine"
     first.unlink()
     assert "would lose data" in shared.run(*update, status=2)["error"]
+
+
+def check_is_refused(cluster, dest, request, named: str):
+    before = tree_hashes(dest)
+    with pytest.raises(gridshift.GridshiftError, match=f"(?s)would lose data.*{named}"):
+        update(cluster, dest, request)
+    assert tree_hashes(dest) == before
+
+
+def update(cluster, dest, request):
+    return request.to_zarr(dest, mode="update", cluster=cluster.location)
+
+
+def stored(data, path, **options):
+    data.to_zarr(path, mode="w")
+    return gridshift.source(path, **options).t2m
+
+
+@pytest.mark.parametrize(
+    ("coordinate", "labels"),
+    [
+        ("station", np.arange(300)),
+        ("station", 2**60 + np.arange(6)),
+        ("station", 9e10 + np.arange(6)),
+        ("station", np.array([f"{'x' * 80}{number}" for number in range(6)], object)),
+        ("station", np.random.default_rng(0).random(150_000)),
+        ("name", np.array(list("abcdef"), object)),
+        ("lat", np.linspace(1, 2, 6)),
+        ("day", xr.date_range("2000", periods=6).values),
+    ],
+    ids=lambda given: given if isinstance(given, str) else f"{len(given)}-{given.dtype}",
+)
+def test_no_label_stands_in_for_another(cluster, tmp_path, coordinate, labels):
+    def mean(stations):
+        return stored(data.isel(station=stations), tmp_path / "in").mean("station")
+
+    values = (("station", "sample"), np.ones((len(labels), 2)))
+    data = xr.Dataset({"t2m": values}, {coordinate: ("station", labels)})
+    update(cluster, dest := tmp_path / "out", mean(slice(-1)))
+    check_is_refused(cluster, dest, mean(slice(1, None)), "lost 1|" + coordinate)
+    update(cluster, dest, mean(slice(None)))
+
+
+def test_a_source_may_be_reordered_extended_and_described_anew(cluster, tmp_path):
+    data = DATA.isel(time=slice(20)).assign_coords(
+        lat=[0.1, 0.2, 0.3, 0.4], height=("lat", np.arange(4.0)), expver=("time", [5] * 20)
+    )
+    update(cluster, dest := tmp_path / "out", stored(data.drop_isel(lat=1), tmp_path / "in"))
+    data = data.assign_coords(height=data.height + 0.5, expver=data.expver - 4)
+    data = data.assign_coords(lat=data.lat.values.astype("f4")).isel(lat=slice(None, None, -1))
+    assert update(cluster, dest, stored(data, tmp_path / "moved")).t2m.equals(data.t2m)
+
+
+def test_steps_between_those_that_were_read_may_go(cluster, tmp_path):
+    for data in (DATA, DATA.drop_isel(time=range(365, 400))):
+        t2m = stored(data, tmp_path / "in")
+        update(cluster, tmp_path / "out", t2m.sel(time=t2m.time.dt.month == 7).max("time"))
+
+
+def test_denser_steps_hide_no_lost_ones(cluster, tmp_path):
+    update(
+        cluster, dest := tmp_path / "out", stored(DATA.isel(time=slice(0, 99, 3)), tmp_path / "in")
+    )
+    denser = stored(DATA.isel(time=slice(99)).drop_isel(time=30), tmp_path / "in")
+    check_is_refused(cluster, dest, denser, "lost 1 of its 33")
+
+
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_no_file_stands_in_for_another(cluster, tmp_path, is_dated):
+    def joined(days, folder="a"):
+        (tmp_path / folder).mkdir(exist_ok=True)
+        for day in days:
+            DATA.isel(time=day, drop=not is_dated).to_netcdf(tmp_path / folder / f"{day}.nc")
+        parts = [gridshift.source(tmp_path / folder / f"{day}.nc").t2m for day in days]
+        return gridshift.concat(parts, "time").max("time")
+
+    update(cluster, dest := tmp_path / "out", joined([0, 1, 2]))
+    check_is_refused(cluster, dest, joined([1, 2, 3]), "0.nc")
+    update(cluster, dest, joined([0, 1, 2, 3], "moved"))
+
+
+@pytest.mark.parametrize("base_end", ["2010", "2013"])
+def test_a_baseline_does_not_stand_in_for_lost_steps(cluster, tmp_path, base_end):
+    def anomalies(first, base_end):
+        base = stored(DATA, tmp_path / "base").sel(time=slice(base_end)).mean("time")
+        return (stored(DATA.sel(time=slice(first, None)), tmp_path / "in") - base).max("time")
+
+    update(cluster, dest := tmp_path / "out", anomalies("2012", "2010"))
+    check_is_refused(cluster, dest, anomalies("2013", base_end), "before 2013")
+
+
+@pytest.mark.parametrize("is_joined", [True, False])
+def test_an_xarray_operand_is_a_source_too(cluster, tmp_path, is_joined):
+    def request(first):
+        if is_joined:
+            return gridshift.concat([DATA.t2m[first:50], t2m[50:]], "time").max("time")
+        return (t2m - DATA.t2m[first:]).max("time")
+
+    t2m = stored(DATA, tmp_path / "in")
+    update(cluster, dest := tmp_path / "out", request(5))
+    check_is_refused(cluster, dest, request(10), "xarray operand")
+    update(cluster, dest, request(0))
+
+
+def test_a_window_with_weights_may_slide(cluster, tmp_path):
+    t2m = stored(DATA, tmp_path / "in")
+    for window in (t2m[:400], t2m[100:500]):
+        update(cluster, tmp_path / "out", window * window.time.dt.days_in_month)
+
+
+@pytest.mark.parametrize("encoding", [{}, {"shards": (730, 4, 5)}], ids=["chunks", "shards"])
+def test_a_chunk_that_was_there_is_not_filled(cluster, tmp_path, encoding):
+    def yearly(path=tmp_path / "in"):
+        return gridshift.source(path, absent_chunks="fill").t2m.resample(time="YS").max()
+
+    ocean, dest = DATA.where(DATA.lat != DATA.lat[0]), tmp_path / "out"
+    for end in (730, 1095):
+        stored = {"t2m": {"chunks": (73, 1, 5), **encoding}}
+        ocean.isel(time=slice(end)).to_zarr(tmp_path / "in", mode="w", encoding=stored)
+        update(cluster, dest, yearly())
+    zarr.open_array(tmp_path / "in/t2m")[73:146, 2] = np.nan
+    check_is_refused(cluster, dest, yearly(), r"lost chunks.*\[1, 2, 0\]")
+
+
+@pytest.mark.parametrize("flag", ["--absent-chunks=fill", "--sel=time=2011"])
+def test_a_lost_chunk_of_one_store_among_several(cluster, tmp_path, flag):
+    first, _ = save(tmp_path, YEARS[:2], "zarr")
+    cluster.run(source := tmp_path / "*.zarr", dest := tmp_path / "out", *YEARLY)
+    (first / "t2m/c/1/0/0").unlink()
+    assert "lost chunks" in refusal(cluster, source, dest, *YEARLY, flag)
+
+
+@pytest.mark.parametrize("name", ["out", "out.icechunk"])
+def test_attributes_follow_an_array_into_groups_and_back(cluster, tmp_path, name):
+    t2m, dest = stored(DATA, tmp_path / "in"), tmp_path / name
+    update(cluster, dest, t2m.chunk(time=500))
+    with commit(dest) if dest.suffix else contextlib.nullcontext(dest) as store:
+        zarr.open_array(store, path="t2m").attrs["comment"] = "mine"
+    for chunk in ("year", 500):
+        assert update(cluster, dest, t2m.chunk(time=chunk)).t2m.comment == "mine"
+
+
+@pytest.mark.parametrize("addition", ["attribute", "array"])
+def test_what_is_added_while_an_update_computes_stays(s3, tmp_path, addition):
+    s3.upload(write(DATA, tmp_path / "in", {"time": 365}), source := f"{s3.bucket()}/in")
+    command = ("run", source, dest := tmp_path / "out", *YEARLY, "--update")
+    support.gridshift(*command, "--sel=time=2010", env=s3.env)
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"GET \S*/t2m/c/3/") as gate:
+        status = int(addition == "array")
+        updating = pool.submit(support.gridshift, *command, env=gate.node_env(), status=status)
+        gate.wait_for_sender()
+        if addition == "array":
+            xr.Dataset({"mine": ("lat", np.ones(4))}).to_zarr(dest, mode="a")
+        else:
+            zarr.open_group(dest).attrs["mine"] = 1
+        gate.deliver()
+        updating.result()
+    result = xr.open_zarr(dest)
+    assert np.all(result.mine == 1)
+    assert result.sizes["time"] == (1 if addition == "array" else 4)
+
+
+def test_a_reset_branch_is_compared_with_its_own_sources(cluster, tmp_path):
+    first, _ = save(tmp_path, YEARS[:2])
+    request = (tmp_path / "*.nc", dest := tmp_path / "out.icechunk", "--over=time", "--reduce=mean")
+    cluster.run(*request)
+    whole = repository(dest).lookup_branch("main")
+    first.unlink()
+    cluster.run(*request, "--overwrite")
+    repository(dest).reset_branch("main", whole)
+    assert "before 2011" in refusal(cluster, *request)
+
+
+@pytest.mark.parametrize("points", [[[0, 2], [2, 0]], [0, 2]], ids=["auxiliary", "scalar"])
+def test_an_added_array_keeps_all_its_coordinates(cluster, tmp_path, points):
+    t2m, dest = stored(DATA, tmp_path / "in"), tmp_path / "out.icechunk"
+    old, new = (t2m.isel(lat=xr.DataArray(at, dims=["point"] * np.ndim(at))) for at in points)
+    update(cluster, dest, old.mean("time"))
+    old.max("time").rename("tmax").to_zarr(dest, mode="a", cluster=cluster.location)
+    with pytest.raises(gridshift.GridshiftError, match="tmax has been added, whose `lat`"):
+        update(cluster, dest, new.mean("time"))
+    assert "tmax" in update(cluster, dest, old.min("time"))
+
+
+@pytest.mark.parametrize("statistic", ["mean", "count"])
+def test_dates_are_reduced_over_all_years(cluster, tmp_path, statistic):
+    dates = stored(DATA.time.broadcast_like(DATA.t2m).to_dataset(name="t2m"), tmp_path / "in")
+    request = getattr(dates, statistic)("time")
+    assert update(cluster, tmp_path / "out", request).t2m.equals(request.compute())

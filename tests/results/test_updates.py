@@ -247,3 +247,17 @@ def test_a_dataset_from_before_an_update_is_not_read_after_it(cluster, archive, 
     cluster.run(archive.path, dest, *YEARLY, "--update")
     with pytest.raises(errors.ResultReplaced, match="was updated"):
         opened.load()
+
+
+def test_an_operand_along_time_counts_only_where_it_is_used(cluster, archive, tmp_path):
+    def reused(heavy_day):
+        x = gridshift.source(archive.path)["t2m"]
+        weights = x.time.dt.days_in_month + 1000 * (np.arange(x.sizes["time"]) == heavy_day)
+        request = (x * weights).resample(time="YS").max()
+        job = request.submit(tmp_path / "out", mode="update", cluster=cluster.location)
+        np.testing.assert_array_equal(next(iter(job.result().values())), request.compute())
+        return job.status().sub_shuffles_reused
+
+    reused(heavy_day=364)
+    archive.append(10)
+    assert [reused(heavy_day) for heavy_day in (364, 365, 729)] == [5, 4, 5]

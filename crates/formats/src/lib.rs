@@ -66,7 +66,7 @@ pub use open_input::open_input;
 pub use pieces::Pieces;
 pub use pins::label_digests;
 pub use preview::preview;
-pub use provenance::{check_update, record_provenance};
+pub use provenance::{ChunkLookups, PlannedResult};
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
 pub use repository::{Repository, RunSnapshot};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};

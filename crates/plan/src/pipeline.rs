@@ -284,6 +284,22 @@ impl Pipeline {
         part
     }
 
+    /// If the input `number` of a map has one axis and no view, takes out its name and its length, which an append changes.
+    /// Returns that length, and the indices that the stage's `region` is made from.
+    pub fn take_series(&mut self, number: usize, region: &Region) -> Option<(u64, Range<u64>)> {
+        let elements = self.source_region(region);
+        let is_plain_map = matches!(self.reader, Reader::Mapped { .. })
+            && self.inputs().iter().all(|input| !matches!(input.origin, Origin::Concat(_)));
+        let input = self
+            .inputs_mut()
+            .get_mut(number)
+            .filter(|input| is_plain_map && input.view.is_none())?;
+        let [axis] = &mut input.axes[..] else { return None };
+        let len = std::mem::replace(&mut axis.chunks, AxisChunks::regular(1, 1)).extent();
+        input.origin = Origin::Source { variable: String::new() };
+        Some((len, axis.indices(&elements)))
+    }
+
     /// Takes out the tables of its fold and its views, which span the whole stage, and returns what they say
     /// of the input chunks in `read`. An append changes neither that nor the rest, which can no longer run.
     pub fn take_tables(&mut self, read: &Region) -> Vec<Vec<u64>> {

@@ -126,6 +126,22 @@ impl View {
         (product(counts), product(lengths))
     }
 
+    /// The ranges of stored indices that the view's `region` takes, along each stored axis.
+    pub(crate) fn ranges(&self, region: &Region) -> Vec<Vec<Range<u64>>> {
+        let along = |stored: &ViewedAxis| {
+            let wanted = region.0[stored.along].clone();
+            let Some(indices) = &stored.indices else { return vec![wanted] };
+            let ranges = indices.runs_in(wanted).flat_map(|run| {
+                let (count, len) = if run.step == 1 { (1, run.len) } else { (run.len, 1) };
+                (0..count)
+                    .map(move |at| run.first + at * run.step)
+                    .map(move |first| first..first + len)
+            });
+            ranges.collect()
+        };
+        self.0.iter().map(along).collect()
+    }
+
     /// The smallest region of the stored array that holds all of the view's `region`.
     pub fn hull(&self, region: &Region) -> Region {
         let along = |stored: &ViewedAxis| {

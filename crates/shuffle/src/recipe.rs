@@ -14,12 +14,25 @@ impl Task {
             function.code.version.as_ref()?;
             function.code = function.code.identity();
         }
-        // The pipeline names those arrays, wherever DEST lies, and their versions are their checksums.
-        task.arrays.retain(|array| !matches!(array, SourceArray::Intermediate(_)));
+        let mut series = Vec::new();
+        task.arrays.clear();
+        for (number, array) in self.arrays.iter().enumerate() {
+            // An operand that is made from the labels grows with the source, so only its used values count.
+            if let SourceArray::Literal(literal) = array
+                && let Some((len, used)) =
+                    task.pipeline.take_series(number, &self.sub_shuffle.region())
+            {
+                series.push(literal.hash_part(len, &used));
+            // The pipeline names an intermediate array, wherever DEST lies, and its versions are checksums.
+            } else if !matches!(array, SourceArray::Intermediate(_)) {
+                task.arrays.push(array.clone());
+            }
+        }
         let tables = task.pipeline.take_tables(&self.sub_shuffle.input_region());
         let mut hasher = Sha256::default();
-        hasher
-            .update(&postcard::to_stdvec(&(task.recipe(), tables)).expect("a task is plain data"));
+        hasher.update(
+            &postcard::to_stdvec(&(task.recipe(), tables, series)).expect("a task is plain data"),
+        );
         for shard in (0..self.sub_shuffle.shards()).map(|shard| self.sub_shuffle.shard(shard)) {
             for field in 0..self.pipeline.program.outputs.len() {
                 hasher.update(self.encoder.key(field, &shard).as_bytes());

@@ -168,6 +168,16 @@ pub enum Error {
         object: Location,
     },
 
+    /// A result that has changed between the planning of its update and the commit.
+    #[error(
+        "{dest} has changed while its update was computed\n  \
+         Nothing was replaced. Run the update again: it keeps what it has computed."
+    )]
+    BaseChanged {
+        /// The result's location.
+        dest: Location,
+    },
+
     /// An object that was written to while it was read.
     #[error(
         "input chunk {0} changed while it was being read\n  \
@@ -263,9 +273,9 @@ impl From<&Error> for Failure {
             Error::DamagedResult { object, .. } | Error::DamagedMetadata { object } => {
                 (FailureKind::DamagedResult, object)
             }
-            Error::Relabelled { object } | Error::Changing(object) => {
-                (FailureKind::SourceChanged, object)
-            }
+            Error::Relabelled { object }
+            | Error::BaseChanged { dest: object }
+            | Error::Changing(object) => (FailureKind::SourceChanged, object),
             Error::Panicked { .. } => return Self::new(FailureKind::Internal, error.to_string()),
             Error::Store { object, cause, .. } => match StoreErrorKind::of(cause) {
                 StoreErrorKind::Forbidden => (FailureKind::AccessDenied, object),

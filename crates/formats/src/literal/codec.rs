@@ -1,6 +1,8 @@
 //! How the numbers of a literal are compressed: byte-shuffled, and then with zlib.
 
-use std::io::Read;
+use std::{io::Read, ops::Range};
+
+use gridshift_storage::Sha256;
 
 /// An upper bound on the state of zlib's decompressor, with its buffer.
 pub(super) const INFLATER_BYTES: u64 = 128 << 10;
@@ -20,6 +22,23 @@ pub(super) fn unpack(
     match stream.read(&mut [0])? {
         0 => Ok(()),
         _ => Err(std::io::Error::other("there are more")),
+    }
+}
+
+/// A hash of the elements at `indices`, among the `len` that are `compressed`. Holds none of them in memory.
+pub(super) fn hash_part(compressed: &[u8], len: u64, indices: &Range<u64>) -> u128 {
+    let (mut stream, mut hasher) =
+        (flate2::bufread::ZlibDecoder::new(compressed), Sha256::default());
+    let (mut buffer, mut first) = ([0; 4096], 0);
+    loop {
+        let wanted = (len - first).min(buffer.len() as u64) as usize;
+        let count = stream.read(&mut buffer[..wanted]).expect("its catalog has unpacked it") as u64;
+        if count == 0 {
+            return hasher.finish();
+        }
+        let at = |index: u64| (index.clamp(first, first + count) - first) as usize;
+        hasher.update(&buffer[at(indices.start)..at(indices.end)]);
+        first = (first + count) % len;
     }
 }
 

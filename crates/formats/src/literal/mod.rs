@@ -32,6 +32,9 @@ use crate::{
 /// The most elements in a literal that is not attached: those of a box, so that a map can read it whole.
 const MAX_ELEMENTS: u64 = 1 << 21;
 
+/// All literals have one version, since keys and recipes hold their values.
+const VERSION: &[u8] = b"literal";
+
 /// The [`Catalog`] of one [`Literal`].
 pub(crate) struct LiteralCatalog {
     schema: SourceSchema,
@@ -272,6 +275,13 @@ impl Catalog for LiteralCatalog {
     }
 }
 
+impl LiteralArray {
+    /// A hash of the values at `indices`, of a literal that has `len` values along one axis.
+    pub fn hash_part(&self, len: u64, indices: &std::ops::Range<u64>) -> u128 {
+        codec::hash_part(&self.data, len, indices)
+    }
+}
+
 #[async_trait]
 impl ArrayDescriptor for LiteralArray {
     fn location(&self) -> &Location {
@@ -310,11 +320,11 @@ impl Source for LiteralArray {
             unpack(&self.data, self.width, elements, plane)
                 .map_err(|error| SourceError::corrupt(self.name(input), error))?;
         }
-        Ok(vec![Version::of(&self.digest); inputs.len()])
+        Ok(vec![Version::of(VERSION); inputs.len()])
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
-        Ok(vec![Version::of(&self.digest); inputs.len()])
+        Ok(vec![Version::of(VERSION); inputs.len()])
     }
 
     fn name(&self, _: &Input) -> String {

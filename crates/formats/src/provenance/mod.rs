@@ -1,60 +1,136 @@
-//! What a result records of its origin, so that an update loses nothing (journal 1740).
+//! What a result records of its origin, so that an update loses nothing (journals 1740, 2206).
+//!
+//! ```text
+//!   request ──► sources.rs ──► coverage.rs ══ stored with the result ══► losses.rs ◄── the next request's sources
+//!                              labels and absent chunks
+//! ```
 //!
 //! **Invariant.** An update drops only what its sources could give again, and no attribute that a user has set.
 
+mod absences;
 mod coverage;
+mod first_coverage;
+mod label_set;
+mod losses;
+mod result_labels;
+mod runs;
+mod sources;
 
 use std::collections::BTreeSet;
 
-use gridshift_grid::Dataset;
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
-use gridshift_storage::{Destination, Error, Result, ResultMetadata};
+use gridshift_storage::{Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider};
 use serde::{Deserialize, Serialize};
 
-use self::coverage::Coverage;
+pub use self::absences::ChunkLookups;
+use self::{
+    absences::ChunkSurvey, coverage::Coverage, first_coverage::FirstCoverage, sources::Sources,
+};
 use crate::{
-    metadata_format,
+    Catalog, Repository, Result, metadata_format,
     zarr::write::user_attributes::{UserAttributes, attribute_hashes},
 };
 
 /// The record that [`ResultMetadata::provenance`] holds.
 #[derive(Serialize, Deserialize)]
 struct Provenance {
-    coverage: Coverage,
+    #[serde(rename = "elements")]
+    coverage: Option<Coverage>,
+    #[serde(rename = "coverage", skip_serializing)]
+    first_coverage: Option<FirstCoverage>,
     /// The hash of each attribute that the job itself has given the result.
     attributes: BTreeSet<u32>,
 }
 
-/// Notes in `metadata` what its `plan` of `request` reads of `dataset`, and which attributes it writes.
-pub fn record_provenance(
-    metadata: &mut ResultMetadata,
-    dataset: &Dataset,
-    request: &LogicalPlan,
-    plan: &PhysicalPlan,
-) {
-    let provenance = Provenance {
-        coverage: Coverage::of(dataset, request, plan),
-        attributes: attribute_hashes(&metadata.objects),
-    };
-    metadata.provenance = serde_json::json!(provenance).to_string();
+/// A request that has been planned on its sources.
+pub struct PlannedResult<'a> {
+    /// The request's sources.
+    pub catalog: &'a dyn Catalog,
+    /// The request.
+    pub request: &'a LogicalPlan,
+    /// The request's plan.
+    pub plan: &'a PhysicalPlan,
+    /// What a stored result may refer to.
+    pub access: &'a ReadAccess,
+    /// A folder for tables of references.
+    pub tables: &'a Location,
 }
 
-/// Refuses to update `dest` from a `dataset` that lacks a part of what the result there was computed from.
-/// Returns the attributes that the update must keep. Writes nothing.
-pub async fn check_update(dest: &Destination, dataset: &Dataset) -> Result<UserAttributes> {
-    let Some(base) = dest.update_base(metadata_format()).await? else {
-        return Ok(UserAttributes::default());
-    };
-    let refusal = |problem| Error::Occupied { dest: dest.location().clone(), problem };
-    let Provenance { coverage, attributes } =
-        serde_json::from_str(&base.provenance).map_err(|_| {
-            refusal("has a damaged record of its sources, so it needs --overwrite".into())
-        })?;
-    if let Some(loss) = coverage.first_loss(dataset) {
-        return Err(refusal(format!(
-            "is not updated, because it would lose data: {loss:.1200}\n  Nothing was changed. Restore \
-             the source, or use --overwrite to replace the result with what the source has now."
-        )));
+fn refusal(dest: &Destination, problem: String) -> crate::Error {
+    Error::Occupied { dest: dest.location().clone(), problem }.into()
+}
+
+impl Provenance {
+    fn parse(text: &str, dest: &Destination) -> Result<Self> {
+        let damaged = "has a damaged record of its sources, so it needs --overwrite";
+        serde_json::from_str(text).map_err(|_| refusal(dest, damaged.into()))
     }
-    Ok(UserAttributes::among(&base.documents, &attributes))
+}
+
+impl PlannedResult<'_> {
+    /// Notes in `metadata` what the plan reads, and which attributes it writes. If it `updates` a result, refuses
+    /// to lose any part of that, and adds what must be kept of it. Writes nothing to DEST.
+    ///
+    /// Looking up the chunks of a long archive can take several calls. Each returns the `lookups` for the next.
+    pub async fn record_provenance(
+        &self,
+        stores: &dyn StoreProvider,
+        metadata: &mut ResultMetadata,
+        updates: Option<&Destination>,
+        lookups: ChunkLookups,
+    ) -> Result<Option<ChunkLookups>> {
+        let sources = Sources::new(self.catalog, self.request, self.plan).await?;
+        let mut survey = ChunkSurvey::new(self.catalog, stores, self.tables, lookups);
+        let provenance = Provenance {
+            coverage: Some(Coverage::of(&sources, &mut survey).await?),
+            first_coverage: None,
+            attributes: attribute_hashes(&metadata.objects),
+        };
+        metadata.provenance = serde_json::to_string(&provenance).expect("it is plain data");
+        let Some(dest) = updates else { return Ok(survey.unfinished()) };
+        let base = dest.update_base(metadata_format()).await?;
+        metadata.checked_base = Some(base.checked());
+        if base.provenance.is_empty() {
+            return Ok(survey.unfinished());
+        }
+        let last_job = Provenance::parse(&base.provenance, dest)?;
+        let attributes = UserAttributes::among(&base.documents, &last_job.attributes);
+        let loss = self.first_loss((stores, dest), last_job, &sources, &mut survey).await?;
+        if let Some(lookups) = survey.unfinished() {
+            return Ok(Some(lookups));
+        }
+        loss.or_else(|| attributes.add_to(metadata, &base.documents).err()).map_or(Ok(None), |loss| {
+            Err(refusal(dest, format!(
+                "is not updated, because it would lose data: {loss:.1200}\n  Nothing was changed. Restore \
+                 the source, or use --overwrite to replace the result with what the source has now."
+            )))
+        })
+    }
+
+    /// Describes a part of the result in `dest` that `sources` cannot give again.
+    async fn first_loss(
+        &self,
+        (stores, dest): (&dyn StoreProvider, &Destination),
+        mut provenance: Provenance,
+        sources: &Sources<'_>,
+        survey: &mut ChunkSurvey<'_>,
+    ) -> Result<Option<String>> {
+        let mut is_exact = true;
+        // The main branch may have been reset to the snapshot of another job than the last.
+        if let Some(repository) = Repository::of(dest) {
+            match repository.provenance().await? {
+                Some(own) => provenance = Provenance::parse(&own, dest)?,
+                None => is_exact = false,
+            }
+        }
+        let loss = match (&provenance.coverage, &provenance.first_coverage) {
+            (Some(coverage), _) => losses::first_loss(coverage, sources, survey).await?,
+            (None, Some(first)) => first.first_loss(sources, survey).await?,
+            (None, None) => None,
+        };
+        if loss.is_some() || is_exact && provenance.coverage.is_some() {
+            return Ok(loss);
+        }
+        Box::pin(result_labels::first_loss(stores, dest.location(), (self, sources))).await
+    }
 }

@@ -58,6 +58,15 @@ impl Repository<'_> {
         Ok(None)
     }
 
+    /// What the last run of the main branch was computed from. Gridshift 0.7.0 did not keep that.
+    pub(crate) async fn provenance(self) -> Result<Option<String>> {
+        let Some(tip) = self.tip().await? else { return Ok(None) };
+        let job =
+            self.last_run(&tip).await?.and_then(|last| u64::from_str_radix(&last.run.job, 16).ok());
+        let Some(job) = job else { return Ok(None) };
+        self.files.provenance(job, self.max_file_bytes()).await
+    }
+
     /// The files that may hold those of the `expired` snapshots that jobs have made, in the same order.
     async fn files_of_runs(self, expired: &[&SnapshotId]) -> Result<Vec<String>> {
         let copies: Vec<_> = expired.iter().map(|id| record_key(COPIES, id.0)).collect();

@@ -124,6 +124,7 @@ impl Repository<'_> {
         if tree.nodes == tip.tree.nodes {
             return self.files.sync_head().await.map(|()| Some(tip.id().clone()));
         }
+        self.files.keep_provenance(run.job, run.claim).await?;
         let origin = Origin::Run(Run { job, chunks: format!("{digest:016x}"), kept });
         let message = format!("{:.MAX_MESSAGE_CHARS$}", run.message);
         self.commit_on(&tip, &tree, (&origin, &message), Some(run.claim)).await

@@ -95,7 +95,9 @@ fn steps(graph: &mut Graph, input: NodeId, counting: &AggregateNode) -> Option<S
     let time = (0..axes.len()).find(is_time)?;
     let is_plain = |at: usize| matches!(roles[at], Role::Kept | Role::Collapsed);
     let (along, keyed) = (&axes[time], roles[time].keys());
+    // The mean of dates is checked against the range of dates, which their sum would exceed.
     if !graph.is_for_updates
+        || graph.nodes[input].encoding.date_range.is_some()
         || counting.min_count != MinCount::default()
         || graph.has_empty_group(roles)
         || graph.periods_of(along).is_some()

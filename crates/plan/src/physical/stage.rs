@@ -58,6 +58,18 @@ impl Stage {
         leaves.map(|leaf| (leaf.input, leaf.input.stored_region(leaf.reading(&selected)))).collect()
     }
 
+    /// Like [`Self::regions_read`], but without the gaps of a selection: the ranges of indices along each axis.
+    pub fn indices_read(&self) -> Vec<(&PipelineInput, Vec<Vec<std::ops::Range<u64>>>)> {
+        let selected = self.pipeline.source_region(&self.selection);
+        let leaves = self.pipeline.leaves_in(&selected).into_iter();
+        let indices = leaves.map(|leaf| {
+            let own = leaf.input.region(leaf.reading(&selected));
+            let whole = || own.0.iter().map(|range| vec![range.clone()]).collect();
+            (leaf.input, leaf.input.view.as_ref().map_or_else(whole, |view| view.ranges(&own)))
+        });
+        indices.collect()
+    }
+
     /// The variables of the source that it reads.
     pub(super) fn variables(&self) -> impl Iterator<Item = &String> {
         self.pipeline.leaves().into_iter().filter_map(|input| match &input.origin {

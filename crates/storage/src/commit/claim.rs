@@ -18,8 +18,9 @@ use super::{
         contents::{RecordedContents, ResultContents},
         envelope,
         layout::{self, Revision},
-        versions::{MIN_TRUSTED_FORMAT, RESULT_FORMAT},
+        versions::{ANSWERS_VERSION, MIN_TRUSTED_FORMAT, RESULT_FORMAT},
     },
+    update_base::CheckedBase,
 };
 use crate::{
     Error, Fence, Result,
@@ -77,6 +78,8 @@ pub struct ResultMetadata {
     pub description: String,
     /// What the result is computed from. It is stored, and [given to the next update](super::UpdateBase).
     pub provenance: String,
+    /// For an update, the result against which it was checked. It replaces no other.
+    pub checked_base: Option<CheckedBase>,
 }
 
 /// The record of DEST's claim. Every step of every sub-shuffle reads it, so it must stay small.
@@ -86,6 +89,9 @@ pub(super) struct ClaimRecord {
     pub id: u64,
     /// The [`RESULT_FORMAT`] of the engine that began the result.
     pub result_format: u32,
+    /// That engine's [`ANSWERS_VERSION`]. Gridshift 0.7.0 recorded none.
+    #[serde(default)]
+    pub answers_version: u32,
     pub request_hash: u128,
     pub description: String,
     /// The user whose job began the result. Gridshift 0.4.0 recorded none.
@@ -402,6 +408,7 @@ impl Destination {
         let ours = ClaimRecord {
             id: self.new_claim_id.unwrap_or_else(rand::random),
             result_format: RESULT_FORMAT,
+            answers_version: ANSWERS_VERSION,
             request_hash,
             description: format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description),
             user: self.user.clone(),
@@ -430,38 +437,6 @@ impl Destination {
             return Err(Error::OtherFormat { dest: self.location().clone(), difference });
         }
         Ok(claim_record)
-    }
-
-    /// The current revision of the result with this `claim`, if it is the request's.
-    async fn revision_to_resume(
-        &self,
-        claim: &ClaimRecord,
-        request_hash: u128,
-    ) -> Result<Revision> {
-        let history = self.history(claim.id).await?;
-        if !history.unfinished().is_empty() {
-            return Err(self.unfinished("it is still running, or was stopped"));
-        }
-        let (theirs, description) = self.request_of(claim, history.current).await?;
-        if theirs == request_hash {
-            return Ok(history.current);
-        }
-        Err(self.occupied(format!(
-            "holds the result of another request, or of a source that has changed since \
-             ({description}), which --overwrite would replace, and --update would bring up to date"
-        )))
-    }
-
-    /// The hash and the description of the request that has made `revision` of the result with this `claim`.
-    pub(super) async fn request_of(
-        &self,
-        claim: &ClaimRecord,
-        revision: Revision,
-    ) -> Result<(u128, String)> {
-        if revision.number == 0 {
-            return Ok((claim.request_hash, claim.description.clone()));
-        }
-        self.update_record(revision).await.map(|update| (update.request_hash, update.description))
     }
 
     pub(super) fn occupied(&self, problem: String) -> Error {

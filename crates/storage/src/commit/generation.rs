@@ -36,7 +36,7 @@ impl Destination {
     pub async fn request_hash(&self) -> Result<Option<u128>> {
         let Some(claim) = self.claim_record().await? else { return Ok(None) };
         let current = self.history(claim.id).await?.current;
-        Ok(Some(self.request_of(&claim, current).await?.0))
+        Ok(Some(self.request_of(&claim, current).await?.hash))
     }
 
     /// Records whether the complete job of `claim` `has_passed` its final check, and returns the verdict that

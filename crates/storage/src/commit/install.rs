@@ -103,7 +103,7 @@ impl Destination {
             self.abort_open_slots(Claim { revision: base.number, limits, ..claim }).await?;
         }
         let documents = Documents::new(&contents, format);
-        let metadata = (layout::metadata_staging(revision), update.metadata);
+        let metadata = (layout::metadata_staging(revision), update.metadata.clone());
         let mut changes = self.changed_chunks(revision, base, &limits).await?;
         for (key, expected) in documents.all() {
             changes.replaced.insert(self.final_key(key)?, expected);
@@ -118,6 +118,7 @@ impl Destination {
             && self.successor(base).await? != Some(revision)
         {
             self.check_revision(base).await?;
+            Box::pin(self.check_base_is_unchanged(revision, &update, &documents)).await?;
             for (committed, folder) in &changes.manifests {
                 self.check_staged(committed, folder).await?;
                 checked.push(committed.slot);

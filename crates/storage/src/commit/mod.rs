@@ -60,6 +60,7 @@ mod repository;
 mod resubmission;
 mod revision;
 mod same_contents;
+mod same_request;
 mod share;
 mod slot;
 mod tombstone;

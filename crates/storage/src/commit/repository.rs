@@ -4,7 +4,7 @@
 //! repo                    the head, which names the snapshot of each branch. Only it ever changes
 //! chunks/ID               written by an owner, and never moved
 //! manifests/ snapshots/ transactions/ overwritten/
-//! __gridshift/contents/   a copy of each run's snapshot, which outlasts its expiry
+//! __gridshift/contents/   each run's provenance, and a copy of its snapshot, which outlasts its expiry
 //! __gridshift/outline/    the metadata and coordinates that the next snapshot is to have
 //! __gridshift/staged/ID   on a file system, a head that is about to be renamed to `repo`
 //! ```
@@ -113,6 +113,10 @@ fn chunk_id(writer: u64, key: &str) -> ChunkId {
 
 fn chunk_key(id: ChunkId) -> Path {
     Path::from("chunks").join(base32::encode(base32::Alphabet::Crockford, &id))
+}
+
+fn provenance_key(job: u64) -> String {
+    format!("{BOOKKEEPING}/contents/{job:016x}.json")
 }
 
 pub(super) fn staged_heads() -> Path {
@@ -368,6 +372,20 @@ impl RepositoryFiles<'_> {
             Ok(Some(Problem { key: key.to_string(), kind }))
         });
         Ok(problems.await?.into_iter().flatten().collect())
+    }
+
+    /// Keeps the [provenance](ResultMetadata::provenance) of the `job` that has `claim` for as long as the
+    /// repository lasts, since the main branch can be reset to that job's snapshot.
+    pub async fn keep_provenance(self, job: u64, claim: Claim) -> Result<()> {
+        let contents = self.0.contents_of_other(Revision::of(claim)).await?;
+        self.check_is_latest(Some(claim)).await?;
+        self.write(&provenance_key(job), contents.provenance.into()).await
+    }
+
+    /// The provenance that was [kept](Self::keep_provenance) of `job`. It may have up to `max_bytes`.
+    pub async fn provenance(self, job: u64, max_bytes: u64) -> Result<Option<String>> {
+        let kept = self.read(&provenance_key(job), max_bytes).await?;
+        Ok(kept.map(|text| String::from_utf8_lossy(&text).into_owned()))
     }
 
     /// The metadata and coordinates that the job of `claim` has published, by their keys in the result.

@@ -16,7 +16,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Claim, Destination, MetadataFormat, ResultMetadata, Staged,
+    ANSWERS_VERSION, Claim, Destination, MetadataFormat, ResultMetadata, Staged,
     claim::MAX_DESCRIPTION_CHARS,
     client::listing::ListedChild,
     records::{
@@ -25,6 +25,7 @@ use super::{
         layout::{self, Revision},
         limits::{MAX_GENERATIONS, MAX_PASSED_NAMES},
     },
+    update_base::CheckedBase,
 };
 use crate::{Error, Fence, Result};
 
@@ -53,6 +54,12 @@ pub(super) struct UpdateRecord {
     pub base: u32,
     pub request_hash: u128,
     pub description: String,
+    /// The [`ANSWERS_VERSION`] of the engine that began the revision. Gridshift 0.7.0 recorded none.
+    #[serde(default)]
+    pub answers_version: u32,
+    /// See [`ResultMetadata::checked_base`].
+    #[serde(default)]
+    pub checked_base: Option<CheckedBase>,
     /// The revision's metadata and coordinates. The last is published after all others.
     pub metadata: Vec<Staged>,
 }
@@ -134,7 +141,14 @@ impl Destination {
             self.stage_metadata(revision, rand::random(), &objects, &|_| false),
         )?;
         let description = format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description);
-        let ours = UpdateRecord { base, request_hash, description, metadata: staged };
+        let ours = UpdateRecord {
+            base,
+            request_hash,
+            description,
+            answers_version: ANSWERS_VERSION,
+            checked_base: metadata.checked_base.clone(),
+            metadata: staged,
+        };
         let standing = self.create_record(&layout::update(revision), &ours).await?;
         self.check_claim(claim.id).await?;
         if standing.request_hash != request_hash {

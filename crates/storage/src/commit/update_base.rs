@@ -1,19 +1,22 @@
-//! What an update must know of the result that it would replace, before it writes anything (journal 1740).
+//! What an update must know of the result that it would replace, before it writes anything (journal 1740),
+//! and the check at its commit that this still holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::try_join;
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BOOKKEEPING, Destination, MetadataFormat,
     client::{CONCURRENT_COMMIT_REQUESTS, each, listing::ListedChild},
     ownership::{Documents, Expected, Found},
     records::layout::{self, Revision},
-    revision::History,
+    revision::{History, UpdateRecord},
 };
-use crate::Result;
+use crate::{Error, Result};
 
 /// How often DEST is read, since another update may be installed meanwhile.
 const MAX_LOOKS: usize = 4;
@@ -23,21 +26,76 @@ const MAX_UNKNOWN_FOLDERS: u64 = 64;
 const NODE_DOCUMENTS: [&str; 3] = ["zarr.json", ".zarray", ".zgroup"];
 
 /// The result that an update would replace.
+#[derive(Default)]
 pub struct UpdateBase {
-    /// The [provenance](super::ResultMetadata::provenance) that its job has recorded.
+    /// The [provenance](super::ResultMetadata::provenance) that its job has recorded, if any.
     pub provenance: String,
     /// The earlier result's documents by key, as users may have edited them. A repository has none here.
     pub documents: Vec<(String, Bytes)>,
 }
 
+/// Hashes of an [`UpdateBase`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckedBase {
+    provenance: u64,
+    documents: BTreeMap<String, u64>,
+}
+
+impl UpdateBase {
+    /// What tells at an update's commit whether the result is still this one.
+    pub fn checked(&self) -> CheckedBase {
+        let documents = self.documents.iter().map(|(key, bytes)| (key.clone(), xxh3_64(bytes)));
+        CheckedBase {
+            provenance: xxh3_64(self.provenance.as_bytes()),
+            documents: documents.collect(),
+        }
+    }
+}
+
 impl Destination {
-    /// The newest committed revision, if it has a provenance. Refuses one to which another program has added
+    /// Fails if the `update` that makes `revision` would drop what has come to its base since it was checked:
+    /// another update, an array or an attribute. The base has the documents that were `written`.
+    pub(super) async fn check_base_is_unchanged(
+        &self,
+        revision: Revision,
+        update: &UpdateRecord,
+        written: &Documents<'_>,
+    ) -> Result<()> {
+        let Some(checked) = &update.checked_base else { return Ok(()) };
+        let changed = || Error::BaseChanged { dest: self.location().clone() };
+        let provenance = |number| async move {
+            let contents = self.contents_of_other(Revision { number, ..revision }).await;
+            contents.map(|contents| xxh3_64(contents.provenance.as_bytes()))
+        };
+        let of_base = provenance(update.base).await?;
+        if of_base != checked.provenance && of_base != provenance(revision.number).await? {
+            return Err(changed());
+        }
+        // A repository merges what others have added as it commits.
+        if self.repository().is_some() {
+            return Ok(());
+        }
+        self.check_has_no_other_nodes(written).await?;
+        let new: &BTreeSet<_> =
+            &update.metadata.iter().map(|file| (&*file.key, file.checksum)).collect();
+        let all: Vec<_> = written.all().collect();
+        let checks = each(&all, CONCURRENT_COMMIT_REQUESTS, |&(key, expected)| async move {
+            let Expected::Document { len, .. } = expected else { return Ok(()) };
+            let now = self.client.read(&self.final_key(key)?, self.max_document_bytes(len)).await?;
+            let is_known =
+                |now| checked.documents.get(key) == Some(&now) || new.contains(&(key, now));
+            now.map(|bytes| xxh3_64(&bytes)).is_none_or(is_known).then_some(()).ok_or_else(changed)
+        });
+        checks.await.map(drop)
+    }
+
+    /// The newest committed revision. Refuses one to which another program has added
     /// data, which an update would hide or mislabel. Writes nothing.
     ///
     /// It holds all documents in memory, so only clients and the planner's subprocess may call it.
-    pub async fn update_base(&self, format: &dyn MetadataFormat) -> Result<Option<UpdateBase>> {
+    pub async fn update_base(&self, format: &dyn MetadataFormat) -> Result<UpdateBase> {
         let record = self.claim_record().await?.and_then(|record| self.usable(record).ok());
-        let Some(id) = record.map(|record| record.id) else { return Ok(None) };
+        let Some(id) = record.map(|record| record.id) else { return Ok(UpdateBase::default()) };
         let mut history = self.history(id).await?;
         for _ in 0..MAX_LOOKS {
             let base = Box::pin(self.read_update_base(&history, format)).await;
@@ -53,15 +111,15 @@ impl Destination {
         &self,
         history: &History,
         format: &dyn MetadataFormat,
-    ) -> Result<Option<UpdateBase>> {
+    ) -> Result<UpdateBase> {
         let mut contents =
             self.contents_of_other(history.incoming.unwrap_or(history.current)).await?;
         let provenance = std::mem::take(&mut contents.provenance);
         if provenance.is_empty() {
-            return Ok(None);
+            return Ok(UpdateBase::default());
         }
         if self.repository().is_some() {
-            return Ok(Some(UpdateBase { provenance, documents: Vec::new() }));
+            return Ok(UpdateBase { provenance, documents: Vec::new() });
         }
         let contents = contents.into_recorded();
         let (written, mut staged) = (Documents::new(&contents, format), BTreeMap::new());
@@ -84,7 +142,7 @@ impl Destination {
             Ok(None)
         });
         let documents = documents.await?.into_iter().flatten().collect();
-        Ok(Some(UpdateBase { provenance, documents }))
+        Ok(UpdateBase { provenance, documents })
     }
 
     /// Where each object of the metadata of `revision` waits until it is installed.

@@ -208,7 +208,7 @@ impl Destination {
         ];
         let warnings =
             warnings.iter().filter_map(|&(applies, text)| applies.then_some(text)).collect();
-        let (_, description) = self.request_of(claim_record, revision).await?;
+        let description = self.request_of(claim_record, revision).await?.description;
         Ok(VerifyReport {
             complete,
             unfinished_update: None,

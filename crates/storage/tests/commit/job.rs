@@ -59,6 +59,7 @@ pub fn metadata(request: u128) -> ResultMetadata {
     ResultMetadata {
         provenance: String::new(),
         recipes: Vec::new(),
+        checked_base: None,
         objects: keys.map(object).into(),
         withheld: withheld.map(|key| (key.to_owned(), 0..SUB_SHUFFLES)).collect(),
         labels: (0..SUB_SHUFFLES).map(label).collect(),

@@ -195,7 +195,8 @@ impl Runner {
             if kind != Some(FailureKind::SourceChanged) || self.stop.is_cancelled() {
                 break;
             }
-            self.output.note("the source has changed meanwhile, so the update starts again");
+            self.output
+                .note("DEST or the source has changed meanwhile, so the update starts again");
             status = self.run(submission.clone(), Vec::new()).await?;
         }
         Ok(conclude(&status, self.output))

@@ -50,6 +50,8 @@ pub(super) struct AuthorizedSubmission {
     pub policy: Policy,
     /// For a user's job: the granted folder that holds DEST, and the user's account.
     pub account: Option<(Location, Option<u32>)>,
+    /// Whether this update stands for a plain run, whose DEST holds the values of an earlier release.
+    pub is_rerun: bool,
 }
 
 /// What a submission that is not refused turns out to be.
@@ -57,8 +59,19 @@ enum Prepared {
     Joined(JobId),
     /// The user has lost a grant, which the job may or may not need, or a job has ended in DEST.
     Outdated,
+    /// DEST holds what an earlier release has computed for the same request.
+    Rerun,
     /// A job that is yet to be recorded.
     New(Box<Job>),
+}
+
+/// What comes of a submission that is not refused.
+pub(super) enum Acceptance {
+    Job(JobId),
+    /// The submission must be checked anew.
+    Again,
+    /// The plain run must be submitted as an update, since DEST holds its values from an earlier release.
+    Rerun,
 }
 
 /// Makes jobs of authorised submissions.
@@ -88,17 +101,18 @@ impl Acceptor {
     }
 
     /// Joins an identical job that is running, or records a new one.
-    pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Option<JobId>, Error> {
+    pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Acceptance, Error> {
         let id = authorized.id;
         let unversioned = authorized.submission.request.unversioned_function().map(str::to_owned);
         let earlier = self.jobs_in(&authorized.real_dest);
         self.outlast_ending(&earlier).await;
         let earlier = &self.jobs_in(&authorized.real_dest);
         let joined = match self.prepare(authorized, earlier).await {
-            Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Some(id)),
-            Ok(Prepared::Joined(job)) => Ok(Some(job)),
-            Ok(Prepared::Outdated) => Ok(None),
-            Err(_) if self.outlast_ending(earlier).await => Ok(None),
+            Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| Acceptance::Job(id)),
+            Ok(Prepared::Joined(job)) => Ok(Acceptance::Job(job)),
+            Ok(Prepared::Rerun) => Ok(Acceptance::Rerun),
+            Ok(Prepared::Outdated) => Ok(Acceptance::Again),
+            Err(_) if self.outlast_ending(earlier).await => Ok(Acceptance::Again),
             Err(error) => Err(match unversioned {
                 Some(function) => with_advice_on_versions(error, &function),
                 None => error,
@@ -156,10 +170,13 @@ impl Acceptor {
             token,
             policy,
             account,
+            is_rerun,
         } = authorized;
-        let context = &self.context;
-        let PlannedJob { plan, metadata, request_hash: hash, also_read } =
-            self.planner.plan(context, id, (&caller, access), &submission, &replaced).await?;
+        let (context, mode) = (&self.context, submission.mode);
+        let PlannedJob { plan, metadata, request_hash: hash, also_read } = self
+            .planner
+            .plan(context, id, (&caller, access), (&submission, is_rerun), &replaced)
+            .await?;
         // A user can make planning, and the wait for it, take as long as they like.
         token.check().await?;
         if let Caller::User(user) = &caller
@@ -185,7 +202,6 @@ impl Acceptor {
         }
         let dest = context.destination(&submission.dest)?.claiming_for(&user);
         let metadata = results::metadata_for(&dest, &real_dest, &submission, metadata).await?;
-        let mode = submission.mode;
         let admit_user = || results::admit_user(context, &dest, (hash, mode), account.as_ref());
         if !submission.sink
             && let request = (request_hash.as_str(), mode, &*plan, &metadata)
@@ -213,17 +229,15 @@ impl Acceptor {
             context.scope.host().check_shared(checked).await?;
             context.scope.host().stores().check_writable(checked).await?;
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
-            let inode = admit_user().await?;
-            let format = gridshift_formats::metadata_format();
-            let confirm = || context.lease.confirm();
-            let claim = match mode {
-                WriteMode::Resume => dest.claim_if(hash, &metadata, id.0, format, confirm).await?,
-                _ => dest.claim_update(hash, &metadata, id.0, format, confirm).await?,
+            let claiming = async {
+                Ok((admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?))
             };
-            // A submission keeps the generation that an earlier coordinator took for it (journal 1944).
-            if context.lease.term() > 1 && !dest.is_open_to(claim).await? {
-                return Err(Error::Overtaken);
-            }
+            let (inode, claim) = match claiming.await {
+                Err(error) if results::reruns(&error, &dest, &submission, &metadata).await => {
+                    return Ok(Prepared::Rerun);
+                }
+                claimed => claimed?,
+            };
             let secret = [0; 2].map(|zero| {
                 if checked.is_confined() { context.scope.host().random() } else { zero }
             });
@@ -246,6 +260,27 @@ impl Acceptor {
             spending: Spending::default(),
         };
         Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
+    }
+
+    /// Claims `dest` for the job `id`.
+    async fn claim(
+        &self,
+        dest: &Destination,
+        (hash, mode): (u128, WriteMode),
+        metadata: &ResultMetadata,
+        id: JobId,
+    ) -> Result<Claim, Error> {
+        let (format, lease) = (gridshift_formats::metadata_format(), &self.context.lease);
+        let confirm = || lease.confirm();
+        let claim = match mode {
+            WriteMode::Resume => dest.claim_if(hash, metadata, id.0, format, confirm).await?,
+            _ => dest.claim_update(hash, metadata, id.0, format, confirm).await?,
+        };
+        // A submission keeps the generation that an earlier coordinator took for it (journal 1944).
+        if lease.term() > 1 && !dest.is_open_to(claim).await? {
+            return Err(Error::Overtaken);
+        }
+        Ok(claim)
     }
 
     /// A job whose record is not read cannot be joined, and must not be fenced off instead.

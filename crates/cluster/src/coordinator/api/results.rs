@@ -127,8 +127,7 @@ pub(super) async fn check_folder_owner(
     dest: &Location,
     account: Option<&(Location, Option<u32>)>,
 ) -> Result<(), Error> {
-    let is_staging = |name: &str| name.starts_with('.') && name.contains(".gridshift-");
-    let staged_in = dest.split_name().filter(|(_, name)| is_staging(name));
+    let staged_in = dest.split_name().filter(|_| is_staging(dest));
     let operator = staged_in.map(|(parent, _)| (parent, None));
     let Some((granted, uid)) = on_file_system(account.or(operator.as_ref())) else { return Ok(()) };
     if !on_folder(dest, move |folder| Ok(acl::is_strangers(folder, &granted, uid))).await? {
@@ -139,6 +138,27 @@ pub(super) async fn check_folder_owner(
          Have it removed, or choose another DEST."
     );
     Err(Error::refused(FailureKind::DestConflict, refusal))
+}
+
+/// Whether `submission` has met this `refusal` only because an earlier release computed its result in `dest`.
+/// Only the description in `metadata` can tell, so that must leave nothing out.
+pub(super) async fn reruns(
+    refusal: &Error,
+    dest: &Destination,
+    submission: &Submission,
+    metadata: &ResultMetadata,
+) -> bool {
+    refusal.is_refusal()
+        && submission.mode == WriteMode::Resume
+        && !is_staging(dest.location())
+        && submission.request.unversioned_function().is_none()
+        && !metadata.description.contains("...}")
+        && dest.holds_outdated_result_of(&metadata.description).await.unwrap_or(false)
+}
+
+/// Whether `dest` is the hidden folder in which a client has a result made.
+fn is_staging(dest: &Location) -> bool {
+    dest.split_name().is_some_and(|(_, name)| name.starts_with('.') && name.contains(".gridshift-"))
 }
 
 fn on_file_system(account: Option<&(Location, Option<u32>)>) -> Option<(PathBuf, Option<u32>)> {

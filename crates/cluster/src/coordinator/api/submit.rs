@@ -8,7 +8,7 @@ use gridshift_storage::{Location, WriteMode, panics};
 use tokio::time::Instant;
 
 use super::{
-    accept::{Acceptor, AuthorizedSubmission, load_policy},
+    accept::{Acceptance, Acceptor, AuthorizedSubmission, load_policy},
     dedup::SubmissionDeduplicator,
     inputs,
     keyed_mutex::KeyedMutex,
@@ -62,18 +62,22 @@ impl SubmissionPipeline {
         self: &Arc<Self>,
         (caller, token): (Caller, CallToken),
         id: JobId,
-        submission: Submission,
+        mut submission: Submission,
         uid: Option<u32>,
         replaced: Vec<Location>,
     ) -> ClientResponse {
         let (this, user) = (self.clone(), caller.clone());
         let work = async move {
+            let mut is_rerun = false;
             loop {
                 let asker = (user.clone(), token.clone());
-                if let Some(job) =
-                    this.process(asker, id, submission.clone(), uid, &replaced).await?
+                match this
+                    .process(asker, id, (submission.clone(), is_rerun), uid, &replaced)
+                    .await?
                 {
-                    return Ok(job);
+                    Acceptance::Job(job) => return Ok(job),
+                    Acceptance::Again => {}
+                    Acceptance::Rerun => (submission.mode, is_rerun) = (WriteMode::Update, true),
                 }
             }
         };
@@ -136,17 +140,16 @@ impl SubmissionPipeline {
         response.map_or(ClientResponse::Pending, |response| response.clone())
     }
 
-    /// Returns the job that carries out `submission`, or `None` if a grant was withdrawn meanwhile
-    /// and it must be checked anew. Steps down instead, and never returns, if another node could
+    /// Returns what comes of `submission`. Steps down instead, and never returns, if another node could
     /// accept it and this one cannot.
     async fn process(
         &self,
         (caller, token): (Caller, CallToken),
         id: JobId,
-        mut submission: Submission,
+        (mut submission, is_rerun): (Submission, bool),
         uid: Option<u32>,
         replaced: &[Location],
-    ) -> Result<Option<JobId>, Error> {
+    ) -> Result<Acceptance, Error> {
         let received_at = Instant::now();
         if submission.fill && (caller != Caller::Operator || !submission.sink) {
             return Err(Error::refused(
@@ -169,7 +172,9 @@ impl SubmissionPipeline {
         let mut replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
         replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
         if is_known? {
-            return unsaved::check_not_taken_back(&self.context, id).await.map(|()| Some(id));
+            return unsaved::check_not_taken_back(&self.context, id)
+                .await
+                .map(|()| Acceptance::Job(id));
         }
         let locations = [source.clone(), dest.clone()];
         let dest_lock = self.dest_locks.lock(&real_dest);
@@ -189,6 +194,7 @@ impl SubmissionPipeline {
             token,
             policy,
             account,
+            is_rerun,
         };
         // Boxed, so that a waiting submission does not hold this future's many kilobytes.
         let accepting = Box::pin(self.acceptor.accept(authorized));

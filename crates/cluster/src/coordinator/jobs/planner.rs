@@ -16,8 +16,8 @@ use futures::FutureExt;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{
-    AlsoRead, CatalogQuery, Error as FormatError, InputSearch, SourceError, check_update,
-    open_catalog, record_provenance, request_hash, result_metadata,
+    AlsoRead, Catalog, CatalogQuery, ChunkLookups, Error as FormatError, InputSearch,
+    PlannedResult, SourceError, open_catalog, request_hash, result_metadata,
 };
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
@@ -51,6 +51,8 @@ pub(crate) struct PlanRequest {
     pub mode: WriteMode,
     /// For an update, the hash of the request whose result DEST holds.
     pub current_hash: Option<u128>,
+    /// Whether the update stands for a plain run, and has that plan.
+    pub is_rerun: bool,
     pub quota: Quota,
     /// What the source may refer to.
     pub access: ReadAccess,
@@ -62,6 +64,8 @@ pub(crate) struct PlanRequest {
     pub replaced: Vec<Location>,
     /// How many inputs earlier calls have compared with those places.
     pub compared: usize,
+    /// Which input chunks earlier calls have found absent.
+    pub lookups: ChunkLookups,
     /// How long a file must have been at rest before its index is cached.
     pub settle_time: Duration,
 }
@@ -94,6 +98,8 @@ pub(crate) enum Planning {
     Done(Box<PlannedJob>),
     /// Another call must compare the inputs after this many (journal 927).
     Compared(usize),
+    /// Another call must look up more input chunks.
+    LookedUp(ChunkLookups),
 }
 
 impl From<Error> for PlanError {
@@ -153,7 +159,7 @@ impl Planner {
         context: &CoordinatorContext,
         job: JobId,
         (caller, access): (&Caller, ReadAccess),
-        submission: &Submission,
+        (submission, is_rerun): (&Submission, bool),
         replaced: &[Location],
     ) -> Result<PlannedJob, Error> {
         let Submission { source, request, .. } = submission;
@@ -174,12 +180,14 @@ impl Planner {
             request,
             mode: submission.mode,
             current_hash,
+            is_rerun,
             quota,
             access,
             tables,
             attachments: context.store.location.join(&reference_tables::attachments_key(job)),
             replaced,
             compared: 0,
+            lookups: ChunkLookups::default(),
             settle_time: self.settle_time,
         };
         let has_store = host.stores().store_id(source).is_some();
@@ -229,6 +237,7 @@ impl Planner {
                 }
                 Ok(Err(PlanError::Unfinished(_))) if rounds < MAX_INDEX_ROUNDS => rounds += 1,
                 Ok(Ok(Planning::Compared(count))) => call.compared = count,
+                Ok(Ok(Planning::LookedUp(lookups))) => call.lookups = lookups,
                 Ok(Ok(Planning::Done(planned))) => return Ok(Ok(*planned)),
                 Ok(Err(error)) => return Ok(Err(error)),
                 Err(error) => return Err(error),
@@ -251,6 +260,22 @@ fn lost_planner(source: &Location, error: &io::Error) -> Failure {
 }
 
 impl PlanRequest {
+    /// See [`PlannedResult::record_provenance`].
+    async fn record_provenance(
+        &self,
+        stores: &dyn StoreProvider,
+        catalog: &dyn Catalog,
+        plan: &JobPlan,
+        metadata: &mut ResultMetadata,
+    ) -> Result<Option<ChunkLookups>, Error> {
+        let Self { request, access, tables, lookups, .. } = self;
+        // The coordinator says better why a result cannot be updated from itself.
+        let updates = self.mode == WriteMode::Update && self.dest != self.source;
+        let dest = updates.then(|| stores.destination(&self.dest)).transpose()?;
+        let planned = PlannedResult { catalog, request, plan: &plan.physical, access, tables };
+        Ok(planned.record_provenance(stores, metadata, dest.as_ref(), lookups.clone()).await?)
+    }
+
     /// Runs in the subprocess.
     async fn plan(&self, stores: &dyn StoreProvider) -> Result<Planning, Error> {
         let Self { job, source, request, quota, access, tables, replaced, settle_time, .. } = self;
@@ -262,7 +287,7 @@ impl PlanRequest {
         };
         let catalog = open_catalog(stores, source, &query).await?;
         let plan = match self.mode {
-            WriteMode::Update => {
+            WriteMode::Update if !self.is_rerun => {
                 plan_update(&*catalog, source, request, self.current_hash, stores)?
             }
             _ => JobPlan::new(&*catalog, request, stores)?,
@@ -275,14 +300,13 @@ impl PlanRequest {
             estimate_on(&plan, stores, 1, options.capacity(), options.sharing.tuning).ok();
         }
         let mut metadata = result_metadata(&*catalog, &plan.physical, source).await?;
-        record_provenance(&mut metadata, catalog.dataset(), request, &plan.physical);
-        // The coordinator says better why a result cannot be updated from itself.
-        if self.mode == WriteMode::Update && self.dest != *source {
-            let dest = stores.destination(&self.dest)?;
-            Box::pin(check_update(&dest, catalog.dataset())).await?.add_to(&mut metadata);
-        }
         // The descriptors now also cover the coordinates that were copied into the result.
         let plan = JobPlan::bind(&*catalog, plan.into_physical(), stores)?;
+        if let Some(lookups) =
+            Box::pin(self.record_provenance(stores, &*catalog, &plan, &mut metadata)).await?
+        {
+            return Ok(Planning::LookedUp(lookups));
+        }
         let metadata_bytes = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         quota.check(plan.memory_bytes.max(metadata_bytes))?;
         if source.is_confined() {

@@ -1,12 +1,13 @@
 //! What an update of a result would compute, and why.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_formats::{Catalog, check_update, open_catalog, request_hash};
+use gridshift_formats::{Catalog, ChunkLookups, PlannedResult, open_catalog, request_hash};
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
 use gridshift_scheduler::JobPlan;
 use gridshift_shuffle::{Task, TaskPlan};
 use gridshift_storage::{
-    Location, RecentSince, StoreProvider, VersionDigest, WithRecentFiles, panics::spawn_blocking,
+    Location, ReadAccess, RecentSince, ResultMetadata, StoreProvider, VersionDigest,
+    WithRecentFiles, panics::spawn_blocking,
 };
 use serde::Serialize;
 
@@ -54,7 +55,14 @@ pub async fn estimate_update(
     let catalog = open_catalog(stores, source, &request.into()).await?;
     let result = &stores.destination(dest)?;
     let plan = plan_update(&*catalog, source, request, result.request_hash().await?, stores)?;
-    Box::pin(check_update(result, catalog.dataset())).await?;
+    let access = &ReadAccess::Anywhere;
+    let planned =
+        PlannedResult { catalog: &*catalog, request, plan: &plan.physical, access, tables };
+    let (metadata, mut lookups) = (&mut ResultMetadata::default(), Some(ChunkLookups::default()));
+    while let Some(known) = lookups {
+        lookups =
+            Box::pin(planned.record_provenance(stores, metadata, Some(result), known)).await?;
+    }
     let plan = &plan.with_tables(stores, tables).await?;
     let slots = &result.find_earlier(&recipes(plan)).await?;
     let check = |index| async move {

@@ -70,6 +70,42 @@ pub(crate) fn attribute_hashes(objects: &[(String, Bytes)]) -> BTreeSet<u32> {
     hashes
 }
 
+/// The paths of a result's nodes, each with whether it is a group.
+pub(crate) type Layout<'a> = BTreeMap<&'a str, bool>;
+
+/// The `attributes` of nodes in the `old` layout, by the paths that they have in the `new` one. They follow an array
+/// that is split into a group for each period, or joined again. The error describes one that would be lost.
+pub(crate) fn inherited(
+    attributes: &BTreeMap<String, Attributes>,
+    old: &Layout,
+    new: &Layout,
+) -> Result<BTreeMap<String, Attributes>, String> {
+    let is_split =
+        |layout: &Layout| layout.iter().any(|(path, is_group)| *is_group && !path.is_empty());
+    let are_split = (is_split(old), is_split(new));
+    let mut moved = BTreeMap::<String, Attributes>::new();
+    for (path, own) in attributes {
+        let is_heir = |heir: &&&str| match are_split {
+            (false, true) => split(heir).1 == path,
+            (true, false) if old.get(path.as_str()) == Some(&true) => heir.is_empty(),
+            (true, false) => **heir == split(path).1,
+            _ => *heir == path,
+        };
+        for heir in new.keys().filter(is_heir) {
+            for (name, value) in own {
+                let other =
+                    moved.entry((*heir).into()).or_default().insert(name.clone(), value.clone());
+                if other.is_some_and(|other| other != *value) {
+                    return Err(format!(
+                        "its groups would be joined, and their attributes `{name}` differ"
+                    ));
+                }
+            }
+        }
+    }
+    Ok(moved)
+}
+
 impl UserAttributes {
     /// Those attributes in `documents` whose hashes are not among the `written` ones.
     pub(crate) fn among(documents: &[(String, Bytes)], written: &BTreeSet<u32>) -> Self {
@@ -83,9 +119,24 @@ impl UserAttributes {
         Self(edited.collect())
     }
 
-    /// Sets the attributes in each document of `metadata`, and in the consolidated copies.
-    pub fn add_to(&self, metadata: &mut ResultMetadata) {
-        for (key, bytes) in metadata.objects.iter_mut().filter(|_| !self.0.is_empty()) {
+    /// Sets the attributes in each document of `metadata`, and in the consolidated copies. The error describes one
+    /// that would be lost.
+    pub fn add_to(
+        &self,
+        metadata: &mut ResultMetadata,
+        earlier: &[(String, Bytes)],
+    ) -> Result<(), String> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let [old, new] = [earlier, &metadata.objects]
+            .map(|objects| nodes(objects).map(|node| (node.path, node.is_group)).collect());
+        Self(inherited(&self.0, &old, &new)?).add_to_documents(metadata);
+        Ok(())
+    }
+
+    fn add_to_documents(&self, metadata: &mut ResultMetadata) {
+        for (key, bytes) in &mut metadata.objects {
             if [DOCUMENT_NAME, v2::ATTRIBUTES, v2::CONSOLIDATED].contains(&split(key).1)
                 && let Ok(mut document) = json::parse(bytes)
             {

@@ -135,6 +135,25 @@ impl Shards {
         Ok((index.version, index.follow(objects, key, place.entry).await?))
     }
 
+    /// Whether the shard `key`, which was listed in this `version`, holds `input`. Reads only its index.
+    pub(crate) async fn holds(
+        &self,
+        objects: &ObjectReader,
+        (key, version): (&str, Version),
+        input: &Input,
+    ) -> Result<bool> {
+        let place = self.locate(input);
+        let is_wanted = |index: &&Arc<ShardIndex>| index.key == key && index.version == version;
+        let mut index = self.cache.lock().iter().rev().find(is_wanted).cloned();
+        if index.is_none() {
+            index = self
+                .load(objects, (key, None), &place)
+                .await?
+                .inspect(|index| self.remember(index));
+        }
+        Ok(index.is_some_and(|index| index.entries[place.entry] != NOT_STORED))
+    }
+
     async fn load(
         &self,
         objects: &ObjectReader,

@@ -1,0 +1,216 @@
+//! Looking for each element of a [`Coverage`] in the sources of a new request.
+//!
+//! An element is found if its variable's *successor* still has it, whether or not that is read. It is also found
+//! if it has *moved*: the request now reads it from another variable of the same name, as from ERA5 in place of ERA5T.
+
+use std::collections::BTreeSet;
+
+use gridshift_grid::{Labels, index::length};
+
+use super::{
+    absences::ChunkSurvey,
+    coverage::{Coverage, CoveredAxis, CoveredVariable},
+    label_set::{LabelKind, LabelSet, digest},
+    runs::Runs,
+    sources::{Selection, SourceVariable, Sources, length_along},
+};
+use crate::Result;
+
+/// A recorded coverage beside the sources as they are now.
+struct Comparison<'a> {
+    coverage: &'a Coverage,
+    sources: &'a Sources<'a>,
+    /// The sources that the coverage has.
+    addresses: BTreeSet<&'a str>,
+}
+
+/// Where a variable has the elements of a [`CoveredAxis`].
+struct Located<'a> {
+    /// The variable's dimension, unless it has them in a scalar.
+    dim: Option<&'a str>,
+    found: Runs,
+    /// Describes the elements that the variable lacks.
+    loss: Option<String>,
+}
+
+/// Describes the first part of `coverage` that `sources` cannot give again.
+pub(super) async fn first_loss(
+    coverage: &Coverage,
+    sources: &Sources<'_>,
+    survey: &mut ChunkSurvey<'_>,
+) -> Result<Option<String>> {
+    let addresses = coverage.variables.iter().map(|old| old.address.as_str()).collect();
+    let comparison = Comparison { coverage, sources, addresses };
+    for old in &coverage.variables {
+        let called = old
+            .name
+            .as_ref()
+            .map_or("an xarray operand".into(), |name| format!("`{name}` of {}", old.address));
+        let Some(successor) = comparison.successor(old) else {
+            if comparison.has_moved(old, None) {
+                continue;
+            }
+            return Ok(Some(format!(
+                "it was computed from {called}, which the request's sources no longer have"
+            )));
+        };
+        let located = comparison.locate_all(old, successor);
+        if let Some(loss) = located.iter().find_map(|axis| axis.loss.as_ref())
+            && !comparison.has_moved(old, Some(successor))
+        {
+            return Ok(Some(format!("{called} {loss}")));
+        }
+        let along = located.into_iter().filter_map(|axis| Some((axis.dim?.into(), axis.found)));
+        let selection: Selection = along.collect();
+        // A job that does not fill fails on an absent chunk that it reads.
+        let is_read = |(dim, runs): (&String, &Runs)| {
+            successor
+                .read
+                .get(dim)
+                .is_none_or(|read| runs.iter().all(|(_, run)| read.contains(&run)))
+        };
+        if (successor.fills || !selection.iter().all(is_read))
+            && let Some(index) =
+                survey.first_lost(successor.qualified, &selection, &old.absences).await?
+        {
+            return Ok(Some(format!("{called} has lost chunks that it had, such as {index:?}")));
+        }
+    }
+    Ok(None)
+}
+
+impl CoveredAxis {
+    fn count(&self) -> u64 {
+        self.labels.first().map_or(length(&self.hull), |labels| labels.count)
+    }
+}
+
+impl<'a> Comparison<'a> {
+    /// The variable of the same source, or else that of a new source in the same place of the request.
+    fn successor(&self, old: &CoveredVariable) -> Option<&'a SourceVariable<'a>> {
+        let namesakes =
+            || self.sources.variables.iter().filter(|new| new.name == old.name.as_deref());
+        let replaces = |new: &&SourceVariable| {
+            // A literal's address changes with its values, and its place with the literals that a method adds.
+            let is_alike = || self.locate_all(old, new).iter().all(|axis| axis.loss.is_none());
+            !self.addresses.contains(new.address.as_str())
+                && if old.name.is_some() { new.place == old.place } else { is_alike() }
+        };
+        namesakes().find(|new| new.address == old.address).or_else(|| namesakes().find(replaces))
+    }
+
+    fn locate_all(&self, old: &CoveredVariable, new: &SourceVariable<'a>) -> Vec<Located<'a>> {
+        let axes = old.axes.iter().filter_map(|&number| self.coverage.axes.get(number));
+        axes.map(|axis| self.locate(axis, new)).collect()
+    }
+
+    fn locate(&self, axis: &'a CoveredAxis, new: &SourceVariable<'a>) -> Located<'a> {
+        let by_labels = axis.labels.iter().filter_map(|set| {
+            let (now, dim) = self.sources.axis(new, &set.coordinate)?;
+            let found = set.locate(now);
+            Some(Located { dim, loss: describe_lost(set, &found, now), found })
+        });
+        if let Some(fewest) = by_labels.min_by_key(|located| located.found.len()) {
+            return fewest;
+        }
+        let (CoveredAxis { hull, digests, labels, .. }, dim) = (axis, axis.dim.as_deref());
+        let len = dim.map_or(1, |dim| length_along(new.variable, dim));
+        let differs = |(name, recorded): &(&String, &u64)| {
+            let now = self.sources.axis(new, name).filter(|(now, _)| now.count() >= hull.end);
+            now.is_some_and(|(now, _)| digest(now, hull.clone()) != **recorded)
+        };
+        // The labels of a variable that the request does not need may not have been read.
+        let gone = labels.first().filter(|_| dim.is_some() && !new.read.is_empty());
+        let needed = if labels.is_empty() { hull.end } else { axis.count() };
+        let loss = if len < needed {
+            let dim = dim.unwrap_or_default();
+            Some(format!("had at least {needed} elements along `{dim}`, and now has {len}"))
+        } else if let Some(LabelSet { coordinate, .. }) = gone {
+            Some(format!("no longer has the coordinate `{coordinate}`"))
+        } else {
+            digests.iter().find(differs).map(|(name, _)| format!("has other labels in `{name}`"))
+        };
+        let found = Runs::of(if loss.is_none() { needed - axis.count()..needed } else { 0..0 });
+        Located { dim, found, loss }
+    }
+
+    /// Whether each element of `old` that its `successor` lacks is newly read from another variable.
+    fn has_moved(&self, old: &CoveredVariable, successor: Option<&SourceVariable<'a>>) -> bool {
+        let axes: Vec<_> = old.axes.iter().filter_map(|&at| self.coverage.axes.get(at)).collect();
+        let mut are_found: Vec<_> =
+            axes.iter().map(|axis| vec![false; axis.count() as usize]).collect();
+        // Labels that another variable had too do not tell whose elements a new source holds.
+        let is_alike = |other: &&CoveredVariable| other.name == old.name && other.axes == old.axes;
+        let has_twin = self.coverage.variables.iter().filter(is_alike).count() > 1;
+        for new in &self.sources.variables {
+            let is_successor = successor.is_some_and(|own| own.qualified == new.qualified);
+            let is_namesake = old.name.as_deref().zip(new.name).is_none_or(|(old, new)| old == new);
+            if !is_successor && (!is_namesake || new.read.is_empty()) {
+                continue;
+            }
+            let located = self.locate_all(old, new);
+            if located.iter().any(|axis| axis.found.len() == 0) {
+                continue;
+            }
+            let precedes = |other: &&CoveredVariable| {
+                self.successor(other).is_some_and(|own| own.qualified == new.qualified)
+            };
+            let before = self.coverage.variables.iter().find(precedes);
+            let may_stand_in = (before.is_some() || !has_twin)
+                && successor.is_none_or(|own| self.sources.may_stand_in(new, own));
+            for (at, Located { dim, found, .. }) in located.iter().enumerate() {
+                let mut others = located.iter().enumerate().filter(|(other, _)| *other != at);
+                if others.any(|(_, axis)| axis.loss.is_some()) {
+                    continue;
+                }
+                let Some(known) = self.read_before(axes[at], before, new) else { continue };
+                let read = dim.and_then(|dim| new.read.get(dim));
+                for (position, index) in found.pairs() {
+                    let index = index..index + 1;
+                    let is_newly_read =
+                        read.is_none_or(|read| read.contains(&index)) && !known.contains(&index);
+                    are_found[at][position as usize] |=
+                        is_successor || may_stand_in && is_newly_read;
+                }
+            }
+        }
+        are_found.iter().any(|axis| !axis.contains(&false))
+    }
+
+    /// The indices of `new` along `axis` whose labels it had when it was read `before`. `None` if it has no labels.
+    fn read_before(
+        &self,
+        axis: &CoveredAxis,
+        before: Option<&CoveredVariable>,
+        new: &SourceVariable<'a>,
+    ) -> Option<Runs> {
+        let coordinate = &axis.labels.first()?.coordinate;
+        let (now, _) = self.sources.axis(new, coordinate)?;
+        let earlier = before
+            .into_iter()
+            .flat_map(|old| &old.axes)
+            .filter_map(|&at| self.coverage.axes.get(at));
+        let sets =
+            earlier.flat_map(|axis| &axis.labels).filter(|set| set.coordinate == *coordinate);
+        let located: Vec<_> = sets.map(|set| set.locate(now)).collect();
+        Some(Runs::union(located.iter().flat_map(Runs::iter).map(|(_, indices)| indices)))
+    }
+}
+
+/// Describes the labels of `set` that were not `found` in `now`.
+fn describe_lost(set: &LabelSet, found: &Runs, now: &Labels) -> Option<String> {
+    let LabelSet { coordinate, count, ends: [from, to], .. } = set;
+    let lost = count.checked_sub(found.len()).filter(|lost| *lost > 0)?;
+    let first = (0..).zip(found.pairs()).take_while(|(expected, (at, _))| at == expected).count();
+    if set.kind != LabelKind::Dates {
+        return Some(format!("no longer has {coordinate} = {}", set.show(first as u64)));
+    }
+    let date = |nth: Option<usize>| Some(now.show(found.indices().nth(nth?)?));
+    let place = match (date(first.checked_sub(1)), date(Some(first))) {
+        (Some(before), Some(after)) => format!(", and has none between {before} and {after}"),
+        (None, Some(after)) => format!(", such as all before {after}"),
+        (Some(before), None) => format!(", such as all after {before}"),
+        (None, None) => String::new(),
+    };
+    Some(format!("has lost {lost} of its {count} steps from {from} to {to}{place}"))
+}

@@ -1,0 +1,69 @@
+//! Comparing the labels of a stored result with those of its update, where no exact coverage is recorded.
+
+use gridshift_grid::Labels;
+use gridshift_storage::{Location, StoreProvider};
+
+use super::{PlannedResult, label_set::LabelSet, runs::Runs, sources::Sources};
+use crate::{CatalogQuery, Result, cf::labels, open_catalog, zarr::write::views};
+
+/// Describes a label that the result at `dest` would lose, unless every source with that coordinate has it.
+pub(super) async fn first_loss(
+    stores: &dyn StoreProvider,
+    dest: &Location,
+    (planned, sources): (&PlannedResult<'_>, &Sources<'_>),
+) -> Result<Option<String>> {
+    let query = CatalogQuery { access: planned.access.clone(), ..CatalogQuery::default() };
+    let result = match open_catalog(stores, dest, &query).await {
+        Ok(result) => result,
+        Err(error) if error.is_transient() => return Err(error),
+        // No reader can open it either, or it has a group for each period, whose steps are recorded.
+        Err(_) => return Ok(None),
+    };
+    for (name, old) in result.dataset().labels.iter().filter(|(_, old)| old.count() > 0) {
+        let set = LabelSet::new(name, old, &Runs::of(0..old.count()));
+        let (mut stays, mut is_written) = (vec![false; old.count() as usize], false);
+        for coordinate in planned
+            .plan
+            .groups()
+            .values()
+            .filter_map(|group| group.coordinate(name))
+            .collect::<Vec<_>>()
+        {
+            let Some(new) = views::read(planned.catalog, name, &coordinate.view).await? else {
+                continue;
+            };
+            if let Ok(Some(new)) =
+                labels::of_values(new.values, new.encoding.as_ref(), &new.attributes)
+            {
+                set.locate(&new).pairs().for_each(|(position, _)| stays[position as usize] = true);
+                is_written = true;
+            }
+        }
+        let read = sources.variables.iter().filter(|variable| sources.is_data(variable));
+        let holders: Vec<_> = read.filter_map(|variable| sources.labels(variable, name)).collect();
+        let held: Vec<_> = holders.iter().map(|now| positions_within(old, &set, now)).collect();
+        let is_lost = |&at: &u64| {
+            !stays[at as usize]
+                && (held.is_empty() || !held.iter().all(|own| own.contains(&(at..at + 1))))
+        };
+        if let Some(lost) = (0..old.count()).find(is_lost).filter(|_| is_written) {
+            return Ok(Some(format!(
+                "it has {name} = {}, which its sources do not",
+                old.show(lost)
+            )));
+        }
+    }
+    Ok(None)
+}
+
+/// The positions of the `old` labels, which make up `set`, that a source with the labels `now` has. The label of
+/// a period is seldom that of a step, so any date between the first and the last counts.
+fn positions_within(old: &Labels, set: &LabelSet, now: &Labels) -> Runs {
+    let (Labels::Times(old), Labels::Times(times)) = (old, now) else {
+        return Runs::union(set.locate(now).pairs().map(|(position, _)| position..position + 1));
+    };
+    let nanos = (0..times.count()).map(|at| times.nanos_since_1970(at));
+    let span = nanos.clone().min()..=nanos.max();
+    let within = (0..old.count()).filter(|&at| span.contains(&Some(old.nanos_since_1970(at))));
+    Runs::union(within.map(|at| at..at + 1))
+}

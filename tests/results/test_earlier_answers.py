@@ -1,0 +1,125 @@
+"""A result of a release with earlier values can be finished, updated, appended to and deleted.
+
+`histories/VERSION.tar.xz` has what that release left. To add one, with its Python and its binary:
+
+    GRIDSHIFT_BINARY=OLD_BINARY PYTHONPATH=tests OLD_PYTHON tests/results/test_earlier_answers.py
+"""
+
+import shutil
+import subprocess
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift as gs
+from support import BINARY, files, gridshift, tree_hashes
+from support.faults import Gate
+from support.servers.s3 import S3Server
+
+HISTORIES = Path(__file__).with_name("histories")
+YEARLY = ("--by=year", "--reduce=max", "--threads=1")
+FORMATS = {"v2.zarr": ("--zarr-format=2",), "v3.zarr": (), "v3.icechunk": ()}
+KILLED_AT = {
+    "killed-run": rb"PUT \S*/slots/1",
+    "killed-update": rb"PUT \S*/slots/1",
+    "killed-installation": rb"PUT \S*\.published",
+}
+BY_STATION = ("--over=sample", "--reduce=mean", "--update")
+
+
+def source(first, last) -> str:
+    return f"synth://?years={first}..{last}&grid=2x3&seed=7"
+
+
+def maxima(first, last):
+    return gs.source(source(first, last)).t2m.resample(time="YS").max()
+
+
+def stations(path, first):
+    values = np.ones((200, 2))
+    data = xr.Dataset({"t": (("station", "sample"), values)}, {"station": first + np.arange(200)})
+    data.to_zarr(path, mode="w", consolidated=False)
+    return path
+
+
+def record(home: Path, packed: tarfile.TarFile):
+    """Each result is of 2000 and 2001. The killed ones were written to a bucket."""
+    for suffix, options in FORMATS.items():
+        request = (*YEARLY, *options)
+        for history in ("finished", "updated", "appended", "rewritten"):
+            dest = home / f"{history}-{suffix}"
+            if history in ("updated", "appended"):
+                gridshift("run", source(2000, 2000), dest, *request, "--update")
+            if history == "appended":
+                maxima(2001, 2001).to_zarr(dest, append_dim="time")
+            else:
+                update = ["--update"] * (history == "updated")
+                gridshift("run", source(2000, 2001), dest, *request, *update)
+            if history == "rewritten":
+                maxima(2001, 2001).to_zarr(dest, region="auto")
+            packed.add(dest, dest.name)
+        for history, moment in KILLED_AT.items():
+            with S3Server(home / f"s3-{history}-{suffix}") as s3, Gate(s3, moment) as gate:
+                dest, update = f"{s3.bucket()}/{history}-{suffix}", []
+                if history != "killed-run":
+                    update = ["--update"]
+                    gridshift("run", source(2000, 2000), dest, *request, *update, env=s3.env)
+                gate.kill_sender("run", source(2000, 2001), dest, *request, *update)
+                for file in sorted(files(s3.path(dest))):
+                    packed.add(file, file.relative_to(s3.path(dest).parent))
+    gridshift("run", stations(home / "in", 0), home / "stations", *BY_STATION)
+    packed.add(home / "stations", "stations")
+
+
+@pytest.fixture(params=sorted(HISTORIES.glob("*.tar.xz")), ids=lambda path: path.name)
+def home(request, tmp_path) -> Path:
+    shutil.unpack_archive(request.param, tmp_path, filter="data")
+    return tmp_path
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("history", ["finished", "updated", "appended", "rewritten", *KILLED_AT])
+def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
+    dest, expected = home / f"{history}-{suffix}", maxima(2000, 2002).compute()
+    request = (dest, *YEARLY[:2], *FORMATS[suffix])
+    is_killed = history in KILLED_AT
+    assert gridshift("verify", dest, status=int(is_killed))["complete"] != is_killed
+    if not is_killed:
+        assert gs.open(dest).t2m.equals(expected[:2])
+        assert gs.source(dest).t2m.max("time").compute().equals(expected[:2].max("time"))
+
+    before = tree_hashes(dest)
+    cluster.run(source(2001, 2001), *request, "--update", status=2)
+    cluster.run(source(2000, 2001), *request, "--reduce=min", status=2)
+    assert tree_hashes(dest) == before
+    if history not in ("appended", "rewritten"):
+        update = ["--update"] * (history not in ("finished", "killed-run"))
+        for reused in (0, 2):
+            status = cluster.run(source(2000, 2001), *request, *update, "--no-reuse")
+            assert status["sub_shuffles_reused"] == reused
+
+    maxima(2002, 2002).to_zarr(dest, append_dim="time", cluster=cluster.location)
+    assert gs.open(dest).t2m.equals(expected)
+    assert gridshift("verify", dest)["complete"]
+    gridshift("delete", dest)
+    assert not files(dest)
+
+
+def test_it_loses_no_label_that_was_only_counted(cluster, home):
+    dest = home / "stations"
+    error = cluster.run(stations(home / "in", 1), dest, *BY_STATION, status=2)["error"]
+    assert "station = 0" in error
+    cluster.run(stations(home / "in", 0), dest, *BY_STATION, "--sel=station=5..9")
+
+
+if __name__ == "__main__":
+    version = subprocess.check_output([BINARY, "--version"], text=True).split()[1]
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        tarfile.open(HISTORIES / f"{version}.tar.xz", "w:xz") as archive,
+    ):
+        record(Path(scratch), archive)
