@@ -88,3 +88,11 @@ def test_plain_regridding_needs_no_xarray(target, packing, folder, tmp_path, mon
     grid = 30 if target == "30" else xr.load_dataset(target)
     expected = gridshift.source(source).regrid(grid).compute()
     xr.testing.assert_equal(xr.open_zarr(tmp_path / "out")[list(expected)], expected)
+
+
+@pytest.mark.parametrize("flag", ["--regrid=", "--regions=zone="])
+def test_warnings_about_grids_and_masks_are_passed_on(flag, folder, tmp_path):
+    masks = xr.load_dataset(folder / "masks.nc")
+    masks.assign(note=masks.zone.astype(complex)).to_zarr(tmp_path / "masks")
+    done = command("run", folder / "in.nc", tmp_path / "out", f"{flag}{tmp_path}/masks")
+    assert "warning: leaving out note" in done.stderr

@@ -5,6 +5,7 @@ import pytest
 import xarray as xr
 
 import gridshift
+from support import gridshift as command
 from support.fuzz.scope import regional
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -78,7 +79,29 @@ def test_weights_along_regions_are_xarrays(name, offset, both):
     xr.testing.assert_allclose(both.compute(found), expected, rtol=1e-12)
 
 
-def test_weights_along_regions_read_an_archive_once():
-    t2m = gridshift.source("synth://?years=2020&grid=180x360").t2m
-    weights = xr.ones_like(t2m.lat * t2m.lon).expand_dims(region=8)
-    assert t2m.weighted(weights).mean(["lat", "lon"]).plan().bytes_read < 1.02 * t2m.nbytes
+def test_weights_along_regions_keep_a_grid_mapping(both):
+    crs = (), 0, {"grid_mapping_name": "latitude_longitude"}
+    x = both.lazy["ds"].x.assign_coords(spatial_ref=crs)
+    assert "spatial_ref" in x.weighted(FRACTIONS).mean(["lat", "lon"]).coords
+
+
+def test_stacked_masks_must_have_the_arrays_cells(both):
+    cell = {"cell": ["lat", "lon"]}
+    x, masks = both.lazy["ds"].x.stack(cell), FRACTIONS.stack(cell)
+    expected = regional(both.eager["ds"].x.astype("f8"), FRACTIONS, None, "mean", True)
+    xr.testing.assert_allclose(both.compute(x.regions(masks).mean()), expected)
+    for other in (FRACTIONS.sortby("lat").stack(cell), FRACTIONS.stack(cell=["lon", "lat"])):
+        with pytest.raises(gridshift.RequestRefused, match="cell"):
+            x.regions(other)
+        with pytest.raises(gridshift.RequestRefused, match="cell"):
+            x.regions(masks, weights=other[0])
+        with pytest.raises(gridshift.RequestRefused, match="cell"):
+            x.weighted(other).mean("cell")
+
+
+@pytest.mark.xfail(reason="only --regions weights by area by default", raises=AssertionError)
+def test_python_and_the_command_have_one_default_for_weights(both, tmp_path):
+    FRACTIONS.to_dataset(name="masks").to_zarr(tmp_path / "masks")
+    command("run", both.paths["ds"], tmp_path / "out", f"--regions={tmp_path}/masks")
+    found = both.compute(both.lazy["ds"].x.regions(FRACTIONS).mean())
+    np.testing.assert_allclose(found, xr.open_zarr(tmp_path / "out").x)

@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api import label_notes
+from gridshift.api import cell_bounds, label_notes
 from gridshift.api.indexers import as_names
 from gridshift.api.lineage import have_a_common_lineage
 from gridshift.api.reindex import (
@@ -80,6 +80,13 @@ def with_common_labels(
         at: with_labels(array, frame, wanted, join, fill_value)
         for at, array, frame, wanted in zip(places, arrays, frames, labels, strict=True)
     }
+    for at, array, wanted in zip(places, arrays, labels, strict=True):
+        if join in ("outer", "left", "right") and isinstance(array, Reindexing):
+            new = {dim: wanted.variables[dim] for dim in wanted.indexes if changed[at] is not array}
+            if bounds := cell_bounds.known_to_others(array, arrays, new):
+                changed[at] = changed[at]._with_coordinates(
+                    {dim: new[dim] for dim in bounds}, bounds
+                )
     return tuple(changed.get(at, operand) for at, operand in enumerate(objects))
 
 

@@ -2,18 +2,20 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import call
 from gridshift.api.grouping import Groupable
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.variable import Aggregate, Variable
+from gridshift.bounds import Bounds
 from gridshift.errors import RequestRefused
 
 
@@ -95,6 +97,19 @@ class Coarsen(Reductions):
 
         return replace(self, _array=self._array._each(cast))
 
+    def _bounds(self) -> dict[Hashable, Bounds]:
+        """The edges of the blocks, along each coordinate of numbers that has bounds."""
+        coordinates, found = self._array._template().coords.variables, {}
+        for name, cells in cell_bounds.known_to(self._array, coordinates).items():
+            labels = coordinates[name]
+            if cells.are_numbers and labels.ndim and (blocks := self._blocks.get(labels.dims[0])):
+                length, is_trimmed = blocks["length"], blocks["boundary"] == "trim"
+                start = labels.size % length if blocks["side"] == "right" else 0
+                cuts = np.arange(start, labels.size + 1, length)
+                if len(cuts := cuts if is_trimmed else np.union1d(cuts, [0, labels.size])) > 1:
+                    found[name] = cells.of_blocks(labels.values, cuts[:-1], cuts[-1])
+        return found
+
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         if dim is not None or how.functions[1:]:
             raise RequestRefused("after coarsen comes one reduction, which takes no dimension")
@@ -105,7 +120,11 @@ class Coarsen(Reductions):
                 return variable.without_attributes() if how.bare else variable
             return variable.aggregate(replace(how, over=tuple(blocks), blocks=blocks))
 
-        reduced = self._array._each(reduce)
+        bounds = self._bounds()
+        reduced = self._array._pinned((), bounds)._each(reduce)
+        if bounds:
+            labels = {name: reduced._template().coords.variables[name] for name in bounds}
+            reduced = reduced._with_coordinates(labels, bounds)
         if how.bare:
             reduced._attributes = {}
         return reduced

@@ -8,6 +8,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.alignment import align, for_arithmetic, with_common_labels
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
@@ -52,7 +53,8 @@ class Combining(Stacking):
                 variable = variable.without_coordinates([dim]).expanded(dim, sizes[dim])
             return variable
 
-        broadcast: Self = ours._each(repeated)._with_coordinates(labels)
+        bounds = cell_bounds.known_to(theirs, labels)
+        broadcast: Self = ours._each(repeated)._with_coordinates(labels, bounds)
         return broadcast.transpose(*sizes)
 
     def _where_dropping(self, cond: Any, other: Any) -> Self:

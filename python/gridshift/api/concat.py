@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift.api import alignment, logical_plan
+from gridshift.api import alignment, cell_bounds, logical_plan
 from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.operands import LITERAL_NAME, literal
 from gridshift.api.reindex import (
@@ -106,7 +106,12 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
         if key not in known or not are_same(coordinate, known[key])
     }
     result = result._made_of(*parts)._without_coordinates(known.keys() - labels.coords.keys())
-    return result._with_coordinates(sent)
+    trusts_first = "override" in (options.get("join"), options.get("compat"))
+    bounds = cell_bounds.of_concatenation(parts, name, labels, trusts_first)
+    across = {key: labels.variables[key] for key in labels.indexes if key != name}
+    for key, completed in cell_bounds.known_to_others(parts[0], parts[1:], across).items():
+        sent[key], bounds[key] = across[key], completed
+    return result._with_coordinates(sent, bounds)
 
 
 def are_one_variable(variables: Sequence[Variable]) -> bool:

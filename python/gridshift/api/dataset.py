@@ -94,9 +94,6 @@ class Lazy(
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
             named = None if dim is None or dim is ... else self._reduced_dims(dim)
-            name = statistics.OF_REGIONS.get(statistic) if keep and not is_false(skipna) else None
-            if name and (by_region := self._weighted_by_region(name, weights, named)) is not None:
-                return by_region
             lazy = as_lazy(weights, beside=[self])
             factors = lazy._operand("") if isinstance(lazy, Lazy) else literal(lazy)
             if isinstance(weights, DataArray):

@@ -19,7 +19,7 @@ import zarr
 from zarr.storage import FsspecStore, LocalStore
 
 from gridshift import stores
-from gridshift.api import label_notes, old_results
+from gridshift.api import cell_bounds, label_notes, old_results
 from gridshift.api.computation import VALID_RANGE
 from gridshift.api.open_files import is_still_at
 from gridshift.api.operands import check_are_plain, scalar
@@ -138,9 +138,11 @@ def _data_names(data: xr.Dataset) -> list[Hashable]:
 
 def _copy(data: xr.Dataset, folder: Location | None) -> str:
     """Writes `data` to a store that lasts as long as this process."""
-    data, encoding = data.compute().as_numpy().drop_encoding(), {}
-    for array in data.variables.values():
-        array.attrs = _final(array.attrs)
+    given, data, encoding = data, data.compute().as_numpy().drop_encoding(), {}
+    for name, array in data.variables.items():
+        # With decode_coords="all", xarray moves the name of the bounds to the encoding.
+        bounds = given.variables[name].encoding.get("bounds")
+        array.attrs = _final(array.attrs) | ({"bounds": bounds} if bounds in data.variables else {})
     for name in _data_names(data):
         array = data.variables[name]
         chunks, room = [], _COPY_CHUNK_BYTES // array.dtype.itemsize
@@ -183,7 +185,10 @@ def _from_files(data: xr.Dataset, source: Callable[..., Any]) -> Any:
     dataset = stored._of({name: array._operand(name) for name, array in lazy.items()})
     if data.attrs and _are_edited(data.attrs, selection.parts[0].place.as_stored.attrs):
         dataset._attributes = plain_attributes(data.attrs, keeps_time=True)
-    return dataset
+    if not (bounds := cell_bounds.edited_in(data, dataset)):
+        return dataset
+    labels = {name: data.variables[name] for name in bounds}
+    return dataset._pinned(bounds.keys() & dataset.dims)._with_coordinates(labels, bounds)
 
 
 @dataclass(frozen=True, eq=False)

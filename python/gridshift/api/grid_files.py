@@ -7,9 +7,9 @@ from typing import Any
 
 import xarray as xr
 
+from gridshift.api.cell_bounds import grid_variables
 from gridshift.api.dataset import DataArray
 from gridshift.api.logical_plan import Node
-from gridshift.api.regridding import grid_variables
 from gridshift.api.source import source
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused

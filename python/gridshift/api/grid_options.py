@@ -129,8 +129,10 @@ def _regridded(variable: Variable, schema: _Schema, request: Mapping[str, Any]) 
     for dim in sorted(dim for matrix in matrices for dim in matrix.old):
         variable = variable.select(dim, {"digest": schema.digests[dim]})
     variable = sparse.regridded(variable, own, matrices)
+    bounds = target.stored_bounds()
     for name, labels in target.coordinates().items():
-        variable = variable.with_coordinates([str(name)], of=holding(str(name), labels))
+        holder = holding(str(name), labels, bounds.get(name))
+        variable = variable.with_coordinates([str(name)], of=holder)
     return variable.node
 
 
@@ -140,16 +142,25 @@ def _target(grid: str | float) -> Grid | None:
         return Grid.regular(grid)
     try:
         address = stores.of_source(grid)
-        names = list(engine.call("describe", address, "--no-dates")["variables"])
-        schema = _Schema(address, Node("scan", {"variables": names}))
+        described = engine.call("describe", address, "--no-dates")
+        if described["warnings"] or described["left_out"]:  # `source` reports those.
+            return None
+        schema = _Schema(address, Node("scan", {"variables": list(described["variables"])}))
     except RequestRefused:
         return None
     variables = schema.grid_variables(schema.sizes)
     return variables and Grid.find(variables)
 
 
+def _show_warning(message: Warning | str, *_: Any, **__: Any) -> None:
+    """Prints as the command does, which passes this process's standard error on."""
+    print(f"warning: {message}", file=sys.stderr)
+
+
 def main() -> None:
     warnings.simplefilter("ignore")
+    warnings.filterwarnings("default", category=UserWarning, module=r"gridshift\.")
+    warnings.showwarning = _show_warning
     try:
         print(with_weights(json.load(sys.stdin)))
     except GridshiftError as refusal:

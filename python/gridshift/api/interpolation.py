@@ -9,7 +9,7 @@ from typing import Any, Literal, Self
 import numpy as np
 import xarray as xr
 
-from gridshift.api import sparse
+from gridshift.api import cell_bounds, sparse
 from gridshift.api.expressions import call
 from gridshift.api.indexers import as_names
 from gridshift.api.operands import literal
@@ -82,7 +82,11 @@ class Interpolating(Reindexing):
             or (name in wanted and not are_same(labels, known.variables[name]))
         }
         pinned = self._pinned([*wanted, *new_dims])
-        return pinned._each(interpolated)._with_coordinates(coordinates)
+        unmoved = {
+            name: coordinates[name] for name in coordinates.keys() & points.keys() - moved.keys()
+        }
+        bounds = cell_bounds.by_label(self, unmoved)
+        return pinned._each(interpolated)._with_coordinates(coordinates, bounds)
 
     def interp_like(
         self,

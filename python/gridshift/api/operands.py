@@ -6,6 +6,7 @@ import base64
 import contextlib
 import hashlib
 import itertools
+import warnings
 import zlib
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
@@ -16,6 +17,7 @@ import numpy as np
 from gridshift.api import label_notes
 from gridshift.api.logical_plan import Node
 from gridshift.api.variable import DUMMY_DIM, Variable
+from gridshift.bounds import Bounds
 from gridshift.errors import RequestRefused
 from gridshift.plain import AnyVariable, PlainVariable
 
@@ -60,9 +62,9 @@ def scalar(array: xr.DataArray) -> Variable:
     return variable.with_quantity(None, attributes)
 
 
-def list_of(numbers: np.ndarray) -> Variable:
-    """A literal of one dimension, without labels."""
-    return _literal(PlainVariable(("entry",), numbers), {}, "", "")
+def list_of(numbers: np.ndarray, dims: tuple[str, ...] = ("entry",)) -> Variable:
+    """A literal without labels."""
+    return _literal(PlainVariable(dims, numbers), {}, "", "")
 
 
 def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
@@ -79,13 +81,36 @@ def without_coordinates_of(template: Callable[[], Any], operand: Any) -> Any:
     )
 
 
-def holding(name: str, coordinate: AnyVariable) -> Variable:
-    """A literal whose only purpose is its `coordinate`."""
+def holding(name: str, coordinate: AnyVariable, bounds: Bounds | None = None) -> Variable:
+    """A literal whose only purpose is its `coordinate`, with any `bounds` of that."""
+    if bounds and bounds.pairs.size <= _MAX_ELEMENTS:
+        return _holding_bounds(name, coordinate, bounds)
+    if bounds:
+        warnings.warn(f"leaving out {bounds.name!r}: it is too large to be sent", stacklevel=2)
     zeros = PlainVariable(coordinate.dims, np.broadcast_to(False, coordinate.shape))
     advice = "Assign it to the result."
     return _literal(zeros, {name: coordinate}, f"the coordinate {name}", advice).squeezed(
         [DUMMY_DIM]
     )
+
+
+def _holding_bounds(name: str, coordinate: AnyVariable, bounds: Bounds) -> Variable:
+    labels, pairs, of_both = coordinate.values, bounds.pairs, dict[str, Any]()
+    if not bounds.are_numbers:  # CF gives dates and their bounds the same units.
+        together = np.column_stack([labels.ravel(), pairs])
+        numbers, of_both = _encoded(
+            name, PlainVariable((name,), together.ravel(), {}, coordinate.encoding)
+        )
+        labels, pairs = np.hsplit(numbers.reshape(-1, 3), [1])
+    dims, shape = (*coordinate.dims, bounds.side_dim), (*coordinate.shape, 2)
+    attributes = {**coordinate.attrs, **of_both, "bounds": bounds.name}
+    both: dict[Hashable, AnyVariable] = {
+        name: PlainVariable(coordinate.dims, labels.reshape(coordinate.shape), attributes),
+        bounds.name: PlainVariable(dims, pairs.reshape(shape), of_both),
+    }
+    zeros = PlainVariable(dims, np.broadcast_to(False, shape))
+    holder = _literal(zeros, both, bounds.name, "Leave it out with drop_vars.")
+    return replace(holder, dims=holder.dims[:-1])  # No array needs the sides to take it.
 
 
 def _literal(
@@ -148,8 +173,15 @@ def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
     attributes = {key: value for key, value in coordinate.attrs.items() if isinstance(value, str)}
     if values.dtype.name in _TYPES:
         return _numbers(values, attributes)
+    numbers, coding = _encoded(name, coordinate)
+    return _numbers(numbers, attributes | coding)
+
+
+def _encoded(name: Hashable, coordinate: AnyVariable) -> tuple[np.ndarray, dict[Any, Any]]:
+    """Dates or durations as numbers, and the attributes that decode those."""
     import xarray as xr
 
+    values = coordinate.values
     encoded = xr.Variable(coordinate.dims, values)
     if values.dtype.kind == "m":
         # The engine knows durations only as the numbers that are stored.
@@ -162,7 +194,7 @@ def _labels(name: Hashable, coordinate: AnyVariable) -> dict[str, Any]:
             f"cannot use the labels of {name}, which are of type {values.dtype}\n"
             "  Labels must be numbers, dates or text."
         )
-    return _numbers(encoded.values, attributes | encoded.attrs)
+    return encoded.values, encoded.attrs
 
 
 def _numbers(

@@ -3,27 +3,30 @@
 from __future__ import annotations
 
 import functools
-import math
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from numbers import Real
 from typing import Any, Generic, Literal, Self, TypeVar
 
+import numpy as np
 import xarray as xr
 
 from gridshift.api import sparse
+from gridshift.api.cell_bounds import grid_variables
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import call
-from gridshift.api.old_results import check_is_not_old
+from gridshift.api.given_weights import source_of
+from gridshift.api.operands import literal
 from gridshift.api.origins import Origin
+from gridshift.api.reindex import with_attributes_of
 from gridshift.api.selections import Selections
-from gridshift.api.variable import Variable
+from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
 from gridshift.weights.given import GivenWeights
 from gridshift.weights.grids import Grid
 from gridshift.weights.masks import of_regions
 from gridshift.weights.matrix import Matrix
-from gridshift.weights.rectilinear import METHODS
+from gridshift.weights.rectilinear import METHODS, with_uncovered
 
 LazyT = TypeVar("LazyT", bound=Selections)
 _CELL_METHODS = {"var": "variance", "std": "standard_deviation", "min": "minimum", "max": "maximum"}
@@ -71,11 +74,14 @@ class Regridding(Selections):
         statistic = "mean" if skipna or weights is None else "sum"
         old, own = [dim for matrix in matrices for dim in matrix.old], grid_variables(self)
         threshold = float(na_thres) if skipna else None
-        return (
-            self._pinned(old)
-            ._each(lambda it: sparse.regridded(it, own, matrices, statistic, threshold))
-            ._with_coordinates(grid.coordinates())
+        array = self._pinned(old)
+        if weights is None and method in (None, "conservative") and skipna and na_thres < 1:
+            matrices = with_uncovered(matrices, grid)
+            array = _padded_with_nan(array, matrices)
+        regridded = array._each(
+            lambda it: sparse.regridded(it, own, matrices, statistic, threshold)
         )
+        return regridded._with_coordinates(grid.coordinates(), grid.stored_bounds())
 
     def _given_weights(
         self, given: GivenWeights, target: Any, method: str | None
@@ -85,14 +91,7 @@ class Regridding(Selections):
             raise RequestRefused("the weights decide the method\n  Leave it out.")
         if grid is None:
             raise RequestRefused("these weights do not describe their target\n  Pass that too.")
-        source: Grid | dict[str, int] | None = Grid.find(grid_variables(self))
-        if source is None:  # Unstructured and rotated grids often have no latitudes.
-            columns = given.shape and given.shape[1]
-            source = {str(dim): size for dim, size in self.sizes.items() if size == columns}
-            source = source or {str(dim): self.sizes[dim] for dim in self.dims[-2:]}
-            if math.prod(source.values()) != columns:
-                source = Grid.of(grid_variables(self), "the array")
-        return grid, [given.between(source, grid)]
+        return grid, [given.between(source_of(self, given), grid)]
 
     def regions(self, masks: Any, weights: Any = None) -> Regions[Self]:
         """The cells of each region, which wait for a statistic such as `mean`.
@@ -109,45 +108,28 @@ class Regridding(Selections):
             operand.compute() if isinstance(operand, Computation) else operand
             for operand in (masks, weights)
         )
-        return self._regions(masks, weights, are_fractions=True)
-
-    def _regions(self, masks: Any, weights: Any, are_fractions: bool) -> Regions[Self]:
         operands = [own for own in (masks, weights) if isinstance(own, xr.DataArray)]
         # Reading the values hides their files.
         origin = Origin(tuple(file for own in operands for file in Origin.of(own).files), {})
-        matrix, coordinates = of_regions(self._template(), masks, weights, are_fractions)
+        matrix, coordinates = of_regions(self._template(), masks, weights)
         return Regions(self._meeting(*operands)._pinned(matrix.old), matrix, coordinates, origin)
 
-    def _weighted_by_region(
-        self, name: str, weights: Any, over: Sequence[str] | None
-    ) -> Self | None:
-        """A weighted statistic in one read, if the `weights` are those of regions, as regionmask's.
 
-        A product with dense weights would read the array once for each region (journal 2023).
-        """
-        if not (over and isinstance(weights, xr.DataArray) and self._all_have(over)):
-            return None
-        new = [dim for dim in weights.dims if dim not in over]
-        kept = [key for key, it in weights.coords.items() if not {*it.dims} & {*over}]
-        is_plain = all(weights[key].ndim for key in kept) and {*new, *kept}.isdisjoint(
-            [*self.dims, *self.coords]
-        )
-        if len(new) != 1 or weights.ndim != len(over) + 1 or not is_plain:
-            return None
-        try:
-            regions = self._regions(weights, None, are_fractions=False)
-        except RequestRefused:  # Such as weights that are negative, or change with time.
-            return None
-        check_is_not_old(weights)
-        reduced = regions._reduce(name, True, keeps_grid_mapping=True)
-        return reduced._each(lambda it: it.transposed(sorted(it.dims, key=new.__contains__)))
+def _padded_with_nan(array: LazyT, matrices: Sequence[Matrix]) -> LazyT:
+    """`array`, with a NaN at the end of each dimension that is longer in `matrices`."""
+    template = array._template()
+    sizes = {dim: size for matrix in matrices for dim, size in matrix.old.items()}
+    longer = [dim for dim in sizes if sizes[dim] > template.sizes[dim]]
 
+    def padded(path: str, variable: Variable) -> Variable:
+        like = template[path] if isinstance(template, xr.Dataset) else template
+        nan = np.full(1, np.nan, "float32" if like.dtype == "float32" else "float64")
+        for dim in (dim for dim in longer if dim in variable.dims):
+            joined = concatenated([variable, literal(xr.DataArray(nan, dims=dim))], dim)
+            variable = with_attributes_of(joined.transposed(variable.dims), variable, like.attrs)
+        return variable
 
-def grid_variables(lazy: Computation) -> xr.Dataset:
-    """The coordinates of `lazy`, and their bounds."""
-    companions = lazy._describe().companions
-    variables = {name: array.variable for name, array in companions.items()}
-    return xr.Dataset(variables, lazy._template().coords)
+    return array._changed(padded)
 
 
 def _target_grid(target: Any) -> Grid:
@@ -198,7 +180,7 @@ class Regions(Generic[LazyT]):
         """The greatest value among the cells that have any weight in each region."""
         return self._reduce("max", skipna)
 
-    def _reduce(self, name: str, skipna: bool | None, keeps_grid_mapping: bool = False) -> LazyT:
+    def _reduce(self, name: str, skipna: bool | None) -> LazyT:
         share = 0.0 if skipna or skipna is None else None
         method = " ".join([*(f"{dim}:" for dim in self._matrix.old), _CELL_METHODS.get(name, name)])
         template, noted = self._array._template(), functools.cache(self._origin.noted_on)
@@ -211,8 +193,7 @@ class Regions(Generic[LazyT]):
             *others, weights = result.node.inputs
             inputs = (*others, noted(weights))
             result = replace(result, node=replace(result.node, inputs=inputs))
-            if not keeps_grid_mapping:
-                result = sparse.off_its_grid(result, grid_variables(self._array))
+            result = sparse.off_its_grid(result, grid_variables(self._array))
             attributes = (template[path] if isinstance(template, xr.Dataset) else template).attrs
             described = {"cell_methods": f"{attributes.get('cell_methods', '')} {method}".strip()}
             if statistic != "var":

@@ -12,6 +12,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.computation import VALID_RANGE, template_of
 from gridshift.api.expressions import call
 from gridshift.api.logical_plan import with_all_inputs
@@ -166,7 +167,7 @@ class Reindexing(Relabelling):
                 taken = taken._filled(xr.DataArray(exists, dims=dim), fill_value, templates)
             if any(widths):
                 taken = taken._between_gaps(dim, widths, exists.size, fill_value, templates)
-        return taken._with_coordinates(changed)
+        return taken._with_coordinates(changed, cell_bounds.by_label(self, changed))
 
     def _templates_by_name(self) -> dict[str, xr.DataArray]:
         template = self._template()

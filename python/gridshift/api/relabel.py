@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.label_notes import RECOMPUTED
 from gridshift.api.selections import Selections
 from gridshift.api.variable import Variable
@@ -97,8 +98,9 @@ class Relabelling(Selections):
         }
         # Bare values may have been made from any coordinate along their dimensions.
         are_labelled = all(isinstance(labels, xr.DataArray) for labels in given.values())
-        pinned = self._meeting(*given.values())._pinned(dims, () if are_labelled else None)
-        return pinned._with_coordinates(assigned)._noting(recomputed)
+        bounds = cell_bounds.by_position(self, assigned)
+        pinned = self._meeting(*given.values())._pinned(dims, bounds if are_labelled else None)
+        return pinned._with_coordinates(assigned, bounds)._noting(recomputed)
 
     def _renamed(self, names: Mapping[str, str]) -> Self:
         """The same variables with other `names` of their dimensions and coordinates."""

@@ -76,7 +76,7 @@ class _Described(NamedTuple):
     label_digests: Mapping[str, Mapping[str, str]]
     """For each variable, the digest of each dimension, and of each `VARIABLE/COORDINATE`."""
     companions: Mapping[str, xr.DataArray]
-    """The bounds and the grid mappings, which xarray shows as data variables."""
+    """The bounds and the grid mappings, which are no coordinates of the template."""
 
 
 class Request(Schema):
@@ -304,11 +304,11 @@ def node_flags_of(options: Options) -> list[str]:
 
 
 def companions_of(stored: Groups, parts: Mapping[str, xr.Dataset]) -> dict[str, xr.DataArray]:
-    """The data variables of a compact result that are in none of its requested `parts`."""
-    values = {name for part in parts.values() for name in part.data_vars}
+    """The variables of a compact result that are in none of its requested `parts`."""
+    values = {name for part in parts.values() for name in part.variables}
     return {
         str(name): group[name]
         for group in stored.values()
-        for name in group.data_vars
+        for name in group.variables
         if name not in values
     }

@@ -28,6 +28,7 @@ from gridshift.api.indexers import (
 from gridshift.api.operands import holding
 from gridshift.api.selected import numbered, selected_by
 from gridshift.api.variable import Variable
+from gridshift.bounds import Bounds
 from gridshift.errors import RequestRefused
 from gridshift.plain import AnyVariable
 
@@ -211,9 +212,19 @@ class Selections(InPlace, MeetingLabels, Elementwise):
     def _without_coordinates(self, names: Collection[Any]) -> Self:
         return self._each(lambda variable: variable.without_coordinates(names))
 
-    def _with_coordinates(self, coordinates: Mapping[Hashable, AnyVariable]) -> Self:
-        """The same variables, each with those of the `coordinates` that fit it by position."""
-        holders = {str(name): holding(str(name), labels) for name, labels in coordinates.items()}
+    def _with_coordinates(
+        self,
+        coordinates: Mapping[Hashable, AnyVariable],
+        bounds: Mapping[Hashable, Bounds | None] | None = None,
+    ) -> Self:
+        """The same variables, each with those of the `coordinates` that fit it by position.
+
+        Those have only the `bounds` that are given here.
+        """
+        holders = {
+            str(name): holding(str(name), labels, (bounds or {}).get(name))
+            for name, labels in coordinates.items()
+        }
 
         def assign(variable: Variable) -> Variable:
             for name, holder in holders.items():

@@ -6,6 +6,8 @@ import functools
 from collections.abc import Sequence
 from dataclasses import replace
 
+import numpy as np
+
 from gridshift.api.logical_plan import Node
 from gridshift.api.operands import list_of
 from gridshift.api.take import Take
@@ -85,4 +87,8 @@ def _in_plan(matrix: Matrix) -> tuple[list[Take], dict[str, object], list[Node]]
     kept, narrowed = matrix.narrowed()
     takes = [Take(dim, {dim: at}) for dim, at in kept.items() if len(at) < matrix.old[dim]]
     arrays = [list_of(array).node for array in narrowed.compressed()]
+    if narrowed.masked is not None:
+        is_masked = np.zeros([*narrowed.old.values()], bool)
+        is_masked.flat[narrowed.masked] = True
+        arrays.append(list_of(is_masked, (*narrowed.old,)).node)
     return takes, {"from": [*narrowed.old.items()], "to": [*narrowed.new.items()]}, arrays

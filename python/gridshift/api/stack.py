@@ -10,6 +10,7 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from gridshift.api import cell_bounds
 from gridshift.api.indexers import as_names
 from gridshift.api.reindex import Reindexing, fill_values, with_neighbours_in_gaps
 from gridshift.api.selected import TakeArrays, numbered, position_name
@@ -86,6 +87,6 @@ class Stacking(Reindexing):
         if not exists.all():
             unstacked = unstacked._filled(xr.DataArray(exists, dims=levels), fill_value, templates)
         along = {key: it for key, it in expected.coords.variables.items() if {*it.dims} & {*levels}}
-        return unstacked._with_coordinates(along)._each(
+        return unstacked._with_coordinates(along, cell_bounds.by_label(self, along))._each(
             lambda variable: variable.transposed(sorted(variable.dims, key=levels.__contains__))
         )

@@ -110,8 +110,6 @@ def _after(how: Aggregate, first: Aggregate) -> Aggregate:
 
 
 Statistic = Callable[[Variable, Variable, Aggregate], Variable]
-OF_REGIONS: dict[Statistic, str] = {weighted_mean: "mean", weighted_sum: "sum"}
-"""The statistics that `regions` can compute in their place, by its names."""
 
 
 @dataclass(frozen=True)

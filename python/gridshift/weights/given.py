@@ -17,6 +17,7 @@ import xarray as xr
 
 from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid, degrees
+from gridshift.weights.locality import check_links, spacing, unit_vectors
 from gridshift.weights.matrix import Entries, Matrix
 
 _ESMF_NAMES = {
@@ -25,6 +26,7 @@ _ESMF_NAMES = {
     "remap_matrix": "S",
     "src_grid_center_lat": "yc_a",
     "src_grid_center_lon": "xc_a",
+    "src_grid_imask": "mask_a",
     "dst_grid_center_lat": "yc_b",
     "dst_grid_center_lon": "xc_b",
 }
@@ -39,6 +41,10 @@ class GivenWeights:
     shape: tuple[int, int] | None = None
     source_centres: tuple[np.ndarray, np.ndarray] | None = None
     target: Grid | None = None
+    source_shape: tuple[int, ...] | None = None
+    """The numbers of the source's rows and columns, if it has those."""
+    masked: np.ndarray | None = None
+    """The source's cells that were left out as missing."""
 
     @classmethod
     def of(cls, weights: Any) -> GivenWeights:
@@ -78,17 +84,18 @@ class GivenWeights:
                 "  Use CDO's gencon, genbil, gendis or gennn."
             )
         entries = Entries(rows.astype(int) - 1, columns.astype(int) - 1, weights)
+        masked = np.flatnonzero(arrays["mask_a"].values == 0) if "mask_a" in arrays else None
         if not {"yc_a", "xc_a", "yc_b", "xc_b", "dst_grid_dims"} <= arrays.keys():
-            return cls(entries)
+            return cls(entries, masked=masked)
         y, x, lat, lon = (
             degrees(arrays[name].values, arrays[name].attrs)
             for name in ("yc_a", "xc_a", "yc_b", "xc_b")
         )
-        shape = tuple(arrays["dst_grid_dims"].values.astype(int)[::-1])
-        shape = shape if math.prod(shape) == lat.size and len(shape) == 2 else (-1,)
+        shape = _rows_and_columns(arrays["dst_grid_dims"], lat.size) or (-1,)
+        source_shape = _rows_and_columns(arrays.get("src_grid_dims"), y.size)
         # Radians do not convert back to round degrees.
         target = _grid_of(lat.round(10).reshape(shape), lon.round(10).reshape(shape))
-        return cls(entries, (lat.size, y.size), (y, x), target)
+        return cls(entries, (lat.size, y.size), (y, x), target, source_shape, masked)
 
     def between(self, source: Grid | Mapping[str, int], target: Grid) -> Matrix:
         """The matrix, once all that is known of the two grids is found to fit."""
@@ -108,16 +115,38 @@ class GivenWeights:
         if np.isinf(entries.weights).any():
             raise RequestRefused("some weights are infinite")
         if self.source_centres and isinstance(source, Grid):
-            _check_centres(source, self.source_centres, entries.columns, "the array")
+            old = _order_of_centres(source, self.source_centres, entries.columns, "the array")
+        elif isinstance(source, Grid):
+            check_links(entries, source, target, shape in (self.shape, used))
+        new = target.sizes
         if self.target:
-            _check_centres(target, _flat_centres(self.target), entries.rows, "the target")
-        return Matrix(old, target.sizes, entries)
+            new = _order_of_centres(target, _flat_centres(self.target), entries.rows, "the target")
+        return Matrix(old, new, entries, self._masked_near(target, shape[1]))
+
+    def _masked_near(self, target: Grid, cells: int) -> np.ndarray | None:
+        """Those of the source's `cells` that are masked, and might otherwise have a weight."""
+        if self.masked is None:
+            return None
+        masked = self.masked[self.masked < cells]
+        if masked.size and self.source_centres:
+            points = unit_vectors(*self.source_centres)
+            linked = np.vstack([points[self.entries.columns], unit_vectors(*_flat_centres(target))])
+            step = np.nanmedian(np.linalg.norm(np.diff(points, axis=0), axis=1))
+            margin = spacing(target) + 2 * step
+            low, high = np.nanmin(linked, 0) - margin, np.nanmax(linked, 0) + margin
+            masked = masked[((low <= points[masked]) & (points[masked] <= high)).all(1)]
+        return masked if masked.size else None
+
+
+def _rows_and_columns(grid_dims: xr.Variable | None, cells: int) -> tuple[int, ...] | None:
+    shape = () if grid_dims is None else tuple(map(int, grid_dims.values.ravel()[::-1]))
+    return shape if len(shape) == 2 and math.prod(shape) == cells else None
 
 
 def _grid_of(lat: np.ndarray, lon: np.ndarray) -> Grid:
     if lat.ndim == 2 and (lat == lat[:, :1]).all() and (lon == lon[:1]).all():
         row = np.unwrap(lon[0], period=360)  # CDO stores -179 as 181.
-        row = (row - 360 * (row.max() > 360)).round(10)
+        row = (row - 360 * (row.max() > 360 and row.min() >= 180)).round(10)
         return Grid.of_centres(lat[:, 0], row)
     return Grid.of_centres(lat, lon, ("y", "x") if lat.ndim == 2 else ("cell",))
 
@@ -127,16 +156,26 @@ def _flat_centres(grid: Grid) -> tuple[np.ndarray, np.ndarray]:
     return lat.ravel(), lon.ravel()
 
 
-def _check_centres(
+def _order_of_centres(
     grid: Grid, expected: tuple[np.ndarray, np.ndarray], used: np.ndarray, described: str
-) -> None:
-    """Refuses a `grid` whose `used` cells are elsewhere, as with flipped latitudes."""
-    lat, lon = _flat_centres(grid)
-    aside = ((lon - expected[1] + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
-    is_elsewhere = np.hypot(lat - expected[0], aside) > _SAME_PLACE_DEGREES
-    for cell in used[is_elsewhere[used]][:1]:
-        raise RequestRefused(
-            f"the weights are for another grid: cell {cell} of {described} is at "
-            f"{lat[cell]:g} N {lon[cell]:g} E, and theirs at {expected[0][cell]:g} N "
-            f"{expected[1][cell]:g} E\n  Put the coordinates in their order, or make them anew."
-        )
+) -> dict[str, int]:
+    """The dimensions of `grid`, in the order that puts its `used` cells at the `expected` places.
+
+    Refuses a grid whose cells are elsewhere, as with flipped latitudes.
+    """
+
+    def misplaced(lat: np.ndarray, lon: np.ndarray) -> np.ndarray:
+        aside = ((lon - expected[1] + 180) % 360 - 180) * np.cos(np.deg2rad(lat))
+        return np.asarray(used[(np.hypot(lat - expected[0], aside) > _SAME_PLACE_DEGREES)[used]])
+
+    lat, lon = np.broadcast_arrays(*grid.centres())
+    if not (cells := misplaced(lat.ravel(), lon.ravel())).size:
+        return grid.sizes
+    if not misplaced(lat.T.ravel(), lon.T.ravel()).size:
+        return dict(reversed(grid.sizes.items()))
+    cell = cells[0]
+    raise RequestRefused(
+        f"the weights are for another grid: cell {cell} of {described} is at "
+        f"{lat.flat[cell]:g} N {lon.flat[cell]:g} E, and theirs at {expected[0][cell]:g} N "
+        f"{expected[1][cell]:g} E\n  Put the coordinates in their order, or make them anew."
+    )

@@ -9,12 +9,14 @@ from typing import Any
 
 import numpy as np
 
+from gridshift.bounds import Bounds, bounds_of, usable_bounds
 from gridshift.errors import RequestRefused
 from gridshift.plain import AnyDataset, AnyVariable, PlainDataset, PlainVariable, along
 
 _UNITS = {"latitude": "degrees?_?(north|N)", "longitude": "degrees?_?(east|E)"}
 _SHORT_NAMES = {"latitude": "lat", "longitude": "lon"}
 _MIN_STEP = 0.001
+_POLE = ("grid_north_pole_latitude", "grid_north_pole_longitude")
 
 
 @dataclass(frozen=True, eq=False)
@@ -61,6 +63,24 @@ class Grid:
         return cls(PlainDataset(variables, list(variables)), "lat", "lon")
 
     @classmethod
+    def of_rotated_pole(cls, dataset: AnyDataset) -> Grid | None:
+        """The true centres of the cells of `dataset`, if it describes a rotated pole."""
+        variables = dataset.variables.values()
+        by_name = {str(variable.attrs.get("standard_name")): variable for variable in variables}
+        y, x = by_name.get("grid_latitude"), by_name.get("grid_longitude")
+        poles = [variable.attrs for variable in variables if variable.attrs.keys() >= {*_POLE}]
+        if y is None or x is None or len(poles) != 1 or poles[0].get("north_pole_grid_longitude"):
+            return None
+        ones = dict.fromkeys(map(str, y.dims + x.dims), 1)
+        up, right = (np.deg2rad(degrees(along(axis, ones), axis.attrs)) for axis in (y, x))
+        tilt, turn = (np.deg2rad(float(poles[0][key])) for key in _POLE)
+        front = np.cos(up) * np.cos(right)
+        north = np.sin(tilt) * np.sin(up) + np.cos(tilt) * front
+        outward = np.sin(tilt) * front - np.cos(tilt) * np.sin(up)
+        lon = np.arctan2(np.cos(up) * np.sin(right), outward) + turn + np.pi
+        return cls.of_centres(np.rad2deg(np.arcsin(north.clip(-1, 1))), np.rad2deg(lon), (*ones,))
+
+    @classmethod
     def regular(cls, step: float) -> Grid:
         """The global grid with cells of `step` degrees, which CDO calls global_STEP."""
         if not _MIN_STEP <= step <= 180 or abs(180 / step - round(180 / step)) > 1e-6:
@@ -89,23 +109,15 @@ class Grid:
             raise RequestRefused(f"{self.lat_name} has latitudes beyond 90 degrees")
         return lat, lon
 
-    def bounds(self, axis: Hashable) -> np.ndarray | None:
-        """The two edges of each cell along one axis in degrees, as CF or xESMF stores them."""
-        centres = self.dataset.variables[axis]
-        named = centres.attrs.get("bounds") or centres.encoding.get("bounds")
-        for name in (named, f"{axis}_b"):
-            if name in self.dataset.variables:
-                edges = self.dataset.variables[name]
-                if edges.shape == (centres.size + 1,):
-                    pairs = np.stack([edges.values[:-1], edges.values[1:]], -1)
-                elif centres.dims[0] in edges.dims and edges.size == 2 * centres.size:
-                    pairs = np.moveaxis(edges.values, edges.dims.index(centres.dims[0]), 0)
-                else:
-                    raise RequestRefused(
-                        f"{name} does not hold two bounds for each {axis}\n  Drop it."
-                    )
-                return degrees(pairs.reshape(-1, 2), centres.attrs)
-        return None
+    def bounds(self, axis: Hashable) -> np.ndarray:
+        """The two edges of each cell along one axis in degrees, or NaN where none are stored."""
+        centres, stored = self.dataset.variables[axis], bounds_of(self.dataset, axis)
+        pairs = stored.pairs if stored else np.full((centres.size, 2), np.nan)
+        return degrees(pairs, centres.attrs)
+
+    def stored_bounds(self) -> dict[Hashable, Bounds]:
+        """The bounds of an array on this grid, by the names of their coordinates."""
+        return usable_bounds(self.dataset, [self.lat_name, self.lon_name])
 
     def coordinates(self) -> dict[Hashable, AnyVariable]:
         """The coordinates of an array on this grid."""

@@ -18,7 +18,6 @@ def of_regions(
     template: xr.Dataset | xr.DataArray,
     masks: xr.DataArray,
     areas: xr.DataArray | None,
-    are_fractions: bool = True,
 ) -> tuple[Matrix, dict[Hashable, xr.Variable]]:
     """A row for each region of an array like `template`, and the coordinates of the regions."""
     masks = _aligned(masks, template, "masks")
@@ -34,8 +33,7 @@ def of_regions(
         )
     values = along(masks.variable, new | old).reshape(-1, math.prod(old.values()))
     if new:
-        most = 1.001 if are_fractions else np.inf
-        if values.dtype.kind not in "biuf" or (values < 0).any() or (values > most).any():
+        if values.dtype.kind not in "biuf" or (values < 0).any() or (values > 1.001).any():
             raise RequestRefused("masks must be booleans, or fractions from 0 to 1")
         rows, columns = np.divmod(np.flatnonzero(values > 0), values.shape[1])
         fractions = values[rows, columns].astype("float64")

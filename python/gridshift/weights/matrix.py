@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -39,6 +39,8 @@ class Matrix:
     old: Mapping[str, int]
     new: Mapping[str, int]
     entries: Entries
+    masked: np.ndarray | None = None
+    """The columns that were left out of the weights as missing, and so must have no value."""
 
     @classmethod
     def of_stencils(
@@ -60,15 +62,17 @@ class Matrix:
         """The positions that must be read of each old dimension, and the matrix for only those."""
         has_weight = self.entries.weights != 0
         rows, columns, weights = (array[has_weight] for array in self.entries)
+        columns = columns if self.masked is None else np.append(columns, self.masked)
         indices = np.unravel_index(columns, tuple(self.old.values()))
-        kept, columns = {}, np.zeros(len(rows), int)
+        kept, columns = {}, np.zeros(len(columns), int)
         for (dim, size), used in zip(self.old.items(), indices, strict=True):
             needed = np.flatnonzero(np.bincount(used)) if used.size else np.zeros(1, int)
             span = np.arange(needed[0], needed[-1] + 1)
             kept[dim] = needed if len(needed) < min(len(span) / 2, _MAX_TAKEN) else span
             columns = columns * len(kept[dim]) + np.searchsorted(kept[dim], np.arange(size))[used]
         old = {dim: len(positions) for dim, positions in kept.items()}
-        return kept, replace(self, old=old, entries=Entries(rows, columns, weights))
+        masked = None if self.masked is None else columns[len(rows) :]
+        return kept, Matrix(old, self.new, Entries(rows, columns[: len(rows)], weights), masked)
 
     def compressed(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The end of each row, and the columns and the weights: compressed sparse row form."""

@@ -6,6 +6,7 @@ there is a small matrix for each.
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -13,14 +14,15 @@ import numpy as np
 
 from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid
+from gridshift.weights.holes import holes
 from gridshift.weights.matrix import Entries, Matrix, Stencil, check_size, linear, nearest, placed
 
 _SLIVER_DEGREES = 1e-9
 """A smaller overlap is a rounding error of two equal edges."""
 _SLACK_DEGREES = 2e-5
 """A point is inside a grid if rounding to float32 explains why it is not."""
-_HOLE_STEPS = 1.9
-"""A step that is this many times those on both its sides has left out rows or columns."""
+_COVERED_SHARE = 0.999
+"""A cell of which the source covers this much lacks the rest only by the rounding of edges."""
 
 
 class _Axis(NamedTuple):
@@ -39,6 +41,13 @@ class _Axis(NamedTuple):
             centres=np.append(self.centres, self.centres[0] + 360),
             positions=np.append(self.positions, self.positions[0]),
         )
+
+    def holes(self) -> np.ndarray:
+        """For each centre, whether any are left out before the next, or it is the last."""
+        if not self.is_periodic:
+            return np.append(holes(self.centres), True)
+        three_turns = np.concatenate([self.centres - 360, self.centres, self.centres + 360])
+        return holes(three_turns)[len(self.centres) : 2 * len(self.centres)]
 
     def turned(self, longitudes: np.ndarray) -> np.ndarray:
         """`longitudes` in the turn that begins at the first centre."""
@@ -68,24 +77,14 @@ def _axes(grid: Grid, described: str) -> tuple[_Axis, _Axis]:
     )
 
 
-def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
-    """Each axis of `grid`, with the lower and the upper edge of its distinct cells."""
+def _stored_cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
+    """Each axis of `grid`, with the lower and the upper bound of its distinct cells, or NaN."""
     lat, lon = _axes(grid, described)
-    if (south_north := grid.bounds(grid.lat_name)) is None:
-        south_north = _halfway(lat, described)
-        # A Gaussian grid's last row is three quarters of a step from the pole.
-        reaches_pole = 90 - abs(south_north) < 0.4 * np.diff(south_north)
-        reaches_pole.flat[1:-1] = False
-        south_north = np.where(reaches_pole, np.copysign(90, south_north), south_north)
-    else:
-        south_north = np.sort(south_north[lat.positions]).clip(-90, 90)
-    if (west_east := grid.bounds(grid.lon_name)) is None:
-        west_east = _halfway(lon, described)
-    else:
-        west_east = west_east[lon.positions]
-        if len(west_east) == 1 and np.ptp(west_east) == 360:  # A zonal mean, with any label.
-            west_east = lon.centres[:, None] + [-180, 180]
-        west_east = np.sort(west_east - 360 * np.round((west_east - lon.centres[:, None]) / 360))
+    south_north = np.sort(grid.bounds(grid.lat_name)[lat.positions]).clip(-90, 90)
+    west_east = grid.bounds(grid.lon_name)[lon.positions]
+    if len(west_east) == 1 and np.ptp(west_east) == 360:  # A zonal mean, with any label.
+        west_east = lon.centres[:, None] + [-180, 180]
+    west_east = np.sort(west_east - 360 * np.round((west_east - lon.centres[:, None]) / 360))
     cells = [(lat, south_north), (lon, west_east)]
     for (axis, edges), name in zip(cells, (grid.lat_name, grid.lon_name), strict=True):
         if (abs(axis.centres.clip(edges[:, 0], edges[:, 1]) - axis.centres) > 0.001).any():
@@ -93,17 +92,38 @@ def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
     return cells
 
 
+def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
+    """Like `_stored_cells`. A cell without bounds ends at its neighbour's, or else halfway."""
+    cells = _stored_cells(grid, described)
+    for (axis, edges), is_latitude in zip(cells, (True, False), strict=True):
+        if not (is_unknown := np.isnan(edges).any(1)).any():
+            continue
+        guessed = _halfway(axis, described)
+        if is_latitude:  # A Gaussian grid's last row is three quarters of a step from the pole.
+            reaches_pole = 90 - abs(guessed) < 0.4 * np.diff(guessed)
+            reaches_pole.flat[1:-1] = False
+            guessed = np.where(reaches_pole, np.copysign(90, guessed), guessed)
+        guessed[1:, 0] = np.where(is_unknown[:-1], guessed[1:, 0], edges[:-1, 1])
+        guessed[:-1, 1] = np.where(is_unknown[1:], guessed[:-1, 1], edges[1:, 0])
+        edges[is_unknown] = guessed[is_unknown]
+    return cells
+
+
+def _single_row(described: str) -> RequestRefused:
+    return RequestRefused(
+        f"{described} has a single row or column, so the size of its cells is unknown\n"
+        "  Give its coordinates CF bounds."
+    )
+
+
 def _halfway(axis: _Axis, described: str) -> np.ndarray:
     """The edges of cells that meet halfway between their centres."""
     if len(centres := axis.centres) < 2:
+        raise _single_row(described)
+    for at in np.flatnonzero(axis.holes()[: None if axis.is_periodic else -1])[:1]:
+        start, end = axis.closed().centres[at : at + 2]
         raise RequestRefused(
-            f"{described} has a single row or column, so the size of its cells is unknown\n"
-            "  Give its coordinates CF bounds."
-        )
-    steps = np.diff(centres)
-    for at in np.flatnonzero(steps[1:-1] > _HOLE_STEPS * np.maximum(steps[:-2], steps[2:]))[:1]:
-        raise RequestRefused(
-            f"{described} has a hole from {centres[at + 1]:g} to {centres[at + 2]:g} degrees, "
+            f"{described} has a hole from {start:g} to {end:g} degrees, "
             "so the size of its cells is unknown\n"
             "  Mask cells with where, and do not drop them. Or give its coordinates CF bounds."
         )
@@ -111,6 +131,49 @@ def _halfway(axis: _Axis, described: str) -> np.ndarray:
     before, after = [centres[-1] - 360, centres[0] + 360] if axis.is_periodic else beyond
     edges = (np.append(before, centres) + np.append(centres, after)) / 2
     return np.stack([edges[:-1], edges[1:]], -1)
+
+
+class _Extent(NamedTuple):
+    """Where an axis has data: between its centres but for holes, and to the edges of its cells."""
+
+    centres: np.ndarray
+    ends_part: np.ndarray
+    """For each centre, whether a hole or the grid's end follows."""
+    edges: np.ndarray
+
+    @classmethod
+    def of(cls, axis: _Axis, bounds: np.ndarray) -> _Extent:
+        steps, ends_part = np.diff(axis.closed().centres), axis.holes()
+        gaps = np.append(bounds[1:, 0], bounds[0, 0] + 360) - bounds[:, 1]
+        ends_part &= ~(gaps < 0.01 * steps)
+        inner = np.where(ends_part, np.nan, steps)
+        widths = np.fmin(inner, np.roll(inner, 1))
+        widths[np.isnan(widths)] = np.fmin.reduce(inner)
+        guessed = axis.centres[:, None] + widths[:, None] * [-0.5, 0.5]
+        return cls(axis.centres, ends_part, np.where(np.isnan(bounds), guessed, bounds))
+
+    def surrounds(self, points: np.ndarray) -> np.ndarray:
+        """Whether each point is on a centre, or between two that are neighbours."""
+        before = np.searchsorted(self.centres, points + _SLACK_DEGREES, "right") - 1
+        is_on_centre = abs(points - self.centres[before]) <= _SLACK_DEGREES
+        return np.asarray((before >= 0) & (is_on_centre | ~self.ends_part[before]))
+
+    def covers(self, points: np.ndarray) -> np.ndarray:
+        """Whether each point is in a cell. Longitudes are in the turn after the first centre."""
+        before = np.searchsorted(self.centres, points, "right") - 1
+        starts = np.append(self.edges[:, 0], self.edges[0, 0] + 360)
+        is_in_earlier = (before >= 0) & (points <= self.edges[before, 1] + _SLACK_DEGREES)
+        is_in_later = points >= starts[before + 1] - _SLACK_DEGREES
+        return np.asarray(self.surrounds(points) | is_in_earlier | is_in_later)
+
+
+def _extents(grid: Grid) -> list[_Extent]:
+    """The extents of the latitudes and the longitudes. Points can do without faulty bounds."""
+    described = "the array's grid"
+    cells = [(axis, np.full((len(axis.centres), 2), np.nan)) for axis in _axes(grid, described)]
+    with contextlib.suppress(RequestRefused):
+        cells = _stored_cells(grid, described)
+    return [_Extent.of(axis, bounds) for axis, bounds in cells]
 
 
 def _overlaps(
@@ -161,43 +224,74 @@ def conservative(source: Grid, target: Grid) -> list[Matrix]:
     return [Matrix(dict([old]), dict([new]), overlaps) for old, new, overlaps in along]
 
 
+def with_uncovered(matrices: list[Matrix], target: Grid) -> list[Matrix]:
+    """Conservative `matrices`, with a last column for any area of a cell beyond the source."""
+    rows, columns = (edges[axis.ranks] for axis, edges in _cells(target, "the target"))
+    widened = []
+    for matrix, whole in zip(matrices, [_band_area(*rows.T), np.diff(columns)[:, 0]], strict=True):
+        covered = np.bincount(matrix.entries.rows, matrix.entries.weights, len(whole))
+        partly = np.flatnonzero((covered > 0) & (covered < _COVERED_SHARE * whole))
+        ((dim, size),) = matrix.old.items()
+        beyond = partly, np.full(len(partly), size), (whole - covered)[partly]
+        entries = Entries(*map(np.append, matrix.entries, beyond))
+        widened.append(Matrix({dim: size + bool(partly.size)}, matrix.new, entries))
+    return widened
+
+
+def _off_the_polar_caps(latitudes: np.ndarray, rows: _Axis) -> np.ndarray:
+    """Moves `latitudes` beyond the last of `rows` onto it, if it is within a step of a pole."""
+    if len(rows.centres) < 2:
+        return latitudes
+    ends, steps = rows.centres[[0, -1]], np.diff(rows.centres)
+    steps = np.where(rows.holes()[:-1], steps.min(), steps)
+    reaches_pole = abs(ends + steps[[0, -1]] * [-1, 1]) >= 90 - _SLACK_DEGREES
+    return np.asarray(latitudes.clip(*np.where(reaches_pole, ends, [-90, 90])))
+
+
 def bilinear(source: Grid, target: Grid) -> list[Matrix]:
     """Linear weights along each axis. A global grid's last row holds as far as its pole."""
     (lat, lon), (y, x) = _axes(source, "the array's grid"), target.centres()
     if min(len(lat.centres), len(lon.centres)) < 2:
         raise RequestRefused("bilinear regridding needs two latitudes and two longitudes")
     if lon.is_periodic:
-        lon, ends = lon.closed(), lat.centres[[0, -1]]
-        reaches_pole = abs(2 * ends - lat.centres[[1, -2]]) >= 90 - _SLACK_DEGREES
-        y = y.clip(*np.where(reaches_pole, ends, [-90, 90]))
+        lon, y = lon.closed(), _off_the_polar_caps(y, lat)
 
-    def stencil(axis: _Axis, points: np.ndarray) -> Stencil:
+    def stencil(axis: _Axis, extent: _Extent, points: np.ndarray) -> Stencil:
         inside = points.clip(axis.centres[0], axis.centres[-1])
-        is_inside = abs(inside - points) <= _SLACK_DEGREES
+        is_inside = (abs(inside - points) <= _SLACK_DEGREES) & extent.surrounds(points)
         return placed(linear(axis.centres, inside), axis.positions, is_inside)
 
-    points = dict(zip(source.sizes, [(lat, y), (lon, lon.turned(x))], strict=True))
+    rows, columns = _extents(source)
+    points = dict(zip(source.sizes, [(lat, rows, y), (lon, columns, lon.turned(x))], strict=True))
     if not target.is_rectilinear:
         stencils = {dim: stencil(*along) for dim, along in points.items()}
         return [Matrix.of_stencils(stencils, source.sizes, target.sizes)]
     return [
-        Matrix.of_stencils({dim: stencil(axis, at.ravel())}, source.sizes, dict([new]))
-        for (dim, (axis, at)), new in zip(points.items(), target.sizes.items(), strict=True)
+        Matrix.of_stencils({dim: stencil(axis, extent, at.ravel())}, source.sizes, dict([new]))
+        for (dim, (axis, extent, at)), new in zip(points.items(), target.sizes.items(), strict=True)
     ]
 
 
 def nearest_on_the_sphere(source: Grid, target: Grid) -> list[Matrix]:
-    """The centre of `source` at the least great-circle distance from each centre of `target`."""
+    """The centre of `source` at the least great-circle distance from each centre of `target`.
+
+    A centre that lies in no cell of `source` has no weight.
+    """
     (lat, lon), (y, x) = _axes(source, "the array's grid"), target.centres()
     check_size(np.broadcast(y, x).size)
+    rows, columns = _extents(source)
+    if np.isnan(rows.edges).any() or np.isnan(columns.edges).any():
+        raise _single_row("the array's grid")
     lon, x = lon.closed(), lon.turned(x)
+    is_covered = rows.covers(_off_the_polar_caps(y, lat)) & columns.covers(x)
     column = nearest(lon.centres, x)
     # The nearest point of that meridian lies closer to the pole than the target does.
     aside, y = np.deg2rad(x - lon.centres[column.positions[..., 0]]), np.deg2rad(y)
     foot = np.rad2deg(np.arctan2(np.sin(y), np.cos(y) * np.cos(aside)))
     middle = (lat.centres[0] + lat.centres[-1]) / 2
     row = nearest(lat.centres, (foot - 360 * np.round((foot - middle) / 360)).round(10))
-    stencils = [placed(row, lat.positions, np.isfinite(foot)), placed(column, lon.positions, True)]
+    is_covered &= np.isfinite(foot)
+    stencils = [placed(row, lat.positions, is_covered), placed(column, lon.positions, True)]
     by_dim = dict(zip(source.sizes, stencils, strict=True))
     return [Matrix.of_stencils(by_dim, source.sizes, target.sizes)]
 

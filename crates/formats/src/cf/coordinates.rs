@@ -7,6 +7,9 @@ use gridshift_grid::{SourceCoordinate, Variable};
 use super::attributes::{self, OWN_LABEL};
 use crate::{Attributes, Coordinate, SourceSchema};
 
+/// The names under which xESMF stores the edges of cells. No attribute refers to them.
+pub(crate) const XESMF_EDGES: [&str; 4] = ["lat_b", "lon_b", "latitude_b", "longitude_b"];
+
 /// The coordinates of each variable of `schema`: those that xarray attaches to it, and those that its
 /// attributes name.
 pub(crate) fn coordinates_by_variable(
@@ -38,6 +41,7 @@ pub(crate) fn coordinates_by_variable(
             if is_attached || is_referenced {
                 let named = references(&coordinate.attributes).into_iter();
                 let named = named.filter_map(|name| schema.coordinates.get_key_value(name));
+                let named = named.chain(xesmf_edges(schema, name, coordinate));
                 let bounds = named.filter(|(_, bounds)| fits(bounds)).map(described).collect();
                 found.push(SourceCoordinate {
                     bounds,
@@ -54,6 +58,18 @@ pub(crate) fn coordinates_by_variable(
         (name.clone(), found)
     };
     variables.iter().map(of_variable).collect()
+}
+
+/// xESMF's edges of the cells of `centres`, which have this `name`. As in xarray, no selection cuts them.
+fn xesmf_edges<'a>(
+    schema: &'a SourceSchema,
+    name: &str,
+    centres: &Coordinate,
+) -> Option<(&'a String, &'a Coordinate)> {
+    let edges = XESMF_EDGES.into_iter().find(|edges| edges.strip_suffix("_b") == Some(name))?;
+    schema.coordinates.get_key_value(edges).filter(|(_, edges)| {
+        centres.dims.len() == 1 && edges.dims.len() == 1 && edges.shape > centres.shape
+    })
 }
 
 /// The arrays that these attributes name, other than as coordinates.

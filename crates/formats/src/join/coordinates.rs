@@ -19,7 +19,10 @@ use super::{
     projections,
     values::{Problem, assembled},
 };
-use crate::{Result, cf::decode::coordinate_names};
+use crate::{
+    Result,
+    cf::{coordinates::XESMF_EDGES, decode::coordinate_names},
+};
 
 impl<'a> Joined<'a> {
     /// The variable's coordinates, with their bounds and its grid mapping. One that locates no value, and
@@ -320,7 +323,7 @@ fn coordinate_names_of<'a>(part: Part<'a>, dims: &[String]) -> BTreeSet<&'a str>
             names.extend(coordinate_names(&found.coordinate.attributes));
         }
     }
-    names.extend(coordinate_names(&part.variable.attributes));
+    names.extend(coordinate_names(&part.variable.attributes).chain(XESMF_EDGES));
     names.retain(|name| part.file.coordinates.contains_key(*name));
     names
 }

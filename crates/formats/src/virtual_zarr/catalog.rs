@@ -13,7 +13,7 @@ use super::{ChunkName, VirtualArray, VirtualStore, targets::Targets};
 use crate::{
     Catalog, CatalogQuery, Coordinate, CoordinateValues, Result, SourceArray, SourceError,
     SourceSchema,
-    cf::{attributes::references, decode::coordinate_names},
+    cf::{attributes::references, coordinates::XESMF_EDGES, decode::coordinate_names},
     zarr::ZarrCatalog,
 };
 
@@ -81,6 +81,7 @@ fn needed_coordinates(schema: &SourceSchema, query: &CatalogQuery) -> BTreeSet<S
         own.clone().map(|entry| &entry.1.attributes).chain(variables.iter().map(|entry| entry.1));
     let named = attributes
         .flat_map(|attributes| coordinate_names(attributes).chain(references(attributes)))
+        .chain(XESMF_EDGES)
         .filter(|name| schema.coordinates.contains_key(*name));
     own.map(|entry| entry.0.as_str()).chain(named).map(String::from).collect()
 }

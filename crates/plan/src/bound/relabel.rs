@@ -251,9 +251,12 @@ fn assign(
         relabel(array, name, labels.clone());
     }
     let mut coordinate = Coordinate { is_attached: true, ..coordinate.clone() };
-    coordinate.bounds.retain(|bounds| {
-        bounds.dims.iter().all(|dim| donor.schema.len_of(dim) == array.schema.len_of(dim))
-    });
+    // A literal that holds bounds has their two sides as a dimension without labels.
+    let fits = |dim: &String| match array.schema.len_of(dim) {
+        None => donor.schema.coordinate(dim).is_none_or(|labels| !labels.is_index()),
+        len => donor.schema.len_of(dim) == len,
+    };
+    coordinate.bounds.retain(|bounds| bounds.dims.iter().all(fits));
     array.schema_mut().assign(coordinate);
     Ok(())
 }

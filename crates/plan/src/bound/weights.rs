@@ -32,6 +32,10 @@ pub(super) fn bind(
 ) -> Result<Vec<Array>, InvalidRequest> {
     let SparseWeights { matrices, statistic, min_valid_share, .. } = operator;
     let is_linear = matches!(statistic, WeightedStatistic::Sum | WeightedStatistic::Mean);
+    let (inputs, mask) = match inputs {
+        [others @ .., [mask]] if others.len() == 1 + 3 * matrices.len() => (others, Some(mask)),
+        _ => (inputs, None),
+    };
     if matrices.is_empty() || inputs.len() != 1 + 3 * matrices.len() {
         return Err(invalid_operator(id, "it needs an input, and three more for each matrix"));
     }
@@ -49,9 +53,12 @@ pub(super) fn bind(
     let stored = stored.collect::<Result<Vec<_>, _>>()?;
     let from = || matrices.iter().flat_map(|matrix| &matrix.from);
     from().try_for_each(|(dim, _)| check_dim(inputs[0], dim))?;
+    if mask.is_some_and(|mask| !mask.schema.dims.iter().all(|dim| from().any(|old| old == dim))) {
+        return Err(invalid_operator(id, "its mask must lie along dimensions that it replaces"));
+    }
     let bind_array = |array: &Array| {
         if from().any(|(dim, _)| array.schema.has_dim(dim)) {
-            weighted(graph, id, operator, &stored, array)
+            weighted(graph, id, operator, &stored, array, mask)
         } else {
             Ok(array.clone())
         }
@@ -102,14 +109,22 @@ fn weighted(
     operator: &SparseWeights,
     stored: &[[NodeId; 3]],
     input: &Array,
+    mask: Option<&Array>,
 ) -> Result<Array, InvalidRequest> {
     let is_float32 = graph.nodes[input.node].encoding.decoded == Dtype::F32;
     let cast = |name, is_needed| {
         if is_needed { Expr::call(name, &[Expr::input(0)]) } else { Ok(Expr::input(0)) }
     };
     let is_float = is_float32 || graph.nodes[input.node].encoding.decoded == Dtype::F64;
-    let mut array =
-        map::combine(graph, id, vec![input.clone()], &[], &[cast("float64", !is_float)?])?;
+    let (mut operands, mut values) = (vec![input.clone()], cast("float64", !is_float)?);
+    // An array that lacks one of the mask's dimensions is refused below.
+    if let Some(mask) =
+        mask.filter(|mask| mask.schema.dim_names().all(|dim| input.schema.has_dim(dim)))
+    {
+        operands.push(mask.clone());
+        values = Expr::call("checked_mask", &[values, Expr::input(1)])?;
+    }
+    let mut array = map::combine(graph, id, operands, &[], &[values])?;
     let (mut axes, mut dims) = (graph.nodes[array.node].axes.clone(), array.schema.dims.clone());
     let (mut matrices, mut links) = (Vec::new(), Vec::new());
     for (MatrixDims { from, to }, &arrays) in operator.matrices.iter().zip(stored) {

@@ -12,7 +12,7 @@ use super::{json_scalar::scalar, operator::OperatorId};
 pub struct SparseWeights {
     /// The operator whose arrays are weighted. Three more follow for each matrix, which hold it in
     /// compressed sparse row form: the `uint32` end of each row, and the `uint32` column and the
-    /// `float64` weight of each entry.
+    /// `float64` weight of each entry. A last one may follow, which is 1 where the arrays must have no value.
     pub inputs: Vec<OperatorId>,
     /// The matrices, which are applied in turn. Only a sum and a mean may have several.
     pub matrices: Vec<MatrixDims>,

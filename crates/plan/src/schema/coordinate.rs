@@ -81,6 +81,11 @@ impl Coordinate {
         self.dims == [self.name.as_str()]
     }
 
+    /// Whether a result stores bounds with the coordinate. The writer makes those of periods.
+    pub(super) fn has_bounds(&self) -> bool {
+        !self.bounds.is_empty() || matches!(*self.view.origin, CoordinateOrigin::Periods { .. })
+    }
+
     pub(crate) fn has_dim(&self, dim: &str) -> bool {
         self.dims.iter().any(|name| name == dim)
     }
@@ -125,7 +130,8 @@ impl Coordinate {
     /// What `candidates` of one name have in common, once they are broadcast along dimensions with these
     /// `lengths`. This is xarray's `compat="minimal"`.
     pub(super) fn common(candidates: &[&Self], lengths: &[(String, u64)]) -> Option<Self> {
-        let first = candidates.iter().find(|candidate| candidate.is_attached);
+        let attached = candidates.iter().filter(|candidate| candidate.is_attached);
+        let first = attached.min_by_key(|candidate| candidate.bounds.is_empty());
         let mut common = (*first.or(candidates.first())?).clone();
         common.is_referenced = candidates.iter().any(|candidate| candidate.is_referenced);
         let (mut dims, mut lengths) = (common.dims.clone(), lengths.to_vec());

@@ -59,9 +59,9 @@ impl Schema {
         self.dims.iter().map(|(name, _)| name)
     }
 
-    /// Adds `coordinate`, in place of one of its name.
+    /// Adds `coordinate`, in place of one of its name. It may also be the bounds of another.
     pub(crate) fn assign(&mut self, coordinate: Coordinate) {
-        self.drop_coordinate(&coordinate.name);
+        self.coordinates.retain(|known| known.name != coordinate.name);
         self.coordinates.push(coordinate);
         self.drop_false_indexes();
     }
@@ -133,6 +133,7 @@ impl Schema {
         for coordinate in &mut self.coordinates {
             coordinate.bounds.retain(|bounds| !is_coarsened(bounds));
             if is_coarsened(coordinate) {
+                coordinate.bounds.clear();
                 let along = |(dim, &elements): (&String, &u64)| {
                     blocks.get(dim).copied().unwrap_or(Blocks { elements, length: 1, padding: 0 })
                 };
@@ -184,8 +185,8 @@ impl Schema {
     /// The schema of an element-wise function of `operands`, which agree about their dimensions.
     ///
     /// Dimensions come in the order of their first appearance, and each has the index of the operand
-    /// that `labelled_by` names, or else the first that there is. Any other coordinate stays if all
-    /// operands that have it agree, and if no dimension has its name.
+    /// that `labelled_by` names, or else the first that there is. One with bounds goes before any without.
+    /// Any other coordinate stays if all operands that have it agree, and if no dimension has its name.
     pub(crate) fn merge(operands: &[&Self], labelled_by: impl Fn(&str) -> usize) -> Self {
         let mut merged = Self::default();
         for dim in operands.iter().flat_map(|operand| &operand.dims) {
@@ -201,7 +202,9 @@ impl Schema {
             let candidates = operands.iter().filter_map(|operand| operand.coordinate(name));
             let coordinate = if merged.has_dim(name) {
                 let preferred = operands[labelled_by(name)].coordinate(name);
-                preferred.into_iter().chain(candidates).find(|index| index.is_index()).cloned()
+                let indexes =
+                    preferred.into_iter().chain(candidates).filter(|index| index.is_index());
+                indexes.min_by_key(|index| !index.has_bounds()).cloned()
             } else {
                 Coordinate::common(&candidates.collect::<Vec<_>>(), &merged.dims)
             };

@@ -24,13 +24,24 @@ pub enum Check {
          values that round alike are equal. To compare all bits, use astype(\"float64\") on the sums"
     )]
     UndecidedTie,
+    /// A value in a cell that CDO has left out of its regridding weights (journal 2504).
+    #[error(
+        "the regridding weights are for another mask: they leave out cells in which this array has \
+         values. Make weights that suit any mask, as with `cdo gencon,GRID -setmisstoc,0 IN WEIGHTS`, \
+         or mask those cells with where"
+    )]
+    ValueUnderMask,
 }
 
 impl Check {
-    /// Whether the check refuses any element of the strips. A tie's threshold is in `second`.
+    /// Whether the check refuses any element of the strips. A tie's threshold, or a mask, is in `second`.
     pub(super) fn fails(self, isa: InstructionSet, first: &[f64], second: &[f64]) -> bool {
         vectorised!(isa, |_simd| match self {
             Self::MissingWeight => first.iter().fold(false, |any, weight| any | weight.is_nan()),
+            Self::ValueUnderMask => first
+                .iter()
+                .zip(second)
+                .fold(false, |any, (value, &masked)| any | (!value.is_nan() & (masked == 1.0))),
             Self::UndecidedTie => first.iter().zip(second).fold(false, |any, (&sum, &limit)| {
                 // Rounding moves the sum, and a quantile of sums, by at most half a step each.
                 let is_near = (sum - limit).abs() <= limit.abs() * f64::from(f32::EPSILON);

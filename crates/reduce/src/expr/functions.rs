@@ -165,6 +165,7 @@ static FUNCTIONS: &[Function] = functions! {
         "mask": Mask, |a, condition| if condition == 0.0 { f64::NAN } else { a };
         "float64": Cast(Type::Number(Dtype::F64)), |a| a;
         "checked_weight": Checked(Check::MissingWeight), |a| a;
+        "checked_mask": Checked(Check::ValueUnderMask), |a, _masked| a;
         "checked_tie": Checked(Check::UndecidedTie), |a, _other| a;
     }
 };

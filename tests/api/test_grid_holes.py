@@ -1,0 +1,71 @@
+"""No method of `regrid` gives values where the source has no cells."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from gridshift.weights.holes import holes
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+KEPT = {
+    "two bands": np.r_[2:7, 25:30],
+    "a last lone row": np.r_[2:9, 20],
+    "a first lone row": np.r_[2, 4:12],
+    "a lone row between": np.r_[2:6, 14, 23:28],
+    "lone rows": np.r_[2:5, 9, 16, 27],
+    "evenly spaced lone rows": np.r_[2:5, 12, 20, 28:31],
+    "three rows": np.r_[2, 3, 9],
+}
+
+
+@pytest.fixture(scope="module")
+def x():
+    return gridshift.source("synth://?years=2001&grid=36x36").t2m.isel(time=0)
+
+
+@pytest.mark.parametrize("dim", ["lat", "lon"])
+@pytest.mark.parametrize("kept", KEPT)
+def test_cells_beside_any_hole_have_no_known_size(kept, dim, x):
+    with pytest.raises(gridshift.RequestRefused, match="has a hole from"):
+        x.isel({dim: KEPT[kept]}).regrid(30)
+
+
+@pytest.mark.parametrize("method", ["bilinear", "nearest"])
+@pytest.mark.parametrize("dim", ["lat", "lon"])
+@pytest.mark.parametrize("kept", ["two bands", "lone rows"])
+def test_dropped_cells_are_as_missing_as_masked_ones(kept, dim, method, x):
+    target = xr.Dataset(coords={"lat": np.arange(-88.3, 90, 3), "lon": np.arange(-179.3, 180, 7)})
+    masked = x.where(x[dim].isin(x[dim][KEPT[kept]])).regrid(target, method, skipna=False)
+    dropped = x.isel({dim: KEPT[kept]}).regrid(target, method, skipna=False).compute()
+    xr.testing.assert_allclose(dropped, masked.compute())
+    assert 0 < dropped.count() < dropped.size
+
+
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+@pytest.mark.parametrize("na_thres", [0, 0.45, 1])
+def test_na_thres_counts_the_area_beyond_the_source_as_missing(na_thres, dtype, x):
+    x = x if dtype == "f4" else x.fillna(0).astype(dtype)
+    part = x.isel(lat=slice(4, 23), lon=slice(2, 20))
+    masked = x.where(x.lat.isin(part.lat) & x.lon.isin(part.lon)).regrid(30, na_thres=na_thres)
+    found = part.regrid(30, na_thres=na_thres).compute()
+    xr.testing.assert_allclose(found, masked.compute())
+    assert (found.dtype, found.attrs) == (x.regrid(30).dtype, x.regrid(30).attrs)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        np.diff(np.rad2deg(np.arcsin(np.polynomial.legendre.leggauss(32)[0]))),
+        1.3 ** np.arange(12),
+        [2, 2, 2, 1, 1, 1, 1, 2, 2, 2],
+        [1, 1, 1, 1, 0.625, 0.25, 0.25, 0.25, 0.625, 1, 1, 1, 1],
+        [0.5, 1, 1, 1, 1, 0.5],
+        [35, 20, 7.5, 5, 5, 5, 7.5, 20, 35],
+        [25, 15, 7.5, 5, 12.5, 20, 12.5, 5, 7.5, 15, 25],
+        [1] * 20 + [1e-5] + [1] * 20,
+    ],
+)
+def test_the_uneven_steps_of_whole_grids_are_no_holes(steps):
+    assert not holes(np.cumsum([0, *steps])).any()
