@@ -16,7 +16,7 @@ from gridshift.errors import RequestRefused
 from gridshift.plain import AnyDataset, AnyVariable
 
 _ROUNDING = 0.05
-"""A label may lie this share of its cell's width outside the cell."""
+"""Rounding may move a label by this share of its cell's width."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +31,12 @@ class Bounds:
     @property
     def are_numbers(self) -> bool:
         return self.pairs.dtype.kind in "iuf"
+
+    @property
+    def rounding(self) -> float:
+        """How far apart two numbers may be that label the same cell."""
+        widths = abs(np.diff(self.pairs.astype(float))).ravel()
+        return _ROUNDING * float(np.nan_to_num(np.fmin.reduce(widths)))
 
     def at(self, positions: np.ndarray) -> Bounds | None:
         """The bounds of the cells at `positions`, where -1 stands for a new cell."""

@@ -96,6 +96,7 @@ def test_an_xarray_dataset_gives_its_bounds(open_with, decode_coords, tmp_path):
         "x.assign_coords(lat=-x.lat).assign_coords(lat=x.lat)",
         "x.rename(lat='latitude').assign_coords(latitude=x.lat.values)",
         "x.reindex(lat=[*x.lat.values, 89.0]).isel(lat=slice(12))",
+        "x.reindex(lat=x.lat + 1e-5, method='nearest')",
         "x.pad(lon=2, mode='wrap').isel(lon=slice(1, 7))",
         "x.isel(lat=slice(7)).combine_first(x.isel(lat=slice(4, None)))",
         "x.stack(cell=['lon', 'lat']).unstack()",

@@ -33,13 +33,18 @@ def known_to(array: Any, coordinates: Iterable[Hashable]) -> dict[Hashable, Boun
 
 
 def by_label(array: Any, coordinates: Mapping[Hashable, Any]) -> dict[Hashable, Bounds | None]:
-    """For new `coordinates`, the bounds that the same labels have in `array`."""
+    """For new `coordinates`, the bounds of the labels in `array` that are the same to rounding."""
     found, grid = {}, grid_variables(array)
     for name, bounds in usable_bounds(grid, coordinates).items():
-        old = pd.Series(range(len(bounds.pairs)), grid.variables[name].values.ravel())
+        labels, new = grid.variables[name].values.ravel(), coordinates[name].values.ravel()
+        nearby: dict[str, Any] = {}
+        if bounds.are_numbers and {labels.dtype.kind, new.dtype.kind} <= {*"iuf"}:
+            labels, new = labels.astype(float), new.astype(float)
+            nearby = {"method": "nearest", "tolerance": bounds.rounding}
+        old = pd.Series(range(len(labels)), labels)
+        old = old[old.index.notna() & ~old.index.duplicated()].sort_index()
         with contextlib.suppress(TypeError):  # Such as dates of two calendars.
-            at = old[~old.index.duplicated()].reindex(coordinates[name].values.ravel())
-            found[name] = bounds.at(at.fillna(-1).to_numpy(int))
+            found[name] = bounds.at(old.reindex(new, **nearby).fillna(-1).to_numpy(int))
     return found
 
 
