@@ -51,7 +51,8 @@ def opened(data, path):
 def names(tmp_path_factory):
     folder, bare = tmp_path_factory.mktemp("bounds"), xr.ones_like(on_grid(EDGES, "none"))
     ds, ones = opened(on_grid(EDGES), folder / "in.nc"), opened(bare, folder / "ones.nc").t
-    return {"ds": ds, "x": ds.t, "ones": ones, "eager_ones": bare.t, "gs": gridshift}
+    in_memory = {"eager": on_grid(EDGES), "eager_ones": bare.t}
+    return {"ds": ds, "x": ds.t, "ones": ones, "gs": gridshift, **in_memory}
 
 
 @pytest.mark.parametrize("name", ["in.nc", "in.zarr"])
@@ -87,6 +88,7 @@ def test_an_xarray_dataset_gives_its_bounds(open_with, decode_coords, tmp_path):
         "gs.merge([ones.rename('one'), x]).t",
         "gs.concat([x.isel(lat=slice(5)), x.isel(lat=slice(5, None))], 'lat')",
         "gs.concat([ds.isel(lon=slice(2, None)), ds.isel(lon=slice(2))], 'lon').t",
+        "gs.concat([ds.isel(lat=slice(5)), eager.isel(lat=slice(5, None))], 'lat').t",
         "gs.concat([x.isel(lon=at) for at in range(6)], 'lon')",
         "gs.concat([x.isel(time=[0]).compute(), x.isel(time=slice(1, None))], 'time')",
         "x.assign_coords(lat=x.lat.round())",
@@ -141,6 +143,16 @@ def test_a_concatenation_stores_the_bounds_of_its_times(calendar, tmp_path):
     gridshift.concat(parts, "time").to_zarr(tmp_path / "out", threads=1)
     stored = xr.open_zarr(tmp_path / "out")
     xr.testing.assert_equal(stored[stored.time.bounds], data.time_bnds)
+
+
+def test_time_bounds_survive_a_concatenation_across_2262(tmp_path):
+    parts = []
+    for start in (0.0, 110_000.0):
+        time = "time", [start + 0.5], {"units": "days since 2000-01-01", "bounds": "time_bnds"}
+        variables = {"t": ("time", [1.0]), "time_bnds": (("time", "bnds"), [[start, start + 1]])}
+        parts.append(opened(xr.Dataset(variables, {"time": time}), tmp_path / f"{start}.nc"))
+    bounds = gridshift.concat(parts, "time")["time_bnds"]
+    assert bounds.dt.year.values.tolist() == [[2000, 2000], [2301, 2301]]
 
 
 def test_parts_with_other_cells_are_not_concatenated(names, tmp_path):

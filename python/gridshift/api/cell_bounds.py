@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
+from gridshift.api.label_notes import as_dates, common_date_type
 from gridshift.api.request import Request
 from gridshift.bounds import Bounds, joined, usable_bounds
 from gridshift.errors import RequestRefused
@@ -30,6 +31,14 @@ def grid_variables(array: Request | xr.Dataset | xr.DataArray) -> xr.Dataset:
 def known_to(array: Any, coordinates: Iterable[Hashable]) -> dict[Hashable, Bounds]:
     """The bounds that `array` has of these `coordinates`."""
     return usable_bounds(grid_variables(array), coordinates)
+
+
+def without_bounds(array: Any) -> Any:
+    """`array`. A Dataset of xarray loses the data variables that are only bounds."""
+    if not isinstance(array, xr.Dataset):
+        return array
+    names = {bounds.name for bounds in known_to(array, array.coords).values()}
+    return array.drop_vars(array.data_vars.keys() & names)
 
 
 def by_label(array: Any, coordinates: Mapping[Hashable, Any]) -> dict[Hashable, Bounds | None]:
@@ -103,6 +112,13 @@ def of_concatenation(
                 own[name].at(np.arange(length) % len(own[name].pairs)) if name in own else None
                 for own, length in zip(each, lengths, strict=True)
             ]
+            if date_type := common_date_type(*(own.pairs for own in along if own)):
+                along = [
+                    replace(own, pairs=as_dates(own.pairs, date_type))
+                    if own and own.pairs.dtype.kind == "M"
+                    else own
+                    for own in along
+                ]
             found[name] = joined(along, lengths)
         elif not trusts_first:
             having = zip(grids, each, strict=True)

@@ -57,7 +57,8 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     if options.get("data_vars") == "different":
         raise RequestRefused('data_vars="different" needs the values\n  Use "all" or "minimal".')
     names = {name for template in alignment.templates_of(parts) for name in template.coords}
-    parts = alignment.with_one_date_type(parts, names)
+    bounded = alignment.with_one_date_type(parts, names)
+    parts = [*map(cell_bounds.without_bounds, bounded)]
     templates = alignment.templates_of(parts)
     name, labels, corner = _as_in_xarray(templates, dim, fill_value, options)
     for key, coordinate in labels.coords.items():
@@ -107,9 +108,9 @@ def concat(objs: Iterable[Any], dim: Any, *, fill_value: Any = None, **options: 
     }
     result = result._made_of(*parts)._without_coordinates(known.keys() - labels.coords.keys())
     trusts_first = "override" in (options.get("join"), options.get("compat"))
-    bounds = cell_bounds.of_concatenation(parts, name, labels, trusts_first)
+    bounds = cell_bounds.of_concatenation(bounded, name, labels, trusts_first)
     across = {key: labels.variables[key] for key in labels.indexes if key != name}
-    for key, completed in cell_bounds.known_to_others(parts[0], parts[1:], across).items():
+    for key, completed in cell_bounds.known_to_others(bounded[0], bounded[1:], across).items():
         sent[key], bounds[key] = across[key], completed
     return result._with_coordinates(sent, bounds)
 
