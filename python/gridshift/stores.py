@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import base64
 import contextlib
-import hashlib
 import json
 import os
 import re
@@ -174,15 +173,8 @@ def _unsigned_query(options: Mapping[str, str]) -> list[tuple[str, str]]:
 def environment(arguments: Iterable[str] = ()) -> dict[str, str] | None:
     """The environment for the engine with these `arguments`. None is this process's own."""
     given = {**_given, **Address.of("", arguments).stores}
-    given = {owner: _with_variant(options) for owner, options in given.items() if options}
+    given = {owner: options for owner, options in given.items() if options}
     return os.environ | {_VARIABLE: json.dumps(_configured() | given)} if given else None
-
-
-def _with_variant(options: Mapping[str, str]) -> Mapping[str, str]:
-    """Names what a query selects, since the engine would know two such files by one address."""
-    if selecting := _place(options).get("query"):
-        return {"variant": hashlib.sha256(ascii(selecting).encode()).hexdigest(), **options}
-    return options
 
 
 def zarr_store(location: str, read_only: bool = True) -> Store:

@@ -251,3 +251,22 @@ def test_python_overwrites_and_deletes_on_azure(azure, archives, monkeypatch):
     assert replaced["member#1"].equals(weather(731).t2m.max("time"))
     assert python_api.delete(url)
     assert not python_api.delete(url.removesuffix("/out"))
+
+
+def test_a_query_that_selects_the_data_makes_another_source(tmp_path):
+    for member in (1, 2):
+        netcdf.write_file(weather(3) * member, tmp_path / f"member={member}/t.nc")
+
+    def respond(request):
+        status, headers, body = files_in(tmp_path / request.path.split("&")[-1])(request)
+        return status, headers | {"ETag": '"the same for all members"'}, body
+
+    def run(query: str, *options):
+        request = (f"{server.origin}/t.nc", tmp_path / "out", "--reduce=max", "--nodes=1")
+        return gridshift("run", *request, *options, env=stores({server.origin: {"query": query}}))
+
+    with WebServer(respond) as server:
+        run("sig=a&se=2030&member=1")
+        assert run("sig=b&se=2031&member=1")["sub_shuffles_reused"] == 1
+        run("sig=b&se=2031&member=2", "--update")
+    xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").t2m, 2 * weather(3).t2m.max("time"))

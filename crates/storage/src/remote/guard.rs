@@ -19,7 +19,10 @@ use percent_encoding::percent_decode_str;
 use rand::seq::SliceRandom;
 use reqwest::{Url, dns, redirect};
 
-use super::{Service, options::Options, trickle::unless_trickling, uploads::MIN_WINDOWED_BYTES};
+use super::{
+    Service, options::Options, regions, trickle::unless_trickling, uploads::MIN_WINDOWED_BYTES,
+    variant,
+};
 use crate::{
     Location, Sha256, StoreWatch,
     retry::{Patience, unless_silent},
@@ -107,6 +110,7 @@ impl Rules {
                     }
                 }
             }
+            own.variant = own.variant.or_else(|| variant::of_query(own.query.as_ref()?));
             credentials.push((parse(url)?, own));
         }
         Ok(Self { service, credentials, redirects, confined })
@@ -274,7 +278,9 @@ impl GuardedClient {
                 self.rules.address(&mut sent, url.clone())?;
             }
             let response = self.send(sent).await?;
-            let Some(next) = self.rules.redirect([&first, &url], &response)? else {
+            let regional = regions::at_regional_host(&url, &response);
+            let regional = regional.filter(|_| self.rules.service == Service::S3);
+            let Some(next) = regional.or(self.rules.redirect([&first, &url], &response)?) else {
                 return Ok(response);
             };
             // No credential goes along. A bucket's signature holds for one URL anyway.

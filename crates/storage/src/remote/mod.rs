@@ -21,8 +21,10 @@ mod guard;
 mod hedging;
 mod listings;
 mod options;
+mod regions;
 mod trickle;
 mod uploads;
+mod variant;
 mod window;
 
 use std::{fmt::Debug, sync::Arc};

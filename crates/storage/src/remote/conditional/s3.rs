@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use http::{HeaderName, Method, Response, header::AUTHORIZATION};
 use object_store::{
     Attribute, Error, ObjectStoreExt, PutMode, Result, UpdateVersion,
-    aws::{AmazonS3, AwsAuthorizer},
+    aws::{AmazonS3, AwsAuthorizer, AwsCredential},
     client::HttpRequest,
     multipart::MultipartStore,
     path::Path,
@@ -70,23 +70,27 @@ struct PartWithChecksums {
     checksum_crc64nvme: Option<String>,
 }
 
+/// Replaces the signature of `request`, if it has one, by one with this `credential`.
+fn sign_again(request: &mut HttpRequest, credential: Option<&AwsCredential>) -> Result<()> {
+    add_source_key(request);
+    let signature = request.headers_mut().remove(AUTHORIZATION);
+    let Some((signature, credential)) = signature.zip(credential) else { return Ok(()) };
+    // The token of a session of S3 Express belongs to that session's key.
+    request.headers_mut().remove("x-amz-s3session-token");
+    // The signature's scope ends in `/REGION/SERVICE/aws4_request`.
+    let signature = signature.to_str().map_err(failed)?;
+    let scope = signature.split_once("/aws4_request").unwrap_or_default().0;
+    let [service, region] = [0, 1].map(|n| scope.rsplit('/').nth(n).unwrap_or_default());
+    AwsAuthorizer::new(credential, service, region).try_authorize(request, None)
+}
+
 impl S3Writes {
     async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
         let credentials = self.is_signed.then(|| self.store.credentials().get_credential());
         let credential = OptionFuture::from(credentials).await.transpose()?;
-        let sign = move |request: &mut HttpRequest| {
-            add_source_key(request);
-            let signature = request.headers_mut().remove(AUTHORIZATION);
-            let Some((signature, credential)) = signature.zip(credential.as_ref()) else {
-                return Ok(());
-            };
-            // The signature's scope ends in `/REGION/SERVICE/aws4_request`.
-            let signature = signature.to_str().map_err(failed)?;
-            let scope = signature.split_once("/aws4_request").unwrap_or_default().0;
-            let [service, region] = [0, 1].map(|n| scope.rsplit('/').nth(n).unwrap_or_default());
-            AwsAuthorizer::new(credential, service, region).try_authorize(request, None)
-        };
-        request.send(&*self.store, key, sign).await
+        request
+            .send(&*self.store, key, move |request| sign_again(request, credential.as_deref()))
+            .await
     }
 
     async fn complete_if(&self, upload: &Upload, mode: &PutMode) -> Result<UpdateVersion> {
@@ -203,5 +207,22 @@ impl ConditionalWrites for S3Writes {
         let headers = version.map(match_header).into_iter().collect();
         self.send(key, Request { method: Method::DELETE, headers, ..Request::default() }).await?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_signature_drops_the_token_of_another_key() {
+        let request = http::Request::put("http://127.0.0.1/claim")
+            .header(AUTHORIZATION, "Credential=session/20270101/eu-north-1/s3express/aws4_request")
+            .header("x-amz-s3session-token", "token");
+        let mut request = request.body(Vec::new().into()).unwrap();
+        let own = AwsCredential { key_id: "own".into(), secret_key: "secret".into(), token: None };
+        sign_again(&mut request, Some(&own)).unwrap();
+        let signature = request.headers()[AUTHORIZATION].to_str().unwrap();
+        assert!(signature.contains("/eu-north-1/s3express/") && !signature.contains("session"));
     }
 }
