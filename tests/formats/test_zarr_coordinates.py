@@ -252,3 +252,15 @@ def test_a_long_coordinate_in_one_blosc_block(tmp_path):
         data.to_zarr(source := tmp_path / f"{length}", zarr_format=2, encoding=encoding)
         request = ("--reduce=max", "--over=time", "--sel=time=5..500000")
         gridshift("run", source, f"{source}.out", *request, "--threads=1", "--memory=1GiB")
+
+
+def test_a_result_is_not_resumed_under_a_projection_that_has_changed(tmp_path, cluster):
+    data, request = weather(4), (tmp_path / "in", tmp_path / "out", "--by=year", "--reduce=max")
+    data["t2m"].attrs["grid_mapping"] = "crs"
+    data["crs"] = (), 0, {"grid_mapping_name": "mercator", "standard_parallel": 10}
+    data.to_zarr(tmp_path / "in", consolidated=False)
+    cluster.run(*request)
+    zarr.open_array(tmp_path / "in/crs").attrs["standard_parallel"] = 20
+    cluster.run(*request, status=2)
+    cluster.run(*request, "--update")
+    assert xr.open_zarr(tmp_path / "out")["crs"].attrs["standard_parallel"] == 20

@@ -256,7 +256,7 @@ pub(crate) fn references(attributes: &Attributes) -> impl Iterator<Item = &str> 
 }
 
 /// The arrays that the attribute `key` names.
-pub(super) fn named_by<'a>(
+pub(crate) fn named_by<'a>(
     attributes: &'a Attributes,
     key: &str,
 ) -> impl Iterator<Item = &'a str> + use<'a> {

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Attributes, Coordinate, CoordinateValues, Result, SourceArray, SourceSchema,
-    cf::decode::DECODING_ATTRIBUTES,
+    cf::{attributes::named_by, decode::DECODING_ATTRIBUTES},
 };
 
 /// An opened source: its schema, its coordinates, and how to read each variable.
@@ -125,8 +125,8 @@ impl dyn Catalog + '_ {
         &self.schema().coordinates
     }
 
-    /// A hash of how `variables` are stored and decoded, and of how their coordinates are decoded.
-    /// An append does not change it, and nor does an attribute such as `history`.
+    /// A hash of how `variables` are stored and decoded, of their grid mappings, and of how their
+    /// coordinates are decoded. An append does not change it, and nor does an attribute such as `history`.
     pub fn fingerprint<'a>(&self, variables: impl IntoIterator<Item = &'a str>) -> u128 {
         let decoding =
             |attributes: &Attributes| json!(DECODING_ATTRIBUTES.map(|name| attributes.get(name)));
@@ -137,6 +137,14 @@ impl dyn Catalog + '_ {
             let decoding = decoding(self.variable_attributes(name));
             hash.update(json!([name, dims, storage, encoding, decoding]).to_string().as_bytes());
             all_dims.extend(dims);
+            for mapping in named_by(self.variable_attributes(name), "grid_mapping") {
+                let all =
+                    self.coordinates().get(mapping).into_iter().flat_map(|found| &found.attributes);
+                let parameters: BTreeMap<_, _> = all
+                    .filter(|(key, _)| !["long_name", "comment", "history"].contains(&key.as_str()))
+                    .collect();
+                hash.update(json!(parameters).to_string().as_bytes());
+            }
         }
         // A resumed job compares coordinates as they are stored, which says nothing of their units.
         for (name, Coordinate { dims, attributes, .. }) in self.coordinates() {
