@@ -186,3 +186,12 @@ def test_a_repeated_step_is_known_despite_the_rounding_of_its_time(tmp_path, epo
     files = [data.isel(time=at).copy(deep=True) for at in (slice(shared + 1), slice(shared, None))]
     files[0]["time"].encoding = {"units": f"days since {epoch}-01-01", "dtype": dtype}
     np.testing.assert_array_equal(join(tmp_path, files)["t2m"], data["t2m"])
+
+
+@pytest.mark.xfail(reason="the copies are compared all the same", raises=gridshift.RequestRefused)
+def test_compat_override_takes_a_static_variable_from_the_first_file(tmp_path):
+    data = weather(4, (2, 2))
+    files = [data.isel(time=days).assign(land=("lat", days)) for days in CUTS["time"][0]]
+    options = {"data_vars": "minimal", "coords": "minimal", "compat": "override"}
+    found = gridshift.open_mfdataset(write_files(tmp_path, files) / "*.nc", **options)
+    np.testing.assert_array_equal(found["land"].compute(), files[0]["land"])

@@ -51,6 +51,7 @@ def pack(path, *files, **options):
         ("a.zarr", "b.zarr.zip", "c.zarr"),
         ("a.zarr.zip", "b_zarr", "c_icechunk"),
         ("a.zarr", "b.zarr", "c.icechunk"),
+        ("a.nc", "b.zarr", "c.h5"),
     ],
     ids=str,
 )

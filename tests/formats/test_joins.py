@@ -118,7 +118,7 @@ def test_means_of_the_same_days_do_not_alternate(tmp_path, cluster):
         data["time"].encoding["units"] = "hours since 2020-01-01"
         return data.assign(time_bnds=(data["time"] + ends).drop_attrs(deep=False))
 
-    assert "their times overlap" in refusal(cluster, tmp_path, daily(0), daily(12))
+    assert "cover the same period" in refusal(cluster, tmp_path, daily(0), daily(12))
     days = [daily(hour).isel(time=[day]) for hour in (0, 12) for day in range(3)]
     assert joined(cluster, write_files(tmp_path / "one set", days[:3])).sizes["time"] == 3
     with pytest.raises(gridshift.RequestRefused, match="cover the same period"):
@@ -140,8 +140,9 @@ def test_means_without_bounds_do_not_alternate(tmp_path, cluster, methods, statu
         ("MS", 14 * 24, "time", {}, False),
         ("MS", 14 * 24, "valid_time", {}, False),
         ("D", 12, "time", {}, False),
-        ("D", 12, "valid_time", {}, True),
-        ("D", 12, "time", {"GRIB_stepType": "instant"}, True),
+        ("D", 12, "valid_time", {}, False),
+        ("D", 12, "time", {"GRIB_stepType": "instant"}, False),
+        ("D", 12, "valid_time", {"cell_methods": "valid_time: point"}, True),
     ],
 )
 def test_files_alternate_only_if_they_say_that_they_hold_instants(
@@ -151,11 +152,11 @@ def test_files_alternate_only_if_they_say_that_they_hold_instants(
     second = (first + 1).assign_coords(time=first["time"] + np.timedelta64(shift, "h"))
     files = [array.to_dataset().rename(time=time) for array in (first, second)]
     folder, expected = write_files(tmp_path / "in", files), xr.concat(files, time).sortby(time)
-    if is_joined:  # These are the metadata of two downloads of ERA5, for 00 and 12 UTC.
-        xr.testing.assert_equal(joined(cluster, folder), expected)
-        return
-    with pytest.raises(gridshift.RequestRefused, match=r"means of the same periods.*concat"):
-        joined(cluster, folder)
+    if not is_joined:  # Daily means of ERA5 keep the metadata of its downloads for 00 and 12 UTC.
+        with pytest.raises(gridshift.RequestRefused, match="means of the same periods"):
+            joined(cluster, folder)
+    source = gridshift.source(folder, time_overlaps="error" if is_joined else "allow")
+    xr.testing.assert_equal(source.compute(cluster=cluster.location), expected)
     sets = [gridshift.source(path) for path in sorted(folder.iterdir())]
     found = gridshift.concat(sets, time).sortby(time).compute(cluster=cluster.location)
     xr.testing.assert_equal(found, expected)

@@ -188,7 +188,7 @@ def test_a_file_that_has_the_variable_only_in_a_group_is_not_passed_over(tmp_pat
         path = write_file(year(number), tmp_path / f"in/{number}.nc")
         year(number).to_netcdf(path, mode="a", group="raw")
     year(2001).rename(t2m="other").to_netcdf(tmp_path / "in/other.nc", group="raw")
-    cluster.run(tmp_path / "in", tmp_path / "roots", "--reduce=max")
+    cluster.run(tmp_path / "in", tmp_path / "roots", "--reduce=max", "--time-gaps=allow")
 
     year(2001).to_netcdf(tmp_path / "in/2001.nc", group="model/raw")
     error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", status=2)["error"]

@@ -68,6 +68,7 @@ impl Error {
                         | SourceError::UnknownField { .. }
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
+                        | SourceError::TimeOverlap { .. }
                         | SourceError::Compressed { .. }
                         | SourceError::ExtraBytes { .. }
                         | SourceError::OldResult(_)
@@ -204,6 +205,18 @@ pub enum SourceError {
         /// The file, or the glob, at which the problem was noticed.
         location: Location,
         /// The problem, which names the files.
+        problem: String,
+    },
+
+    /// Two files whose steps may stand for the same period, which would then count twice.
+    #[error(
+        "{problem}\n  Name only the files of one series. If each of these steps is to count, pass \
+         --time-overlaps allow."
+    )]
+    TimeOverlap {
+        /// The second file's address.
+        file: Location,
+        /// The problem, which names both files.
         problem: String,
     },
 
@@ -379,6 +392,7 @@ impl From<&SourceError> for Failure {
             | SourceError::Unlisted(location)
             | SourceError::UnknownField { object: location, .. }
             | SourceError::Compressed { file: location, .. }
+            | SourceError::TimeOverlap { file: location, .. }
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
                 plain(CorruptInput).about(file)

@@ -67,7 +67,7 @@ async fn open_one(
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
     let addresses = match Box::pin(open_unless_set(stores, location, query)).await? {
-        Opened::Catalog(catalog) => return Ok(catalog),
+        Opened::File(catalog) | Opened::Catalog(catalog) => return Ok(catalog),
         Opened::Store(catalog) if !Stores::restates_dates(&*catalog) => return Ok(catalog),
         Opened::Store(_) => vec![location.clone()],
         Opened::Set(addresses) => addresses,
@@ -90,14 +90,9 @@ async fn open_store(
     address: &Location,
     query: &CatalogQuery,
 ) -> Result<Box<dyn Catalog>> {
-    let is_file = async || Ok::<_, Error>(files::one_file(stores, address).await?.is_some());
     match Box::pin(open_unless_set(stores, address, query)).await? {
         Opened::Store(catalog) => Ok(catalog),
-        Opened::Catalog(catalog)
-            if catalog.dataset().concatenations.is_empty() && is_file().await? =>
-        {
-            Ok(catalog)
-        }
+        Opened::File(catalog) if catalog.dataset().concatenations.is_empty() => Ok(catalog),
         _ => {
             let problem =
                 format!("{address} is named among others, and is neither one store nor one file");
@@ -112,6 +107,8 @@ enum Opened {
     Store(Box<dyn Catalog>),
     /// Several of those, which have not been opened yet.
     Set(Vec<Location>),
+    /// One NetCDF or GRIB file.
+    File(Box<dyn Catalog>),
     /// Any other source.
     Catalog(Box<dyn Catalog>),
 }
@@ -142,15 +139,18 @@ async fn open_unless_set(
         Found::Named(Named::Stores(addresses)) => return Ok(Opened::Set(addresses)),
         Found::Named(Named::Files(files)) => {
             let (objects, group) = (files.source.reader(stores)?, &files.source.group);
+            let opened = if files.source.is_one_file() { Opened::File } else { Opened::Catalog };
             match (files.format(&objects).await?, &files.keys[..]) {
                 (FileFormat::NetCdf, _) => {
-                    return Ok(Opened::Catalog(Box::new(
-                        netcdf::open(stores, files, query).await?,
-                    )));
+                    return Ok(opened(Box::new(netcdf::open(stores, files, query).await?)));
                 }
                 (FileFormat::Grib, _) => {
-                    let store = grib::open(stores, files, query).await?;
-                    return Ok(Opened::Catalog(Box::new(catalog_of(store).await?)));
+                    let may_lack_files = files.keys.len() > 1 && !query.allows_time_gaps();
+                    let mut catalog = catalog_of(grib::open(stores, files, query).await?).await?;
+                    if may_lack_files {
+                        catalog.note_file_gaps();
+                    }
+                    return Ok(opened(Box::new(catalog)));
                 }
                 (FileFormat::Json, keys) => kerchunk::json::open(&objects, &keys[0], "").await?,
                 (FileFormat::ZippedZarr, [key]) => zipped_zarr::open(&objects, key, group).await?,

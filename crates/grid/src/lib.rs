@@ -31,6 +31,6 @@ pub use schema::{
 pub use select::{Isel, LabelQuery, Sel};
 pub use shared::Shared;
 pub use time::{
-    Anchor, DateComponent, Frequency, NumericLabel, Period, PeriodLabels, RawTimes, Resampling,
-    Seconds, Side, TimeOrigin, Times,
+    Anchor, DateComponent, FileGap, Frequency, NumericLabel, Period, PeriodLabels, RawTimes,
+    Resampling, Seconds, Side, TimeOrigin, Times,
 };

@@ -11,8 +11,8 @@ use crate::{
     logical::{
         LogicalPlan,
         operator::{
-            Aggregate, ExtraBytes, FunctionCall, Map, OldResult, Operator, OperatorId, Rechunk,
-            Scan, Select, Selection, Selector, Write, WriteOutput,
+            Aggregate, ExtraBytes, FunctionCall, Irregularity, Map, OldResult, Operator,
+            OperatorId, Rechunk, Scan, Select, Selection, Selector, Write, WriteOutput,
         },
     },
     options::{
@@ -57,6 +57,10 @@ pub struct RequestFlags {
     pub extra_bytes: ExtraBytes,
     /// `--old-result`.
     pub old_result: OldResult,
+    /// `--time-gaps`.
+    pub time_gaps: Irregularity,
+    /// `--time-overlaps`.
+    pub time_overlaps: Irregularity,
     /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
     /// How result chunks are compressed. If `None`, the planner chooses for each array.
@@ -137,6 +141,8 @@ impl RequestFlags {
             valid_range: self.valid_range,
             extra_bytes: self.extra_bytes,
             old_result: self.old_result,
+            time_gaps: self.time_gaps,
+            time_overlaps: self.time_overlaps,
             ..Scan::default()
         };
         match &self.expr {
@@ -173,7 +179,7 @@ impl RequestFlags {
     }
 
     /// The flags that write `plan`, if there are any. Selections are sorted by dimension, and
-    /// `absent_chunks`, `extra_bytes` and `old_result` are left out.
+    /// the flags that only accept a doubtful source, such as `absent_chunks`, are left out.
     pub fn spelling(plan: &LogicalPlan) -> Option<Self> {
         let write = plan.write();
         let mut chains = write.outputs.iter().map(|output| {
@@ -399,6 +405,8 @@ impl fmt::Display for RequestFlags {
             each("valid-range", changed(self.valid_range)),
             each("extra-bytes", changed(self.extra_bytes)),
             each("old-result", changed(self.old_result)),
+            each("time-gaps", changed(self.time_gaps)),
+            each("time-overlaps", changed(self.time_overlaps)),
             each("layout", changed(self.layout)),
             each("codec", self.codec),
             each("encoding", self.encoding.iter().map(|(name, asked)| format!("{name}:{asked}"))),

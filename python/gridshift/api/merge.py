@@ -6,6 +6,8 @@ import functools
 import glob
 import itertools
 import os
+import re
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -124,8 +126,22 @@ def open_mfdataset(
         return [*map(preprocess, parts)] if preprocess else parts
 
     if combine == "by_coords":
+        _check_times(paths := _as_list(paths), options)
         return combine_by_coords(opened(paths, 1), **of_concat)
     return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
+
+
+def _check_times(paths: list[Any], options: Mapping[str, Any]) -> None:
+    """Refuses files between which steps are missing, or whose steps may cover one period twice.
+
+    Any other reason not to join them may be what `preprocess` or an option of `concat` is for.
+    """
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            source(paths, **options).count().plan()
+    except (RequestRefused, TypeError, ValueError) as refusal:
+        if re.search(r'time_(gaps|overlaps)="allow"', str(refusal)):
+            raise
 
 
 def combine_nested(datasets: Any, concat_dim: Any, **options: Any) -> Any:

@@ -19,7 +19,8 @@ def check_have_their_units(nodes: Collection[Node]) -> None:
     """
     if not any(map(_may_rest_on_units, nodes)):
         return
-    options = ("--no-dates", "--extra-bytes=padding")  # The job itself judges such bytes.
+    # The job itself judges extra bytes and overlaps.
+    options = ("--no-dates", "--extra-bytes=padding", "--time-overlaps=allow")
     describe = functools.cache(lambda address: engine.call("describe", address, *options))
     for node in nodes:
         if node.opened is None:

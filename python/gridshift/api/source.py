@@ -25,6 +25,7 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute, as_one
 from gridshift.stores import Address, StorageOptions, of_source
+from gridshift.wording import in_pythons_words
 
 
 class _SourceOptions(TypedDict, total=False):
@@ -33,6 +34,8 @@ class _SourceOptions(TypedDict, total=False):
     valid_range: Literal["error", "apply", "ignore"]
     extra_bytes: Literal["error", "padding"]
     old_result: Literal["error", "checked"]
+    time_gaps: Literal["error", "allow"]
+    time_overlaps: Literal["error", "allow"]
     storage_options: StorageOptions
     temp_store: Location | None
 
@@ -49,6 +52,8 @@ def source(
     valid_range: Literal["error", "apply", "ignore"] = "error",
     extra_bytes: Literal["error", "padding"] = "error",
     old_result: Literal["error", "checked"] = "error",
+    time_gaps: Literal["error", "allow"] = "error",
+    time_overlaps: Literal["error", "allow"] = "error",
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
 ) -> Dataset | DataArray:
@@ -77,6 +82,10 @@ def source(
     old_result
         Whether a result of Gridshift 0.6.0 or older is refused, or you have checked that none of
         the wrong answers of those versions applies to it.
+    time_gaps
+        Whether a computation along time is refused if steps are missing between two files.
+    time_overlaps
+        Whether files are refused if their steps may cover the same periods, or are one series.
     storage_options
         `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
         that this call's job starts get the latter: those of a running cluster have their own.
@@ -89,6 +98,9 @@ def source(
         raise RequestRefused(f'extra_bytes is "error" or "padding", not {extra_bytes!r}')
     if old_result not in ("error", "checked"):
         raise RequestRefused(f'old_result is "error" or "checked", not {old_result!r}')
+    for name, way in {"time_gaps": time_gaps, "time_overlaps": time_overlaps}.items():
+        if way not in ("error", "allow"):
+            raise RequestRefused(f'{name} is "error" or "allow", not {way!r}')
     if isinstance(location, xr.Dataset | xr.DataArray):
         if old_result == "error":
             check_is_not_old(location)
@@ -112,10 +124,12 @@ def source(
     location = as_one(location, register)
     address = Address.of(absolute(f"{location}/{group.strip('/')}" if group else location), files)
     padding = ["--extra-bytes=padding"] if extra_bytes == "padding" else []
-    described = engine.call("describe", address, "--no-dates", *padding)
+    described = engine.call(
+        "describe", address, "--no-dates", f"--time-overlaps={time_overlaps}", *padding
+    )
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
-    left_out = described["left_out"]
+    left_out = {name: in_pythons_words(reason) for name, reason in described["left_out"].items()}
     for name, reason in left_out.items():
         warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
     dims = {name: variable["dims"] for name, variable in described["variables"].items()}
@@ -131,6 +145,8 @@ def source(
         "valid_range": None if valid_range == "error" else valid_range,
         "extra_bytes": extra_bytes if padding else None,
         "old_result": None if old_result == "error" else old_result,
+        "time_gaps": None if time_gaps == "error" else time_gaps,
+        "time_overlaps": None if time_overlaps == "error" else time_overlaps,
     }
     opened = Opened(address, described["variables"], left_out)
     scan = Node("scan", fields, opened=opened)

@@ -14,7 +14,10 @@ use clap::Args;
 use gridshift_cluster::{ClusterEstimate, Estimate, NodeOptions, Wait, estimate};
 use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
-use gridshift_plan::{LogicalPlan, is_scalar, operator::ExtraBytes};
+use gridshift_plan::{
+    LogicalPlan, is_scalar,
+    operator::{ExtraBytes, Irregularity},
+};
 use gridshift_storage::{Location, OsStores};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
@@ -180,6 +183,9 @@ pub struct DescribeCommand {
     /// As for `run`
     #[arg(long, value_name = "error|padding", default_value_t)]
     extra_bytes: ExtraBytes,
+    /// As for `run`
+    #[arg(long, value_name = "error|allow", default_value_t)]
+    time_overlaps: Irregularity,
 }
 
 impl DescribeCommand {
@@ -229,6 +235,9 @@ impl DescribeCommand {
     async fn open(&self, names: &[&str]) -> gridshift_formats::Result<Box<dyn Catalog>> {
         let mut query = CatalogQuery::of_variables(names);
         query.padded_sources.extend((self.extra_bytes == ExtraBytes::Padding).then_some(None));
+        query
+            .overlapping_sources
+            .extend((self.time_overlaps == Irregularity::Allow).then_some(None));
         open_catalog(&OsStores, &self.source, &query).await
     }
 

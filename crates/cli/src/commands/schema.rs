@@ -9,7 +9,8 @@ use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{
-    computed_baselines, label_digests, local_files, open_catalog, preview, stored_baselines,
+    CatalogQuery, computed_baselines, label_digests, local_files, open_catalog, preview,
+    stored_baselines,
 };
 use gridshift_plan::{PhysicalPlan, recipes};
 use gridshift_storage::{Location, OsStores};
@@ -49,7 +50,11 @@ impl SchemaCommand {
             output.answer(&json!({ "files": files }), files.join("\n"));
             return Ok(ExitState::Done);
         }
-        let catalog = open_catalog(&OsStores, &self.source, &(&request).into()).await?;
+        let mut query = CatalogQuery::from(&request);
+        // Nothing is computed, and a later selection may yet avoid the gaps.
+        query.sources_with_gaps =
+            query.other_sources.keys().cloned().map(Some).chain([None]).collect();
+        let catalog = open_catalog(&OsStores, &self.source, &query).await?;
         let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
         if self.recipes {
             let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;

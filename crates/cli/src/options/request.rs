@@ -13,7 +13,7 @@ use gridshift_grid::{InvalidRequest, Isel, Sel};
 use gridshift_plan::{
     AbsentChunks, ArrayEncoding, ChunkRule, Codec, Formula, Grouping, Layout, LogicalPlan,
     RequestFlags, ValidRange, ZarrFormat,
-    operator::{ExtraBytes, OldResult},
+    operator::{ExtraBytes, Irregularity, OldResult},
 };
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 use gridshift_storage::Location;
@@ -126,6 +126,12 @@ struct FlagArgs {
     /// docs/wrong-answers.md
     #[arg(long, value_name = "error|checked", default_value_t)]
     old_result: OldResult,
+    /// Whether a computation along time is refused if steps are missing between two files
+    #[arg(long, value_name = "error|allow", default_value_t)]
+    time_gaps: Irregularity,
+    /// Whether files are refused if their steps may cover the same periods, or are one series
+    #[arg(long, value_name = "error|allow", default_value_t)]
+    time_overlaps: Irregularity,
     /// For a rechunk into periods of unequal length: a Zarr group for each, which every reader
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
@@ -218,6 +224,8 @@ impl From<FlagArgs> for RequestFlags {
             valid_range: args.valid_range,
             extra_bytes: args.extra_bytes,
             old_result: args.old_result,
+            time_gaps: args.time_gaps,
+            time_overlaps: args.time_overlaps,
             layout: args.layout,
             codec: args.codec,
             encoding: args.encoding.into_iter().collect(),

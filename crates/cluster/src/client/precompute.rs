@@ -1,6 +1,9 @@
 //! The client's side of precomputed statistics.
 
-use gridshift_plan::{LogicalPlan, RequestFlags, ValidRange, operator::OldResult};
+use gridshift_plan::{
+    LogicalPlan, RequestFlags, ValidRange,
+    operator::{Irregularity, OldResult},
+};
 use gridshift_reduce::Reduction;
 use gridshift_reuse::Declaration;
 use gridshift_storage::{DeclarationId, Location};
@@ -49,6 +52,7 @@ impl Client {
             valid_range,
             // The statistics are served only to requests that say so themselves.
             old_result: OldResult::Checked,
+            time_gaps: Irregularity::Allow,
             ..RequestFlags::default()
         };
         Ok(flags.to_plan().map_err(gridshift_formats::Error::from)?)

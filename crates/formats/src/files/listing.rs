@@ -57,6 +57,11 @@ impl Named {
 }
 
 impl FileSource {
+    /// Whether the source is one file, and no folder or glob.
+    pub fn is_one_file(&self) -> bool {
+        self.naming == Naming::File
+    }
+
     /// A reader of the folder that the files' keys start from.
     pub fn reader(&self, stores: &dyn StoreProvider) -> Result<ObjectReader> {
         let mut files = self.location.clone();

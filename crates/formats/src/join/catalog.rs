@@ -149,8 +149,12 @@ impl FileSetCatalog {
         });
         let (joined, mut warnings) =
             (&Joined::new(name, parts.collect::<Result<_>>()?)?, Vec::new());
-        let (layout, overlaps) = joined.layout(format.has_sequences())?;
+        let (layout, overlaps) = joined.layout(format.has_sequences(), query)?;
         let coordinates = joined.coordinates(query.includes(name), &mut warnings)?;
+        let gaps: Option<Arc<[_]>> = (joined.time().filter(|_| !query.allows_time_gaps()))
+            .and_then(|time| {
+                Some(joined.file_gaps(time, coordinates.get(time.coordinate)?.times()?).into())
+            });
         if query.includes(name) {
             joined.check_repeats(format, &overlaps, query).await?;
             for (coordinate, found) in coordinates {
@@ -165,19 +169,25 @@ impl FileSetCatalog {
         let addition = Addition { format, query, joined, warnings: &warnings };
         let mut count = 0;
         self.add_layout(addition, name.into(), layout, &mut count)?;
-        self.keep_common_attributes(joined, count);
+        let names: Vec<_> =
+            (1..=count).map(|number| part_name(name, number)).chain([name.into()]).collect();
+        self.keep_common_attributes(joined, &names);
+        if let Some(gaps) = gaps.filter(|gaps| !gaps.is_empty()) {
+            self.schema
+                .dataset
+                .file_gaps
+                .extend(names.into_iter().map(|name| (name, Arc::clone(&gaps))));
+        }
         let own = self.schema.variable_attributes.get_mut(name).expect("it has been added");
         let auxiliary = joined.time().filter(|time| time.coordinate != time.dim);
         attributes::add_coordinates(own, auxiliary.map(|time| time.coordinate));
         Ok(())
     }
 
-    /// Leaves the variable and its `count` parts only the attributes that hold for all its files. A result
+    /// Leaves the `names` of a variable and of its parts only the attributes that hold for all its files. A result
     /// gets those of the first part that it reads.
-    fn keep_common_attributes(&mut self, joined: &Joined, count: usize) {
-        let parts = (1..=count).map(|number| part_name(joined.name, number));
-        let (names, schema) =
-            (parts.chain([joined.name.into()]).collect::<Vec<_>>(), &mut self.schema);
+    fn keep_common_attributes(&mut self, joined: &Joined, names: &[String]) {
+        let schema = &mut self.schema;
         let stored: Vec<_> = (names.iter().filter(|name| self.arrays.contains_key(*name)))
             .map(|name| {
                 (&schema.dataset.variables[name].encoding, &schema.variable_attributes[name])
@@ -188,7 +198,7 @@ impl FileSetCatalog {
         let disputed =
             disputed(joined.parts.iter().map(|part| &*part.variable.attributes), is_name);
         let is_replaced = |key: &str| range.is_some() && valid_range::ATTRIBUTES.contains(&key);
-        for name in &names {
+        for name in names {
             let own = schema.variable_attributes.get_mut(name).expect("it has been added");
             own.retain(|key, _| !disputed.contains(key) && !is_replaced(key));
             own.extend(range.clone().unwrap_or_default());

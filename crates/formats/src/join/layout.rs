@@ -10,7 +10,7 @@ use super::{
     axes::Joined,
     timeline::{Chain, Overlap},
 };
-use crate::{Error, Result};
+use crate::{CatalogQuery, Error, Result};
 
 /// How an array is made of files.
 pub(super) enum Layout {
@@ -34,7 +34,11 @@ struct Block {
 
 impl<'a> Joined<'a> {
     /// The layout of all files, and the values that it leaves out because they are repeated.
-    pub(super) fn layout(&self, may_be_chained: bool) -> Result<(Layout, Vec<Overlap<'a>>)> {
+    pub(super) fn layout(
+        &self,
+        may_be_chained: bool,
+        query: &CatalogQuery,
+    ) -> Result<(Layout, Vec<Overlap<'a>>)> {
         let mut groups = BTreeMap::<Vec<&[u64]>, Vec<usize>>::new();
         for part in 0..self.parts.len() {
             let others = self.axes.iter().filter(|axis| !axis.is_time);
@@ -45,7 +49,7 @@ impl<'a> Joined<'a> {
             let mut places: Vec<_> = places.into_iter().map(Vec::from).collect();
             let first = self.parts[parts[0]];
             let layout = if let Some(time) = self.time() {
-                let timeline = self.timeline(time, &parts, may_be_chained, &mut overlaps)?;
+                let timeline = self.timeline(time, &parts, may_be_chained, query, &mut overlaps)?;
                 places.insert(0, timeline.steps);
                 let mut parts: Vec<_> = timeline.chains.into_iter().map(Layout::Chain).collect();
                 let has_time = may_be_chained || first.variable.axis_of(time.dim).is_some();

@@ -23,6 +23,7 @@ mod file;
 mod format;
 mod layout;
 mod names;
+mod periods;
 mod projections;
 mod repeats;
 mod series;

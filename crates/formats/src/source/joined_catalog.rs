@@ -59,6 +59,7 @@ impl JoinedCatalog {
         }
         extend(&mut all.dataset.labels, source, &added.dataset.labels);
         extend(&mut all.dataset.duration_units, source, &added.dataset.duration_units);
+        extend(&mut all.dataset.file_gaps, source, &added.dataset.file_gaps);
         extend(&mut all.dataset.units, source, &added.dataset.units);
         extend(&mut all.variable_attributes, source, &added.variable_attributes);
         extend(&mut all.coordinates, source, &added.coordinates);

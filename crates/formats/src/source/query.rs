@@ -9,8 +9,8 @@ use std::{
 use gridshift_plan::{
     AbsentChunks, ChunkSize, GroupKey, Literal, LogicalPlan,
     operator::{
-        Aggregate, Change, CoordinateLabels, ExtraBytes, OldResult, Operator, Relabel, Scan,
-        Selector,
+        Aggregate, Change, CoordinateLabels, ExtraBytes, Irregularity, OldResult, Operator,
+        Relabel, Scan, Selector,
     },
     pins_coordinates,
 };
@@ -41,6 +41,10 @@ pub struct CatalogQuery {
     pub fills_absent_chunks: bool,
     /// The sources whose extra bytes the request calls padding. `None` is the job's own.
     pub padded_sources: BTreeSet<Option<String>>,
+    /// The sources whose files may leave gaps in time. `None` is the job's own.
+    pub sources_with_gaps: BTreeSet<Option<String>>,
+    /// The sources whose files may seem to cover the same periods. `None` is the job's own.
+    pub overlapping_sources: BTreeSet<Option<String>>,
     /// The sources that the request reads without calling them checked. `None` is the job's own.
     pub unchecked_sources: BTreeSet<Option<String>>,
     /// The other sources that are needed, each with its variables.
@@ -95,6 +99,16 @@ impl CatalogQuery {
     /// Whether bytes that the source's files do not account for are padding.
     pub fn has_padding(&self) -> bool {
         self.padded_sources.contains(&self.source)
+    }
+
+    /// Whether steps may be combined although some are missing between two of the source's files.
+    pub fn allows_time_gaps(&self) -> bool {
+        self.sources_with_gaps.contains(&self.source)
+    }
+
+    /// Whether the source's files are one series although their steps may cover the same periods.
+    pub fn allows_time_overlaps(&self) -> bool {
+        self.overlapping_sources.contains(&self.source)
     }
 
     /// Whether the source is refused if it is a result of a release with known wrong answers.
@@ -164,6 +178,8 @@ impl From<&LogicalPlan> for CatalogQuery {
             source: None,
             fills_absent_chunks: plan.operators().iter().any(fills),
             padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
+            sources_with_gaps: sources_where(|scan| scan.time_gaps == Irregularity::Allow),
+            overlapping_sources: sources_where(|scan| scan.time_overlaps == Irregularity::Allow),
             unchecked_sources: sources_where(|scan| scan.old_result == OldResult::Error),
             label_operands: label_operands.collect(),
             other_sources: plan.other_sources().into_iter().map(in_source).collect(),

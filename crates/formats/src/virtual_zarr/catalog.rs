@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::Region;
+use gridshift_grid::{Labels, Region};
 use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
 
@@ -65,6 +65,22 @@ impl VirtualCatalog {
         targets.store.left_out.iter().for_each(|(name, fault)| schema.add_faulty(name, fault));
         schema.note_order(&targets.store.order);
         Ok(Self { zarr, schema, copied, copied_from, location: location.clone(), targets })
+    }
+
+    /// Notes the gaps in the variables' dates, for a set of files of which any step may begin one.
+    pub fn note_file_gaps(&mut self) {
+        let dataset = &mut self.schema.dataset;
+        for (dim, labels) in &dataset.labels {
+            let Labels::Times(times) = labels else { continue };
+            let gaps: Arc<[_]> = times
+                .file_gaps(1..times.count(), |_| format!("in the files of {}", self.location))
+                .into();
+            let along = dataset
+                .variables
+                .iter()
+                .filter(|(_, variable)| !gaps.is_empty() && variable.dims.contains(dim));
+            dataset.file_gaps.extend(along.map(|(name, _)| (name.clone(), Arc::clone(&gaps))));
+        }
     }
 }
 

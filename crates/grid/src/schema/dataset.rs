@@ -1,8 +1,8 @@
 //! Variables and their coordinates, in any storage format.
 
-use std::{cmp::Ordering, collections::BTreeMap, ops::Range};
+use std::{cmp::Ordering, collections::BTreeMap, ops::Range, sync::Arc};
 
-use crate::{AxisChunks, Encoding, IndexMap, Integers, Times, index::length};
+use crate::{AxisChunks, Encoding, FileGap, IndexMap, Integers, Times, index::length};
 
 /// The metadata of a source.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -19,6 +19,9 @@ pub struct Dataset {
     pub units: BTreeMap<String, String>,
     /// The variables that are joined from others. Only their dimensions and their shapes count.
     pub concatenations: BTreeMap<String, Concatenated>,
+    /// The gaps in time between the files of each variable, unless the request allows those. The parts of a
+    /// concatenated variable have all of its gaps.
+    pub file_gaps: BTreeMap<String, Arc<[FileGap]>>,
 }
 
 /// A variable whose elements are those of other variables, one after another.

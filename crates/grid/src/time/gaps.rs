@@ -8,11 +8,11 @@ use super::{DAY, Times, day_of};
 use crate::{Labels, Period};
 
 /// The distances of neighbours, in steps. Months, dekads and pentads vary by less.
-const NEIGHBOURS: Range<f64> = 0.75..1.25;
+pub(super) const NEIGHBOURS: Range<f64> = 0.75..1.25;
 /// By how much the distances of a stride may differ, in steps. Dates that are stored as floats are rounded.
 const STRIDE_TOLERANCE: f64 = 1e-3;
 /// The least distance across a missing step, in steps. From 1 January to 1 March is 59/31.
-const MIN_GAP: f64 = 1.75;
+pub(super) const MIN_GAP: f64 = 1.75;
 /// The days that a series of 365 days a year leaves out of a leap year, counted from 0: 29 February,
 /// or in Daymet 31 December.
 const LEAP_DAYS: [i64; 2] = [59, 365];

@@ -5,6 +5,7 @@
 mod calendar;
 mod component;
 mod epoch;
+mod file_gaps;
 mod frequency;
 mod gaps;
 mod parse;
@@ -24,6 +25,7 @@ use self::{
 };
 pub use self::{
     component::DateComponent,
+    file_gaps::FileGap,
     frequency::{Anchor, Frequency, Seconds},
     period::Period,
     resample::{PeriodLabels, Resampling, Side, TimeOrigin},

@@ -40,12 +40,14 @@ use crate::{
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 /// The fields of operators that change no value, or whose effect is hashed in another way.
-const UNHASHED_FIELDS: [&str; 14] = [
+const UNHASHED_FIELDS: [&str; 16] = [
     "input",
     "inputs",
     "variables",
     "absent_chunks",
     "old_result",
+    "time_gaps",
+    "time_overlaps",
     "units",
     "pinned",
     "attributes",

@@ -107,6 +107,12 @@ pub struct Scan {
     /// Whether the source may be a result of a release with known wrong answers.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub old_result: OldResult,
+    /// Whether steps may be combined although some are missing between two files.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub time_gaps: Irregularity,
+    /// Whether files are joined although their steps may cover the same periods.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub time_overlaps: Irregularity,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).
@@ -139,6 +145,17 @@ keyword_enum! {
         #[default]
         Error = "error",
         Checked = "checked",
+    }
+}
+
+keyword_enum! {
+    /// Whether an irregularity in the times of a set of files is refused, or the user knows that it is
+    /// meant (journals 2407 and 2415).
+    #[derive(Default)]
+    Irregularity as "way to treat irregular times" {
+        #[default]
+        Error = "error",
+        Allow = "allow",
     }
 }
 

@@ -15,6 +15,7 @@ mod concat;
 mod cut;
 mod dependencies;
 mod explain;
+mod file_gaps;
 mod groupings;
 mod identity;
 mod input;
@@ -145,6 +146,7 @@ impl PhysicalPlan {
     ) -> Result<Self, InvalidRequest> {
         let (mut graph, result) = bound::bind(dataset, logical, is_for_updates)?;
         bound::parts::find(&mut graph, result.arrays.iter().map(|written| written.node));
+        file_gaps::check(&graph, logical, result.arrays.iter().map(|written| written.node))?;
         let (stages, firsts) = match stages_of(&graph, logical, &result) {
             // A part has other chunks than its whole, and so may pass a limit that the whole does not.
             Err(_) if !graph.parts.is_empty() => {

@@ -1,0 +1,246 @@
+//! Finding the steps that a series lacks between two of its files (journal 2407).
+//!
+//! A gap that the whole series has in each day, week, month or year is no missing file: an archive may
+//! hold only summers, or only the hours of daylight.
+
+use std::{cell::OnceCell, collections::BTreeSet, ops::Range};
+
+use super::{
+    CalendarNanos, DAY, MICROSECOND, MINUTE, Period, RawTimes, SECOND, TimeValues, Times, day_of,
+    gaps::{MIN_GAP, NEIGHBOURS},
+};
+
+/// The step beside a gap is the median of so many distances, since an archive may change its frequency.
+const DISTANCES_PER_SIDE: usize = 5;
+/// The days from 1 January to 29 February.
+const LEAP_DAY: CalendarNanos = 59 * DAY;
+
+/// Steps that are missing between two files.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FileGap {
+    /// The last step before the gap, the first and the last that are missing, and the first after it.
+    pub dates: Times,
+    /// Where the gap lies, in words.
+    pub place: String,
+}
+
+/// A period of which an archive may hold the same part each time.
+#[derive(Clone, Copy, PartialEq)]
+enum Cycle {
+    Day,
+    Week,
+    Month,
+    /// A year, whose parts begin on the same date each time.
+    YearByDate,
+    /// A year, whose parts begin on the same day of the year each time.
+    YearByDay,
+}
+
+impl Cycle {
+    const ALL: [Self; 5] = [Self::Day, Self::Week, Self::Month, Self::YearByDate, Self::YearByDay];
+
+    /// The cycle's least and greatest length.
+    fn lengths(self) -> [CalendarNanos; 2] {
+        let days = match self {
+            Self::Day => [1, 1],
+            Self::Week => [7, 7],
+            Self::Month => [28, 31],
+            Self::YearByDate | Self::YearByDay => [360, 366],
+        };
+        days.map(|days| days * DAY)
+    }
+}
+
+impl Times {
+    /// The gaps before those of the ascending times at which a file `starts`. `place` describes the one
+    /// before an index. A series that is mostly uneven has no step, and so no gaps.
+    pub fn file_gaps(
+        &self,
+        starts: impl Iterator<Item = u64>,
+        place: impl Fn(u64) -> String,
+    ) -> Vec<FileGap> {
+        let (phases, is_even) = (Cycle::ALL.map(|_| OnceCell::new()), OnceCell::new());
+        let (mut gaps, mut earlier_start) = (Vec::new(), 0);
+        for index in starts {
+            let file = std::mem::replace(&mut earlier_start, index)..index;
+            let Some(step) = self.step_beside(index) else { continue };
+            let recurs = |(cycle, phases): (Cycle, &OnceCell<BTreeSet<_>>)| {
+                let all = || (0..self.count()).map(|at| self.phase(cycle, at)).collect();
+                self.may_recur(cycle, &file, step)
+                    && self.is_never_filled(cycle, phases.get_or_init(all), index, step)
+            };
+            if self.distance_to(index) as f64 >= MIN_GAP * step as f64
+                && *is_even.get_or_init(|| self.is_mostly_even())
+                && !Cycle::ALL.into_iter().zip(&phases).any(recurs)
+            {
+                gaps.push(FileGap { dates: self.ends_of_gap(index, step), place: place(index) });
+            }
+        }
+        gaps
+    }
+
+    fn distance_to(&self, index: u64) -> CalendarNanos {
+        self.instant(index) - self.instant(index - 1)
+    }
+
+    /// The median of the distances to the times at `indices`, or of two medians the shorter.
+    fn median_distance(&self, indices: impl Iterator<Item = u64>) -> Option<CalendarNanos> {
+        let mut all: Vec<_> = indices.map(|index| self.distance_to(index)).collect();
+        let middle = all.len().checked_sub(1)? / 2;
+        Some(*all.select_nth_unstable(middle).1)
+    }
+
+    /// The longer of the steps before and after the distance to `index`.
+    fn step_beside(&self, index: u64) -> Option<CalendarNanos> {
+        let before = self.median_distance((1..index).rev().take(DISTANCES_PER_SIDE));
+        before.max(self.median_distance((index + 1..self.count()).take(DISTANCES_PER_SIDE)))
+    }
+
+    fn is_mostly_even(&self) -> bool {
+        let step = self.median_distance(1..self.count()).unwrap_or(1) as f64;
+        let is_next = |index: &u64| NEIGHBOURS.contains(&(self.distance_to(*index) as f64 / step));
+        2 * (1..self.count()).filter(is_next).count() as u64 >= self.count() - 1
+    }
+
+    /// How far into its `cycle` the time at `index` lies.
+    fn phase(&self, cycle: Cycle, index: u64) -> CalendarNanos {
+        let instant = self.instant(index);
+        let number = |period| self.calendar.period_of(period, day_of(instant));
+        let into = |period| instant - self.start_of(period, number(period));
+        match cycle {
+            Cycle::Day | Cycle::Week => instant.rem_euclid(cycle.lengths()[1]),
+            Cycle::Month => into(Period::Month),
+            Cycle::YearByDate
+                if into(Period::Year) >= LEAP_DAY
+                    && self.periods_within(Period::Year, number(Period::Year), Period::Day)
+                        == 366 =>
+            {
+                into(Period::Year) - DAY
+            }
+            Cycle::YearByDate | Cycle::YearByDay => into(Period::Year),
+        }
+    }
+
+    /// Whether the series can show that the gap after the times of `file` comes in each `cycle`: it reaches
+    /// across the gap's place in another cycle, or up to that place if the gap is long.
+    fn may_recur(&self, cycle: Cycle, file: &Range<u64>, step: CalendarNanos) -> bool {
+        let ([shortest, longest], distance) = (cycle.lengths(), self.distance_to(file.end));
+        let [first, before, after, last] =
+            [0, file.end - 1, file.end, self.count() - 1].map(|at| self.instant(at));
+        let is_long = 3 * distance >= shortest && cycle != Cycle::Week;
+        let reach = (before - first).max(last - after) + if is_long { distance } else { 0 };
+        // Some archives leave a day out of each leap year. But where a file is a day, a file is missing.
+        let may_be_leap_day = || {
+            let is_on_leap_day = |at| self.period_label(Period::Day, at).ends_with("02-29");
+            let is_in_february = self.period_label(Period::Month, file.end - 1).ends_with("-02");
+            before - self.instant(file.start) >= DAY
+                && !(is_in_february && (0..self.count()).any(is_on_leap_day))
+        };
+        distance <= longest
+            && reach + step / 2 >= shortest
+            && match cycle {
+                Cycle::Day | Cycle::Week => true,
+                Cycle::Month => is_long,
+                Cycle::YearByDate | Cycle::YearByDay => {
+                    distance > DAY + step * 3 / 2 || may_be_leap_day()
+                }
+            }
+    }
+
+    /// Whether none of the series' `phases` lies in the part of `cycle` that the gap before `index` takes.
+    fn is_never_filled(
+        &self,
+        cycle: Cycle,
+        phases: &BTreeSet<CalendarNanos>,
+        index: u64,
+        step: CalendarNanos,
+    ) -> bool {
+        let (length, [from, to]) =
+            (cycle.lengths()[1], [index - 1, index].map(|at| self.phase(cycle, at)));
+        let (start, end) = (from + step / 2, to - step / 2 + if to <= from { length } else { 0 });
+        [0, length]
+            .iter()
+            .all(|turn| phases.range(start - turn..).next().is_none_or(|phase| *phase > end - turn))
+    }
+
+    /// The [`FileGap::dates`] of the gap before `index`.
+    fn ends_of_gap(&self, index: u64, step: CalendarNanos) -> Self {
+        let months = ((step + 15 * DAY) * 12 / (365 * DAY)) as i64;
+        let beside = |instant: CalendarNanos, direction: i64| {
+            if step < 28 * DAY {
+                return instant + step * CalendarNanos::from(direction);
+            }
+            let month = self.calendar.period_of(Period::Month, day_of(instant));
+            let into_month = (instant - self.start_of(Period::Month, month)).min(27 * DAY);
+            self.start_of(Period::Month, month + direction * months) + into_month
+        };
+        let [before, after] = [index - 1, index].map(|at| self.instant(at));
+        let mut all = [before, beside(before, 1), beside(after, -1), after];
+        all.sort_unstable();
+        // A time that was stored as a float may lie just before the midnight that it stands for.
+        let unit = if step >= MINUTE { SECOND } else { MICROSECOND };
+        let epoch = before - before.rem_euclid(unit);
+        let raw =
+            RawTimes::Ints(all.map(|instant| ((instant - epoch + unit / 2) / unit) as i64).into());
+        Self { raw: TimeValues::new(raw), epoch, unit, ..*self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The missing stretches among steps of so many `hours` in 2003 to 2005, of which those are there whose
+    /// labels `is_kept`. A file holds the labels that begin with the same `file_letters`.
+    fn missing(hours: usize, file_letters: usize, is_kept: impl Fn(&str) -> bool) -> Vec<String> {
+        let raw = RawTimes::Ints((0..1096 * 24).step_by(hours).collect());
+        let all = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
+        let kept = all.take((0..all.count()).filter(|&at| is_kept(&all.label(at))));
+        let file = |at| kept.label(at)[..file_letters].to_owned();
+        let gaps = kept
+            .file_gaps((1..kept.count()).filter(|&at| file(at) != file(at - 1)), |_| String::new());
+        gaps.iter()
+            .map(|gap| format!("{}..{}", &gap.dates.label(1)[..13], &gap.dates.label(2)[..13]))
+            .collect()
+    }
+
+    fn is_summer(label: &str) -> bool {
+        ("06".."09").contains(&&label[5..7])
+    }
+
+    #[test]
+    fn an_archive_may_hold_the_same_part_of_each_cycle() {
+        let parts: [fn(&str) -> bool; 7] = [
+            is_summer,
+            |label| is_summer(label) && label < "2004-07",
+            |label| is_summer(label) && &label[8..13] == "01 00",
+            |label| !("03".."12").contains(&&label[5..7]),
+            |label| is_summer(label) && ("06"..="18").contains(&&label[11..13]),
+            |label| &label[8..10] < "04",
+            |label| !label.contains("02-29"),
+        ];
+        for (number, is_kept) in parts.into_iter().enumerate() {
+            assert_eq!(missing(3, if number < 6 { 13 } else { 7 }, is_kept), [""; 0], "{number}");
+        }
+    }
+
+    #[test]
+    fn a_file_is_missed_wherever_it_lies() {
+        for day in ["2003-01-02", "2004-02-29", "2004-12-31", "2005-07-31", "2005-12-30"] {
+            assert_eq!(
+                missing(24, 10, |label| !label.starts_with(day)),
+                [format!("{day} 00..{day} 00")]
+            );
+        }
+        let june = ["2004-06-01 00..2004-06-30 21"];
+        assert_eq!(missing(3, 7, |label| !label.starts_with("2004-06")), june);
+        assert_eq!(missing(3, 7, |label| label.starts_with("2004") && &label[5..7] != "06"), june);
+        assert_eq!(
+            missing(3, 7, |label| is_summer(label) && !label.starts_with("2004-06")).len(),
+            1
+        );
+        assert_eq!(missing(3, 4, |label| is_summer(label) && !label.starts_with("2004")).len(), 1);
+        let months = missing(24, 7, |label| &label[8..10] == "01" && !label.starts_with("2004-01"));
+        assert_eq!(months, ["2004-01-01 00..2004-01-01 00"]);
+    }
+}

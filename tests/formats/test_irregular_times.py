@@ -1,0 +1,141 @@
+"""No missing file lowers a sum unnoticed, and no period counts twice."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+from support.data.archives import weather
+from support.data.grib import write_grib
+from support.data.netcdf import write_files
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+ONES = xr.ones_like(weather(1095, (2, 2), "2001-01-01"))
+HOUR = pd.Timedelta("1h")
+
+
+def quarters(folder, is_kept, suffix="nc"):
+    folder.mkdir(exist_ok=True)
+    for start, part in ONES.resample(time="QS"):
+        path = folder / f"{str(start)[:7]}.{suffix}"
+        if is_kept(path.stem) and suffix == "grib":
+            write_grib(part["t2m"], path)
+        elif is_kept(path.stem):
+            (part.to_netcdf if suffix == "nc" else part.to_zarr)(path)
+    return folder
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr", pytest.param("grib", marks=pytest.mark.recent)])
+def test_a_sum_across_a_missing_file_needs_an_option(tmp_path, cluster, suffix):
+    folder = quarters(tmp_path / "in", lambda name: name != "2002-07", suffix)
+    request = (folder, tmp_path / "out", "--by=year", "--reduce=sum")
+    error = cluster.run(*request, status=2)["error"]
+    assert all(words in error for words in ("2002-06-30", "2002-10-01", "--time-gaps allow"))
+    cluster.run(*request, "--time-gaps=allow")
+    assert gridshift.open(tmp_path / "out")["t2m"].values[:, 0, 0].tolist() == [365, 273, 365]
+
+
+@pytest.mark.parametrize("lost", ["2002-01", "2002-04", "2002-10"])
+def test_only_requests_that_would_hide_the_gap_are_refused(tmp_path, lost):
+    t2m = gridshift.source(quarters(tmp_path, lambda name: name != lost))["t2m"]
+    yearly = t2m.resample(time="YS").sum()
+    for request in (
+        t2m.sel(time="2002").sum("time"),
+        yearly.isel(time=[1]),
+        t2m.resample(time="MS").max().resample(time="YS").sum().isel(time=1),
+        (t2m * 2).mean("lat").groupby("time.month").sum(),
+        t2m.rolling(time=3).mean(),
+    ):
+        with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+            request.compute()
+    for year in ("2001", "2003"):
+        assert (t2m.sel(time=year).sum("time").compute() == 365).all()
+        assert (yearly.sel(time=year).compute() == 365).all()
+    steps = t2m.mean("lat").compute().sizes["time"]
+    allowed = gridshift.source(tmp_path, time_gaps="allow")["t2m"]
+    assert (allowed.sum("time").compute() == steps).all()
+
+
+def test_files_that_are_opened_one_by_one_are_missed_too(tmp_path):
+    files = quarters(tmp_path, lambda name: name < "2002" and name != "2001-04") / "*.nc"
+    options = {"preprocess": lambda data: data.isel(lat=0)}
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        gridshift.open_mfdataset(files, **options)
+    assert gridshift.open_mfdataset(files, **options, time_gaps="allow").sizes["time"] == 274
+
+
+def test_an_archive_of_summers_lacks_no_file(tmp_path):
+    t2m = gridshift.source(quarters(tmp_path, lambda name: name.endswith("07")))["t2m"]
+    assert (t2m.resample(time="YS").sum().compute() == 92).all()
+
+
+def series(stamps, bounds=None, methods=None) -> xr.Dataset:
+    data = ONES.isel(time=slice(len(stamps))).assign_coords(time=stamps).copy(deep=True)
+    data["time"].encoding["units"] = "minutes since 2000-01-01"
+    data["t2m"].attrs |= {"cell_methods": methods} if methods else {}
+    if bounds:
+        data["time_bnds"] = ("time", "side"), np.stack(bounds, 1)
+        data["time"].attrs["bounds"] = "time_bnds"
+    return data
+
+
+def each_step(*sets: xr.Dataset) -> list[xr.Dataset]:
+    return [data.isel(time=[at]) for data in sets for at in range(data.sizes["time"])]
+
+
+def dates(start: str, count: int, freq="D"):
+    return pd.date_range(start, periods=count, freq=freq)
+
+
+def months(start: str, stamp: float, has_bounds=True) -> xr.Dataset:
+    edges = dates(start, 4, "MS")
+    starts, ends = edges[:-1], edges[1:]
+    return series(starts + (ends - starts) * stamp, (starts, ends) if has_bounds else None)
+
+
+DAYS, QUARTER_DAYS = dates("2001", 4), dates("2001", 4, "6h")
+LATER = DAYS + 96 * HOUR
+OVERLAPPING = {
+    "one month by its bounds": [months("2005-10", 0), months("2005-12", 1)],
+    "one month without bounds": [months("2005-10", 0, False), months("2005-12", 0.5, False)],
+    "a month's first and last day": [
+        series(dates("2005-10", 3, "MS")),
+        series(dates("2005-12", 3, "ME")),
+    ],
+    "bounds in one file": [months("2005-10", 0), series(dates("2005-12-20", 3))],
+    "shifted bounds": each_step(
+        series(DAYS, (DAYS, DAYS + 24 * HOUR)),
+        series(DAYS + 12 * HOUR, (DAYS + HOUR, DAYS + 25 * HOUR)),
+    ),
+    "two means a day": each_step(series(dates("2001", 8, "12h"), methods="time: mean")),
+    "two sets by name": each_step(series(QUARTER_DAYS), series(QUARTER_DAYS + 3 * HOUR)),
+}
+SOUND = {
+    "other stamps": [months("2005-10", 0.5), months("2006-01", 0)],
+    "running means": [series(at, (at - 48 * HOUR, at + 48 * HOUR)) for at in (DAYS, LATER)],
+    "daily means": each_step(series(dates("2001", 12), methods="time: mean")),
+    "two analyses a day": each_step(series(dates("2001", 8, "12h"))),
+    "a higher frequency": [series(DAYS), series(QUARTER_DAYS + 96 * HOUR)],
+    "a lower frequency": [series(QUARTER_DAYS), series(DAYS + 24 * HOUR)],
+    "composites": [series(dates(year, 46, "8D")) for year in ("2001", "2002")],
+}
+
+
+def check_each_step_counts(files, source):
+    steps = sum(data.sizes["time"] for data in files)
+    assert (source["t2m"].sum("time").compute() == steps).all()
+
+
+@pytest.mark.parametrize("case", OVERLAPPING)
+def test_steps_that_may_be_one_period_need_an_option(tmp_path, case):
+    write_files(tmp_path, OVERLAPPING[case])
+    with pytest.raises(gridshift.RequestRefused, match='time_overlaps="allow"'):
+        gridshift.source(tmp_path)
+    check_each_step_counts(OVERLAPPING[case], gridshift.source(tmp_path, time_overlaps="allow"))
+
+
+@pytest.mark.parametrize("case", SOUND)
+def test_one_series_needs_no_option(tmp_path, case):
+    check_each_step_counts(SOUND[case], gridshift.source(write_files(tmp_path, SOUND[case])))
