@@ -208,11 +208,11 @@ def with_scalars(tmp_path, form):
 def test_variables_without_dimensions_are_kept(cluster, tmp_path, form):
     data, source = with_scalars(tmp_path, form)
     for name, option in (("copy", "--chunks=time=7"), ("mean", "--reduce=mean")):
-        cluster.run(source, tmp_path / name, option)
+        cluster.run(source, tmp_path / name, option, "--time-gaps=allow")
         stored = xr.open_zarr(tmp_path / name).load()
         for scalar in ("P0", "crs"):
             xr.testing.assert_identical(stored[scalar], data[scalar])
-    lazy = gridshift.source(source)
+    lazy = gridshift.source(source, time_gaps="allow")
     xr.testing.assert_allclose(
         lazy.mean("time").compute(cluster=cluster.location), data.mean("time")
     )
@@ -255,7 +255,7 @@ def test_a_computed_dataset_keeps_its_grid_mapping(cluster, tmp_path, program):
 def test_a_variable_without_dimensions_that_files_disagree_about_is_refused(cluster, tmp_path):
     for year in ("2000", "2001"):
         DS.sel(time=year).assign(P0=float(year)).to_netcdf(tmp_path / f"{year}.nc")
-    lazy = gridshift.source(str(tmp_path / "*.nc"))
+    lazy = gridshift.source(str(tmp_path / "*.nc"), time_gaps="allow")
     with pytest.raises(gridshift.RequestRefused, match=r"P0 in .* different values"):
         lazy.mean("time").plan()
     lazy.drop_vars("P0").mean("time").plan()

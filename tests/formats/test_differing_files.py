@@ -195,3 +195,18 @@ def test_compat_override_takes_a_static_variable_from_the_first_file(tmp_path):
     options = {"data_vars": "minimal", "coords": "minimal", "compat": "override"}
     found = gridshift.open_mfdataset(write_files(tmp_path, files) / "*.nc", **options)
     np.testing.assert_array_equal(found["land"].compute(), files[0]["land"])
+
+
+def test_lone_times_that_single_precision_hardly_tells_apart_are_no_repeats(tmp_path):
+    data = xr.zeros_like(weather(6, (2, 2), freq="10min"))
+    data["time"].encoding = {"units": "hours since 1900-01-01", "dtype": "f4"}
+    assert join(tmp_path, [data.isel(time=[at]) for at in range(6)]).sizes["time"] == 6
+
+
+def test_a_restart_may_count_anew_and_name_a_geographic_system(tmp_path):
+    data = weather(5, (2, 2))
+    files = [
+        data.isel(time=at).assign_coords(n=("time", [0, 1, 2])) for at in ([0, 1, 2], [2, 3, 4])
+    ]
+    files[0].coords["crs"] = (), 0, {"spatial_ref": 'GEOGCS["WGS 84"]'}
+    xr.testing.assert_equal(join(tmp_path, files), data.assign_coords(n=("time", [0, 1, 2, 1, 2])))

@@ -108,3 +108,9 @@ def test_an_archive_in_a_folder_is_passed_over_only_if_it_was_unpacked_there(tmp
     last.unlink()
     with pytest.raises(gridshift.RequestRefused, match=archive):
         gridshift.source(tmp_path)
+
+
+def test_a_namesake_of_its_member_does_not_make_a_zip_file_unpacked(tmp_path):
+    pack(tmp_path / "b.zip", write(tmp_path / "elsewhere", "a.nc", "data.nc") / "data.nc")
+    with pytest.raises(gridshift.RequestRefused, match=r"b\.zip"):
+        gridshift.source(write(tmp_path, "data.nc"))

@@ -6,6 +6,7 @@
 use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
 
 use super::{
+    MAX_REPEATED_BYTES,
     blocks::FileBlocks,
     format::{FileFormat, has_extension, is_named_as_data, is_named_as_store, without_compression},
     glob::Matches,
@@ -60,17 +61,33 @@ pub(crate) async fn in_folder(
     Ok(Some(Named::Stores(Matches { objects, files, folders }.members(""))))
 }
 
-/// Whether the zip file `key` holds a Zarr store, or a file of data for which no namesake `is_there`.
+/// Whether the zip file `key` holds a Zarr store, or a file of data of which no copy `is_there`. Only
+/// [`MAX_REPEATED_BYTES`] are compared.
 async fn has_other_data(
     objects: &ObjectReader,
     key: &str,
     is_there: impl Fn(&str) -> bool,
 ) -> Result<bool> {
-    let members = zip::members(&FileBlocks::open(objects, key).await?).await?;
-    let is_other = |member: &zip::Member| {
-        let (outermost, own) = (member.name.split('/').next(), member.name.rsplit('/').next());
-        is_document(&member.name) && !outermost.is_some_and(&is_there)
-            || member.is_visible() && is_named_as_data(&member.name) && !own.is_some_and(&is_there)
+    let Some(members) = zip::members(&FileBlocks::open(objects, key).await?).await? else {
+        return Ok(true);
     };
-    Ok(members.is_none_or(|members| members.iter().any(is_other)))
+    if members.iter().any(|member| is_document(&member.name)) {
+        return Ok(true);
+    }
+    let mut compared_bytes = 0;
+    for member in members {
+        let name = member.name.rsplit('/').next().unwrap_or_default();
+        if !member.is_visible() || !is_named_as_data(name) {
+            continue;
+        }
+        if !is_there(name) {
+            return Ok(true);
+        }
+        let copy = FileBlocks::open(objects, name).await?;
+        compared_bytes += copy.len();
+        if compared_bytes > MAX_REPEATED_BYTES || !member.is_unpacked_as(&copy).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

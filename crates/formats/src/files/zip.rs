@@ -34,6 +34,7 @@ pub(crate) struct Member {
     pub name: String,
     header: u64,
     len: u64,
+    unpacked_len: u64,
     is_stored: bool,
     /// The CRC-32 of the member's contents.
     pub checksum: u32,
@@ -65,14 +66,14 @@ pub(crate) async fn members(file: &Arc<FileBlocks>) -> Result<Option<Vec<Member>
             let name = String::from_utf8_lossy(entry.file_path().as_ref()).replace('\\', "/");
             let (name, len) =
                 (name.trim_start_matches("./").to_owned(), entry.compressed_size_hint());
+            let unpacked_len = entry.uncompressed_size_hint();
             // Encryption adds to a member's length.
-            let is_stored = entry.compression_method() == CompressionMethod::STORE
-                && len == entry.uncompressed_size_hint();
+            let is_stored =
+                entry.compression_method() == CompressionMethod::STORE && len == unpacked_len;
             let (header, checksum) = (entry.local_header_offset(), entry.crc32());
-            members.extend(
-                (!entry.is_dir())
-                    .then(|| (name.clone(), Member { name, header, len, is_stored, checksum })),
-            );
+            members.extend((!entry.is_dir()).then(|| {
+                (name.clone(), Member { name, header, len, unpacked_len, is_stored, checksum })
+            }));
             count += 1;
         }
         if count < archive.entries_hint() {
@@ -137,14 +138,24 @@ impl Member {
 
     /// Like [`Self::bytes`], but reads them, and fails unless they have the member's checksum (journal 2420).
     pub async fn checked_bytes(&self, file: &FileBlocks) -> Result<Range<u64>> {
-        let (bytes, mut digest) = (self.bytes(file).await?, Digest::new(Crc32IsoHdlc));
+        let bytes = self.bytes(file).await?;
+        self.check(file, self.has_checksum_of(file, bytes.clone()).await?).map(|()| bytes)
+    }
+
+    /// Whether `copy` is this member, unpacked.
+    pub async fn is_unpacked_as(&self, copy: &FileBlocks) -> Result<bool> {
+        Ok(copy.len() == self.unpacked_len && self.has_checksum_of(copy, 0..copy.len()).await?)
+    }
+
+    async fn has_checksum_of(&self, file: &FileBlocks, bytes: Range<u64>) -> Result<bool> {
+        let mut digest = Digest::new(Crc32IsoHdlc);
         let starts = stream::iter(bytes.clone().step_by(CHECKED_RANGE_BYTES as usize));
         let read = |start: u64| file.read(start..bytes.end.min(start + CHECKED_RANGE_BYTES));
         let mut ranges = starts.map(read).buffered(CONCURRENT_CHECKED_RANGES);
         while let Some(range) = ranges.try_next().await? {
             digest.update(&range);
         }
-        self.check(file, digest.finalize() == u64::from(self.checksum)).map(|()| bytes.clone())
+        Ok(digest.finalize() == u64::from(self.checksum))
     }
 
     /// The member's contents, if they have its checksum.

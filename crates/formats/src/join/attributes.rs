@@ -101,8 +101,8 @@ fn statements(key: &str, value: &Value) -> BTreeMap<String, Vec<String>> {
     }
     let text = value.as_str().map_or_else(|| value.to_string(), String::from).to_lowercase();
     let words = text.split(|letter: char| letter.is_whitespace() || "[],\"".contains(letter));
-    // cfgrib writes `unknown` for what it does not know.
-    let words: Vec<_> = (words.filter(|word| !["", "unknown"].contains(word)))
+    // Writers put `unknown` for what they do not know.
+    let words: Vec<_> = (words.filter(|word| !word.is_empty() && !text.ends_with("unknown")))
         .map(|word| word.parse::<f64>().map_or_else(|_| word.into(), |number| number.to_string()))
         .collect();
     (!words.is_empty()).then(|| (String::new(), words)).into_iter().collect()

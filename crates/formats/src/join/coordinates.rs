@@ -115,6 +115,7 @@ impl<'a> Joined<'a> {
         found.coordinate.dims.is_empty()
             && !is_only_member
             && !holder.is_grid_mapping(name)
+            && !projections::is_geographic(&found.coordinate.attributes)
             && coordinate_names(&holder.variable.attributes).any(|own| own == name)
     }
 
@@ -190,10 +191,9 @@ impl<'a> Joined<'a> {
         // How a repeated step was made, as `expver` says, comes with its values: from the first file.
         let is_of_steps = axes.iter().any(|axis| axis.is_time)
             && self.bounded_by(name).is_none()
-            && self
-                .each(name)
-                .take(1)
-                .any(|(_, found)| equality::may_change_with_time(name, found));
+            && self.each(name).take(1).any(|(_, found)| {
+                found.coordinate.dims.len() < 2 || equality::may_change_with_time(name, found)
+            });
         let may_differ = |[ours, theirs]: [usize; 2]| {
             let is_shared =
                 |axis: &JoinedAxis| axis.is_time || axis.places[ours] == axis.places[theirs];

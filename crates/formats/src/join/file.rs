@@ -325,15 +325,18 @@ impl FileCoordinate {
     }
 
     /// The most by which storing them as floats may have moved the [instants](Self::instants). It is
-    /// far less than their shortest distance.
+    /// far less than their shortest distance. A lone instant shows none, and gets at most a millisecond.
     pub(super) fn rounding_nanos(&self) -> i128 {
         let is_single = matches!(self.values, Values::Numbers(Dtype::F32, _));
         let rounding = self.times().map_or(0, |times| times.rounding_nanos(is_single));
         let instants = if rounding > 0 { self.instants() } else { Vec::new() };
         let distances = instants.windows(2).map(|pair| (pair[1] - pair[0]).abs());
-        distances
-            .filter(|distance| *distance > 0)
-            .fold(rounding, |most, distance| most.min(distance / 8))
+        rounding.min(
+            distances
+                .filter(|distance| *distance > 0)
+                .min()
+                .map_or(1_000_000, |shortest| shortest / 8),
+        )
     }
 
     /// The first of the [instants](Self::instants).

@@ -38,6 +38,10 @@ pub(super) fn differ(ours: &Attributes, theirs: &Attributes) -> bool {
 /// Whether a grid mapping says no more than that the coordinates are latitudes and longitudes.
 pub(super) fn is_geographic(attributes: &Attributes) -> bool {
     attributes.get("grid_mapping_name").is_some_and(|name| name == "latitude_longitude")
+        || PROJECTION_TEXTS
+            .iter()
+            .filter_map(|key| plain_text(attributes, key))
+            .any(|text| text.starts_with("geogc") || epsg_code(&text) == Some(4326))
 }
 
 /// Neither case nor spacing counts in WKT or in the code of an authority.
