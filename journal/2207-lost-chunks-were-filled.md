@@ -8,5 +8,6 @@
 
 **Fix.** A job that fills records a bitmap of the absent chunks. An update refuses a chunk that is absent and was not, also in a part that it no longer reads.
 Counts of valid values would have cost nothing, but cannot tell a loss from a mask, and an append hides one. So planning such a job lists its chunks, an update up to twice, in rounds of 15 s.
+A chunk can also go while the job waits or runs, so an update that fills and has computed anything is planned once more before its commit.
 
-**Test.** `test_a_chunk_that_was_there_is_not_filled` and `test_a_lost_chunk_of_one_store_among_several`.
+**Test.** `test_a_chunk_that_was_there_is_not_filled`, `test_a_chunk_that_is_lost_after_the_planning_is_not_filled` and `test_a_lost_chunk_of_one_store_among_several`.

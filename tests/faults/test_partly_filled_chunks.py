@@ -16,7 +16,7 @@ import gridshift as python_api
 from support import chunk_hashes, gridshift, wait_until
 from support.data.archives import weather, write
 from support.events import log_filter, read_events
-from support.faults import Held, Proxy
+from support.faults import Gate, Held, Proxy
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -162,6 +162,31 @@ def test_an_append_after_a_part_was_taken_from_a_result_that_is_gone(from_the_ca
             shutil.rmtree(entry.parent)
 
     assert not from_the_cache(slice(2, 4), append_and_evict)
+
+
+def test_an_append_after_an_update_has_kept_recent_inputs(new_cluster, s3, tmp_path):
+    def upload(value):
+        last = xr.Dataset({"last": ("t", [value])})
+        s3.upload(write(last, tmp_path / f"last-{value}", {}), url)
+
+    source, url = archive(tmp_path / "in"), f"{s3.bucket()}/last"
+    upload(1.0)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in s3.env.items():
+            patch.setenv(name, value)
+        first, last = python_api.source(source).t2m.max("lat"), python_api.source(url)["last"]
+        python_api.Dataset({"first": first, "last": last}).plan().save(tmp_path / "plan.json")
+    update = (source, tmp_path / "out", "--plan", tmp_path / "plan.json", "--update")
+    new_cluster(1, "--settle-time=1h", env=s3.env).run(*update)
+    upload(2.0)
+    with Gate(s3, rb"GET \S*/last/c/0 ") as gate:
+        nodes = new_cluster(1, "--settle-time=1h", env=gate.node_env())
+        job = nodes.submit(*update)
+        kept = nodes.status(job)["sub_shuffles"] - 1
+        wait_until(lambda: nodes.status(job)["sub_shuffles_committed"] == kept, "the keeping")
+        append(source)
+        gate.deliver()
+        assert nodes.wait(job)["sub_shuffles_reused"] == kept
 
 
 def test_an_append_during_each_attempt(s3, new_cluster, tmp_path):

@@ -1,6 +1,7 @@
 """An update drops only what its source could give again, and nothing that a user has added."""
 
 import contextlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -334,6 +335,40 @@ def test_what_is_added_while_an_update_computes_stays(s3, tmp_path, addition):
     result = xr.open_zarr(dest)
     assert np.all(result.mine == 1)
     assert result.sizes["time"] == (1 if addition == "array" else 4)
+
+
+def test_a_chunk_that_is_lost_after_the_planning_is_not_filled(new_cluster, s3, tmp_path):
+    source, dest = write(DATA, tmp_path / "in", {"time": 365}), f"{s3.bucket()}/out"
+    request = (source, dest, *YEARLY, "--absent-chunks=fill", "--update")
+    support.gridshift("run", *request, env=s3.env)
+    with Gate(s3, rb"PUT \S*/intent") as gate:
+        nodes = new_cluster(1, env=gate.node_env())
+        job = nodes.submit(*request)
+        (source / "t2m/c/0/0/0").unlink()
+        gate.deliver()
+        assert "lost chunks" in nodes.wait(job, status=1)["error"]
+    assert xr.open_zarr(s3.path(dest)).t2m.equals(DATA.t2m.resample(time="YS").max())
+
+
+@pytest.mark.xfail(reason="it passes for weights", raises=pytest.fail.Exception)
+def test_an_xarray_operand_along_time_alone_is_a_source_too(cluster, tmp_path):
+    t2m, index = stored(DATA, tmp_path / "in"), DATA.t2m.mean(["lat", "lon"])
+    update(cluster, dest := tmp_path / "out", t2m - index)
+    check_is_refused(cluster, dest, t2m - index[365:], "xarray operand")
+
+
+@pytest.mark.xfail(reason="the new documents are staged by then", raises=AssertionError)
+def test_an_attribute_that_is_set_during_the_last_step_stays(s3, tmp_path):
+    source, dest = write(DATA, tmp_path / "in", {"time": 365}), f"{s3.bucket()}/out"
+    command = ("run", str(source), dest, *YEARLY, "--update")
+    support.gridshift(*command, "--sel=time=2010", env=s3.env)
+    with Gate(s3, rb"(PUT|POST) \S*/out/t2m/c/") as gate:
+        gate.kill_sender(*command)
+    root = json.loads((s3.path(dest) / "zarr.json").read_text())
+    root["attributes"]["mine"] = 1
+    s3.client().put_object(Bucket=dest.split("/")[2], Key="out/zarr.json", Body=json.dumps(root))
+    support.gridshift(*command, env=s3.env)
+    assert "mine" in xr.open_zarr(s3.path(dest)).attrs
 
 
 def test_a_reset_branch_is_compared_with_its_own_sources(cluster, tmp_path):

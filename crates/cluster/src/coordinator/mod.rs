@@ -132,7 +132,12 @@ impl Coordinator {
             });
             let directory = Arc::new(JobDirectory::new(context.clone()));
             let (settle_time, local_cache) = (sharing.settle_time, worker.local_cache.clone());
-            let check = FinalCheck { context: context.clone(), worker, settle_time };
+            let check = FinalCheck {
+                context: context.clone(),
+                worker,
+                planner: planner.clone(),
+                settle_time,
+            };
             Self {
                 api: ClientApi::new(context.clone(), directory.clone(), planner.clone()),
                 finalizer: Arc::new(Finalizer::new(context.clone(), directory, check, on_job_end)),

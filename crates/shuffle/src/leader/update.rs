@@ -25,7 +25,15 @@ impl Inputs<'_> {
         let manifest = &mut earlier.manifest;
         // Files that were recent then are read to be compared. The next update need not do that again.
         let settled = match manifest.versions.recent {
-            Some(_) => Some(VersionDigest::of(&self.versions().await?, attempt.recent_since)),
+            Some(_) => {
+                let versions = self.versions().await?;
+                let elements = manifest.versions.partly_filled.map_or(0, |own| own.elements);
+                let partly_filled = self.record_partly_filled(&versions, elements).await;
+                Some(
+                    VersionDigest::of(&versions, attempt.recent_since)
+                        .with_partly_filled(partly_filled),
+                )
+            }
             None => None,
         };
         match self.check_committed(&manifest.summary()).await {

@@ -12,7 +12,7 @@ const RECENT: u64 = 1 << 63;
 /// That is not enough for a [recent](Self::is_recent) file. When one is read, its version also takes
 /// in a hash of its stored bytes.
 ///
-/// Manifests store versions. If they are made differently, raise [`RESULT_FORMAT`](crate::RESULT_FORMAT).
+/// Manifests store versions. If they are made differently, raise [`ANSWERS_VERSION`](crate::ANSWERS_VERSION).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 

@@ -19,6 +19,7 @@ use gridshift_shuffle::{Outcome, Recheck, WorkerContext};
 use gridshift_storage::{Claim, ManifestSummary, RecentSince};
 use tokio::time::{Instant, sleep};
 
+use super::Planner;
 use crate::{JobState, coordinator::context::CoordinatorContext};
 
 /// How many sub-shuffles of one job have their inputs looked up at once.
@@ -36,6 +37,7 @@ const REMOTE_CHECK_TIMEOUT: Duration = Duration::from_mins(1);
 pub(crate) struct FinalCheck {
     pub context: Arc<CoordinatorContext>,
     pub worker: Arc<WorkerContext>,
+    pub planner: Arc<Planner>,
     pub settle_time: Duration,
 }
 
@@ -53,7 +55,10 @@ impl FinalCheck {
         let turn = AtomicUsize::default();
         let check = |number: usize| self.check(job, &manifests[number], &turn);
         let checks = stream::iter(0..manifests.len()).map(check);
-        checks.buffered(CONCURRENT_CHECKS).try_collect().await.map_err(EndReason::failed)
+        checks.buffered(CONCURRENT_CHECKS).try_collect::<()>().await.map_err(EndReason::failed)?;
+        Box::pin(self.planner.check_fills_no_lost_chunk(&self.context, job))
+            .await
+            .map_err(EndReason::failed)
     }
 
     /// Checks one sub-shuffle. `turn` counts the nodes that have given up on the job's checks.

@@ -19,10 +19,10 @@ use gridshift_formats::{
     AlsoRead, Catalog, CatalogQuery, ChunkLookups, Error as FormatError, InputSearch,
     PlannedResult, SourceError, open_catalog, request_hash, result_metadata,
 };
-use gridshift_plan::LogicalPlan;
+use gridshift_plan::{AbsentChunks, LogicalPlan};
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
-use gridshift_scheduler::JobPlan;
-use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider, WriteMode};
+use gridshift_scheduler::{Job, JobPlan, JobRecord};
+use gridshift_storage::{Claim, Location, ReadAccess, ResultMetadata, StoreProvider, WriteMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -31,7 +31,7 @@ use super::{
     update_estimate::{plan_update, recipes},
 };
 use crate::{
-    Caller, Error, JobId, NodeOptions, Submission, coordinator::context::CoordinatorContext,
+    Caller, Error, JobId, NodeOptions, Policy, Submission, coordinator::context::CoordinatorContext,
 };
 
 /// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
@@ -219,6 +219,40 @@ impl Planner {
                     ),
                 ))
             }
+        }
+    }
+
+    /// Plans an update again if its `job` has filled absent chunks, since they may have been lost after the first plan.
+    pub async fn check_fills_no_lost_chunk(
+        &self,
+        context: &CoordinatorContext,
+        job: &Job,
+    ) -> Result<(), Failure> {
+        let JobRecord { submission, user, claim, .. } = job.record();
+        let fills = job.plan().physical.stages().iter().any(|stage| {
+            stage.pipeline.leaves().iter().any(|input| input.absent_chunks == AbsentChunks::Fill)
+        });
+        if !fills || submission.mode != WriteMode::Update || !claim.is_some_and(Claim::is_update) {
+            return Ok(());
+        }
+        let (host, store) = (context.scope.host(), &context.store);
+        // The tables of references that the job's own id names must stay as they are.
+        let id = JobId(host.random());
+        let planning = async {
+            let mut asker = (Caller::Operator, ReadAccess::Anywhere);
+            if submission.source.is_confined() {
+                asker.0 = Caller::User(user.clone());
+                let policy = Policy::load(&*store.objects, &store.location).await?;
+                asker.1 = policy.read_access(&asker.0, host.stores()).await?;
+            }
+            self.plan(context, id, (&asker.0, asker.1), (submission, false), &[]).await.map(drop)
+        };
+        let outcome = planning.await;
+        reference_tables::discard(context, id).await;
+        match outcome {
+            // An append may have come, which a request that pins its labels does not survive.
+            Err(Error::Refused(refusal)) if refusal.kind == FailureKind::InvalidRequest => Ok(()),
+            outcome => outcome.map_err(|error| Failure::from(&error)),
         }
     }
 
