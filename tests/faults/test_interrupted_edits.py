@@ -186,3 +186,26 @@ def test_a_write_that_is_refused_for_a_late_request_never_takes_effect(bucket, s
     gridshift("verify", bucket.url)
     bucket.run(REGION, days(0, 1) + 1)
     bucket.holds(DATA + 1)
+
+
+def test_a_store_can_be_read_while_an_edit_that_never_committed_is_removed(bucket):
+    bucket.by_xarray(DATA, encoding=CHUNKS)
+    bucket.kill_at(rb"PUT \S*\.next", REGION, DATA + 1)
+    tombstone = completion_of("out.zarr/__gridshift/claim.json")
+    bucket.kill_at(tombstone, REGION)
+    xr.testing.assert_equal(gs.source(bucket.url).compute(), DATA)
+
+
+def test_a_write_that_was_never_answered_leaves_an_absent_chunk_absent(bucket):
+    bucket.by_xarray(days(0, 8), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, REGION, days(2, 4) + 1)
+    (record,) = bucket.folder.glob("__gridshift/*/upload/*")
+    unanswered = record.read_bytes()
+    bucket.run(REGION)
+    (guards := bucket.folder / "__gridshift/guard").mkdir(parents=True, exist_ok=True)
+    (guards / record.name).write_bytes(unanswered)
+    masked = DATA.copy(deep=True)
+    masked.t2m[2:4] = np.nan
+    bucket.by_xarray(days(2, 4, masked), region="auto")
+    bucket.run(APPEND, days(8, 12))
+    bucket.holds(masked)

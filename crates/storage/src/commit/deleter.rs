@@ -111,7 +111,8 @@ impl Deleter<'_> {
             self.tidy(layout::intermediates(id).as_ref()).await.ok();
         }
         self.remove(self.options.kept, true).await?;
-        if self.id.is_some() || self.options.is_forced {
+        // In another program's store an absent chunk is sound, and a marker is not.
+        if self.id.is_some() && !self.is_guest || self.options.is_forced {
             self.remove(&markers_at(self.guarded), false).await?;
         }
         self.delete_targets(vec![(layout::marker(), Expected::Anything)], true).await?;
