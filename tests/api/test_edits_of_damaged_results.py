@@ -55,7 +55,7 @@ def test_a_lost_chunk_is_named_until_a_region_replaces_all_of_it(edit, path):
 
 
 def test_an_edit_elsewhere_does_not_adopt_what_xarray_has_appended(edit, path):
-    DATA.isel(time=slice(14, 30)).to_zarr(path, append_dim="time")
+    DATA.t2m.isel(time=slice(14, 30)).to_zarr(path, append_dim="time")
     with pytest.warns(UserWarning, match="ordinary Zarr store"):
         edit(0, 5, region="auto")
     gridshift("delete", path, status=2)

@@ -86,7 +86,7 @@ def test_calls_that_each_would_create_the_store_all_arrive(source, tmp_path, clu
 
 
 FIRST_EDITS = """
-import sys, threading
+import sys, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 import gridshift
 
@@ -94,14 +94,20 @@ source, store, cluster = sys.argv[1:]
 importers = set()
 
 def note(event, arguments):
-    if event == "import" and arguments[0].split(".")[0] == "dask":
-        importers.add(threading.get_ident())
+    if event == "import" and arguments[0] == "dask.base":
+        for _ in range(30):  # Holds up the import, for any other thread to join it.
+            for thread, top in sys._current_frames().items():
+                for frame, _ in traceback.walk_stack(top):
+                    is_import = "importlib" in frame.f_code.co_filename
+                    if is_import and frame.f_locals.get("name") == "dask":
+                        importers.add(thread)
+            time.sleep(0.1)
 
 days = [gridshift.source(source).isel(time=slice(day, day + 1)) for day in range(4)]
 sys.addaudithook(note)
 with ThreadPoolExecutor() as threads:
     list(threads.map(lambda day: day.to_zarr(store, region="auto", cluster=cluster), days))
-assert len(importers) <= 1
+assert len(importers) == 1
 """
 
 
