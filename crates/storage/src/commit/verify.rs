@@ -119,10 +119,17 @@ impl Destination {
     /// [`Error::UnfinishedUpdate`] if it holds the chunks of two revisions.
     pub async fn is_old(&self) -> Result<bool> {
         let Some(record) = self.claim_record().await? else { return Ok(false) };
-        if !record.is_old() && self.history(record.id).await?.incoming.is_some() {
+        if record.is_old() {
+            return Ok(true);
+        }
+        // An abort record has changed no chunk, and a guest's claim is deleted only once its edit has ended.
+        let history = self.history(record.id).await?;
+        if history.incoming.is_some_and(|incoming| incoming != history.current)
+            && (!record.is_guest || self.is_live(record.id).await?)
+        {
             return Err(self.unfinished("some chunks are old, and some are new"));
         }
-        Ok(record.is_old())
+        Ok(false)
     }
 
     /// Compares DEST with its records: all metadata, the presence and length of every chunk, and if
