@@ -17,5 +17,6 @@
 The first version did worse than no lock in the simulation, where a request stalls for up to 40 s: 170 of 540 runs had over three appends, and 200 are required. One stalled heartbeat held up the next, and sending them independently gave 192. Then a quarter of all calls still failed because one of their many polls went unanswered, so a poll may now fail.
 
 It costs about six requests for each edit, and the call after a killed one waits 6 s.
+On a loaded machine that wait once let the held commit of a paused append time out. Since a call can now learn whether it has committed ([2300](2300-a-lost-race-was-called-damage.md)), it goes on after such a failure, twice, if the store answers again.
 
 **The test.** `test_a_running_edit_is_awaited_and_not_aborted` in `tests/faults/test_interrupted_edits.py`.

@@ -74,6 +74,23 @@ def test_an_edit_that_reads_a_half_installed_append_tries_again(
     xr.testing.assert_equal(append(slice(9, 12)), DATA)
 
 
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_an_edit_whose_commit_is_not_answered_is_applied_once(
+    store, cluster, monkeypatch, has_committed
+):
+    def unanswered(command, *arguments, plan=None, call=gs.engine.call):
+        if command != "edit" or plan is None:
+            return call(command, *arguments, plan=plan)
+        monkeypatch.undo()
+        if has_committed:
+            call(command, *arguments, plan=plan)
+        raise gs.GridshiftError.of(gs.errors.Failure("store_failed", "no answer in 30 s"))
+
+    monkeypatch.setattr(gs.engine, "call", unanswered)
+    stored = (gs.source(store).t2m + 1).to_zarr(store, mode="r+", cluster=cluster.location)
+    xr.testing.assert_equal(stored.t2m, DATA.t2m[:6] + 1)
+
+
 @pytest.mark.parametrize("name", ["new.zarr", "new.icechunk"])
 def test_calls_that_each_would_create_the_store_all_arrive(source, tmp_path, cluster, name):
     def add(variable):

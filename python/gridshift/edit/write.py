@@ -34,6 +34,8 @@ _MAX_ATTEMPTS = 1000
 _MAX_ATTEMPTS_WITHOUT_WINNER = 32
 """How often in a row an edit may fail to apply although no other has changed the store."""
 _MAX_PAUSE_S = 2
+_MAX_STORE_FAILURES = 3
+"""How often the store may fail while the patch is applied, if it answers again afterwards."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,7 @@ class _Computed:
 def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     """Makes the `edit` exactly once, and opens the whole store lazily."""
     call_id, interrupted = secrets.token_hex(8), target.finished or ""
-    computed, attempts_without_winner = None, 0
+    computed, attempts_without_winner, store_failures = None, 0, 0
     with contextlib.ExitStack() as results:
         for attempt in range(_MAX_ATTEMPTS):
             before = target
@@ -84,17 +86,34 @@ def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.D
                     ):
                         raise
                     continue
-                answer = engine.call("edit", target.location, plan=patch)
+                try:
+                    answer = engine.call("edit", target.location, plan=patch)
+                except GridshiftError as error:
+                    store_failures += 1
+                    if store_failures == _MAX_STORE_FAILURES or not _has_recovered(target, error):
+                        raise
+                    answer = {"applied": False}
             if answer["applied"]:
                 return target.dataset(answer.get("snapshot"))
             time.sleep(random.uniform(0, min(0.2 * attempt, _MAX_PAUSE_S)))
             target = _reopened(target)
-            if call_id in target.root:  # Another call has taken this one for dead, and finished it.
+            if call_id in target.root:  # The edit had committed, and has been finished since.
                 return target.dataset()
             attempts_without_winner = (attempts_without_winner + 1) * before.is_same_state(target)
             if attempts_without_winner == _MAX_ATTEMPTS_WITHOUT_WINNER:
                 break
     raise _busy(target)
+
+
+def _has_recovered(target: Target, error: GridshiftError) -> bool:
+    """Whether `error` was a failure of the store, which can be opened again by now."""
+    if error.failure is None or error.failure.kind != "store_failed":
+        return False
+    try:
+        Target.open(target.location)
+    except GridshiftError:
+        return False
+    return True
 
 
 def _busy(target: Target) -> DestinationInUse:
