@@ -9,3 +9,5 @@
 **Fix.** The fingerprint covers the instructions of the user's own functions and classes, and the plain data in the globals, closures and defaults that they use. A global that differs in each run, such as a start time, now costs a refused resume or a whole update, and never a wrong number. Files that the function reads, and installed packages, still count only through the version.
 
 **Test.** `test_another_version_code_or_argument_is_another_request`.
+
+Independent testing of this fix (t01 to t03) found that a list of data types missed others, such as `argparse`'s arguments, that enumerations of integers never matched, and that a lazy Dataset was loaded. Any object now counts by what `pickle` saves of it, and a lazy array by its source. See `test_fingerprints.py`.

@@ -9,3 +9,5 @@
 **Fix.** Every metadata file of a DEST passes one function, which now walks these values first, within a depth of 128 and a budget of decoded bytes. Shared parts count at each use, so a cycle or a doubling chain ends too. The repository is refused, and not called damaged. Parsing in the planner's child was not chosen, since the commit itself needs the head. Sources are parsed in that child already.
 
 **Test.** `test_large_commit_metadata.py`, and `a_list_that_holds_itself_is_too_deep`.
+
+Independent testing of this fix (t04) found that commas inside a text counted as values. Strings are now passed over.

@@ -9,3 +9,5 @@
 **Fix.** An overwrite resets the folder's list as for a new result, when it is accepted. One that then fails leaves the old result private too.
 
 **Test.** `test_an_overwritten_result_is_private_again`.
+
+Independent testing of this fix (t05) found that the reset let in a team that `share` had shut out. It now only narrows the list.

@@ -9,3 +9,5 @@
 **Fix.** The base class of all its errors hides a URL's query, so no message can forget.
 
 **Test.** `test_signed_urls.py`.
+
+Independent testing of this fix (t08) found passwords, bare tokens, blanks in a path and `--plan` uncovered. They are hidden too.

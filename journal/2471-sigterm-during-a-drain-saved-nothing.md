@@ -9,3 +9,5 @@
 **Fix.** The signal starts the hand-over again, with its own 20 s.
 
 **Test.** `test_sigterm_during_a_drain_saves_the_work_in_time`.
+
+Independent testing of this fix (t09) found that `down` did not shorten a drain either. It does now.

@@ -9,3 +9,5 @@
 **Fix.** `up` makes the same check. A node that is started by hand, and `run`, do not.
 
 **Test.** `test_up_on_a_copy_adds_no_node_to_the_original`.
+
+Independent testing of this fix (t10) found the same in `drain`, which now makes the check too.

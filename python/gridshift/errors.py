@@ -9,8 +9,13 @@ from typing import Any, Self
 from gridshift.escape import escape
 from gridshift.wording import OPTION_WORDS, in_pythons_words
 
-_URL_QUERY = re.compile(r"""\b(?!synth:)([a-zA-Z][a-zA-Z0-9]*:/[^\s?]*\?)[^\s=/]*=[^\s'"]*""")
-"""A URL with a query, which may hold a signature. `pathlib` may have merged its slashes."""
+_URL_SECRETS = (
+    re.compile(r"(\b[a-zA-Z]\w*://?)[^\s/:]*:[^\s/]*(?=@)"),
+    re.compile(r"""(\b(?i:https?):/[^\n?]*\?)[^\s'"]+"""),
+    re.compile(r"""(\b(?!synth:)[a-zA-Z]\w*:/[^\s?]*\?)[^\s=/]*=[^\s'"]*"""),
+)
+"""A URL's password, a web address's query, and a bucket's query, which unlike a glob has an `=`.
+`pathlib` may have merged the slashes."""
 
 
 @dataclass(frozen=True)
@@ -49,6 +54,12 @@ class Failure:
         )
 
 
+def _without_secrets(message: str) -> str:
+    for secret in _URL_SECRETS:
+        message = secret.sub(r"\1***", message)
+    return message
+
+
 class GridshiftError(Exception):
     """The base of everything that Gridshift raises."""
 
@@ -56,9 +67,7 @@ class GridshiftError(Exception):
     """The engine's account of it. `None` if the package raised it by itself."""
 
     def __init__(self, *args: object) -> None:
-        super().__init__(
-            *(_URL_QUERY.sub(r"\1***", arg) if isinstance(arg, str) else arg for arg in args)
-        )
+        super().__init__(*(_without_secrets(arg) if isinstance(arg, str) else arg for arg in args))
 
     @classmethod
     def of(cls, failure: Failure) -> GridshiftError:

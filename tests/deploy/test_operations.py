@@ -138,6 +138,14 @@ def test_up_on_a_copy_adds_no_node_to_the_original(tmp_path, new_cluster):
     nodes = new_cluster(1)
     shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
     assert "a copy" in gridshift("up", tmp_path / "copy", "--on=manual", status=2)["error"]
+    node = nodes.status()["nodes"][0]["id"]
+    assert "a copy" in gridshift("drain", tmp_path / "copy", node, status=2)["error"]
+
+
+def test_the_last_node_is_drained_under_a_long_silence(new_cluster):
+    nodes = new_cluster(1, "--silence=30s")
+    node = nodes.status()["nodes"][0]["id"]
+    assert gridshift("drain", nodes.location, node)["nodes_drained"] == [node]
 
 
 def test_down_names_a_node_that_does_not_stop(new_cluster):

@@ -183,6 +183,12 @@ def drain_that_waits(job: HalfRead, nodes, name: str):
                 command.kill()
 
 
+def test_down_during_a_drain_stops_the_node(tmp_path, new_cluster):
+    job, nodes = HalfRead(tmp_path), new_cluster(1, "--silence=40s", env=HalfRead.env)
+    with drain_that_waits(job, nodes, nodes.status()["nodes"][0]["id"]):
+        assert gridshift("down", nodes.location)["nodes_stopped"] == 1
+
+
 def test_sigterm_during_a_drain_saves_the_work_in_time(tmp_path, new_cluster):
     job, nodes = HalfRead(tmp_path), new_cluster(1, "--silence=30s", env=HalfRead.env)
     with drain_that_waits(job, nodes, nodes.status()["nodes"][0]["id"]):

@@ -21,6 +21,7 @@ def nested(depth):
         ("repository", lambda: nested(900), "nested too deeply"),
         ("commit", lambda: [0] * 500_000, "too large"),
         ("attribute", lambda: [0] * 500_000, "too many values"),
+        ("attribute", lambda: '"0",' * 150_000, None),
     ],
 )
 def test_an_update_takes_a_commit_or_refuses_it(new_cluster, tmp_path, place, value, refusal):

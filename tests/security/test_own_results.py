@@ -415,3 +415,32 @@ def test_a_user_deletes_their_result_with_its_checkpoints(site):
     (records,) = (path for path in (dest / "__gridshift").iterdir() if len(path.name) == 16)
     site.shell("nodes", "mkdir", "-m700", records / "checkpoints", records / "checkpoints/0")
     assert site.shell("ada", site.binary, "delete", dest).returncode == 0
+
+
+def test_overwriting_a_repository_lets_in_no_team_that_was_shut_out(site):
+    (team := site.ada / "shut-out").mkdir()
+    os.chown(team, -1, TEAM_GID)
+    team.chmod(0o2777)
+    site.do("ada", "run", site.era, dest := team / "out.icechunk", *MEAN)
+    site.do("ada", "share", dest)
+    site.do("ada", "run", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+    assert site.readers(dest) == {"ada"}
+
+
+def test_the_operators_share_shuts_out_a_colleague_who_could_write(site):
+    (folder := site.home / "of-the-operator").mkdir()
+    folder.chmod(0o777)
+    tags = [(1, -1), (2, UIDS["bo"]), (4, -1), (0x10, -1), (0x20, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", tag, 7, id) for tag, id in tags)
+    os.setxattr(folder, "system.posix_acl_default", acl)
+    site.cluster.run(site.era, dest := folder / "out.zarr", *MEAN)
+    gridshift("share", dest, f"--cluster={site.folder}")
+    assert site.readers(dest) == set()
+
+
+@pytest.mark.xfail(reason="only a token's overwrite resets the readers", raises=AssertionError)
+def test_the_operators_overwrite_of_a_repository_shuts_out_its_readers(site):
+    site.do("ada", "run", site.era, dest := site.ada / "taken-over.icechunk", *MEAN)
+    site.do("ada", "share", dest, UIDS["bo"])
+    site.cluster.run(site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
+    assert "bo" not in site.readers(dest)

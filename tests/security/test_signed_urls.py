@@ -18,7 +18,8 @@ def signed(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "options", [["--regrid"], ["--regrid=45", "--regrid-weights"], ["--reduce=mean", "--regions"]]
+    "options",
+    [["--plan"], ["--regrid"], ["--regrid=45", "--regrid-weights"], ["--reduce=mean", "--regions"]],
 )
 def test_a_command_hides_the_query_of_a_file_that_it_cannot_read(tmp_path, signed, options):
     refusal = gridshift("run", SOURCE, tmp_path / "out.zarr", *options, signed, status=2)
@@ -26,7 +27,10 @@ def test_a_command_hides_the_query_of_a_file_that_it_cannot_read(tmp_path, signe
     assert "SECRET" not in json.dumps(refusal)
 
 
-def test_python_hides_the_query_of_a_netcdf_dest(signed):
+@pytest.mark.parametrize(
+    "change", [("", ""), ("//", "//ada:SECRET@"), ("sig=SECRET&expires=1", "SECRET"), ("ab", "a b")]
+)
+def test_python_hides_the_secrets_of_a_netcdf_dest(signed, change):
     with pytest.raises(package.RequestRefused) as refusal:
-        package.source(SOURCE).t2m.mean("time").to_netcdf(signed)
+        package.source(SOURCE).t2m.mean("time").to_netcdf(signed.replace(*change))
     assert "SECRET" not in repr(refusal.value)

@@ -2,19 +2,17 @@
 
 from __future__ import annotations
 
-import datetime
+import copyreg
 import dis
 import functools
 import hashlib
-import inspect
 import io
-import numbers
 import os
 import pickle
+import random
 import sys
 from collections.abc import Collection, Iterator, Mapping
-from pathlib import PurePath
-from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -24,8 +22,7 @@ import xarray as xr
 
 from gridshift.udf.pickling import is_sent_by_value
 
-_SCALARS = (numbers.Number, str, bytes, range, slice, PurePath, datetime.date, datetime.timedelta)
-_ARRAYS = (np.generic, np.ndarray, pd.Index, xr.Variable, xr.DataArray, xr.Dataset)
+_SCALARS = (bool, int, float, complex, str, bytes)
 _WRAPPED = ("__wrapped__", "pyfunc")
 """Where `functools.wraps` and `numpy.vectorize` keep the function that they wrap."""
 _CLASS_BOOKKEEPING = ("__doc__", "__firstlineno__", "__module__", "__slotnames__")
@@ -68,26 +65,28 @@ class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
 class _Definition:
     """The user's own code behind a callable, with the plain data that this code refers to.
 
-    File names, line numbers and comments are left out. Locks, open files and other objects of
-    installed packages count by their type, since their state differs between processes.
+    File names, line numbers and comments are left out, and so is what lies in files. Any other
+    object counts by the parts that `pickle` would save of it.
     """
 
     def __init__(self) -> None:
-        self._seen_code: dict[int, int] = {}
+        # Each object is held, so that its id is not used again.
+        self._seen: dict[int, tuple[int, object]] = {}
         self._ancestors: set[int] = set()
 
     def of(self, value: Any, used_names: Collection[str] = ()) -> Any:
         """Of a module, only the members in `used_names` count."""
-        if value is None or isinstance(value, (*_SCALARS, *_ARRAYS)):
+        if value is None or type(value) in _SCALARS:
             return value
-        if id(value) in self._seen_code or id(value) in self._ancestors:
-            return "seen", self._seen_code.get(id(value))
-        if isinstance(value, FunctionType | type):
-            self._seen_code[id(value)] = len(self._seen_code)
+        if id(value) in self._seen or id(value) in self._ancestors:
+            return "seen", self._seen.get(id(value), (None,))[0]
+        if type(value) not in (list, tuple, set, frozenset, dict, ModuleType):
+            self._seen[id(value)] = len(self._seen), value
         self._ancestors.add(id(value))
         parts = self._parts(value, used_names)
+        own_class = self.of(type(value)) if _is_users_own(type(value).__module__) else None
         self._ancestors.remove(id(value))
-        return type(value).__name__, parts
+        return type(value).__name__, own_class, parts
 
     def _parts(self, value: Any, used_names: Collection[str]) -> Any:
         match value:
@@ -97,8 +96,19 @@ class _Definition:
                 return sorted(fingerprint(_Definition().of(item)) for item in value)
             case dict():
                 return self.of(list(value.items()), used_names)
+            case np.ndarray() if type(value) is np.ndarray:
+                # The padding between fields holds arbitrary bytes.
+                is_plain = not (value.dtype.hasobject or value.dtype.names)
+                return value if is_plain else self.of(value.tolist())
+            case xr.Dataset():
+                return self.of((dict(value.variables), value.attrs))
+            case xr.DataArray():
+                return self.of((value.name, value.variable, dict(value.coords.variables)))
+            case xr.Variable():
+                held = value.values if value._in_memory else value.encoding.get("source")
+                return self.of((value.dims, value.shape, held, value.attrs))
             case pd.Series() | pd.DataFrame():
-                return value.to_numpy(), value.axes
+                return self.of([np.asarray(part) for part in (value, *value.axes)])
             case functools.partial():
                 return self.of((value.func, value.args, value.keywords))
             case MethodType():
@@ -114,10 +124,11 @@ class _Definition:
             case type() if _is_users_own(value.__module__):
                 members = _among(vars(value), vars(value).keys() - _CLASS_BOOKKEEPING)
                 return self.of((value.__bases__, type(value), members))
-        if isinstance(value, SimpleNamespace) or _is_users_own(type(value).__module__):
-            return self.of((type(value), object.__getstate__(value)))
-        name = getattr(value, "__name__", "") if callable(value) or inspect.ismodule(value) else ""
-        return str(name), self.of(_among(getattr(value, "__dict__", {}), _WRAPPED))
+        if wrapped := _among(getattr(value, "__dict__", {}), _WRAPPED):
+            return self.of(wrapped)
+        if isinstance(value, type | FunctionType | BuiltinFunctionType | ModuleType | np.ufunc):
+            return value.__name__
+        return self.of(_pickled_parts(value))
 
     def _function(self, func: FunctionType) -> Any:
         steps = list(_instructions(func.__code__))
@@ -126,7 +137,21 @@ class _Definition:
         # A cell that has no value yet equals only an empty one.
         cells = [cell.cell_contents for cell in func.__closure__ or () if cell != type(cell)()]
         used_globals = _among(func.__globals__, names & global_names)
-        return steps, self.of((func.__defaults__, func.__kwdefaults__, cells, used_globals), names)
+        return steps, self.of(
+            (func.__defaults__, func.__kwdefaults__, vars(func), cells, used_globals), names
+        )
+
+
+def _pickled_parts(value: Any) -> Any:
+    """What `pickle` saves of `value`. None for a lock, or a generator that each process seeds."""
+    if value is np.random.mtrand._rand or value is random._inst:
+        return None
+    reduce = copyreg.dispatch_table.get(type(value), lambda own: own.__reduce_ex__(4))
+    try:
+        reduced = reduce(value)
+    except (TypeError, pickle.PicklingError):
+        return None
+    return [list(part) if isinstance(part, Iterator) else part for part in reduced]
 
 
 def _instructions(code: CodeType) -> Iterator[tuple[int, Any]]:

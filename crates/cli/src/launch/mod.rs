@@ -179,7 +179,7 @@ impl DownCommand {
 
 /// A copy of CLUSTER has the original's keys and addresses. Unlike another path to the original,
 /// it has a lease that nobody renews.
-async fn refuse_a_copy(cluster: &Location) -> Result<()> {
+pub async fn refuse_a_copy(cluster: &Location) -> Result<()> {
     let Ok(Some(status)) = timeout(COPY_CHECK_TIMEOUT, status_if_up(cluster)).await else {
         return Ok(());
     };

@@ -252,7 +252,10 @@ impl Client {
     pub async fn drain(&self, node: &NodeStatus) -> Result<bool, Error> {
         tokio::select! {
             biased;
-            response = self.call(ClientRequest::Drain(node.id)) => response.map(|_| true),
+            response = self.call(ClientRequest::Drain(node.id)) => match response {
+                Err(Error::NoCoordinator { .. }) => Ok(false),
+                response => response.map(|_| true),
+            },
             () = self.until_deserted() => Ok(false),
         }
     }

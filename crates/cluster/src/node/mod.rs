@@ -203,15 +203,18 @@ impl Node {
         };
         self.is_draining.store(true, Relaxed);
         self.worker.status_changed().notify_one();
+        let (is_drain, is_shut_down) = (notice == Self::DRAIN_TIMEOUT, CancellationToken::new());
         let handing_over = async {
-            // A signal cuts the time of a drain short.
+            // A signal, or the end of the cluster, cuts the time of a drain short.
             let shorter = tokio::select! {
                 biased;
                 () = self.worker.hand_over(notice) => return,
-                shorter = leave, if notice == Self::DRAIN_TIMEOUT => shorter,
+                shorter = leave, if is_drain => shorter,
+                () = is_shut_down.cancelled(), if is_drain => Self::HAND_OVER_TIMEOUT,
             };
             self.worker.hand_over(shorter).await;
         };
+        let following = following.inspect(|_| is_shut_down.cancel());
         // Heartbeats go on, so that the node keeps its shards until their checkpoint is complete.
         tokio::select! {
             biased;

@@ -186,19 +186,8 @@ pub fn create_private(
         let is_left_open = is_open(&found) && !is_hidden(dest);
         return Ok((if is_left_open { Privacy::LeftOpen } else { Privacy::Private }, inode));
     }
-    // A parent shares what is made in it by naming others in its default list, or by being setgid.
-    // But a stranger who has made it first does not get to choose.
-    let may_share = !is_under_strangers(dest, granted, uid);
-    let mut inside =
-        if may_share { Acl::read(&parent, DEFAULT, 0o755)? } else { Acl::of_mode(0o755) };
-    inside.0.extend(user.map(|user| (user, ALL)));
-    inside.0.extend([(OWNER, ALL), (OTHERS, READ)]);
-    let group_mode = if may_share && parent_mode & SETGID != 0 { parent_mode & 0o050 } else { 0 };
-    let mut top = inside.clone();
-    top.0.extend([(OWNING_GROUP, group_mode as u16 >> 3), (OTHERS, 0)]);
-    inside.allow(OWNING_GROUP, READ);
-    // The nodes must also be able to remove what the user's own edits create.
-    inside.0.extend(user.map(|_| ((NAMED_USER, own_uid()), ALL)));
+    let (top, inside) = new_lists(dest, granted, uid, &parent)?;
+    let group_mode = u32::from(top.0[&OWNING_GROUP]) << 3;
     if is_supported(top.write(&folder, ACCESS).and_then(|()| inside.write(&folder, DEFAULT)))? {
         return Ok((Privacy::Private, inode));
     }
@@ -210,6 +199,31 @@ pub fn create_private(
     }
     let is_closed = mode & 0o005 == 0 || is_hidden(dest);
     Ok((if is_closed { Privacy::Private } else { Privacy::NoAcls }, inode))
+}
+
+/// The lists of a new result at `dest`, in the folder `parent`: that of its top folder, and that of all inside.
+fn new_lists(
+    dest: &Path,
+    granted: &Path,
+    uid: Option<u32>,
+    parent: &File,
+) -> io::Result<(Acl, Acl)> {
+    let user = uid.filter(|&uid| uid != own_uid()).map(|uid| (NAMED_USER, uid));
+    let parent_mode = parent.metadata()?.mode();
+    // A parent shares what is made in it by naming others in its default list, or by being setgid.
+    // But a stranger who has made it first does not get to choose.
+    let may_share = !is_under_strangers(dest, granted, uid);
+    let mut inside =
+        if may_share { Acl::read(parent, DEFAULT, 0o755)? } else { Acl::of_mode(0o755) };
+    inside.0.extend(user.map(|user| (user, ALL)));
+    inside.0.extend([(OWNER, ALL), (OTHERS, READ)]);
+    let group_mode = if may_share && parent_mode & SETGID != 0 { parent_mode & 0o050 } else { 0 };
+    let mut top = inside.clone();
+    top.0.extend([(OWNING_GROUP, group_mode as u16 >> 3), (OTHERS, 0)]);
+    inside.allow(OWNING_GROUP, READ);
+    // The nodes must also be able to remove what the user's own edits create.
+    inside.0.extend(user.map(|_| ((NAMED_USER, own_uid()), ALL)));
+    Ok((top, inside))
 }
 
 /// Lets the account `uid` read the result at `dest`, if a list can say so. Returns the folder's
@@ -228,9 +242,16 @@ pub fn add_reader(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<O
 }
 
 /// Closes the result at `dest` as [`create_private`] closes a new one, since another will replace it.
+/// It lets in nobody who was shut out, because the old result is still there.
 pub fn reset_readers(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
     if owner_of(dest) == Some(own_uid()) {
-        create_private(dest, granted, uid)?;
+        let handle = PathHandle::find(dest, "")?;
+        let (folder, parent) = (handle.open_folder()?, handle.open_parent()?);
+        let ((mut top, _), before) = (new_lists(dest, granted, uid, &parent)?, Acl::of(&folder)?);
+        for (subject, permissions) in &mut top.0 {
+            *permissions &= before.0.get(subject).unwrap_or(&0);
+        }
+        is_supported(top.write(&folder, ACCESS))?;
     }
     add_reader(dest, granted, uid)
 }

@@ -45,7 +45,12 @@ pub(super) async fn change(
         return Err(Error::refused(FailureKind::AccessDenied, refusal));
     }
     match change {
-        ResultChange::Share(claim, readers, uid) => share(&result, claim, readers, uid).await,
+        ResultChange::Share(claim, readers, uid) => {
+            // The operator's own result has no other user than the nodes' account.
+            let is_operators = owner.as_deref() == Some(crate::auth::OPERATOR);
+            let own_uid = is_operators.then(|| rustix::process::geteuid().as_raw());
+            share(&result, claim, readers, uid.or(own_uid)).await
+        }
         ResultChange::Identify => Ok(ClientResponse::Identified(first_seen)),
         ResultChange::Delete(claim) => {
             super::inputs::check_is_unused(context, &dest).await?;

@@ -24,12 +24,25 @@ pub(super) fn check_snapshot(
     max_bytes: u64,
 ) -> Result<(), &'static str> {
     for node in snapshot.nodes() {
-        let values = node.user_data().iter().filter(|byte| b",:[".contains(byte)).count();
-        if values as u64 * VALUE_BYTES > max_bytes {
+        if json_values(node.user_data().bytes()) * VALUE_BYTES > max_bytes {
             return Err("a group or an array has too many values in its attributes");
         }
     }
     check_metadata(snapshot.metadata().iter().filter(|_| has_flexbuffers), max_bytes)
+}
+
+/// About how many keys and values the JSON `document` has: one for each separator outside its strings.
+fn json_values(document: &[u8]) -> u64 {
+    let (mut bytes, mut is_in_string, mut values) = (document.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b':' | b'[' if !is_in_string => values += 1,
+            _ => {}
+        }
+    }
+    values
 }
 
 fn check_metadata<'a>(
