@@ -95,6 +95,17 @@ def test_other_data_with_the_same_attributes_add_no_year(store, add):
     assert not add(store("in.zarr", YEARS + 10, time=100).sel(time="2020"))
 
 
+@pytest.mark.xfail(reason="only the first source's attributes count", raises=AssertionError)
+def test_another_model_as_the_second_operand_adds_no_year(store, add):
+    observed = store("observed.zarr", YEARS, time=100)
+
+    def bias(year, model):
+        return (observed - store("in.zarr", YEARS.assign_attrs(source_id=model))).sel(time=year)
+
+    add(bias("2019", "A"))
+    assert not add(bias("2020", "B"))
+
+
 @pytest.mark.xfail(reason="a computed baseline is named by its chunks", raises=AssertionError)
 def test_a_base_period_that_was_corrected_and_rechunked_adds_no_year(store, add):
     def anomalies(year, t2m):

@@ -154,7 +154,14 @@ impl DownCommand {
         if status_if_up(&self.cluster).await.is_none() && client.is_deserted().await? {
             return Ok(0);
         }
-        let nodes = client.status().await?.nodes;
+        let mut nodes = client.status().await?.nodes;
+        if nodes.is_empty() {
+            // A coordinator that has just been elected knows no node yet, not even its own.
+            let joined = watch::when_ready(&self.cluster, |status| !status.nodes.is_empty());
+            nodes = timeout(DEFAULT_STOP_TIMEOUT, joined)
+                .await
+                .map_or(nodes, |(_, status)| status.nodes);
+        }
         let stops: Vec<_> = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         client.shut_down().await?;
         require_stopped(

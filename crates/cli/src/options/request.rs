@@ -66,9 +66,10 @@ fn read_plan(path: &Path) -> Result<String, UsageError> {
         }
         String::from_utf8(bytes).map_err(std::io::Error::other)
     };
+    let shown = gridshift_storage::without_secrets(&path.to_string_lossy());
     File::open(path)
         .and_then(read)
-        .map_err(|error| UsageError(format!("cannot read {}: {error}", path.display())))
+        .map_err(|error| UsageError(format!("cannot read {shown}: {error}")))
 }
 
 #[derive(Args)]

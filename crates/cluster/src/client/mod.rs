@@ -289,9 +289,10 @@ impl Client {
             return Ok(true);
         }
         let silence = first.iter().flatten().map(|lease| lease.peer_timeout).max();
-        // A hung holder is replaced within twice `--silence`, of which a failed call has taken a part.
-        let takeover = silence.unwrap_or_default().saturating_mul(2);
-        let stale_age = STALE_LEASE_AGE.max(takeover.saturating_sub(CLIENT_RPC_TIMEOUT));
+        // A hung holder is replaced after at most a heartbeat, a call that times out, and six renewals.
+        // The caller's own failed calls have taken the first seconds of that.
+        let takeover = silence.unwrap_or_default().saturating_mul(5) / 2;
+        let stale_age = STALE_LEASE_AGE.max(takeover.saturating_sub(STALE_LEASE_AGE));
         while since.elapsed() < stale_age {
             sleep(LEASE_POLL_INTERVAL).await;
             if look().await? != first {
