@@ -49,6 +49,14 @@ def test_time_counts_in_the_unit_of_the_dates_that_were_given(new_both, kind, co
     assert_alike(both, code)
 
 
+@pytest.mark.parametrize("code", ["own[2:] + ds.x", "lib.Dataset({'a': ds.x, 'b': own}).b"])
+def test_dates_of_two_resolutions_are_joined_in_xarrays(new_both, tmp_path, code):
+    data = along("time", pd.date_range("2019", periods=9, unit="s"))
+    both = new_both(ds=data)
+    both.eager["own"], both.lazy["own"] = data.x, gridshift.source(data.x, temp_store=tmp_path)
+    assert_alike(both, f"({code}).integrate('time')")
+
+
 @pytest.fixture
 def runs(new_both):
     years = xr.date_range("2000", "2300", freq="10YS", use_cftime=True)
@@ -156,6 +164,7 @@ def test_equal_lead_times_match_in_any_units(new_both):
         "~(f > 0.5).pad(n=9, constant_values=0)",
         "~(f > 0.5).reindex(n=np.arange(60), fill_value=0)",
         "(f * 9).astype(int).shift(n=1, fill_value=0.0)",
+        "~(f > 0.5).stack(cell=f.dims)[1:].unstack(fill_value=0)",
         "f.argmax('n')",
         "f.idxmin('n').astype(int)",
     ],
@@ -171,9 +180,20 @@ def test_a_fill_value_or_a_position_has_xarrays_type(new_both, code):
     [
         "ds.x[:2].combine_first(ds.x[1:] * 2)",
         "ds.x.reindex(station=[2, 7])",
+        "lib.concat([ds.x[:2], ds.x[1:]], 'run', join='outer', coords='all')",
         "ds.isel(station=[1]).combine_first(ds.rename(x='y')).drop_vars('name', errors='ignore')",
     ],
 )
 def test_stations_with_names_can_have_gaps(new_both, code):
-    both = new_both(ds=along("station", [1, 2, 3]).assign_coords(name=("station", [*"abc"])))
+    both = new_both(
+        ds=along("station", [1, 2, 3]).assign_coords(name=("station", np.array([*"abc"], object)))
+    )
+    # xarray itself cannot put gaps into NumPy's strings.
+    both.eager["ds"].coords["name"] = both.eager["ds"]["name"].astype(object)
     xr.testing.assert_equal(both.ours(code), eval(code, both.eager))
+
+
+def test_bins_of_a_dataset_are_stored_as_text(new_both, cluster, tmp_path):
+    ds = new_both(ds=along("lat", [1, 2, 3]).assign(y=lambda ds: ds.x)).lazy["ds"]
+    ds.groupby_bins("lat", [0, 2, 4]).max().to_netcdf(tmp_path / "out.nc", cluster=cluster.location)
+    assert xr.load_dataset(tmp_path / "out.nc").lat_bins.values.tolist() == ["(0, 2]", "(2, 4]"]

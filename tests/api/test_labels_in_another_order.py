@@ -55,6 +55,9 @@ def both(new_both):
         "t.sel(lat=lima.lat, lon=60, method='nearest', drop=True)",
         "ds.isel(lat=lima.y, lon=0)",
         "lib.concat([t.isel(lat=obs.y[at], lon=at) for at in (2, 0, 1)], 'station') - obs.t",
+        "t.assign_coords(z=t.lat).assign_coords(lat=up.lat.assign_coords(z=up.lat))",
+        "lib.merge([t.assign_coords(z=1), t.rename('u').assign_coords(z=2)], compat='override')",
+        "t.isel(time=obs.y[0], lat=obs.y, lon=obs.y)",
         "t.groupby(zone).first()",
         "t.groupby(zone.T).last()",
         "t.groupby_bins(zone, 2).last()",
@@ -161,3 +164,44 @@ def test_nearest_breaks_ties_of_float32_labels_as_xarray_does():
     coarse = x.coarsen(lon=2).mean()
     ours = gridshift.source(x).interp_like(coarse, method="nearest").compute()
     xr.testing.assert_equal(ours, x.interp_like(coarse, method="nearest"))
+
+
+@pytest.mark.parametrize("then", ["mean('lat')", "coarsen(lat=2).mean()"])
+def test_a_coordinate_outlasts_a_conflict_of_earlier_operands(both, then):
+    both.run("a, b, c = (t.assign_coords(z=own) for own in (t.lat, t.lat + 1, t.lon))")
+    code = f"(a - b + c).{then}"
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
+def test_the_key_of_the_only_group_that_is_filled_is_a_scalar(both):
+    code = "t.groupby('time.month').fillna(t.groupby('time.month').max())"
+    xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
+
+
+@pytest.mark.xfail(reason="the labels come in another order", raises=AssertionError)
+def test_concatenated_cells_are_unstacked_in_xarrays_order(both):
+    parts = "[part.stack(cell=['lat', 'lon']) for part in (t[:, 2:], t[:, :2])]"
+    both.assert_same(f"lib.concat({parts}, 'cell').unstack()")
+
+
+@pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
+def test_map_blocks_keeps_a_coordinate_that_its_function_adds(both):
+    assert "height" in both.lazy["t"].map_blocks(lambda block: block.assign_coords(height=2)).coords
+
+
+@pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
+def test_a_dataset_keeps_a_variable_of_text(tmp_path):
+    xr.Dataset({"t": ("station", [1.0]), "name": ("station", ["Oslo"])}).to_zarr(tmp_path / "in")
+    assert "name" in gridshift.source(tmp_path / "in").compute()
+
+
+@pytest.mark.xfail(reason="they are those of the larger operand", raises=AssertionError)
+def test_a_shared_coordinate_has_the_axes_of_the_first_operand(both):
+    code = "t[0].assign_coords(z=zone.T) + t.assign_coords(z=zone)"
+    assert both.ours(code).z.dims == eval(code, both.eager).z.dims
+
+
+@pytest.mark.xfail(reason="the planner takes the two axes for different", raises=RequestRefused)
+def test_blocks_of_one_element_without_labels_match_their_source(new_both):
+    both = new_both(ds=xr.Dataset({"t": ("cell", [1.0, 2])}))
+    both.assert_same("ds.t.coarsen(cell=1).max() + ds.t")

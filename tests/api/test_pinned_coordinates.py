@@ -89,6 +89,14 @@ def test_dates_that_were_not_read_follow_the_source(tmp_path, code):
     xr.testing.assert_allclose(request(code, forecast(path, "time valid_time")), lazy.compute())
 
 
+def test_a_coordinate_may_grow_along_a_dimension_that_was_not_read(tmp_path):
+    x = forecast(tmp_path / "whole")
+    x.isel(lon=[0]).to_zarr(path := tmp_path / "in")
+    lazy = gridshift.source(path).x.sortby("height")
+    x.isel(lon=[1]).to_zarr(path, append_dim="lon")
+    xr.testing.assert_equal(lazy.compute(), x.sortby("height"))
+
+
 def test_a_cluster_refuses_a_saved_plan_once_a_coordinate_is_corrected(tmp_path, cluster):
     forecast(path := tmp_path / "in")
     gridshift.source(path).x.sortby("height").isel(lat=0).plan().save(tmp_path / "plan")

@@ -84,7 +84,7 @@ def test_values_that_no_packing_fits_are_not_stored(tmp_path, stored):
             stored(lazy)
     with pytest.raises(RequestRefused, match="pack or mask them differently"):
         gridshift.concat([v, undecoded(other)], "run")
-    unpacked = (v.where(v != -9999) * 0.25 + 100).assign_attrs(units="K")
+    unpacked = (v.where(v != -9999) * 0.25 + 100).assign_attrs(scale_factor=1.0, add_offset=0)
     xr.testing.assert_equal(stored(unpacked.sum("time")).v, original.sum("time"))
 
 

@@ -113,12 +113,15 @@ def with_one_date_type(arrays: Sequence[Any], names: Collection[str]) -> list[An
         labels = {at: own[name] for at, own in enumerate(templates) if name in own.coords}
         if date_type := label_notes.common_date_type(*map(np.asarray, labels.values())):
             for at in (at for at in labels if labels[at].dtype.kind == "M"):
-                if isinstance(arrays[at], Reindexing):
-                    arrays[at] = arrays[at]._noting({name: date_type})
-                else:
-                    dates = label_notes.as_dates(labels[at].values, date_type)
-                    arrays[at] = arrays[at].assign_coords({name: (labels[at].dims, dates)})
+                arrays[at] = _with_date_type(arrays[at], name, date_type)
     return arrays
+
+
+def _with_date_type(array: Any, name: Any, date_type: str) -> Any:
+    if isinstance(array, Reindexing):
+        return array._noting({name: date_type})
+    dates = label_notes.as_dates(array[name].values, date_type)
+    return array.assign_coords({name: (array[name].dims, dates, array[name].attrs)})
 
 
 def check_have_same_units(
@@ -181,6 +184,8 @@ def with_labels(
             labels[dim] = wanted.variables[dim]
         elif wanted[dim].dtype.kind in "iuf" and wanted[dim].dtype != present[dim].dtype:
             array = array.assign_coords({dim: wanted.variables[dim]})
+        elif wanted[dim].dtype.kind == "M" and wanted[dim].dtype != present[dim].dtype:
+            array = _with_date_type(array, dim, wanted[dim].dtype.name)
     if empty := [dim for dim in labels if not labels[dim].size]:
         raise RequestRefused(f"the arrays have no label of {empty[0]} in common")
     if not labels:

@@ -22,6 +22,7 @@ from gridshift.api.reindex import (
     with_gaps,
     with_more_attributes,
 )
+from gridshift.api.schema import with_room_for_nan
 from gridshift.api.undecoded import coding_in
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, in_one_source
@@ -130,7 +131,8 @@ def _as_in_xarray(
 
     def frame(template: Any) -> xr.Dataset:
         along = {name: template.sizes[name]} if name in template.dims else {}
-        return xr.Dataset({_LENGTH: ([*along], np.zeros([*along.values()]))}, template.coords)
+        length = {_LENGTH: ([*along], np.zeros([*along.values()]))}
+        return with_room_for_nan(xr.Dataset(length, template.coords))
 
     def corner(template: Any) -> Any:
         first = template.isel({other: slice(1) for other in template.dims if other != name})

@@ -157,7 +157,7 @@ class Lazy(
         named: str = "first",
     ) -> Any:
         operands = [
-            operand._meeting(*operands)
+            joins.without_lost_coordinates(operand, operands)._meeting(*operands)
             if isinstance(operand, Lazy) and operand._source
             else operand
             for operand in operands

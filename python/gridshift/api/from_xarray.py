@@ -115,7 +115,9 @@ def _with_coding(variable: Variable, attrs: Mapping[Any, Any]) -> Variable:
 
 
 def _are_edited(attrs: Mapping[Any, Any], stored: Mapping[Any, Any]) -> bool:
-    return plain_attributes(attrs) != plain_attributes(stored)
+    """Each file has its own `actual_range`, and xarray shows that of the first that it opened."""
+    ignored = {"actual_range": None}
+    return plain_attributes({**attrs, **ignored}) != plain_attributes({**stored, **ignored})
 
 
 def _final(attrs: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -323,6 +323,15 @@ class GroupBy(Resample, Elementwise):
         values = self._apply("where", [True, value, self])
         conflicting = self._array.coords.keys() - values.coords.keys()
         filled = self._array.fillna(values)._without_coordinates(conflicting)
+        (key,) = self._grouping.keys
+        if (
+            key != self._dim
+            and key in filled.coords
+            and len({*filled.coords[key].values.flat}) == 1
+        ):
+            # xarray concatenates the groups, which leaves the key of only one a scalar.
+            label = filled.coords[key].variable[(0,) * filled.coords[key].ndim]
+            filled = filled._pinned([self._dim], ())._with_coordinates({key: label})
         return filled._changed(
             lambda name, variable: self._in_xarrays_order(
                 variable, self._array._variables.get(name, variable)

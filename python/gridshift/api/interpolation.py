@@ -81,7 +81,7 @@ class Interpolating(Reindexing):
             or (new_dims | moved.keys()).intersection(known[name].dims)
             or (name in wanted and not are_same(labels, known.variables[name]))
         }
-        pinned = self._pinned([*wanted, *new_dims])
+        pinned = self._pinned([*wanted, *new_dims], coordinates)
         unmoved = {
             name: coordinates[name] for name in coordinates.keys() & points.keys() - moved.keys()
         }

@@ -9,11 +9,14 @@ from __future__ import annotations
 import contextlib
 import json
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import xarray as xr
 
+from gridshift.api import label_notes
 from gridshift.api.computation import Computation
+from gridshift.api.logical_plan import with_all_inputs
 from gridshift.api.shorthands import ArrayShorthands
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
@@ -79,7 +82,8 @@ def _with_all_labels(
         ]
         if dims:
             labels = {str(dim): template.variables[dim] for dim in dims}
-            array = _reindexed(array._pinned(dims), labels)
+            read = [key for key, own in part.coords.items() if {*own.dims} & {*dims}]
+            array = _reindexed(array._pinned(dims, read), labels)
             array = _with_joined_coordinates(array, template)
         (variables[name],) = array._variables.values()
     # A variable without labels along a dimension gets those of the others.
@@ -128,6 +132,9 @@ def with_shared_coordinates(variables: Mapping[str, Variable]) -> dict[str, Vari
             given = sorted(lacking.intersection(coordinates))
             shared[name] = shared[name].with_coordinates(given, of=variables[donor])
             lacking.difference_update(given)
+        notes = label_notes.notes_for(described.template[name].coords.variables)
+        if notes != label_notes.notes_for(described.parts[name].coords.variables):
+            shared[name] = replace(shared[name], node=label_notes.noted(shared[name].node, notes))
     return shared
 
 
@@ -147,6 +154,31 @@ def conflicting_coordinates(operands: Sequence[Computation]) -> set[str]:
                 if name not in dims and not first.setdefault(name, labels).broadcast_equals(labels):
                     conflicting.add(name)
     return conflicting
+
+
+def without_lost_coordinates(operand: Any, operands: Sequence[Any]) -> Any:
+    """The lazy `operand`, without the coordinates that a conflict has cost it and `operands` have.
+
+    The planner does not know of the conflict, and would give theirs the lost one's dimensions.
+    """
+    others = [own for own in operands if own is not operand and hasattr(type(own), "coords")]
+    nodes = with_all_inputs(variable.node for variable in operand._written.values())
+    has_other_coordinates = len({node.opened for node in nodes} - {None}) > 1 or any(
+        node.fields.get("coordinate_dims") or node.fields.get("squeeze") for node in nodes
+    )
+    if not (
+        others
+        and has_other_coordinates
+        and any(node.op == "map" and node.inputs[1:] for node in nodes)
+    ):
+        return operand
+    with contextlib.suppress(TypeError, ValueError):  # The engine says why they do not fit.
+        digests = operand._describe().label_digests.values()
+        planned = {key.partition("/")[2] for keys in digests for key in keys if "/" in key}
+        for name in sorted(planned - {*operand.coords, *operand._describe().companions}):
+            if any(name in other.coords.keys() - other.dims for other in others):
+                operand = operand._without_coordinates([name])
+    return operand
 
 
 def as_assigned(dataset: Computation, name: str, added: ArrayShorthands) -> Variable:

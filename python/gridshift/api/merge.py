@@ -48,6 +48,11 @@ def merge(
         check_have_same_units(given)
     aligned = given if is_plain else with_common_labels(given, join, fill_value=fill_value)
     datasets, variables = [*map(as_lazy, aligned)], {}
+    known: set[Any] = set()
+    for at, template in enumerate(templates_of(aligned) if compat == "override" else ()):
+        auxiliary = template.coords.keys() - template.dims
+        datasets[at] = datasets[at]._without_coordinates(known & auxiliary)
+        known |= auxiliary
     for name in dict.fromkeys(names):
         having = [at for at, dataset in enumerate(datasets) if name in dataset._written]
         each = [datasets[at]._written[name] for at in having]

@@ -87,7 +87,9 @@ class Relabelling(Selections):
         assigned = {
             name: labels
             for name, labels in expected.coords.variables.items()
-            if name in given or name not in before.coords
+            if name in given
+            or name not in before.coords
+            or not labels.equals(before[name].variable)
         }
         dims = {dim for labels in assigned.values() for dim in labels.dims}
         recomputed = {

@@ -181,7 +181,7 @@ class Request(Schema):
 
     def _pinned(self, dims: Iterable[Any], coordinates: Collection[Any] | None = None) -> Self:
         """A copy that the engine refuses to run if `dims` have other labels by then, or these
-        `coordinates` other values or bounds. By default they are all along any of `dims`.
+        `coordinates` other values or bounds. By default they are all that lie along only `dims`.
 
         Positions are worked out from today's labels, and a source may change in the meantime
         (journals 165 and 2360).
@@ -193,7 +193,7 @@ class Request(Schema):
         described = (self if self._variables is self._written else pinned)._describe()
         if coordinates is None:
             every = described.template.coords.variables.items()
-            coordinates = [name for name, labels in every if dims.intersection(labels.dims)]
+            coordinates = [name for name, labels in every if set() < {*labels.dims} <= dims]
         pinned._variables = {}
         for path, variable in self._variables.items():
             digests = described.label_digests[path]

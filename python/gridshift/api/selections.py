@@ -96,12 +96,14 @@ class Selections(InPlace, MeetingLabels, Elementwise):
 
     def _scalars_of(self, indexers: Mapping[str, Any]) -> dict[Hashable, xr.Variable]:
         """The new scalar coordinates on which `indexers` agree, such as the name of a station."""
+        arrays = [at for at in indexers.values() if isinstance(at, xr.DataArray)]
+        along = {name for at in arrays for name in (*at.dims, *at.coords) if at[name].ndim}
         given = [
             xr.Dataset(coords={name: labels.to_base_variable()})
             for dim, at in indexers.items()
             if isinstance(at, xr.DataArray)
             for name, labels in at.coords.variables.items()
-            if not labels.ndim and name not in (dim, *self.dims) and name not in self.coords
+            if name not in along and name not in (dim, *self.dims) and name not in self.coords
         ]
         scalars = xr.merge(given, compat="minimal").coords.variables if given else {}
         taken = getattr(self._template(), "data_vars", ()) if scalars else ()
@@ -146,6 +148,7 @@ class Selections(InPlace, MeetingLabels, Elementwise):
     def sortby(self, variables: Any, ascending: bool = True) -> Self:
         """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
         keys = variables if isinstance(variables, list) else [variables]
+        keys = [self.coords.get(key, key) if isinstance(key, str) else key for key in keys]
         names = [name for key in keys for name in getattr(key, "dims", [key])]
         return self._meeting(*keys)._take_as(
             lambda eager: eager.sortby(variables, ascending=ascending), names

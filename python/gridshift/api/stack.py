@@ -83,9 +83,11 @@ class Stacking(Reindexing):
         exists = ~np.isnan(positions.values)
         filled = with_neighbours_in_gaps(positions.values.ravel(), exists.ravel())
         take = TakeArrays({dim: xr.Variable(levels, filled.reshape(positions.shape))})
-        unstacked = self._pinned([dim])._without_coordinates(levels)._each(take.of)
+        read = [name for name, labels in self.coords.items() if dim in labels.dims]
+        unstacked = self._pinned([dim], read)._without_coordinates(levels)._each(take.of)
         if not exists.all():
-            unstacked = unstacked._filled(xr.DataArray(exists, dims=levels), fill_value, templates)
+            is_cell = xr.DataArray(exists, dims=levels)
+            unstacked = unstacked._filled(is_cell, self._in_own_types(fill_value), templates)
         along = {key: it for key, it in expected.coords.variables.items() if {*it.dims} & {*levels}}
         return unstacked._with_coordinates(along, cell_bounds.by_label(self, along))._each(
             lambda variable: variable.transposed(sorted(variable.dims, key=levels.__contains__))

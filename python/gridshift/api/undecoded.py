@@ -21,6 +21,7 @@ from gridshift.errors import RequestRefused
 
 _PACKING = ("scale_factor", "add_offset", "_Unsigned")
 _MASKS = ("_FillValue", "missing_value")
+_NEUTRAL = {"scale_factor": ("1", "1.0"), "add_offset": ("0", "0.0")}
 _KEEP_SCALE = {
     *("positive", "where", "mask", "float32", "float64", "int16", "int32", "int64"),
     *("min", "max", "first", "last", "mean", "median", "quantile"),
@@ -35,7 +36,11 @@ _LOST = "lost"
 def coding_in(attributes: Mapping[Any, Any]) -> dict[str, Any]:
     """Those of `attributes` by which a reader would change values. A mask of NaN changes none."""
     given = {key: attributes[key] for key in (*_PACKING, *_MASKS) if key in attributes}
-    return {key: value for key, value in given.items() if str(value).lower() not in ("none", "nan")}
+    return {
+        key: value
+        for key, value in given.items()
+        if str(value).lower() not in ("none", "nan", *_NEUTRAL.get(key, ()))
+    }
 
 
 def coding_of(node: Node) -> dict[str, Any]:
@@ -80,7 +85,7 @@ def _followed(node: Node) -> Mapping[str, Any]:
 
 
 def _lost(coding: Mapping[str, Any]) -> Mapping[str, Any]:
-    return {_LOST: True} if coding.keys() & {*_PACKING, _LOST} else {}
+    return {_LOST: True} if _LOST in coding or coding_in(coding).keys() & _PACKING else {}
 
 
 def _is_described_anew(node: Node) -> bool:
@@ -89,7 +94,9 @@ def _is_described_anew(node: Node) -> bool:
 
 
 def _given(node: Node) -> dict[str, Any]:
-    return coding_in(_attributes(node) or {})
+    """What `node` says of decoding. A `scale_factor` of 1 counts, since it undoes another."""
+    attributes = _attributes(node) or {}
+    return {key: attributes[key] for key in (*_PACKING, *_MASKS) if key in attributes}
 
 
 def _attributes(node: Node) -> Any:

@@ -97,11 +97,17 @@ pub(super) fn other_convention(
             ("a part of this box would be left out", "a list or a mask", ranges)
         }
         LabelQuery::Between(Some(end), None) | LabelQuery::Between(None, Some(end)) => {
-            // From -180, and up to 360, lies the whole globe in any convention.
-            let is_a_part = |end: &f64| -TURN / 2.0 < *end && *end < TURN;
-            let end = degrees(end).filter(|end| is_a_part(end) && !grid.spans(*end))?;
-            let mut aliases = TURNS.map(|turns| turned(end, turns));
-            let alias = aliases.find(|alias| grid.west() < *alias && *alias < grid.east())?;
+            let end = degrees(end).filter(|end| !grid.spans(*end))?;
+            // An end below 0 means -180 to 180, and one above 180 means 0 to 360.
+            let turns = i32::from(end > TURN / 2.0) - i32::from(end < 0.0);
+            let is_kept = |label: f64| match sel.wanted {
+                LabelQuery::Between(None, _) => label <= end,
+                _ => label >= end,
+            };
+            let is_foreign = |label: f64| if turns < 0 { label > TURN / 2.0 } else { label < 0.0 };
+            let mut foreign = grid.0.iter().copied().filter(|&label| is_foreign(label));
+            foreign.find(|&label| is_kept(label) != is_kept(turned(label, turns)))?;
+            let alias = turned(end, -turns);
             let spelling = match sel.wanted {
                 LabelQuery::Between(None, _) if end > alias => format!("0..,..{alias}"),
                 LabelQuery::Between(None, _) => format!("180..{alias}"),
