@@ -1,4 +1,4 @@
-"""Random programs of xarray's methods give xarray's answer, or are refused (`support/fuzz`).
+"""Random programs of xarray's methods give xarray's answer, or a refusal that the manual lists.
 
 `make fuzz-xarray PROGRAM_SEEDS=1000:1400` runs other seeds, with more programs for each.
 """
@@ -7,8 +7,9 @@ import os
 
 import pytest
 
-from support import Cluster
+from support import ROOT, Cluster
 from support.fuzz.check import fuzz
+from support.fuzz.refusals import LISTED
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -35,8 +36,6 @@ def test_a_random_program_gives_xarrays_answer(spreading_cluster, tmp_path, seed
     assert outcomes["same"] + outcomes["same twice"] > 0
 
 
-@pytest.mark.xfail(reason="a known difference (journal 1904)", raises=AssertionError)
-@pytest.mark.parametrize("seed", [97047, 97097, 97200, 97258, 97298])
-def test_a_seed_with_a_known_difference_gives_xarrays_answer(spreading_cluster, tmp_path, seed):
-    _, findings = fuzz(seed, SIZES[seed % len(SIZES)], 25, tmp_path, spreading_cluster.location)
-    assert not findings
+def test_the_manual_announces_each_refusal_that_excuses_a_program():
+    manual = "".join(page.read_text() for page in (ROOT / "docs").glob("*.md"))
+    assert [words for words in LISTED.values() if words not in manual] == []

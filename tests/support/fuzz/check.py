@@ -21,6 +21,7 @@ from support.fuzz.archives import draw_archives, store, store_as_netcdf
 from support.fuzz.encodings import draw_options
 from support.fuzz.grammar import arrays
 from support.fuzz.programs import draw_program, needed
+from support.fuzz.refusals import is_listed
 from support.fuzz.scope import named, namespace
 
 MAX_STEPS = 8
@@ -200,12 +201,14 @@ def check(program, paths, route, options, home, again=None):
         line = str(error).splitlines()[0]
         is_internal = getattr(getattr(error, "failure", None), "kind", "") == "internal"
         if isinstance(error, gridshift.RequestRefused) and not is_internal and "panic" not in line:
-            return "refused", line
+            return ("refused" if is_listed(line) else "unlisted refusal"), line
         # A tie of float32 sums that a stored threshold does not decide.
         may_tie = any(own.single and re.search(r"(computed|stored)\(", own.code) for own in program)
         if may_tie and 'astype("float32")' in str(error):
             return "refused", line
-        return ("overflow" if "integer" in line and not is_internal else "failed"), str(error)
+        return (
+            "overflow" if "a computed integer overflows" in line and not is_internal else "failed"
+        ), str(error)
     except Exception:
         return "traceback", "".join(traceback.format_exc().splitlines(True)[-7:])
 

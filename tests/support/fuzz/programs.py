@@ -12,6 +12,7 @@ import xarray as xr
 from support.fuzz import (  # noqa: F401  (They add steps.)
     arithmetic,
     combining,
+    labelled,
     ordered,
     reductions,
     relabelling,
@@ -129,6 +130,8 @@ def without_faults(x, code, inputs, scope):
     if isinstance(x, xr.Dataset) and (found := re.search(r"rolling\((\{.*?\}).*\.count\(", code)):
         # It masks a variable that has none of the dimensions, as if its values were counts.
         dims = eval(found[1]).keys()
+        if any(set() < dims & {*own.dims} < {*dims} for own in x.values()) and "}, None" in code:
+            raise ValueError("it asks a variable with smaller windows for the count of whole ones")
         return x.assign({name: own for name, own in inputs[0].x.items() if not dims & {*own.dims}})
     if ".coarsen(" in code:  # Its mean dates have rounding errors below a microsecond.
         dates = {name: own for name, own in x.coords.items() if own.dtype.kind == "M"}
@@ -150,6 +153,18 @@ def in_fixed_order(x):
     return xr.Dataset(variables, {name: x.variables[name] for name in sorted(x.coords)}, x.attrs)
 
 
+def has_wrapped(x, code, inputs, scope):
+    """Whether a product of narrow integers has left their type, in which NumPy wraps it around."""
+    if not re.fullmatch(r"v\d+ \* \d+", code):
+        return False
+    return not x.equals(eval(code, scope | {inputs[0].name: inputs[0].x * np.int64(1)}))
+
+
+def repeats_groups(x, before):
+    """Whether xarray has repeated for each group a variable that lay along the key."""
+    return any(x.sizes[dim] > before.sizes.get(dim, x.sizes[dim]) for dim in x.indexes)
+
+
 def evaluate(name, code, kind, values, scope):
     """The `Value` of `code`, or None if it is no fair test."""
     inputs = used_by(code, values)
@@ -168,12 +183,18 @@ def evaluate(name, code, kind, values, scope):
         return None
     if any(it.dtype.kind == "u" and it.max() > 200 for it in own):  # NumPy has wrapped around.
         return None
+    if any(it.dtype.kind in "iu" for it in own) and has_wrapped(x, code, inputs, scope):
+        return None
+    if ".groupby(" in code and repeats_groups(x, inputs[0].x):
+        return None
     if isinstance(x, xr.Dataset):  # Gridshift keeps no dimension that no variable has.
         x = in_fixed_order(x.drop_dims(set(x.dims).difference(*(it.dims for it in own))))
     numbers = [np.abs(it.values.astype(float)) for it in own if it.dtype.kind in "fiu"]
     scale = max(
         [it[np.isfinite(it)].max(initial=1) for it in numbers] + [i.scale for i in inputs] + [1]
     )
+    if factor := re.fullmatch(r"v\d+ \* (\d+)", code):  # It multiplies the errors too.
+        scale = max(scale, inputs[0].scale * int(factor[1]))
     if scale > 2**53:  # The job fails on such an integer, and a square overflows float32.
         return None
     half = any(it.dtype == "f2" for it in own) or any(it.half for it in inputs)

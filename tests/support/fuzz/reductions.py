@@ -72,7 +72,7 @@ def group_by_a_raster(r, v, _):
 def grouped_arithmetic(r, v, values):
     (keys, dim), other = key(r, v), r.choice([v, v, r.choice(values)])
     call, kind = reduction(r, other, dim)
-    forms = ["{} - {}", "{1} - {0}", "{} * {}", "filled({}, {})"]
+    forms = ["{} - {}", "{1} - {0}", "{} * {}", "{}.fillna({})"]
     if kind == DECIDES and not other.sharp:
         return None
     if kind == KEEPS and v.sharp and other.sharp:

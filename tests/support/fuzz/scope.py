@@ -56,6 +56,8 @@ def runs(x, name, dim, whole=None):
     """Gridshift's run lengths, which xarray lacks. `x` may be one period of a `whole`."""
     if not isinstance(x, xr.DataArray):
         return getattr(x, name)(dim)
+    if not x.sizes[dim]:  # Only with cftime does xarray apply a function to an empty period.
+        return x.sum(dim) * np.nan
     ends = gaps(x, dim, x if whole is None else whole)
 
     def of(series):
@@ -99,15 +101,6 @@ def dot(a, b):
     """NumPy's integers would wrap around."""
     is_narrow = isinstance(a, xr.DataArray) and np.result_type(a, b).kind in "iu"
     return (a.astype(int) if is_narrow else a).dot(b)
-
-
-def filled(groups, table):
-    """`groups.fillna(table)`. xarray's key is a scalar if there happens to be only one group."""
-    result = groups.fillna(table)
-    if isinstance(groups, gridshift.GroupBy) or result[key := groups.groupers[0].name].ndim:
-        return result
-    dim = groups._group_dim
-    return result.assign_coords({key: result[key].variable.set_dims({dim: result.sizes[dim]})})
 
 
 def labels_at(x, dim, places):
@@ -159,7 +152,5 @@ def namespace(module, sources, options=None):
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
     functions += [labels_at, regional]
-    names = {
-        own.__name__: own for own in [*functions, appended, filled, chunk, sent, computed, stored]
-    }
+    names = {own.__name__: own for own in [*functions, appended, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}

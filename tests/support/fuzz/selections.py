@@ -103,7 +103,8 @@ def chunk(r, v, _):
     elif "lat" in v.x.dims and "lon" in v.x.dims and v.x.sizes.get("time", 0) < 300:
         sizes |= {"lat": r.choice([1, 2]), "lon": r.choice([1, 2, 3])}
     if "time" in sizes:
-        sizes["time"] = r.choice([5, 17, 50, -1, "year", "month"])
+        has_dates = hasattr(v.x.indexes.get("time"), "year")
+        sizes["time"] = r.choice([5, 17, 50, -1, *(["year", "month"] if has_dates else [3, 9])])
     return f"chunk({v}, {sizes})", KEEPS
 
 

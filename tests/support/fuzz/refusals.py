@@ -1,0 +1,23 @@
+"""The refusals that excuse a program. Each has words of the manual that announce it."""
+
+import re
+
+LISTED = {
+    r"would give it labels that are no dates": "To add dates, use `reindex`",
+    r"holds (dates or durations|computed dates)": "Arithmetic with dates",
+    r'refuses boundary="pad"|a padded block would be NaN': '`boundary="pad"` is refused with',
+    r"the parts have different units": "Parts with different `units`",
+    r"does not match the other operands along .*: it has \d+ from": "have none in common",
+    r"would have a dimension twice": "whose key is already a dimension",
+    r"groupby, dim must include": "leaves out the grouped dimension",
+    r"(cumsum of these groups|without groupby).* in every variable": "if a variable lacks the",
+    r"windows always skip missing values": "`skipna=False` for grouped windows",
+    r"is found in several places": "a label that lies in several places",
+    r"repeats a label, so there is no slope": "along a label that repeats",
+    r"has no labels, and another length": "has no labels and another length",
+    r"are of several calendars": "joining labels of several calendars",
+}
+
+
+def is_listed(refusal):
+    return any(re.search(pattern, refusal) for pattern in LISTED)
