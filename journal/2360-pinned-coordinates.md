@@ -6,7 +6,7 @@
 
 **Cause.** The planner does no I/O, and so had digests only of the labels of dimensions. Python also reads scalars, auxiliary coordinates and bounds.
 
-**Fix.** `schema` returns a digest of each coordinate with its values, and opening a source checks those that a plan pins. `_pinned(dims)` covers every coordinate along `dims` unless its caller names fewer, and `_meeting` covers those that an xarray argument shares with the array.
+**Fix.** `schema` returns a digest of each coordinate with its values, and opening a source checks those that a plan pins. `_pinned(dims)` covers every coordinate along only `dims` unless its caller names others, and `_meeting` covers those that an xarray argument shares with the array.
 
 Two simpler designs would have refused sound work. One digest for a dimension and all along it would stop `sel(step=[...])` from running on the next forecast, whose `valid_time` differs. A digest of the source's whole coordinate would fail after any append.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only closed ranges were refused.
 
-**Fix.** It is refused with its spelling, in Python too. `-180..` and `..360` still mean the globe.
+**Fix.** It is refused with its spelling, in Python too, if the two conventions would select other labels. `-180..` and `..360` still mean the globe.
 
 **Test.** `test_longitudes_of_another_convention_are_refused_with_their_spelling` in `tests/api/test_space.py`.
