@@ -5,6 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import xarray as xr
 
 import gridshift as gs
 from support import files, gridshift, wait_until
@@ -74,6 +75,26 @@ def test_a_cancel_without_nodes_says_what_readers_see(s3, new_cluster, source, n
     assert gridshift("cancel", cluster.location, job, env=s3.env)["state"] == state
     seen = gs.open(s3.path(url), partial=state == "cancelled").t2m
     assert seen.equals(YEARS.max() if state == "committed" else YEARS.min())
+
+
+@pytest.mark.parametrize("flaw", ["is vouched for", "has a damaged record"])
+def test_no_job_reads_a_half_installed_result_that(s3, new_cluster, source, tmp_path, flaw):
+    killed_at("chunk", s3, new_cluster, source, url := result(s3, source))
+    run = ["run", s3.path(url), tmp_path / "mean", "--var=t2m", "--reduce=mean"]
+    if flaw == "is vouched for":
+        assert "unfinished" in gridshift(*run, "--old-result=checked", status=2)["error"]
+    else:
+        next(s3.path(url).glob("__gridshift/*/revisions/0.next")).write_text("torn")
+        assert "0.next" in gridshift(*run, status=None)["error"]
+
+
+@pytest.mark.parametrize(("zarr_format", "root"), [(2, ".zmetadata"), (3, "zarr.json")])
+def test_a_result_that_grows_can_be_read_until_its_root_is_replaced(s3, source, zarr_format, root):
+    run = ("run", source, url := f"{s3.bucket()}/out", *MAX, f"--zarr-format={zarr_format}")
+    gridshift(*run, "--sel=time=2019..2019", env=s3.env)
+    with Gate(s3, completion_of(f"out/{root}")) as gate:
+        gate.kill_sender(*run)
+        assert xr.open_zarr(s3.path(url), consolidated=True).load().t2m.equals(YEARS.max()[:1])
 
 
 def test_a_job_with_a_damaged_record_leaves_no_update_half_installed(s3, new_cluster, source):

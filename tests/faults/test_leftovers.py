@@ -164,6 +164,43 @@ def test_a_node_sends_the_blocks_that_azure_refuses_to_copy(azure, source):
     assert gridshift("verify", url, env=azure.env)["complete"]
 
 
+def test_a_copy_that_times_out_on_azure_is_repeated_as_a_copy(azure, source):
+    replies, blocks = [last_reply(500, b"<Error><Code>OperationTimedOut</Code></Error>")], []
+
+    def time_out_once(data: bytes) -> bytes | None:
+        if re.match(rb"PUT \S*/t2m/c/\S*blockid", data):
+            blocks.append(b"x-ms-copy-source" in data)
+            return replies.pop() if replies else None
+
+    with Proxy(("127.0.0.1", 0), (azure.host, azure.port), time_out_once) as proxy:
+        env = azure.env_through(proxy.server_address[1])
+        gridshift("run", source, f"{azure.bucket()}/out.zarr", *REQUEST, env=env)
+    assert blocks == [True, True]
+
+
+def test_a_chunk_takes_the_place_of_a_directory_that_azure_has_kept(azure, source):
+    directories = [CHUNK]
+
+    def hierarchical(data: bytes) -> bytes | None:
+        """Azurite has no hierarchical namespace, so this answers for one empty directory."""
+        request = re.match(rb"(\w+) \S*/out.zarr/t2m/c/0/0[ ?]", data)
+        if not (request and directories):
+            return None
+        if request[1] == b"DELETE":
+            directories.clear()
+            return last_reply(202)
+        if request[1] == b"PUT":
+            return last_reply(409)
+        headers = b'x-ms-resource-type: directory\r\nETag: "0x1"\r\n'
+        headers += b"Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nConnection"
+        return last_reply(200).replace(b"Connection", headers)
+
+    url = f"{azure.bucket()}/out.zarr"
+    with Proxy(("127.0.0.1", 0), (azure.host, azure.port), hierarchical) as proxy:
+        gridshift("run", source, url, *REQUEST, env=azure.env_through(proxy.server_address[1]))
+    assert gridshift("verify", url, env=azure.env)["complete"]
+
+
 @pytest.mark.xfail(reason="a block that carries its bytes has no condition", raises=AssertionError)
 def test_a_repeated_block_that_azure_refused_to_copy_brings_no_chunk_back(azure, source):
     url = f"{azure.bucket()}/out.zarr"

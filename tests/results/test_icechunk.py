@@ -113,7 +113,9 @@ def test_icechunk_commits_on_top_and_collects_garbage(cluster, source, dest):
     assert gs.open(dest).equals(read(dest))
     assert (read(dest).t2m[0] == 1).all()
     assert len(list(repository(dest).ops_log())) == 4
-    assert "Another program" in gridshift("verify", dest)["warnings"][0]
+    verified = gridshift("verify", dest, status=1)
+    assert "Another program" in verified["warnings"][0]
+    assert verified["findings"] == [{"key": "/t2m", "flaw": "damaged"}]
     assert second in cluster.run(source, dest, *MIN, status=2)["error"]
     for flags in ([], ["--cluster", cluster.location]):
         assert second in gridshift("delete", dest, *flags, status=2)["error"]

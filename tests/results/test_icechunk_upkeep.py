@@ -1,6 +1,7 @@
 """An Icechunk result whose owner expires, collects, protects or copies it."""
 
 import datetime
+import re
 import shutil
 
 import icechunk
@@ -148,6 +149,68 @@ def test_a_result_verifies_after_an_edit_has_overtaken_an_update(cluster, source
             gridshift("cancel", cluster.location, job)
     assert cluster.wait(job, status=None)["state"] != "committed"
     assert read(dest).t2m[0].max() == 1
+    gridshift("verify", dest)
+
+
+def test_a_result_verifies_after_its_manifests_were_rewritten(dest):
+    repository(dest).rewrite_manifests("tidy up", branch="main")
+    gridshift("verify", dest)
+
+
+def append_day(source, dest, day: int):
+    gs.source(source).isel(time=[day]).to_zarr(dest, append_dim="time", threads=1)
+
+
+def displace_two_appends(cluster, source, change):
+    """A repository in which Icechunk has read the head for a `change`, and stalled meanwhile."""
+    cluster.run(source, dest := source.with_name("days.icechunk"), "--isel=time=0:1")
+    old = (head := dest / "repo").read_bytes()
+    change(dest)
+    theirs = head.rename(dest.with_name("their head"))
+    head.write_bytes(old)
+    append_day(source, dest, 1)
+    append_day(source, dest, 2)
+    theirs.replace(head)
+    return dest
+
+
+def add_tag(dest):
+    repository(dest).create_tag("v1", snapshots(dest)[-1])
+
+
+def test_appends_that_a_tag_has_displaced_are_noticed_and_put_back(cluster, source):
+    dest = displace_two_appends(cluster, source, add_tag)
+    assert len(gridshift("verify", dest, status=1)["findings"]) == 2
+    append_day(source, dest, 3)
+    assert read(dest).t2m.equals(weather().t2m[:4])
+    assert repository(dest).list_tags() == {"v1"}
+    assert len(list(repository(dest).ops_log())) == 6
+    gridshift("verify", dest)
+
+
+@pytest.mark.xfail(reason="Icechunk replaces the head without a condition", raises=AssertionError)
+def test_a_tag_at_the_same_time_hides_no_append_from_readers(cluster, source):
+    assert read(displace_two_appends(cluster, source, add_tag)).sizes["time"] == 3
+
+
+def test_appends_that_a_commit_has_displaced_are_kept_on_a_branch(cluster, source):
+    dest = displace_two_appends(cluster, source, add_title)
+    for _ in range(2):
+        with pytest.raises(gs.GridshiftError, match="is now on the branch lost-") as refused:
+            append_day(source, dest, 3)
+    snapshot = re.search(r"lost-(\w+)", str(refused.value))[1]
+    assert read(dest, snapshot).t2m.equals(weather().t2m[:3])
+    append_day(source, dest, 1)
+
+
+def test_a_commit_that_the_owner_has_undone_stays_undone(dest):
+    correct_january(dest)
+    repository(dest).reset_branch("main", snapshots(dest)[0])
+    expire(dest, collect=False)
+    config = icechunk.RepositoryConfig(num_updates_per_repo_info_file=2)
+    with_short_log = repository(dest).reopen(config=config)
+    for name in "abc":
+        with_short_log.create_tag(name, snapshots(dest)[0])
     gridshift("verify", dest)
 
 

@@ -77,8 +77,9 @@ class _Schema:
         attrs, dtype = dict(node.get("attributes", {})), str(node.get("data_type"))
         if attrs.keys() & _CODING or not dtype.startswith(("int", "uint", "float")):
             return None
-        values = np.empty(node["shape"], dtype)
+        values = np.empty(node["chunk_grid"]["configuration"]["chunk_shape"], dtype)
         Zstd().decode(self._chunk(name), values.reshape(-1))
+        values = np.array(values[tuple(map(slice, node["shape"]))])
         if (fill := attrs.pop("_FillValue", None)) is not None and (
             not isinstance(fill, str) or (values == np.frombuffer(base64.b64decode(fill))).any()
         ):

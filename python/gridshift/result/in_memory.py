@@ -111,9 +111,9 @@ def _coordinate(objects: Mapping[str, bytes], path: str, node: dict[str, Any]) -
     if not str(node["data_type"]).startswith(("int", "uint", "float")):
         array = zarr.Array.from_dict(StorePath(store_of(objects), path), node)
         return np.asarray(array[...], array.dtype)
-    values = np.empty(node["shape"], node["data_type"])
+    values = np.empty(node["chunk_grid"]["configuration"]["chunk_shape"], node["data_type"])
     Zstd().decode(objects[f"{path}/c{'.0' * values.ndim}"], values.reshape(-1))
-    return values
+    return np.array(values[tuple(map(slice, node["shape"]))])
 
 
 def _in_order(laid_out: _Values, dims: Sequence[str]) -> np.ndarray:

@@ -7,7 +7,7 @@ use std::{
 };
 
 use chrono::{DateTime, TimeDelta, Utc};
-use futures::try_join;
+use futures::{FutureExt, try_join};
 use gridshift_storage::{Claim, Result};
 use icechunk_format::{
     NodeType, REPO_INFO_FILE_PATH as HEAD, SnapshotId,
@@ -32,16 +32,22 @@ pub(super) const MAX_ATTEMPTS: usize = 64;
 /// takes it a few milliseconds.
 const OTHER_COMMIT_TIME: Duration = Duration::from_secs(2);
 /// How many entries of its log of operations the head holds. This is Icechunk's default.
-const LOGGED_OPERATIONS: u16 = 1000;
+pub(super) const LOGGED_OPERATIONS: u16 = 1000;
 /// A copy of an old head is named by the milliseconds until the year 3000, so the newest sorts first.
 const YEAR_3000_MS: i64 = 32_503_680_000_000;
 /// The most chunks that a transaction log lists. It marks their arrays as changed in any case, which
 /// is enough for Icechunk to find every conflict.
 const MAX_LOGGED_CHUNKS: usize = 100_000;
 
+/// The name of the copy of the head that the commit `id` replaces at this `time`.
+pub(super) fn backup_name(id: &SnapshotId, time: DateTime<Utc>) -> String {
+    format!("{HEAD}.{}.{id}", YEAR_3000_MS - time.timestamp_millis())
+}
+
 impl Repository<'_> {
     /// The tip, of a repository that is created if there is none.
     pub(super) async fn tip_to_commit_on(self, claim: Option<Claim>) -> Result<Tip> {
+        self.restore_displaced(claim).boxed().await?;
         if let Some(tip) = self.tip().await? {
             return Ok(tip);
         }
@@ -64,7 +70,7 @@ impl Repository<'_> {
     ) -> Result<Option<SnapshotId>> {
         self.check_allows(tip, &tree.nodes)?;
         let (id, time) = (SnapshotId::random(), self.time_after(tip)?);
-        let backup = format!("{HEAD}.{}.{id}", YEAR_3000_MS - time.timestamp_millis());
+        let backup = backup_name(&id, time);
         let named = tree.nodes.values().flat_map(manifests_of).map(|manifest| {
             let id = &manifest.object_id;
             Some((id.clone(), tree.manifests.get(id).or(tip.tree.manifests.get(id))?.clone()))
@@ -119,7 +125,8 @@ impl Repository<'_> {
         if history.iter().all(|snapshot| snapshot.id != id) {
             return Ok(None);
         }
-        self.files.sync_head().await.map(|()| Some(id))
+        try_join!(self.files.sync_head(), self.write_receipt(&id, tip.id()))?;
+        Ok(Some(id))
     }
 
     /// Whether another program has lately written a snapshot into this folder that the head does not list.
@@ -145,7 +152,7 @@ impl Repository<'_> {
     }
 
     /// The time of a commit on `tip`. Icechunk needs it to be the latest, whatever this clock says.
-    fn time_after(self, tip: &Tip) -> Result<DateTime<Utc>> {
+    pub(super) fn time_after(self, tip: &Tip) -> Result<DateTime<Utc>> {
         self.interpret(HEAD, || {
             let logged = tip.info.latest_updates()?.next().transpose()?.map(|(_, time, _)| time);
             let latest = tip.history[0].flushed_at.max(logged.unwrap_or_default());

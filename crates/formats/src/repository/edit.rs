@@ -18,6 +18,7 @@ const CONCURRENT_WRITES: usize = 64;
 impl Repository<'_> {
     /// The snapshot for which a patch is to be prepared.
     pub async fn edit_base(self) -> Result<EditBase> {
+        Box::pin(self.restore_displaced(None)).await?;
         let Some(tip) = self.tip().await? else {
             return self.files.check_holds_nothing_else().await.map(|()| EditBase::default());
         };

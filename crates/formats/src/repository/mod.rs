@@ -9,6 +9,7 @@
 //! by one that was made from it. So a reader sees whole results, and no commit is lost.
 
 mod commit;
+mod displaced;
 mod edit;
 mod file;
 mod last_run;

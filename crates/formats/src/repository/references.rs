@@ -171,9 +171,15 @@ impl Repository<'_> {
             return Ok(Some(digest));
         }
         let chunk = self.read_manifest(node, manifest).await?.into_values().next();
-        let bytes = match chunk.map(|chunk| chunk.payload) {
-            Some(ChunkPayload::Inline(bytes)) => Some(bytes),
-            Some(ChunkPayload::Ref(file)) => {
+        let Some(chunk) = chunk else { return Ok(None) };
+        self.payload_digest(&chunk.payload).await
+    }
+
+    /// Like [`Self::values_digest`], for any chunk.
+    pub(super) async fn payload_digest(self, chunk: &ChunkPayload) -> Result<Option<Bytes>> {
+        let bytes = match chunk {
+            ChunkPayload::Inline(bytes) => Some(bytes.clone()),
+            ChunkPayload::Ref(file) => {
                 self.files.read(&format!("chunks/{}", file.id), self.max_file_bytes()).await?
             }
             _ => None,

@@ -5,18 +5,25 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{Error, Problem, ProblemKind, Result, Staged, VerifyReport};
 use icechunk_format::{
-    NodeId, REPO_INFO_FILE_PATH as HEAD, manifest::ManifestRef, snapshot::SnapshotInfo,
+    NodeId, REPO_INFO_FILE_PATH as HEAD,
+    manifest::ManifestRef,
+    snapshot::{NodeSnapshot, SnapshotInfo},
 };
 
 use super::{
     Repository,
-    node::manifests_of,
+    last_run::LastRun,
+    node::{have_same_values, manifests_of},
+    references::Chunks,
     result::chunks_digest,
-    tip::{Origin, Run, Tip},
+    tip::{Origin, Tip, Tree},
 };
 
 const FOREIGN_WARNING: &str = "Another program has committed to this repository since the last run. \
     The chunks of the arrays that it has written were checked only for their lengths.";
+
+const DISPLACED_WARNING: &str = "Another program has changed this repository while Gridshift committed, \
+    and has displaced that commit. Gridshift's next write here puts it back.";
 
 impl Repository<'_> {
     /// Adds to the `report` on the last job what is wrong with the main branch: it must hold that job's
@@ -24,7 +31,7 @@ impl Repository<'_> {
     pub async fn verify(self, report: &mut VerifyReport, deep: bool) -> Result<()> {
         let tip = self.tip().await?;
         let last_run = match &tip {
-            Some(tip) => self.last_run(tip).await?.map(|last| last.run),
+            Some(tip) => self.last_run(tip).await?,
             None => None,
         };
         let is_set_aside = last_run.is_some() && self.files.is_last_job_set_aside().await?;
@@ -39,28 +46,32 @@ impl Repository<'_> {
             let is_run =
                 |own: &SnapshotInfo| matches!(Origin::of(&own.metadata), Some(Origin::Run(_)));
             let since_run = tip.history.split(is_run).next().unwrap_or_default();
-            if last_run.is_some() && self.foreign_work(since_run).await?.is_some() {
+            if let Some(last) = &last_run
+                && self.foreign_work(since_run).await?.is_some()
+            {
                 report.warnings.push(FOREIGN_WARNING);
+                report.problems.extend(self.changed_by_others(&tip, last, is_set_aside).await?);
             }
-            let checks = tip.tree.nodes.values().flat_map(|node| {
-                manifests_of(node).iter().map(move |own| self.verify_manifest(&node.id, own, deep))
-            });
-            let mut checks = stream::iter(checks).buffered(self.concurrency());
-            while let Some((files, problems)) = checks.try_next().await? {
-                report.files += files;
-                report.problems.extend(problems);
-            }
+            let (files, problems) = self.verify_tree(&tip.tree, deep).await?;
+            report.files += files;
+            report.problems.extend(problems);
         }
+        let displaced = self.displaced().await?;
+        report.warnings.extend(displaced.first().map(|_| DISPLACED_WARNING));
+        report.problems.extend(displaced.iter().map(|commit| Problem {
+            key: format!("snapshots/{}", commit.id),
+            kind: ProblemKind::Unpublished,
+        }));
         report.complete &= report.problems.is_empty();
         Ok(())
     }
 
     /// Whether the last job's snapshot is that of the `last_run` of `tip`. If nothing is left of that run,
     /// `tip` must name some of the job's chunks.
-    async fn holds_last_job(self, tip: Option<&Tip>, last_run: Option<&Run>) -> Result<bool> {
+    async fn holds_last_job(self, tip: Option<&Tip>, last_run: Option<&LastRun>) -> Result<bool> {
         let manifests = self.dest.manifests().await?;
         let files = manifests.iter().flat_map(|manifest| &manifest.references);
-        if let Some(run) = last_run {
+        if let Some(LastRun { run, .. }) = last_run {
             return Ok(run.chunks == format!("{:016x}", chunks_digest(files)));
         }
         let written: BTreeSet<_> = files.map(Staged::chunk_id).collect();
@@ -74,6 +85,78 @@ impl Repository<'_> {
             }
         }
         Ok(written.is_empty())
+    }
+
+    /// The arrays of the `last` run whose values others have changed since Gridshift's newest snapshot. If that
+    /// has expired and `may_be_edited`, nothing is known.
+    async fn changed_by_others(
+        self,
+        tip: &Tip,
+        last: &LastRun,
+        may_be_edited: bool,
+    ) -> Result<Vec<Problem>> {
+        let written = match tip.history.iter().find(|own| Origin::of(&own.metadata).is_some()) {
+            Some(newest) => &self.tree(&newest.id).await?,
+            None if may_be_edited => return Ok(Vec::new()),
+            None => &last.tree,
+        };
+        let is_own =
+            |path| last.tree.nodes.contains_key(path) && !last.run.kept.nodes.contains(path);
+        let mut problems = Vec::new();
+        for (path, old) in written.nodes.iter().filter(|&(path, _)| is_own(path)) {
+            let kind = match tip.tree.nodes.get(path) {
+                Some(new) if self.read_alike(old, new).await? => continue,
+                Some(_) => ProblemKind::Damaged,
+                None => ProblemKind::Lost,
+            };
+            problems.push(Problem { key: format!("/{path}"), kind });
+        }
+        Ok(problems)
+    }
+
+    /// Whether the `new` node has the values of the `old`, even in other manifests or chunk files.
+    async fn read_alike(self, old: &NodeSnapshot, new: &NodeSnapshot) -> Result<bool> {
+        if have_same_values(old, new) {
+            return Ok(true);
+        }
+        if !have_same_values(old, &NodeSnapshot { node_data: old.node_data.clone(), ..new.clone() })
+        {
+            return Ok(false);
+        }
+        let (old, new) = match futures::try_join!(self.chunks_of(old), self.chunks_of(new)) {
+            // The old manifests have been collected as garbage.
+            Err(Error::DamagedResult { .. }) => return Ok(true),
+            both => both?,
+        };
+        for (one, other) in old.values().zip(new.values()) {
+            let (one, other) = (&one.payload, &other.payload);
+            if one != other && self.payload_digest(one).await? != self.payload_digest(other).await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(old.keys().eq(new.keys()))
+    }
+
+    async fn chunks_of(self, node: &NodeSnapshot) -> Result<Chunks> {
+        let mut chunks = Chunks::new();
+        for manifest in manifests_of(node) {
+            chunks.extend(self.read_manifest(&node.id, manifest).await?);
+        }
+        Ok(chunks)
+    }
+
+    /// How many files `tree` names, and what is wrong with them.
+    pub(super) async fn verify_tree(self, tree: &Tree, deep: bool) -> Result<(u64, Vec<Problem>)> {
+        let mut checks = Vec::new();
+        for node in tree.nodes.values() {
+            for manifest in manifests_of(node) {
+                checks.push(self.verify_manifest(&node.id, manifest, deep));
+            }
+        }
+        let (files, problems): (Vec<u64>, Vec<_>) =
+            stream::iter(checks).buffered(self.concurrency()).try_collect().await?;
+        Ok((files.into_iter().sum(), problems.concat()))
     }
 
     /// How many files `manifest` names, and what is wrong with it or them.

@@ -96,8 +96,17 @@ impl Destination {
         let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
         let damage = first_damage.lock().take().or(surplus.map(forged));
         let finished: Vec<_> = finished.into_iter().flatten().collect();
+        // An update's result is complete only once it is installed.
+        let is_last_step = is_complete && !claim.is_update();
+        if is_last_step {
+            self.settle_left_uploads(claim.id).boxed().await?;
+        }
         let released = Box::pin(self.release_withheld(claim, &finished, format)).await;
-        damage.map_or(released, Err).map(|()| finished)
+        damage.map_or(released, Err)?;
+        if is_last_step {
+            self.remove_guarding_markers(claim.id).boxed().await?;
+        }
+        Ok(finished)
     }
 
     /// Removes the files that only later stages read. Every sub-shuffle must have a manifest under

@@ -3,7 +3,7 @@
 //! A store can stall between checking a write and making it. Nobody can revoke that write, but it succeeds
 //! only at a free key, or over the version that it names. So a *guarded* key is never freed: wherever its
 //! file would be deleted, a new [marker](super::removal) takes its place, and the next result is published
-//! over that. No reader can decode a marker.
+//! over that. No reader can decode a marker, so a complete result keeps none (journal 2263).
 //!
 //! On S3 a version is only the bytes. So a key never gets back the bytes that such a write would replace
 //! (journal 1925).
@@ -13,12 +13,12 @@
 
 use std::collections::BTreeSet;
 
-use object_store::path::Path;
+use object_store::{ObjectMeta, path::Path};
 
 use super::{
     Destination,
-    client::DELETE_BATCH,
-    ownership::{Expected, Target},
+    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each},
+    ownership::{Expected, Found, Target},
     records::layout,
 };
 use crate::{Error, Result};
@@ -43,6 +43,41 @@ impl Destination {
             }
         }
         Ok(keys)
+    }
+
+    /// The markers that lie at guarded keys.
+    pub(super) async fn guarding_markers(&self) -> Result<Vec<(Path, ObjectMeta)>> {
+        let keys = Vec::from_iter(self.guarded_keys().await?);
+        let markers = each(&keys, CONCURRENT_COMMIT_REQUESTS, |key| async move {
+            Ok(match self.look(key, Expected::Anything).await? {
+                Found::Marker(seen) => Some((key.clone(), seen)),
+                _ => None,
+            })
+        });
+        Ok(markers.await?.into_iter().flatten().collect())
+    }
+
+    /// Removes the markers from the complete result of the claim `id`, which has no use for their keys.
+    pub(super) async fn remove_guarding_markers(&self, id: u64) -> Result<()> {
+        let markers = self.guarding_markers().await?;
+        // Those that are seen after a deletion are its own.
+        if markers.is_empty() || !self.is_live(id).await? {
+            return Ok(());
+        }
+        self.remove_markers(&markers).await
+    }
+
+    /// Settles the uploads that killed publishers have recorded for the complete result of the claim `id`.
+    /// Later, an edited attribute or a copy of the result would make them look like stalled ones.
+    pub(super) async fn settle_left_uploads(&self, id: u64) -> Result<()> {
+        if !self.client.records_uploads() {
+            return Ok(());
+        }
+        match self.client.settle_uploads(id, true).await {
+            Err(error) if error.is_transient() => Err(error),
+            // A job may lack the permission to list or abort uploads. They are then left to a deleter.
+            _ => Ok(()),
+        }
     }
 
     /// Refuses `files`, each a key with a checksum, if a stalled write would replace one of them. The uploads

@@ -146,6 +146,7 @@ impl Destination {
         for slot in checked {
             self.touch_manifest(slot).await;
         }
+        Box::pin(self.remove_guarding_markers(revision.claim)).await?;
         // A file that was found in place may be a later result's.
         self.check_revision(revision).await
     }
@@ -222,8 +223,11 @@ impl Destination {
     /// Makes sure that no publisher can still move a file of `base`, which has a successor.
     async fn revoke_moves(&self, base: Revision) -> Result<()> {
         self.remove_staging(base).await?;
-        let Some(key) = self.stalled_upload(base.claim).await? else { return Ok(()) };
-        Err(self.unfinished(format!("its server may be writing {key} for up to 15 minutes")))
+        if self.stalled_upload(base.claim).await?.is_some() {
+            // Waiting would leave the result half installed, so those keys are guarded at once.
+            Box::pin(self.client.settle_uploads(base.claim, false)).await?;
+        }
+        Ok(())
     }
 
     async fn remove_staging(&self, revision: Revision) -> Result<()> {

@@ -305,11 +305,13 @@ impl Destination {
         checks.await.map(drop)
     }
 
-    /// The keys of all metadata, coordinates and chunks that jobs have recorded for DEST. Fails with
+    /// The keys of all metadata, coordinates, chunks and markers that jobs have recorded for DEST. Fails with
     /// [`Error::Altered`] if one holds another file than the job's. It reads records of any size, so only
     /// clients may call this.
     pub async fn own_keys(&self, format: &dyn MetadataFormat) -> Result<BTreeSet<String>> {
-        let Some(claim) = self.claim_record().await? else { return Ok(BTreeSet::new()) };
+        let markers = Box::pin(self.guarding_markers()).await?;
+        let markers = markers.into_iter().map(|(key, _)| String::from(key));
+        let Some(claim) = self.claim_record().await? else { return Ok(markers.collect()) };
         let (mut contents, mut slots) = (Vec::new(), Vec::new());
         for revision in self.history(claim.id).await?.visible() {
             // An overwrite copies its records in any order, and all of them before any other file.
@@ -326,6 +328,6 @@ impl Destination {
         let chunks = each(&slots, CONCURRENT_COMMIT_REQUESTS, |slot| self.files_of(slot, u64::MAX));
         targets.extend(chunks.await?.into_iter().flatten());
         self.check_is_unaltered(&targets).await?;
-        Ok(targets.into_iter().map(|(key, _)| key.into()).collect())
+        Ok(targets.into_iter().map(|(key, _)| key.into()).chain(markers).collect())
     }
 }

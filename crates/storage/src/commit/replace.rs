@@ -203,6 +203,6 @@ impl Destination {
             // A file that was found in place, or that seems damaged, may be a later result's.
             self.check_claim(id).await.and(moved)?;
         }
-        Ok(())
+        Box::pin(self.remove_guarding_markers(id)).await
     }
 }

@@ -88,8 +88,8 @@ impl ZarrCatalog {
             .as_ref()
             .err()
             .is_none_or(|error| Failure::from(error).kind == FailureKind::CorruptInput);
-        if is_there && query.refuses_old_results() {
-            Box::pin(old_result::check(stores, location, &query.access)).await?;
+        if is_there {
+            Box::pin(old_result::check(stores, location, query)).await?;
         }
         catalog
     }

@@ -11,7 +11,7 @@ use super::{
     coordinates::{CoordinateArray, EncodedCoordinate, failed},
     views,
 };
-use crate::{Catalog, Result};
+use crate::{Catalog, Result, cf::attributes::holds_dates};
 
 /// The attributes by which a coordinate names its bounds.
 pub(super) const BOUNDS_KEYS: [&str; 2] = ["bounds", "climatology"];
@@ -23,29 +23,41 @@ pub(super) struct StoredCoordinate {
     pub array: CoordinateArray,
     /// Whether the coordinate holds the bounds of periods, which no source has.
     pub bounds_periods: bool,
+    /// The axis whose labels are dates, along which a result most often grows.
+    time_axis: Option<usize>,
     /// The encoding of all values, once a group has needed it.
     whole: Option<EncodedCoordinate>,
 }
 
 impl StoredCoordinate {
     fn new(name: &str, dims: &[String], array: CoordinateArray) -> Self {
-        Self { name: name.into(), dims: dims.into(), array, bounds_periods: false, whole: None }
+        Self {
+            name: name.into(),
+            dims: dims.into(),
+            array,
+            bounds_periods: false,
+            time_axis: None,
+            whole: None,
+        }
     }
 
     /// The coordinate of a group that has only a `window` of one dimension, or else all.
     pub fn encode(&mut self, window: Option<&(&String, Range<u64>)>) -> Result<EncodedCoordinate> {
-        let encoded = match (window.filter(|(dim, _)| self.dims.contains(dim)), &self.whole) {
-            (Some((cut, kept)), _) => {
-                let range = |(dim, &len)| if dim == *cut { kept.clone() } else { 0..len };
-                let ranges: Vec<_> = self.dims.iter().zip(&self.array.shape).map(range).collect();
-                self.array.encode_part(&self.dims, &ranges)
-            }
-            (None, Some(whole)) => Ok(whole.clone()),
-            (None, None) => {
-                self.array.encode(&self.dims).inspect(|all| self.whole = Some(all.clone()))
-            }
+        let window = window.filter(|(dim, _)| self.dims.contains(dim));
+        if let (None, Some(whole)) = (window, &self.whole) {
+            return Ok(whole.clone());
+        }
+        let range = |(dim, &len)| match window {
+            Some((cut, kept)) if dim == *cut => kept.clone(),
+            _ => 0..len,
         };
-        encoded.map_err(failed(&self.name))
+        let ranges: Vec<_> = self.dims.iter().zip(&self.array.shape).map(range).collect();
+        let encoded = self.array.encode(&self.dims, &ranges, self.time_axis);
+        let encoded = encoded.map_err(failed(&self.name))?;
+        if window.is_none() {
+            self.whole = Some(encoded.clone());
+        }
+        Ok(encoded)
     }
 }
 
@@ -98,6 +110,11 @@ pub(super) async fn read(
                 ..StoredCoordinate::new(&name, &dims, array)
             });
         }
+    }
+    let dates = stored.iter().filter(|own| holds_dates(&own.array.attributes));
+    let dates: Vec<_> = dates.map(|own| own.name.clone()).collect();
+    for own in &mut stored {
+        own.time_axis = own.dims.iter().position(|dim| dates.contains(dim));
     }
     Ok(stored)
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use http::{Method, Response, Uri, header::AUTHORIZATION};
 use object_store::{
-    Error, PutMode, Result, UpdateVersion,
+    Error, ObjectStore, PutMode, Result, UpdateVersion,
     azure::{AzureAuthorizer, AzureCredential, MicrosoftAzure},
     client::HttpRequest,
     path::Path,
@@ -25,10 +25,13 @@ use super::{
     ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
     request::{Request, failed, header, parse},
 };
-use crate::remote::uploads::UploadWindow;
+use crate::{commit::client::if_applied, remote::uploads::UploadWindow};
 
 /// How long the signature of a block's source holds. Azure lets a client's clock be 15 minutes slow.
 const SOURCE_SIGNATURE_LIFETIME: Duration = Duration::from_mins(30);
+
+/// How Azurite refuses a copy under an account's SAS token. Azure's own 500 has a code, and is retried.
+const AZURITE_REFUSAL: &str = "answers 500 Internal Server Error <Code></Code>";
 
 #[derive(Debug)]
 pub(crate) struct AzureWrites {
@@ -84,6 +87,28 @@ impl AzureWrites {
         Ok(headers)
     }
 
+    /// Sends a `request` that writes `key`. With a hierarchical namespace, directories outlast their files,
+    /// and one may be in the way. It is removed, so that the next try succeeds.
+    async fn write(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
+        let response = self.send(key, request).await;
+        if let Err(Error::Precondition { .. }) = response {
+            if_applied(self.remove_empty_directory(key).await)?;
+        }
+        response
+    }
+
+    /// Removes `key` if it is a directory with no file below it. Azure refuses to delete any other.
+    async fn remove_empty_directory(&self, key: &Path) -> Result<()> {
+        let head = self.send(key, Request { method: Method::HEAD, ..Request::default() }).await?;
+        if header(&head, "x-ms-resource-type").as_deref() != Some("directory") {
+            return Ok(());
+        }
+        for inner in self.store.list_with_delimiter(Some(key)).await?.common_prefixes {
+            Box::pin(self.remove_empty_directory(&inner)).await?;
+        }
+        self.delete(key, Some(&UpdateVersion { e_tag: header(&head, "etag"), version: None })).await
+    }
+
     async fn send(&self, key: &Path, request: Request) -> Result<Response<Bytes>> {
         let credential = self.credential().await?;
         // A token holds for any request, and only a shared key signs each.
@@ -123,9 +148,8 @@ impl ConditionalWrites for AzureWrites {
         let query = vec![("comp", "block".into()), ("blockid", id.clone())];
         let is_copy = !headers.is_empty();
         let request = Request { method: Method::PUT, query, headers, body };
-        match self.window.send(len, self.send(&upload.key, request)).await {
-            // This is how Azurite refuses a copy under an account's SAS token.
-            Err(error) if is_copy && error.to_string().contains("answers 500") => {
+        match self.window.send(len, self.write(&upload.key, request)).await {
+            Err(error) if is_copy && error.to_string().contains(AZURITE_REFUSAL) => {
                 Err(Error::NotSupported { source: error.into() })
             }
             outcome => outcome.map(|_| id),
@@ -141,7 +165,7 @@ impl ConditionalWrites for AzureWrites {
         headers.extend(condition_header(mode));
         let (query, body) = (vec![("comp", "blocklist".into())], (list + "</BlockList>").into());
         let response =
-            self.send(&upload.key, Request { method: Method::PUT, query, headers, body }).await?;
+            self.write(&upload.key, Request { method: Method::PUT, query, headers, body }).await?;
         Ok(UpdateVersion { e_tag: header(&response, "etag"), version: None })
     }
 
