@@ -6,6 +6,6 @@
 
 **Cause.** A resume left the killed job's record of uploads, and any later change of the key made the upload look stalled. A guarded key then held a marker for good, used or not.
 
-**Fix.** A job that completes settles those records. A complete result keeps no marker, and an overwrite knows markers as its own. That costs two listings at the end of a job on S3. A write that stalls until then can leave a stray file at a key that the result does not use.
+**Fix.** A job that completes removes the records whose files have arrived. A complete result keeps no marker, and an overwrite knows markers as its own. That costs two listings at the end of a job on S3. A write that stalls until then can leave a stray file at a key that the result does not use.
 
 **Test.** `tests/faults/test_guards.py`.

@@ -2,12 +2,13 @@
 
 import os
 import re
+import socket
 import time
 
 import pytest
 import xarray as xr
 
-from support import files, gridshift, start
+from support import files, gridshift, start, wait_until
 from support.data.archives import weather, write
 from support.faults import Gate, completion_of
 
@@ -54,7 +55,11 @@ def guard(kill_at, s3, url, run, age_s=3600):
 
 
 def test_a_resume_settles_the_uploads_of_a_killed_job(kill_at, s3, url, run):
-    kill_at("zarr.json", run)
+    completion = kill_at("zarr.json", run)
+    with socket.create_connection((s3.host, s3.port)) as connection:
+        connection.sendall(completion)
+        assert b" 200 " in connection.makefile("rb").readline()
+    wait_until((s3.path(url) / "zarr.json").exists, "the root")
     gridshift(*run, env=s3.env)
     assert not list(s3.path(url).glob("__gridshift/*/upload/*"))
 

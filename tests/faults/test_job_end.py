@@ -1,5 +1,6 @@
 """A job is reported as committed only once readers see its result, whatever happens as it ends."""
 
+import os
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ import pytest
 import xarray as xr
 
 import gridshift as gs
-from support import files, gridshift, wait_until
+from support import chunk_hashes, files, gridshift, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.faults import STORES_ERROR, Gate, Held, Proxy, completion_of, last_reply
 
@@ -95,6 +96,42 @@ def test_a_result_that_grows_can_be_read_until_its_root_is_replaced(s3, source, 
     with Gate(s3, completion_of(f"out/{root}")) as gate:
         gate.kill_sender(*run)
         assert xr.open_zarr(s3.path(url), consolidated=True).load().t2m.equals(YEARS.max()[:1])
+
+
+@pytest.mark.xfail(reason="plain Zarr replaces one file at a time", raises=AssertionError)
+def test_xarray_sees_no_mixture_while_an_update_is_installed(s3, new_cluster, source):
+    old = chunk_hashes(s3.path(url := result(s3, source)))["t2m/c/0/0/0"]
+    with Gate(s3, STEPS["chunk"]) as gate:
+        new_cluster(1, env=gate.node_env()).submit(source, url, *MAX)
+        wait_until(lambda: chunk_hashes(s3.path(url)).get("t2m/c/0/0/0", old) != old, "one year")
+        seen = xr.open_zarr(s3.path(url)).t2m.load()
+    assert seen.equals(YEARS.min()) or seen.equals(YEARS.max())
+
+
+def resumed_with_old_chunks(s3, new_cluster, source, in_bucket=False):
+    """A repository whose chunks were written by a killed job in 1970, and their paths."""
+    killed_at("verdict", s3, new_cluster, source, url := f"{s3.bucket()}/out.icechunk")
+    chunks = list(files(s3.path(url) / "chunks"))
+    for chunk in chunks:
+        os.utime(chunk, (1, 1))
+    dest = url if in_bucket else s3.path(url)
+    assert gridshift("run", source, dest, *MAX, env=s3.env)["bytes_read"] == 0
+    return s3.path(url), chunks
+
+
+@pytest.mark.parametrize("in_bucket", [False, True])
+def test_the_chunks_that_a_job_takes_over_are_no_older_than_it(s3, new_cluster, source, in_bucket):
+    folder, chunks = resumed_with_old_chunks(s3, new_cluster, source, in_bucket)
+    assert min(chunk.stat().st_mtime for chunk in chunks) > 1
+    gridshift("verify", folder)
+
+
+@pytest.mark.xfail(reason="the chunks keep their names", raises=gs.ResultReplaced)
+def test_a_collection_that_has_listed_its_garbage_spares_a_resumed_job(s3, new_cluster, source):
+    folder, garbage = resumed_with_old_chunks(s3, new_cluster, source)
+    for chunk in garbage:
+        chunk.unlink(missing_ok=True)
+    gs.open(folder).load()
 
 
 def test_a_job_with_a_damaged_record_leaves_no_update_half_installed(s3, new_cluster, source):

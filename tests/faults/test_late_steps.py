@@ -22,6 +22,7 @@ from support.faults import STORES_ERROR, Gate, Held, Proxy, Recorder, completion
 
 OLD, NEW = ("--by=month", "--reduce=min"), ("--by=month", "--reduce=max")
 ONE_YEAR = (*OLD, "--sel=time=2019-01-01..2019-12-31")
+NO_REPEATS = {"GRIDSHIFT_NO_REPEATED_REQUESTS": "1"}
 EXPECTED = {
     ONE_YEAR: weather().t2m.sel(time="2019").resample(time="MS").min(),
     OLD: weather().t2m.resample(time="MS").min(),
@@ -147,6 +148,7 @@ def store(request):
         server = copy.copy(server)
         server.env = {name: value for name, value in server.env.items() if "KEY" not in name}
         server.env["AZURE_STORAGE_SAS_TOKEN"] = server.signature("rwdlc")
+        server.env |= NO_REPEATS  # Azurite refuses its copies.
     return server
 
 
@@ -364,7 +366,7 @@ def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source):
             return b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 
     with Proxy(("127.0.0.1", 0), (azure.host, azure.port), inspect) as proxy:
-        gridshift("delete", url, env=azure.env_through(proxy.server_address[1]))
+        gridshift("delete", url, env=azure.env_through(proxy.server_address[1]) | NO_REPEATS)
     assert {b"/probe-" in key for key in conditional} == {True}
     assert not azure.keys(url)
 
@@ -461,7 +463,7 @@ def test_a_delete_that_outlasts_a_gateways_error_spares_the_next_result(s3, sour
 def test_a_store_that_does_not_implement_if_match_deletes_a_result(s3, source, probe):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with answering_once(s3, probe, 501) as env:
-        gridshift("delete", url, env=env)
+        gridshift("delete", url, env=env | NO_REPEATS)
     assert not files(s3.path(url))
 
 
@@ -474,10 +476,25 @@ class ByName(Gate):
         return super()._inspect(node_index, data)
 
 
+def test_no_key_is_used_again_where_a_delete_by_name_may_be_repeated(s3, source):
+    run = ("run", source, url := f"{s3.bucket()}/out.zarr")
+    with ByName(s3, rb"NOTHING") as gate:
+        env = gate.node_env()
+        gridshift(*run, *ONE_YEAR, "--overwrite", env=env)
+        gridshift(*run, *OLD, "--update", env=env)
+        for flag in ("--overwrite", "--update"):
+            refused = gridshift(*run, "--reduce=max", flag, env=env, status=None)
+            assert "GRIDSHIFT_NO_REPEATED_REQUESTS" in refused["error"]
+            assert xr.open_zarr(s3.path(url)).t2m.equals(EXPECTED[OLD])
+        gridshift(*run, *NEW, "--overwrite", env=env | NO_REPEATS)
+        assert "is closed" in gridshift("delete", url, env=env).stderr
+        assert "is closed" in gridshift(*run, *OLD, env=env, status=2)["error"]
+
+
 def test_a_store_that_deletes_by_name_is_closed_while_a_delete_is_on_its_way(s3, source, pool):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
     with ByName(s3, rb"DELETE \S*/t2m/c/") as gate:
-        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env())
+        sleeper = pool.submit(gridshift, "delete", url, env=gate.node_env() | NO_REPEATS)
         gate.wait_for_sender()
         gridshift("delete", url, env=s3.env)
         assert "is closed" in gridshift("run", source, url, *NEW, env=s3.env, status=2)["error"]
@@ -494,7 +511,7 @@ def test_a_delete_by_name_that_may_still_arrive_leaves_dest_closed(s3, source, p
         if is_killed:
             gate.kill_sender("delete", url)
         else:
-            deleting = pool.submit(gridshift, "delete", url, env=gate.node_env())
+            deleting = pool.submit(gridshift, "delete", url, env=gate.node_env() | NO_REPEATS)
             gate.wait_for_sender()
             gate.lose()
             deleting.result()

@@ -159,7 +159,14 @@ def test_a_node_sends_the_blocks_that_azure_refuses_to_copy(azure, source):
 
     url = f"{azure.bucket()}/out.zarr"
     with Proxy(("127.0.0.1", 0), (azure.host, azure.port), refuse_copies) as proxy:
-        gridshift("run", source, url, *REQUEST, env=azure.env_through(proxy.server_address[1]))
+        gridshift(
+            "run",
+            source,
+            url,
+            *REQUEST,
+            env=azure.env_through(proxy.server_address[1])
+            | {"GRIDSHIFT_NO_REPEATED_REQUESTS": "1"},
+        )
     assert refused
     assert gridshift("verify", url, env=azure.env)["complete"]
 
@@ -201,14 +208,15 @@ def test_a_chunk_takes_the_place_of_a_directory_that_azure_has_kept(azure, sourc
     assert gridshift("verify", url, env=azure.env)["complete"]
 
 
-@pytest.mark.xfail(reason="a block that carries its bytes has no condition", raises=AssertionError)
 def test_a_repeated_block_that_azure_refused_to_copy_brings_no_chunk_back(azure, source):
     url = f"{azure.bucket()}/out.zarr"
     with Recorder(azure, rb"PUT \S*/out.zarr/t2m/c/") as gateway:
         env = gateway.node_env()
         del env["AZURE_STORAGE_ACCOUNT_KEY"]
         env["AZURE_STORAGE_SAS_TOKEN"] = azure.signature("rwdlac")  # Azurite refuses its copies.
-        gridshift("run", source, url, *REQUEST, env=env)
+        refused = gridshift("run", source, url, *REQUEST, env=env, status=2)
+        gridshift("run", source, url.replace(".zarr", ".icechunk"), *REQUEST, env=env)
+    assert "GRIDSHIFT_NO_REPEATED_REQUESTS" in refused["error"]
     gridshift("delete", url, env=azure.env)
     gateway.replay()
     assert not azure.keys(url)
@@ -285,6 +293,29 @@ def test_a_job_that_may_not_list_uploads_needs_conditional_completions(s3, sourc
     if not has_conditions:
         assert "s3:ListBucketMultipartUploads" in outcome["error"]
         assert not files(s3.path(url))
+
+
+class WithoutConditions(Gate):
+    """A gate in front of a store that has no conditional completions."""
+
+    def _inspect(self, node_index: int, data: bytes) -> bytes | None:
+        if re.match(rb"(?is)POST .*if-none-match", data):
+            return last_reply(501)
+        return super()._inspect(node_index, data)
+
+
+@pytest.mark.xfail(reason="a look at the key stands in for the condition", raises=AssertionError)
+def test_a_completion_without_a_condition_replaces_no_file_of_a_user(s3, source, pool):
+    url = f"{s3.bucket()}/out.zarr"
+    with WithoutConditions(s3, COMPLETION) as gate:
+        running = pool.submit(
+            gridshift, "run", source, url, *REQUEST, env=gate.node_env(), status=None
+        )
+        gate.wait_for_sender()
+        put(s3, url, CHUNK, b"mine")
+        gate.deliver()
+        running.result()
+    assert (s3.path(url) / CHUNK).read_bytes() == b"mine"
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{Claim, Error, Result, ResultMetadata, Staged};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use gridshift_storage::{Claim, Error, Manifest, Result, ResultMetadata, Staged};
 use icechunk_format::{
     ChunkId, ChunkIndices, SnapshotId,
     manifest::ManifestRef,
@@ -116,7 +116,7 @@ impl Repository<'_> {
         if let Some(id) = tip.snapshot_of(&job) {
             return self.files.sync_head().await.map(|()| Some(id.clone()));
         }
-        let (mut tree, digest) = self.write_result(run.claim, &tip).await?;
+        let (mut tree, digest) = self.write_result(run, &tip).await?;
         let mut kept = Kept::default();
         if !run.overwrites {
             kept = self.keep_work_of_others(&mut tree.nodes, &tip).await?;
@@ -130,20 +130,25 @@ impl Repository<'_> {
         self.commit_on(&tip, &tree, (&origin, &message), Some(run.claim)).await
     }
 
-    /// Writes those manifests of the result of `claim` that `tip` lacks. Returns the result, and its
+    /// Writes those manifests of the result of `run` that `tip` lacks. Returns the result, and its
     /// [`chunks_digest`]. Only a few sub-shuffles' chunks are in memory at once.
-    async fn write_result(self, claim: Claim, tip: &Tip) -> Result<(Tree, u64)> {
+    async fn write_result(self, run: RunSnapshot<'_>, tip: &Tip) -> Result<(Tree, u64)> {
+        let claim = run.claim;
         let objects = self.files.outline(claim, metadata_format()).await?;
         let (nodes, coordinates) = self.outline(&objects, tip, claim.id)?;
         let of_sub_shuffle = |index| {
             let nodes = &nodes;
             async move {
-                let files = self.dest.manifest(claim, index).await?.references;
+                let Manifest { references: files, job, .. } =
+                    self.dest.manifest(claim, index).await?;
                 let (digest, mut arrays) = (chunks_digest(&files), ChunksByArray::new());
                 for file in files {
                     let id = ChunkId::new(file.chunk_id());
                     let chunk = Chunk::in_file(id, file.len, file.checksum);
                     self.add_chunk(&mut arrays, &file.key, chunk)?;
+                }
+                if job != run.job {
+                    self.touch_unnamed(&arrays, nodes, tip).boxed().await?;
                 }
                 Ok::<_, Error>((self.write_manifests(arrays, nodes, tip).await?, digest))
             }
@@ -160,6 +165,21 @@ impl Repository<'_> {
             digest = digest.wrapping_add(own_digest);
         }
         Ok((tree, digest))
+    }
+
+    /// Touches the chunks of an earlier job that `tip` does not name. They may be older than the time that a
+    /// running garbage collection was given (journal 2272).
+    async fn touch_unnamed(self, arrays: &ChunksByArray, nodes: &Nodes, tip: &Tip) -> Result<()> {
+        let mut files = Vec::new();
+        for (path, chunks) in arrays {
+            let node = nodes.get(path).ok_or_else(|| self.not_zarr(path))?;
+            for (_, chunks) in full_boxes(chunks.clone()) {
+                if !tip.tree.manifests.contains_key(&manifest_id(&node.id, &chunks)) {
+                    files.extend(chunks.values().filter_map(|chunk| chunk.file(false)));
+                }
+            }
+        }
+        self.files.touch_chunks(&files).await
     }
 
     /// The nodes that the documents among `objects` describe, and the chunks of their coordinates.

@@ -101,6 +101,10 @@ impl Shared {
 
 #[async_trait]
 impl ConditionalWrites for LateStore {
+    fn may_repeat_requests(&self) -> bool {
+        false
+    }
+
     fn kind(&self) -> UploadKind {
         match self.store_kind().protocol() {
             StoreKind::Azure => UploadKind::Blocks,

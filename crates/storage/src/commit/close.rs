@@ -99,7 +99,7 @@ impl Destination {
         // An update's result is complete only once it is installed.
         let is_last_step = is_complete && !claim.is_update();
         if is_last_step {
-            self.settle_left_uploads(claim.id).boxed().await?;
+            self.client.forget_arrived_uploads(claim.id).boxed().await?;
         }
         let released = Box::pin(self.release_withheld(claim, &finished, format)).await;
         damage.map_or(released, Err)?;

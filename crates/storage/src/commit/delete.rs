@@ -166,7 +166,7 @@ impl Destination {
         };
         let (deleter, has_failed) = (
             |right| Deleter { dest: self, right, id, nonce, is_guest, guarded, options },
-            AtomicBool::new(false),
+            AtomicBool::new(id.is_some() && !is_guest && self.may_repeat_deletes()),
         );
         if !self.client.is_file_system() {
             let by_version = deleter(Right::Bucket(Deletes::ByVersion));

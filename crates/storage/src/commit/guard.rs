@@ -67,19 +67,6 @@ impl Destination {
         self.remove_markers(&markers).await
     }
 
-    /// Settles the uploads that killed publishers have recorded for the complete result of the claim `id`.
-    /// Later, an edited attribute or a copy of the result would make them look like stalled ones.
-    pub(super) async fn settle_left_uploads(&self, id: u64) -> Result<()> {
-        if !self.client.records_uploads() {
-            return Ok(());
-        }
-        match self.client.settle_uploads(id, true).await {
-            Err(error) if error.is_transient() => Err(error),
-            // A job may lack the permission to list or abort uploads. They are then left to a deleter.
-            _ => Ok(()),
-        }
-    }
-
     /// Refuses `files`, each a key with a checksum, if a stalled write would replace one of them. The uploads
     /// of an `unsettled` claim count too, which have no guards yet.
     pub(super) async fn check_revives_no_write(

@@ -7,7 +7,6 @@
 use std::io;
 
 use object_store::{ObjectMeta, path::Path};
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -97,11 +96,7 @@ impl Destination {
     /// Notes that the files of the manifest in `slot` have just been checked and moved. If that fails, as it
     /// does for another account's manifest, the files are read whenever they are compared.
     pub(super) async fn touch_manifest(&self, slot: SlotId) {
-        let touch = move |root: io::Result<OpenRoot>| {
-            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-            let manifest = root?.find(slot.record().as_ref())?.open()?;
-            Ok(futimens(manifest, &Timestamps { last_access: now, last_modification: now })?)
-        };
+        let touch = move |root: io::Result<OpenRoot>| root?.touch(slot.record().as_ref());
         self.client.in_folder("publish", touch).await.ok();
     }
 }

@@ -131,11 +131,22 @@ impl Destination {
             let files = all.iter().flat_map(|(_, files)| files);
             let files = files.map(|file| (file.key.as_str(), file.checksum)).collect();
             self.check_revives_no_write(&files, Some(base.claim)).await?;
+            if self.may_repeat_deletes() {
+                let removed =
+                    Box::pin(self.obsolete(revision, &changes, &metadata, format)).await?;
+                if removed.iter().any(|(key, _)| !key.prefix_matches(&layout::bookkeeping())) {
+                    Box::pin(self.check_keys_can_be_reused()).await?;
+                }
+            }
             self.commit_revision(claim, base).await?;
         }
 
         self.revoke_moves(base).await?;
-        Box::pin(self.remove_obsolete(revision, &changes, &metadata, format)).await?;
+        let obsolete = Box::pin(self.obsolete(revision, &changes, &metadata, format)).await?;
+        if !obsolete.is_empty() {
+            Box::pin(self.remove_in_order(revision, obsolete)).await?;
+        }
+        Box::pin(self.exclude_earlier_removals()).await?;
         let concurrency = 2 * concurrency_share(changes.chunks.len().min(CONCURRENT_SUB_SHUFFLES));
         each(&changes.chunks, CONCURRENT_SUB_SHUFFLES, |(folder, files)| async move {
             let files: Vec<_> = files.iter().collect();
@@ -235,15 +246,15 @@ impl Destination {
         self.client.remove_tree(&layout::staging(revision)).await
     }
 
-    /// Removes the files that `revision` does not have. If that, or a new chunk, would make an old document
+    /// The files that `revision` does not have. If their removal, or a new chunk, would make an old document
     /// lie, the documents that change go first, from the root down. Readers then find no result for a while.
-    async fn remove_obsolete(
+    async fn obsolete<'a>(
         &self,
         revision: Revision,
-        changes: &Changes<'_>,
+        changes: &Changes<'a>,
         (folder, metadata): &Waiting,
         format: &dyn MetadataFormat,
-    ) -> Result<()> {
+    ) -> Result<Vec<Target<'a>>> {
         let (intermediates, obsolete): (Vec<_>, Vec<_>) = (changes.obsolete.iter().cloned())
             .partition(|key| key.prefix_matches(&layout::intermediates(revision.claim)));
         let outdated = each(metadata, CONCURRENT_COMMIT_REQUESTS, |file| {
@@ -259,10 +270,7 @@ impl Destination {
             }
         }
         targets.extend(intermediates.into_iter().map(|key| (key.clone(), changes.replaced[&key])));
-        if !targets.is_empty() {
-            self.remove_in_order(revision, targets).await?;
-        }
-        self.exclude_earlier_removals().await
+        Ok(targets)
     }
 
     /// The version of the base's document that `file` replaces with other bytes, if that is still there, and

@@ -7,8 +7,8 @@
 //!   a new result   creates its claim ► looks for pending records ► begins only if there are none
 //! ```
 //!
-//! At least one of the two sees the other. If the deleter is killed, or one of its deletes fails, the
-//! record stays until a user [removes it](Destination::delete_by_force).
+//! At least one of the two sees the other. If the deleter is killed, one of its deletes fails, or a
+//! gateway may repeat one (journal 2271), the record stays until a user [removes it](Destination::delete_by_force).
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
@@ -21,7 +21,11 @@ use tokio::time::Instant;
 
 use super::{
     Destination,
-    client::{DELETE_BATCH, listing::ListedChild, place::MAX_COMPLETION_TIME},
+    client::{
+        DELETE_BATCH,
+        listing::ListedChild,
+        place::{MAX_COMPLETION_TIME, NO_REPEATS_ADVICE},
+    },
     records::layout,
 };
 use crate::{Error, Result};
@@ -45,6 +49,27 @@ impl Destination {
             return outcome;
         }
         outcome.and(self.client.remove(&layout::pending_records(), vec![record]).await)
+    }
+
+    /// Whether a gateway may repeat a delete in DEST, and strike a later result that somebody reads. Nobody
+    /// reads Gridshift's own hidden folders.
+    pub(super) fn may_repeat_deletes(&self) -> bool {
+        let is_hidden =
+            |(_, name): (_, &str)| name.starts_with('.') && name.contains(".gridshift-");
+        !self.client.is_file_system()
+            && self.client.bucket.writes.may_repeat_requests()
+            && !self.location().split_name().is_some_and(is_hidden)
+    }
+
+    /// Refuses to remove files whose keys may be used again, if a repeat of that could not be stopped.
+    pub(super) async fn check_keys_can_be_reused(&self) -> Result<()> {
+        if !self.may_repeat_deletes() || self.deletes_by_version().await? {
+            return Ok(());
+        }
+        Err(self.occupied(format!(
+            "is not changed: its server ignores the condition of a delete, so a repeated request could \
+             remove a new chunk\n  Use a new DEST, or one that ends in .icechunk. {NO_REPEATS_ADVICE}"
+        )))
     }
 
     /// Fails with [`Error::RequestsPending`] if DEST can take no new result at present.

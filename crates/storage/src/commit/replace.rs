@@ -165,6 +165,9 @@ impl Destination {
     ) -> Result<()> {
         let (id, folder) = (claim.id, layout::incoming(claim.id));
         self.check_is_not_closed().await?;
+        if old.is_some() {
+            Box::pin(self.check_keys_can_be_reused()).await?;
+        }
         let new = files.iter().map(|(_, file)| (file.key.as_str(), file.checksum)).collect();
         self.check_revives_no_write(&new, old.as_ref().map(|old| old.id)).await?;
         let options = DeleteOptions {

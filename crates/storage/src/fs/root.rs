@@ -52,6 +52,13 @@ impl OpenRoot {
         PathHandle::below(&self.folder, key, |entry| entry.enter_with(self.links))
     }
 
+    /// Gives the file `key` the present time, by its server's clock.
+    pub fn touch(&self, key: &str) -> io::Result<()> {
+        let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
+        let times = fs::Timestamps { last_access: now, last_modification: now };
+        Ok(fs::futimens(self.find(key)?.open()?, &times)?)
+    }
+
     /// Like [`Self::find`], but creates and syncs the folders that are missing.
     pub fn prepare(&self, key: &str) -> io::Result<PathHandle> {
         PathHandle::below(&self.folder, key, |entry| match entry.enter_with(self.links) {

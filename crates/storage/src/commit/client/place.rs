@@ -17,7 +17,7 @@ use super::{
     multipart::{part_len, ranges},
 };
 use crate::{
-    ConditionalWrites, Result, Upload, UploadKind, UploadPart,
+    BOOKKEEPING, ConditionalWrites, Error, Result, Upload, UploadKind, UploadPart,
     multipart::CONCURRENT_UPLOAD_PARTS,
     remote::checksum_attributes,
     retry::{Patience, while_bucket_answers, with_deadline},
@@ -25,6 +25,9 @@ use crate::{
 
 /// The most uploads that are opened before one check of the claim.
 const MAX_OPEN_UPLOADS: usize = 256;
+/// How to allow what is refused because a gateway [may repeat requests](ConditionalWrites::may_repeat_requests).
+pub(crate) const NO_REPEATS_ADVICE: &str = "Or, if no gateway repeats requests, set \
+    GRIDSHIFT_NO_REPEATED_REQUESTS=1 for clients and nodes.";
 static FIRST_REFUSED_COPY: Once = Once::new();
 
 /// The [`ConditionalWrites`] of DEST's bucket.
@@ -213,6 +216,12 @@ impl DestClient {
                 let Some(bytes) = self.read_range(&file.from, span).await? else {
                     return Ok(None);
                 };
+                // A repeat of such a block and its list would bring a deleted file back (journal 2271).
+                if self.bucket.writes.may_repeat_requests()
+                    && !file.to.prefix_matches(&BOOKKEEPING.into())
+                {
+                    return copied.map_err(|error| self.refused_copy(&error));
+                }
                 FIRST_REFUSED_COPY.call_once(|| {
                     let error = copied.err().map(|error| error.to_string());
                     tracing::warn!(error, "Azure refuses to copy a block, so this node sends it");
@@ -229,6 +238,15 @@ impl DestClient {
             }
         }
         Ok(Some(upload))
+    }
+
+    fn refused_copy(&self, error: &Error) -> Error {
+        let problem = format!(
+            "Azure refuses to copy a block there ({}), and without that a repeated request could bring a \
+             deleted chunk back\n  Use a DEST that ends in .icechunk, or other credentials. {NO_REPEATS_ADVICE}",
+            error.to_string().lines().next().unwrap_or_default()
+        );
+        Error::BadLocation { location: self.location.to_string(), problem }
     }
 
     /// Writes a few `bytes` at `key`, if that is as `mode` says. False unless this call is known to have.

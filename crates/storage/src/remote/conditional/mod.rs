@@ -101,6 +101,11 @@ pub trait ConditionalWrites: fmt::Debug + Send + Sync {
         true
     }
 
+    /// Whether a gateway may repeat a request after it was answered. Only the user can rule that out.
+    fn may_repeat_requests(&self) -> bool {
+        !std::env::var("GRIDSHIFT_NO_REPEATED_REQUESTS").is_ok_and(|value| value == "1")
+    }
+
     /// Opens `upload`, and returns its id.
     async fn begin(&self, _upload: &Upload) -> Result<String> {
         Ok(String::new())

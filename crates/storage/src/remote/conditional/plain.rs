@@ -12,6 +12,10 @@ pub(crate) struct PlainWrites(pub Arc<dyn ObjectStore>);
 
 #[async_trait]
 impl ConditionalWrites for PlainWrites {
+    fn may_repeat_requests(&self) -> bool {
+        false
+    }
+
     fn kind(&self) -> UploadKind {
         UploadKind::Copy
     }

@@ -74,6 +74,24 @@ impl DestClient {
         self.remove(&layout::bookkeeping(), record.into_iter().collect()).await
     }
 
+    /// Removes the records that killed publishers have left under `claim`, if all their files have arrived.
+    /// Once one of those is replaced, as by an edit of an attribute, its upload would look stalled.
+    pub async fn forget_arrived_uploads(&self, claim: u64) -> Result<()> {
+        if !self.records_uploads() {
+            return Ok(());
+        }
+        for record in self.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
+            let (uploads, batch) = (self.read_uploads(&record).await?, record.filename());
+            let arrivals = each(&uploads, CONCURRENT_COMMIT_REQUESTS, |(key, _)| {
+                self.is_of_batch(key, batch.unwrap_or_default())
+            });
+            if !arrivals.await?.contains(&false) {
+                self.forget_uploads(Some(record)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The uploads in `record`. None if that is gone or damaged.
     pub async fn read_uploads(&self, record: &Path) -> Result<Batch> {
         let bytes = self.read(record, MAX_RECORD_BYTES).await?.unwrap_or_default();
