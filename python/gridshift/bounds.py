@@ -38,6 +38,13 @@ class Bounds:
         widths = abs(np.diff(self.pairs.astype(float))).ravel()
         return _ROUNDING * float(np.nan_to_num(np.fmin.reduce(widths)))
 
+    def enclose_any(self, numbers: np.ndarray) -> bool:
+        """Whether any of `numbers` lies in a cell, or on its edge."""
+        pairs = self.pairs.astype(float)
+        is_known = ~np.isnan(pairs.sum(1))
+        starts, ends = np.sort(np.sort(pairs[is_known]), 0).T
+        return bool((starts.searchsorted(numbers, "right") > ends.searchsorted(numbers)).any())
+
     def at(self, positions: np.ndarray) -> Bounds | None:
         """The bounds of the cells at `positions`, where -1 stands for a new cell."""
         is_new = positions < 0
@@ -108,6 +115,8 @@ def bounds_of(dataset: AnyDataset, coordinate: Hashable) -> Bounds | None:
             pairs = np.moveaxis(edges.values, side, -1).reshape(-1, 2)
             return Bounds(name, str(edges.dims[side]), pairs)
         if (between := _between_edges(labels, edges)) is None:
+            if name != named and edges.ndim == 1 and edges.size > labels.size + 1:
+                return None  # They are left over from a finer grid.
             raise RequestRefused(
                 f"{name} does not hold two bounds for each {coordinate}\n  Drop it."
             )

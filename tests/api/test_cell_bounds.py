@@ -97,7 +97,7 @@ def test_an_xarray_dataset_gives_its_bounds(open_with, decode_coords, tmp_path):
         "x.assign_coords(lon=x.lon - 180).assign_coords(lon=x.lon)",
         "x.assign_coords(lat=-x.lat).assign_coords(lat=x.lat)",
         "x.rename(lat='latitude').assign_coords(latitude=x.lat.values)",
-        "x.reindex(lat=[*x.lat.values, 89.0]).isel(lat=slice(12))",
+        "x.isel(lat=slice(11)).reindex(lat=x.lat.values).fillna(eager.t)",
         "x.reindex(lat=x.lat + 1e-5, method='nearest')",
         "x.pad(lon=2, mode='wrap').isel(lon=slice(1, 7))",
         "x.isel(lat=slice(7)).combine_first(x.isel(lat=slice(4, None)))",
@@ -184,3 +184,24 @@ def test_bounds_that_were_added_to_an_opened_dataset_count(tmp_path):
         given = bare.assign_coords({f"{dim}_b": at for dim, at in EDGES.items()})
         found = gridshift.source(given).t.regrid(on_grid(COARSE)).compute()
     np.testing.assert_allclose(found, exactly(data.t.values, EDGES, COARSE), 1e-12)
+
+
+def test_cells_lose_their_bounds_once_new_labels_lie_in_them(names):
+    finer = names["ds"].reindex(lat=np.arange(-85.0, 90, 5), method="nearest")
+    assert "lat_bnds" not in finer
+    assert "lon_bnds" in finer
+
+
+def test_a_cell_inside_the_bounds_of_its_neighbours_is_refused(names):
+    between = names["ones"].isel(lat=[0]).assign_coords(lat=[0.0])
+    with pytest.raises(gridshift.RequestRefused, match="leave no room"):
+        gridshift.concat([names["x"], between], "lat").regrid(30)
+
+
+def test_xesmfs_edges_do_not_describe_a_thinned_grid(tmp_path):
+    edges = {"lat": np.arange(-90.0, 91, 15), "lon": np.arange(0.0, 361, 60)}
+    found, expected = (
+        opened(on_grid(edges, style), tmp_path / f"{style}.nc").t.isel(lat=slice(0, None, 2))
+        for style in ("xesmf", "none")
+    )
+    xr.testing.assert_allclose(found.regrid(30).compute(), expected.regrid(30).compute())

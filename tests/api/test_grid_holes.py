@@ -69,3 +69,18 @@ def test_na_thres_counts_the_area_beyond_the_source_as_missing(na_thres, dtype, 
 )
 def test_the_uneven_steps_of_whole_grids_are_no_holes(steps):
     assert not holes(np.cumsum([0, *steps])).any()
+
+
+@pytest.mark.parametrize("method", ["bilinear", "nearest"])
+@pytest.mark.parametrize(
+    "rows", [np.r_[0:12:4, 12:22, 25:34:4], np.arange(0, 34, 1.25).round().astype(int)]
+)
+def test_a_sponge_or_a_thinned_grid_has_no_stripes(rows, method, x):
+    target = xr.Dataset(coords={"lat": np.arange(-70.0, 70), "lon": [10.0, 20]})
+    assert x.fillna(0).isel(lat=rows).regrid(target, method).compute().notnull().all()
+
+
+@pytest.mark.xfail(reason="they pass for a coarser part of the grid", raises=AssertionError)
+def test_nothing_is_filled_between_evenly_spaced_lone_rows(x):
+    kept = x.fillna(0).where(x.lat.isin(x.lat[np.r_[2:6, 9:22:4]]), drop=True)
+    assert kept.regrid(x.isel(lat=[11, 15]), "bilinear").compute().isnull().all()

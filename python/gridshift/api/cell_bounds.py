@@ -53,7 +53,10 @@ def by_label(array: Any, coordinates: Mapping[Hashable, Any]) -> dict[Hashable, 
         old = pd.Series(range(len(labels)), labels)
         old = old[old.index.notna() & ~old.index.duplicated()].sort_index()
         with contextlib.suppress(TypeError):  # Such as dates of two calendars.
-            found[name] = bounds.at(old.reindex(new, **nearby).fillna(-1).to_numpy(int))
+            positions = old.reindex(new, **nearby).fillna(-1).to_numpy(int)
+            # New labels inside the old cells are those of another grid.
+            if not (nearby and bounds.enclose_any(new[positions < 0])):
+                found[name] = bounds.at(positions)
     return found
 
 

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import math
-
 import numpy as np
 
 _JUMP = 1.9
@@ -45,7 +43,8 @@ def _begin_coarser_part(steps: np.ndarray, short: float) -> bool:
     """Whether `steps` settle at a new length. The greater the jump, the longer that must last."""
     if len(steps) > 1 and _are_equal(steps[0], (short + steps[1]) / 2):
         steps = steps[1:]  # The step from the last small cell to the first large one.
-    needed = min(max(math.ceil(steps[0] / short), 3), 8)
+    jump = round(steps[0] / short)
+    needed = 3 if jump <= _MAX_STRETCH else min(jump, 8)
     return len(steps) >= needed and _are_equal(steps[:needed], steps[0])
 
 

@@ -105,6 +105,11 @@ def _cells(grid: Grid, described: str) -> list[tuple[_Axis, np.ndarray]]:
             guessed = np.where(reaches_pole, np.copysign(90, guessed), guessed)
         guessed[1:, 0] = np.where(is_unknown[:-1], guessed[1:, 0], edges[:-1, 1])
         guessed[:-1, 1] = np.where(is_unknown[1:], guessed[:-1, 1], edges[1:, 0])
+        if (is_unknown & (guessed[:, 1] <= guessed[:, 0])).any():
+            raise RequestRefused(
+                f"the bounds of some cells of {described} leave no room for the others\n"
+                "  Drop the bounds with drop_vars."
+            )
         edges[is_unknown] = guessed[is_unknown]
     return cells
 
@@ -149,6 +154,10 @@ class _Extent(NamedTuple):
         inner = np.where(ends_part, np.nan, steps)
         widths = np.fmin(inner, np.roll(inner, 1))
         widths[np.isnan(widths)] = np.fmin.reduce(inner)
+        # Thinning a grid by a fraction leaves out single rows, which points may bridge.
+        is_bridged = steps < 2.5 * np.fmin(widths, np.roll(widths, -1))
+        is_bridged[-1] &= axis.is_periodic
+        ends_part &= ~is_bridged
         guessed = axis.centres[:, None] + widths[:, None] * [-0.5, 0.5]
         return cls(axis.centres, ends_part, np.where(np.isnan(bounds), guessed, bounds))
 
