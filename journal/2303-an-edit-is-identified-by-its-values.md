@@ -9,6 +9,6 @@
 **The fix.** A region is always written again, which does no harm. An append runs its job, and is the interrupted one only if the files of its result have the same digests. That costs one more read of each append's result.
 
 An edit that reads its own store has changed its input, so its values cannot identify it. If it reads nothing else, the same request counts as the repetition. If it also reads other sources, the call says that the interrupted one is finished, and leaves the choice to the user.
-A call that is suspended for over 6 s after its commit counts as interrupted, so an identical call at that time is taken for its repetition.
+That rested on a clock at first; [2330](2330-each-edit-is-reported-by-one-call.md) replaces it.
 
 **The test.** `test_the_append_after_a_killed_one_writes_its_own_steps` and the four after it in `tests/faults/test_interrupted_edits.py`.

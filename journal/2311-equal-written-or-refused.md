@@ -11,4 +11,5 @@
 An array that describes others is found by the attribute that names it, and not by its own name. Bounds and grid mappings must be equal. A count or an auxiliary coordinate is rewritten only together with all that it describes, and must otherwise be equal.
 Numbers are decoded again after the store's coding, and after any codec that is not known to be lossless.
 
-**What it cannot see.** `t - 273.15` has no units, and neither has the correction `t + 0.5`. Refusing the first would refuse the second, so both go into a store of kelvins (X9).
+**What it cannot see.** `t - 273.15` has no units, and neither has the correction `t + 0.5`. So both go into a store of kelvins, and X9 is open.
+A fix is possible: data without units could be refused until `assign_attrs` gives it some. That would break every correction by arithmetic that 0.7.0 accepted, and was not made.

@@ -179,6 +179,16 @@ def test_flagged_values_do_not_become_data(store):
     xr.testing.assert_equal(store.read(), flagged.where(flagged > 0))
 
 
+def test_a_range_that_the_values_of_the_store_ignore_is_no_obstacle(store):
+    early(with_attrs("t2m", valid_range=[7500, 65535])).to_zarr(store.path)
+    xr.testing.assert_equal(store.write(late(), **APPEND), DATA)
+
+
+def test_an_append_does_not_give_its_level_to_the_earlier_steps(store):
+    early().to_zarr(store.path)
+    store.refuses("no coordinate 'level'", late().assign_coords(level=500), **APPEND)
+
+
 def test_data_does_not_become_flagged(store):
     early(with_attrs("t2m", valid_max=350.0)).to_zarr(store.path)
     store.refuses("valid_max", late(DATA + 100), **APPEND)

@@ -43,7 +43,7 @@ def once_before(monkeypatch, step: str, action):
     monkeypatch.setattr(edit_steps, step, interleaved)
 
 
-@pytest.mark.parametrize("step", ["Patch", "_add_attributes"])
+@pytest.mark.parametrize("step", ["Patch", "_add_attributes", "take_mark"])
 def test_a_correction_in_place_is_computed_again_after_another(store, cluster, monkeypatch, step):
     def add_one():
         return (gs.source(store).t2m + 1).to_zarr(store, region="auto", cluster=cluster.location)

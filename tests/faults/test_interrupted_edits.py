@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 import pytest
 import xarray as xr
+import zarr
 
 import gridshift as gs
 from support import files, gridshift, wait_until
@@ -20,6 +21,8 @@ CHUNKS = {"t2m": {"chunks": (2, 3, 4)}}
 APPEND = "gs.source(source).to_zarr(store, append_dim='time')"
 REGION = "gs.source(source).to_zarr(store, region='auto')"
 FIRST_MOVE = completion_of("out.zarr/t2m/c/")
+LAST_MOVE = completion_of("out.zarr/zarr.json")
+IN_PLACE = "(gs.source(store).sel(time=slice('2019-01-04')) + 1).to_zarr(store, region='auto')"
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
 
@@ -33,6 +36,9 @@ class Bucket:
 
     def by_xarray(self, data, **how):
         data.to_zarr(gs.stores.zarr_store(self.url, read_only=False), **how)
+
+    def by_zarr(self):
+        return zarr.open_group(gs.stores.zarr_store(self.url, read_only=False))
 
     def start(self, call, data=None, env=None):
         if data is not None:
@@ -209,3 +215,53 @@ def test_a_write_that_was_never_answered_leaves_an_absent_chunk_absent(bucket):
     bucket.by_xarray(days(2, 4, masked), region="auto")
     bucket.run(APPEND, days(8, 12))
     bucket.holds(masked)
+
+
+@pytest.mark.parametrize("end", [8, 12])
+def test_a_killed_correction_of_a_selection_is_applied_once_whoever_finishes_it(bucket, end):
+    bucket.by_xarray(days(0, 8), encoding=CHUNKS)
+    bucket.kill_at(FIRST_MOVE, IN_PLACE)
+    if end > 8:
+        bucket.run(APPEND, days(8, end))
+    bucket.run(IN_PLACE)
+    bucket.holds(xr.concat([days(0, 4) + 1, days(4, end)], "time"))
+
+
+def test_a_correction_that_was_given_up_is_not_repeated_unasked(bucket):
+    bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(LAST_MOVE, IN_PLACE)
+    bucket.by_zarr().attrs["title"] = "Checked"
+    with pytest.raises(gs.GridshiftError, match="was given up"):
+        bucket.run(IN_PLACE)
+    bucket.holds(days(0, 4) + 1)
+
+
+def test_an_append_that_is_given_up_among_its_documents_leaves_a_whole_store(bucket):
+    bucket.by_xarray(days(0, 5), encoding=CHUNKS)
+    earlier = (document := bucket.folder / "t2m/zarr.json").read_bytes()
+    bucket.kill_at(LAST_MOVE, APPEND, days(5, 8))
+    document.unlink()
+    document.write_bytes(earlier)
+    corrected = DATA.copy(deep=True)
+    corrected.t2m[4, 0, 0] = bucket.by_zarr()["t2m"][4, 0, 0] = 1
+    bucket.run(APPEND, days(8, 12))
+    bucket.holds(corrected)
+
+
+CHANGED_VALUE = pytest.mark.xfail(reason="the earlier value is not recorded", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("is_ours", "key"),
+    [(False, "title"), (True, "title"), pytest.param(True, "institution", marks=CHANGED_VALUE)],
+)
+def test_an_attribute_that_is_set_after_a_killed_append_stays(bucket, is_ours, key):
+    if is_ours:
+        bucket.run("gs.source(source).to_zarr(store)", days(0, 4))
+    else:
+        bucket.by_xarray(days(0, 4), encoding=CHUNKS)
+    bucket.kill_at(LAST_MOVE, APPEND, days(4, 12))
+    bucket.by_zarr().attrs[key] = "Checked"
+    bucket.run(REGION, days(0, 1))
+    bucket.holds(DATA)
+    assert xr.open_zarr(bucket.folder).attrs.get(key) == "Checked"

@@ -64,7 +64,9 @@ class Coding:
             stored = xr.Variable("cell", numbers, attrs)
             return decode_cf_variable(self.name, stored, concat_characters=False).load()
 
-    def convert(self, numbers: np.ndarray, source: Coding) -> np.ndarray:
+    def convert(
+        self, numbers: np.ndarray, source: Coding, checks_range: bool = False
+    ) -> np.ndarray:
         """This coding's numbers for the `numbers` of `source`.
 
         Refuses values that they would not give back, but for rounding.
@@ -74,7 +76,7 @@ class Coding:
             try:
                 converted = self._encode(values)
                 is_kept = self._are_close(*comparable(values, self.decode(converted)))
-                if self.has_range_beyond(source) and values.dtype.kind in "iuf":
+                if checks_range and values.dtype.kind in "iuf":
                     is_kept = is_kept & ~self._are_invalid(converted, values.values)
             except (TypeError, ValueError, OverflowError, AttributeError):
                 is_kept = np.zeros(values.shape, bool)
@@ -103,6 +105,14 @@ class Coding:
         if (is_date := values.notnull().values).any():
             numbers[is_date] = encoded(values.values[is_date])
         return numbers
+
+    def keeps_to_range(self, numbers: np.ndarray) -> bool:
+        """Whether all of the stored `numbers` that are data lie in the valid range."""
+        values = self.decode(numbers)
+        if values.dtype.kind not in "iuf":
+            return True
+        is_invalid = self._are_invalid(numbers.reshape(-1), values.values)
+        return not (is_invalid & values.notnull().values).any()
 
     def _are_invalid(self, numbers: np.ndarray, values: np.ndarray) -> np.ndarray:
         """A range bounds the stored `numbers`. One in floats may instead bound their `values`."""

@@ -29,7 +29,7 @@ _DESCRIPTIVE = re.compile(
     | (start|end|begin|stop)_?time | time_(start|end|origin)
     | (actual|data|display|colorbar|unpacked_valid)_?(range|min|max).* | v?(min|max)(imum)?
     | fmissing_value | GeoTransform
-    | GRIB_(?!(paramId|units|stepType|typeOfLevel|gridType|uvRelativeToGrid)$).*
+    | GRIB_(?!(paramId|units|stepType|typeOfLevel|level|gridType|uvRelativeToGrid)$).*
     """,
     re.VERBOSE | re.IGNORECASE,
 )

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import hashlib
 import json
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -26,7 +26,7 @@ class Patch(BasicStore):
 
     def __init__(self, folder: str, base: Store) -> None:
         super().__init__()
-        self._folder, self._base = LocalStore(folder), base
+        self._folder, self.base = LocalStore(folder), base
         self._written = set[str]()
         self._seen: dict[str, int | None] = {}
         self.taken: dict[str, str] = {}
@@ -45,9 +45,9 @@ class Patch(BasicStore):
         prototype: BufferPrototype | None = None,
         byte_range: ByteRequest | None = None,
     ) -> Buffer | None:
-        store = self._folder if key in self._written or key in self.unread else self._base
+        store = self._folder if key in self._written or key in self.unread else self.base
         found = await store.get(key, prototype or default_buffer_prototype(), byte_range)
-        if store is self._base and byte_range is None:
+        if store is self.base and byte_range is None:
             digest = None if found is None else hashlib.sha256(found.to_bytes()).digest()
             self._seen.setdefault(key, int.from_bytes(digest[:16]) if digest else None)
         return found
@@ -57,7 +57,7 @@ class Patch(BasicStore):
         self._written.add(key)
 
     def list_dir(self, prefix: str) -> AsyncIterator[str]:
-        return self._base.list_dir(prefix)
+        return self.base.list_dir(prefix)
 
     def fields(self, result: str) -> dict[str, Any]:
         """The patch as the engine takes it. `result` is the location of the new result."""
@@ -82,11 +82,18 @@ class Patch(BasicStore):
             text = json.dumps(document, separators=(",", ":"))
             sync(self.set(key, default_buffer_prototype().buffer.from_bytes(text.encode())))
 
-    def consolidate(self) -> None:
-        """Copies the written documents into the store's consolidated metadata, if it has any."""
-        documents = {
-            key: self.read_document(key) for key in sorted(self._written) if key.endswith(DOCUMENTS)
-        }
+    @contextmanager
+    def root_attributes(self, zarr_format: int) -> Iterator[dict[str, Any]]:
+        with self.document("zarr.json" if zarr_format == 3 else ".zattrs") as document:
+            yield document.setdefault("attributes", {}) if zarr_format == 3 else document
+
+    def has_objects(self) -> bool:
+        return bool(self._written or self.taken)
+
+    def consolidate(self, others: Iterable[str] = ()) -> None:
+        """Copies the written documents and `others` into any consolidated metadata."""
+        keys = sorted(key for key in {*self._written, *others} if key.endswith(DOCUMENTS))
+        documents = {key: self.read_document(key) for key in keys}
         with self.document("zarr.json") as root, self.document(".zmetadata") as of_version_2:
             if copies := root.get("consolidated_metadata"):
                 for key, document in documents.items():

@@ -87,6 +87,8 @@ def _added(
     lacking = [str(name) for name in new.variables if name not in old.variables]
     fitting = {name for name in lacking if in_part.isdisjoint(new[name].dims) and edit.mode != "r+"}
     coordinates = set(map(str, new.coords)) - all_linked(new, LABELS)
+    if in_part:  # A scalar coordinate would label the store's other values too.
+        fitting -= {name for name in coordinates if not new[name].ndim}
     for name in (name for name in lacking if name not in fitting):
         if name in requested:
             raise RequestRefused(

@@ -6,20 +6,26 @@ import contextlib
 import hashlib
 import json
 import os
+import re
+import tempfile
 import warnings
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, cast
 
 import xarray as xr
 from zarr.abc.store import Store
 
 from gridshift import backend, engine
-from gridshift.edit.patch import read_document
+from gridshift.edit.patch import Patch, read_document
+from gridshift.edit.recovery import Unfinished, complete_documents
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.result.snapshot import pinned
 from gridshift.result.store import default_chunks, store_of
 
+MAX_ATTEMPTS = 1000
+"""How often a change may lose to others."""
 _ROOT_KEYS = {3: ("zarr.json",), 2: (".zgroup", ".zattrs", ".zmetadata")}
 """By Zarr format, the documents of the root. The first makes it a group."""
 
@@ -40,7 +46,51 @@ class Target:
 
     @classmethod
     def open(cls, location: str) -> Target:
-        """Waits for an edit that is being applied."""
+        """Waits for an edit that is being applied, and ends one that was interrupted."""
+        exists = "://" in location or os.path.isdir(location)
+        unfinished = None
+        with contextlib.suppress(Exception):  # The engine says better why a store cannot be read.
+            unfinished = Unfinished.find(store_of(location)) if exists else None
+        target = cls._open(location)
+        if unfinished is None or target.store is None:
+            return target
+        return target.changed(partial(target._recover, unfinished), "gridshift: recover an edit")
+
+    def _recover(self, unfinished: Unfinished, patch: Patch) -> None:
+        """Keeps the attributes that were added since an edit, and ends one that was given up."""
+        call = re.search(r"\(edit \w+ of [^\n]*$", unfinished.line)
+        with patch.root_attributes(self.zarr_format) as attrs:
+            if self.finished:
+                attrs |= {key: own for key, own in unfinished.attrs.items() if key not in attrs}
+            elif call and self.version is None and call[0].split()[1] not in str(attrs):
+                line = (
+                    call[0]
+                    .replace("(edit", "gridshift (gave up")
+                    .replace("[unreported", "[abandoned")
+                )
+                attrs["history"] = f"{attrs.get('history', '')}\n{line}".lstrip()
+            else:
+                return
+        if not self.finished:
+            complete_documents(patch, self.zarr_format)
+
+    def changed(self, change: Callable[[Patch], None], description: str) -> Target:
+        """Makes `change` to some documents until it finds nothing to do, and returns that state."""
+        state = self
+        for _ in range(MAX_ATTEMPTS):
+            with tempfile.TemporaryDirectory(prefix="gridshift-") as folder:
+                change(patch := Patch(folder, state.group()))
+                if patch.has_objects():
+                    patch.consolidate()
+                    plan = {"base": state.version, "request": 0, "description": description}
+                    engine.call("edit", self.location, plan=json.dumps(plan | patch.fields(folder)))
+                elif root_of(patch, self.zarr_format) == state.root:
+                    return replace(state, finished=self.finished)
+            state = self._open(self.location)
+        raise GridshiftError(f"{self.location} keeps being changed\n  Make the same call again.")
+
+    @classmethod
+    def _open(cls, location: str) -> Target:
         base = engine.call("edit", location)
         if "://" in location or os.path.isdir(location):
             store = store_of(pinned(location, base["version"]))
@@ -76,6 +126,18 @@ class Target:
             except (ValueError, KeyError, OSError):
                 if state.is_same_state(state := Target.open(self.location)):
                     raise
+
+
+def finish_edit_behind(refusal: GridshiftError) -> bool:
+    """Finishes the edit for which a source was refused, if there is one and this process may.
+
+    The repetition of a killed call that reads its own store could not be planned otherwise.
+    """
+    for location in refusal.failure.objects if refusal.failure else ():
+        with contextlib.suppress(Exception):  # The refusal then stands.
+            if Unfinished.find(store_of(location)):
+                return Target.open(location).store is not None
+    return False
 
 
 def root_of(store: Store, zarr_format: int) -> str:

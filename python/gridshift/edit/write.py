@@ -6,6 +6,7 @@ import contextlib
 import hashlib
 import json
 import random
+import re
 import secrets
 import tempfile
 import time
@@ -25,17 +26,22 @@ from gridshift.edit.opened import Opened
 from gridshift.edit.patch import Patch
 from gridshift.edit.placement import Placement, place
 from gridshift.edit.region import Edit
+from gridshift.edit.repetition import find_mark, mark, take_mark
 from gridshift.edit.splice import check_fits, splice
-from gridshift.edit.target import Target, root_of
+from gridshift.edit.target import MAX_ATTEMPTS, Target, root_of
 from gridshift.errors import DestinationInUse, GridshiftError, JobCancelled, RequestRefused
 from gridshift.result.store import claim_at, store_of
 
-_MAX_ATTEMPTS = 1000
 _MAX_ATTEMPTS_WITHOUT_WINNER = 32
 """How often in a row an edit may fail to apply although no other has changed the store."""
 _MAX_PAUSE_S = 2
+_MAX_DESCRIPTION_CHARS = 2000
 _MAX_STORE_FAILURES = 3
 """How often the store may fail while the patch is applied, if it answers again afterwards."""
+
+
+class _UnclearRepetition(GridshiftError):
+    """Only the user can know whether the call is to be applied after an interrupted one."""
 
 
 @dataclass(frozen=True)
@@ -62,14 +68,30 @@ class _Computed:
     opened: Opened
     identity: str
     """The digest of the request, and then that of the values (journal 2303)."""
+    needs_mark: bool
+    """Whether a repetition of the edit would change the store once more."""
 
 
 def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.Dataset:
     """Makes the `edit` exactly once, and opens the whole store lazily."""
-    call_id, interrupted = secrets.token_hex(8), target.finished or ""
+    while True:
+        call_id = secrets.token_hex(8)
+        target, snapshot, own_mark = _apply(edit, plan, target, call_id)
+        if own_mark is None:
+            return target.dataset(snapshot)
+        target = take_mark(Target.open(target.location), own_mark, f"[reported by {call_id}]")
+        if not re.search(rf"\[{call_id} repeated by \w+\]", target.root):
+            return target.dataset()
+
+
+def _apply(
+    edit: Edit, plan: Callable[[Target], NewData], target: Target, call_id: str
+) -> tuple[Target, str | None, str | None]:
+    """Returns the store, any new snapshot, and any mark that the edit has left."""
+    interrupted = target.finished or ""
     computed, attempts_without_winner, store_failures = None, 0, 0
     with contextlib.ExitStack() as results:
-        for attempt in range(_MAX_ATTEMPTS):
+        for attempt in range(MAX_ATTEMPTS):
             before = target
             with tempfile.TemporaryDirectory(prefix="gridshift-") as folder:
                 try:
@@ -77,11 +99,12 @@ def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.D
                         results.close()
                         computed = _compute(edit, plan(target), target, interrupted, results)
                     if computed is None:
-                        return target.dataset()
+                        return target, None, None
+                    own_mark = mark(computed.identity, call_id) if computed.needs_mark else None
                     patch = _patch(edit, computed, target, folder, call_id)
                 except Exception as error:
                     # What is read while another edit is being applied can fail in any way.
-                    if isinstance(error, JobCancelled) or before.is_same_state(
+                    if isinstance(error, JobCancelled | _UnclearRepetition) or before.is_same_state(
                         target := Target.open(target.location)
                     ):
                         raise
@@ -94,11 +117,12 @@ def write(edit: Edit, plan: Callable[[Target], NewData], target: Target) -> xr.D
                         raise
                     answer = {"applied": False}
             if answer["applied"]:
-                return target.dataset(answer.get("snapshot"))
+                return target, answer.get("snapshot"), own_mark
             time.sleep(random.uniform(0, min(0.2 * attempt, _MAX_PAUSE_S)))
             target = _reopened(target)
-            if call_id in target.root:  # The edit had committed, and has been finished since.
-                return target.dataset()
+            # The edit may have committed, and have been finished since.
+            if f"(edit {call_id} " in target.root:
+                return target, None, own_mark
             attempts_without_winner = (attempts_without_winner + 1) * before.is_same_state(target)
             if attempts_without_winner == _MAX_ATTEMPTS_WITHOUT_WINNER:
                 break
@@ -126,7 +150,7 @@ def _reopened(before: Target) -> Target:
         warnings.warn(
             f"another program has changed {target.location}, so it is an ordinary Zarr store "
             "from now on: open it with xarray. Gridshift can still append to it.",
-            stacklevel=5,
+            stacklevel=6,
         )
     return target
 
@@ -135,27 +159,46 @@ def _compute(
     edit: Edit, data: NewData, target: Target, interrupted: str, results: contextlib.ExitStack
 ) -> _Computed | None:
     """Runs the job. None if this call repeats the `interrupted` one, which is finished by now."""
-    request = _digest(f"{edit} {data.request}".encode())
-    # The interrupted edit has changed its own input, so it cannot be told by its values.
-    may_repeat = data.reads_target and interrupted.startswith(request)
-    if may_repeat and not data.reads_others:
+    # A selection's pin changes with any append.
+    request = _digest(re.sub(r'"digest": "\w+"', "", f"{edit} {data.request}").encode())
+    # An edit that reads its store has changed its own input, so it cannot be told by its values.
+    earlier = find_mark(target, request + r"\w+") if data.reads_target else None
+    if earlier and earlier.startswith("[abandoned"):
+        take_mark(target, earlier, "[reported]")
+        raise _UnclearRepetition(
+            f"an interrupted call with this request was given up, since another program has "
+            f"written to {target.location}. It may have changed some values, or all\n"
+            "  Check them. The same call again would change those a second time."
+        )
+    if earlier and not data.reads_others and _takes_over(target, earlier):
         return None
     if not interrupted:  # An append that is repeated would be refused for its own labels.
         _place(edit, Opened.result(store_of(data.planned)), data.variables, target)
     location = results.enter_context(data.compute())
-    store = store_of(location)
+    new = Opened.result(store := store_of(location))
     # Any other edit can be made twice without harm.
     is_compared = edit.append_dim is not None or data.reads_target
+    needs_mark = data.reads_target or (is_compared and edit.append_dim not in new.stored.variables)
     values = _digest(f"{edit} {_file_digests(store) if is_compared else ''}".encode())
-    if is_compared and interrupted.endswith(values):
+    if not needs_mark and is_compared and interrupted.endswith(values):
         return None
-    if may_repeat:
-        raise GridshiftError(
+    same = find_mark(target, r"\w+" + values) if needs_mark else None
+    if same and same.startswith("[unreported") and _takes_over(target, same):
+        return None
+    if earlier and data.reads_others:
+        take_mark(target, earlier, "[reported]")
+        raise _UnclearRepetition(
             f"an interrupted call with this request has now been finished in {target.location}, "
             "and nothing else was changed\n  The request reads that store and other sources. "
             "Make it again only if it is to be applied a second time, as with new input."
         )
-    return _Computed(data, location, Opened.result(store), request + values)
+    return _Computed(data, location, new, request + values, needs_mark)
+
+
+def _takes_over(target: Target, earlier: str) -> bool:
+    """Whether this call becomes the one that reports the edit with the mark `earlier`."""
+    replacement = f"[{earlier.split()[-1][:-1]} repeated by {secrets.token_hex(8)}]"
+    return replacement in take_mark(target, earlier, replacement).root
 
 
 def _digest(content: bytes) -> str:
@@ -183,9 +226,13 @@ def _patch(edit: Edit, computed: _Computed, target: Target, folder: str, call_id
     placement, new, old = _place(edit, new, computed.data.variables, target, patch)
     splice(patch, placement, new, old)
     description = _history_line(placement, new, call_id)
+    description += f" {mark(computed.identity, call_id)}" * computed.needs_mark
     _add_attributes(patch, edit, placement, new, description, target.zarr_format)
     patch.consolidate()
     fields = {"base": target.version, "request": int(computed.identity, 16)}
+    if len(description) > _MAX_DESCRIPTION_CHARS:  # The engine would cut off the call's id.
+        half = _MAX_DESCRIPTION_CHARS // 2
+        description = f"{description[:half]} ... {description[-half:]}"
     return json.dumps(fields | {"description": description} | patch.fields(computed.location))
 
 
@@ -227,8 +274,7 @@ def _add_attributes(
     # xarray takes an array for a coordinate if the root or any variable lists it.
     listed = all_linked(new.stored[placement.added], ["coordinates"])
     gained = set(placement.added) & new.decoded.coords.keys() - new.decoded.indexes.keys() - listed
-    with patch.document("zarr.json" if zarr_format == 3 else ".zattrs") as document:
-        stored = document.setdefault("attributes", {}) if zarr_format == 3 else document
+    with patch.root_attributes(zarr_format) as stored:
         stored |= attrs if edit.mode != "r+" else {}
         if gained:
             stored["coordinates"] = " ".join(

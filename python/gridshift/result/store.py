@@ -27,7 +27,7 @@ from zarr.core.sync import collect_aiterator
 from zarr.storage import MemoryStore, StorePath
 
 from gridshift import engine
-from gridshift.errors import IncompleteResult, ResultReplaced
+from gridshift.errors import DestinationInUse, IncompleteResult, ResultReplaced
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.result.documents import nodes_of
@@ -52,7 +52,14 @@ Stored = str | Store | Mapping[str, bytes]
 
 def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:
     """The metadata and coordinates that `plan` would write, and each output's label digests."""
-    schema = engine.call("schema", source, plan=plan)
+    try:
+        schema = engine.call("schema", source, plan=plan)
+    except DestinationInUse as refusal:
+        from gridshift.edit.target import finish_edit_behind
+
+        if not finish_edit_behind(refusal):
+            raise
+        schema = engine.call("schema", source, plan=plan)
     objects = {key: base64.b64decode(text) for key, text in schema["objects"].items()}
     return objects, schema["label_digests"]
 

@@ -1,0 +1,71 @@
+"""What becomes of an interrupted edit's documents if another program has written since."""
+
+from __future__ import annotations
+
+import contextlib
+from dataclasses import dataclass
+from typing import Any
+
+from zarr.abc.store import Store
+from zarr.core.sync import sync
+
+from gridshift.edit.patch import DOCUMENTS, Patch, read_document
+
+
+@dataclass(frozen=True)
+class Unfinished:
+    """An edit that has committed, and whose files are not all in place (journal 2331)."""
+
+    line: str
+    """Its line of `history`."""
+    attrs: dict[str, Any]
+    """The attributes that the root had before the edit was finished or given up."""
+
+    @classmethod
+    def find(cls, store: Store) -> Unfinished | None:
+        def record(key: str) -> Any:
+            return (read_document(store, f"__gridshift/{key}") or {})["record"]
+
+        # The records are absent, or are being removed. The engine reports any that are damaged.
+        with contextlib.suppress(KeyError, ValueError, OSError):
+            folder = f"{record('claim.json')['id']:016x}/revisions"
+            names = _names(store, f"__gridshift/{folder}")
+            published = [int(name.split(".")[0]) for name in names if name.endswith(".published")]
+            current = max(published, default=0)
+            if (number := record(f"{folder}/{current}.next")) != current and "edit" in (
+                _names(store, f"__gridshift/{folder}/{number}")
+            ):
+                root = read_document(store, "zarr.json")
+                attrs = root.get("attributes") if root else read_document(store, ".zattrs")
+                return cls(record(f"{folder}/{number}/update.json")["description"], attrs or {})
+        return None
+
+
+def complete_documents(patch: Patch, zarr_format: int) -> None:
+    """Ends an append that was given up among its documents, and so after all of its chunks.
+
+    Each array gets the greatest length that any has along its dimensions, and the consolidated
+    metadata gets the arrays' documents.
+    """
+    arrays, sizes = {}, dict[str, int]()
+    for name in set(_names(patch, "")) - {*DOCUMENTS, ".zgroup", "__gridshift"}:
+        key = f"{name}/zarr.json" if zarr_format == 3 else f"{name}/.zarray"
+        if "shape" in (array := patch.read_document(key) or {}):
+            dims = array.get("dimension_names") or ()
+            if zarr_format == 2:
+                dims = (patch.read_document(f"{name}/.zattrs") or {}).get("_ARRAY_DIMENSIONS", ())
+            arrays[key] = dims
+            for dim, size in zip(dims, array["shape"], strict=False):
+                sizes[dim] = max(size, sizes.get(dim, 0))
+    for key, dims in arrays.items():
+        with patch.document(key) as array:
+            if dims and None not in dims:
+                array["shape"] = [sizes[dim] for dim in dims]
+    patch.consolidate(arrays)
+
+
+def _names(store: Store, folder: str) -> list[str]:
+    async def listed() -> list[str]:  # A bucket's listing must begin in the event loop.
+        return [name async for name in store.list_dir(folder)]
+
+    return sync(listed())

@@ -1,0 +1,34 @@
+"""Applies an edit once for each call that returns, where twice would do harm (journal 2330).
+
+Such an edit ends its line of `history` with a mark. A call returns only once it has replaced a mark
+by its own id. So the repetition of a killed call takes that call's mark and writes nothing, and a
+call whose mark another has taken writes again.
+"""
+
+from __future__ import annotations
+
+import re
+
+from gridshift.edit.patch import Patch
+from gridshift.edit.target import Target
+
+
+def mark(identity: str, call_id: str) -> str:
+    return f"[unreported {identity} {call_id}]"
+
+
+def find_mark(target: Target, identity: str) -> str | None:
+    """A mark in `target` whose identity matches the regular expression `identity`."""
+    found = re.search(rf"\[(unreported|abandoned) {identity} \w+\]", target.root)
+    return found[0] if found else None
+
+
+def take_mark(target: Target, taken: str, replacement: str) -> Target:
+    """Replaces the mark `taken` unless it is gone, and returns the store's state afterwards."""
+
+    def replace(patch: Patch) -> None:
+        with patch.root_attributes(target.zarr_format) as attrs:
+            if taken in str(attrs.get("history")):
+                attrs["history"] = attrs["history"].replace(taken, replacement)
+
+    return target.changed(replace, "gridshift: note that an edit has been reported")
