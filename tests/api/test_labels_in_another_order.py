@@ -205,3 +205,21 @@ def test_a_shared_coordinate_has_the_axes_of_the_first_operand(both):
 def test_blocks_of_one_element_without_labels_match_their_source(new_both):
     both = new_both(ds=xr.Dataset({"t": ("cell", [1.0, 2])}))
     both.assert_same("ds.t.coarsen(cell=1).max() + ds.t")
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        """v = (t > 0.1).assign_coords(run=t.time.dt.day // 3).rename(lat='y').rename(time='lat')
+v = v.groupby('lat').all(['lat', 'lon']).rename(run='k')
+v = v.rolling(lat=4, center=True).construct('w').groupby('lat').min(['lat', 'w']) * 1.0""",
+        """whole = t.assign_coords(area=up.variable)
+at, again = (xr.DataArray([[0, 1]], dims=dims) for dims in (['p', 'k'], ['q', 'l']))
+v = whole.isel(time=at, lon=at)
+v = v.where(v == whole).isel(lon=again, time=again)""",
+    ],
+    ids=["seed 97055", "seed 97097"],
+)
+def test_a_random_program_that_lost_a_coordinate_keeps_it(both, program):
+    both.run(program)
+    xr.testing.assert_equal(both.ours("v"), both.eager["v"].astype(float))

@@ -160,9 +160,12 @@ def has_wrapped(x, code, inputs, scope):
     return not x.equals(eval(code, scope | {inputs[0].name: inputs[0].x * np.int64(1)}))
 
 
-def repeats_groups(x, before):
+def repeats_groups(x, code, scope):
     """Whether xarray has repeated for each group a variable that lay along the key."""
-    return any(x.sizes[dim] > before.sizes.get(dim, x.sizes[dim]) for dim in x.indexes)
+    found = re.match(r"(v\d+)\.groupby\('time\.(\w+)'\)\.", code)
+    if not found or not isinstance(grouped := scope[found[1]], xr.Dataset):
+        return False
+    return found[2] in grouped.dims and x.sizes.get(found[2], 0) > grouped.sizes[found[2]]
 
 
 def evaluate(name, code, kind, values, scope):
@@ -185,7 +188,7 @@ def evaluate(name, code, kind, values, scope):
         return None
     if any(it.dtype.kind in "iu" for it in own) and has_wrapped(x, code, inputs, scope):
         return None
-    if ".groupby(" in code and repeats_groups(x, inputs[0].x):
+    if repeats_groups(x, code, scope):
         return None
     if isinstance(x, xr.Dataset):  # Gridshift keeps no dimension that no variable has.
         x = in_fixed_order(x.drop_dims(set(x.dims).difference(*(it.dims for it in own))))
@@ -193,7 +196,8 @@ def evaluate(name, code, kind, values, scope):
     scale = max(
         [it[np.isfinite(it)].max(initial=1) for it in numbers] + [i.scale for i in inputs] + [1]
     )
-    if factor := re.fullmatch(r"v\d+ \* (\d+)", code):  # It multiplies the errors too.
+    factor = re.fullmatch(r"v\d+ \* (\d+)", code)
+    if factor and not inputs[0].sharp:  # It multiplies the errors too.
         scale = max(scale, inputs[0].scale * int(factor[1]))
     if scale > 2**53:  # The job fails on such an integer, and a square overflows float32.
         return None
