@@ -16,6 +16,7 @@
 | **Refuse a gap that does not recur, where a request would hide it** | Chosen. |
 
 A gap recurs if no step of the series falls in that part of the day, week, month or year, and the series is long enough to show it. A gap inside one NetCDF file is its writer's choice. A missing first or last file leaves the very files of a shorter archive, and the same month missing in every year those of a seasonal one.
+The first version took a gap of one whole month or year for such a part, since it ends where it began; its own unit test showed that.
 The cost: two time slices under one glob, or one year's January, February and December, need the option.
 
 **Test.** `test_irregular_times.py`, and the unit tests of `file_gaps.rs`.

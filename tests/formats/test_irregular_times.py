@@ -58,6 +58,15 @@ def test_only_requests_that_would_hide_the_gap_are_refused(tmp_path, lost):
     assert (allowed.sum("time").compute() == steps).all()
 
 
+@pytest.mark.parametrize("lost", ["2001-02", "2001-06", "2002"])
+def test_a_whole_month_or_year_is_missed(tmp_path, lost):
+    is_lost = ONES["time"].isin(ONES["time"].sel(time=lost)).values
+    first, last = np.flatnonzero(is_lost)[[0, -1]]
+    write_files(tmp_path, [ONES.isel(time=slice(first)), ONES.isel(time=slice(last + 1, None))])
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        gridshift.source(tmp_path).mean("time").compute()
+
+
 def test_files_that_are_opened_one_by_one_are_missed_too(tmp_path):
     files = quarters(tmp_path, lambda name: name < "2002" and name != "2001-04") / "*.nc"
     options = {"preprocess": lambda data: data.isel(lat=0)}

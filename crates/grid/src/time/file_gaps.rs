@@ -158,9 +158,11 @@ impl Times {
         let (length, [from, to]) =
             (cycle.lengths()[1], [index - 1, index].map(|at| self.phase(cycle, at)));
         let (start, end) = (from + step / 2, to - step / 2 + if to <= from { length } else { 0 });
-        [0, length]
-            .iter()
-            .all(|turn| phases.range(start - turn..).next().is_none_or(|phase| *phase > end - turn))
+        // A gap of a whole month or year comes round to where it began.
+        end - start + step + DAY >= self.distance_to(index)
+            && [0, length].iter().all(|turn| {
+                phases.range(start - turn..).next().is_none_or(|phase| *phase > end - turn)
+            })
     }
 
     /// The [`FileGap::dates`] of the gap before `index`.
@@ -231,6 +233,19 @@ mod tests {
                 missing(24, 10, |label| !label.starts_with(day)),
                 [format!("{day} 00..{day} 00")]
             );
+        }
+        for hours in [3, 24] {
+            assert_eq!(
+                missing(hours, 7, |label| !("2003-02".."2004-02").contains(&label)).len(),
+                1
+            );
+            for month in (1..=12).map(|month| format!("2004-{month:02}")) {
+                assert_eq!(
+                    missing(hours, 7, |label| !label.starts_with(&month)).len(),
+                    1,
+                    "{month}"
+                );
+            }
         }
         let june = ["2004-06-01 00..2004-06-30 21"];
         assert_eq!(missing(3, 7, |label| !label.starts_with("2004-06")), june);
