@@ -6,6 +6,6 @@
 
 **Cause.** Folders were looked for only if no file matched.
 
-**Fix.** One walk gives all files and folders that match. If there is a folder, each match is opened as a member of the set, a NetCDF file too. So a stray folder that a glob matches is now refused, as a stray file was.
+**Fix.** One walk gives all files and folders that match. If there is a folder, each match is opened as a member of the set, a NetCDF file too. So a stray folder that a glob matches is now refused, as a stray file was, unless it holds only plots, logs and the like.
 
 **Test.** `test_globs.py`.

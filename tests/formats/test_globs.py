@@ -73,6 +73,12 @@ def test_a_folder_that_a_glob_matches_among_files_is_refused(tmp_path):
         gridshift.source(tmp_path / "*")
 
 
+def test_a_glob_may_match_a_folder_of_plots(tmp_path):
+    (write(tmp_path, "a.nc", "b.nc", "c.nc") / "plots").mkdir()
+    (tmp_path / "plots/mean.png").touch()
+    check_is_whole(tmp_path / "*")
+
+
 def test_a_glob_may_pass_through_folders_that_lie_beside_a_store(tmp_path):
     write(tmp_path, "1/t.zarr", "2/t.zarr", "3/t.zarr", "mask.zarr")
     (tmp_path / "notes.txt").touch()

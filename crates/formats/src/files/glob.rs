@@ -73,6 +73,24 @@ impl Matches {
         Ok(Some(Self { objects, files, folders }))
     }
 
+    /// Drops the folders among files that hold only plots, logs and the like. An empty one may be a store
+    /// that is not mounted.
+    pub async fn drop_folders_of_notes(&mut self) -> Result<()> {
+        while let Some(folder) =
+            self.folders.last().filter(|_| !self.files.is_empty() && self.objects.can_list())
+        {
+            let [files, folders] = self.objects.files_and_folders(folder).await?;
+            let is_note = |name: &String| {
+                has_extension(name, &OTHER_EXTENSIONS) && !has_extension(name, &["json"])
+            };
+            if files.is_empty() || !folders.is_empty() || !files.iter().all(is_note) {
+                break;
+            }
+            self.folders.pop();
+        }
+        Ok(())
+    }
+
     /// The address of the `group` in each folder and in each file, in the order of their names.
     pub fn members(self, group: &str) -> Vec<Location> {
         let mut keys = [self.files, self.folders].concat();

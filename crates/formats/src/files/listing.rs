@@ -203,7 +203,11 @@ pub(super) async fn named_without_group(
     stores: &dyn StoreProvider,
     location: &Location,
 ) -> Result<Option<Named>> {
-    match Matches::of(stores, location).await? {
+    let mut matches = Matches::of(stores, location).await?;
+    if let Some(found) = &mut matches {
+        found.drop_folders_of_notes().await?;
+    }
+    match matches {
         Some(found) if found.folders.is_empty() => {
             return Ok(FileList::new(location, Naming::Glob, found.files).map(Named::Files));
         }
