@@ -207,12 +207,14 @@ def with_scalars(tmp_path, form):
 )
 def test_variables_without_dimensions_are_kept(cluster, tmp_path, form):
     data, source = with_scalars(tmp_path, form)
-    for name, option in (("copy", "--chunks=time=7"), ("mean", "--reduce=mean")):
-        cluster.run(source, tmp_path / name, option, "--time-gaps=allow")
+    gaps = "allow" if form == "files" else "error"
+    requests = {"copy": ["--chunks=time=7"], "mean": ["--reduce=mean", f"--time-gaps={gaps}"]}
+    for name, options in requests.items():
+        cluster.run(source, tmp_path / name, *options)
         stored = xr.open_zarr(tmp_path / name).load()
         for scalar in ("P0", "crs"):
             xr.testing.assert_identical(stored[scalar], data[scalar])
-    lazy = gridshift.source(source, time_gaps="allow")
+    lazy = gridshift.source(source, time_gaps=gaps)
     xr.testing.assert_allclose(
         lazy.mean("time").compute(cluster=cluster.location), data.mean("time")
     )

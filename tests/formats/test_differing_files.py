@@ -127,12 +127,15 @@ def test_any_one_change_in_any_one_file(tmp_path_factory, change, draws):
         parts[~odd] = CHANGES[change](parts[~odd])
     try:
         suffix = draw(st.sampled_from(["nc", "zarr"]))
-        found = join(tmp_path_factory.mktemp("changed"), parts, suffix)
+        found = join(home := tmp_path_factory.mktemp("changed"), parts, suffix)
     except gridshift.RequestRefused as refusal:
         if not change or "cannot be joined" not in str(refusal):
             raise
         return
-    assert change or set(found.variables) >= set(whole["t2m"].coords)
+    source = gridshift.source(home)
+    for name in ["lat_bnds", "time_bnds"][: 1 if change == "no time_bnds" else 2]:
+        found.coords[name] = source[name].variable
+    assert change or set(found.variables) == set(whole.variables)
     for part in parts:
         check_holds_for(part, found)
 
@@ -201,7 +204,7 @@ def test_lone_times_that_single_precision_hardly_tells_apart_are_no_repeats(tmp_
     data = xr.zeros_like(weather(6, (2, 2), freq="10min"))
     data["time"].encoding = {"units": "hours since 1900-01-01", "dtype": "f4"}
     write_files(tmp_path, [data.isel(time=[at]) for at in range(6)])
-    assert gridshift.source(tmp_path, time_overlaps="allow").sizes["time"] == 6
+    assert gridshift.source(tmp_path).sizes["time"] == 6
 
 
 def test_a_restart_may_count_anew_and_name_a_geographic_system(tmp_path):

@@ -153,7 +153,7 @@ def test_files_alternate_only_if_they_say_that_they_hold_instants(
     files = [array.to_dataset().rename(time=time) for array in (first, second)]
     folder, expected = write_files(tmp_path / "in", files), xr.concat(files, time).sortby(time)
     if not is_joined:  # Daily means of ERA5 keep the metadata of its downloads for 00 and 12 UTC.
-        with pytest.raises(gridshift.RequestRefused, match="means of the same periods"):
+        with pytest.raises(gridshift.RequestRefused, match=r"(?s)same periods.*time_overlaps"):
             joined(cluster, folder)
     source = gridshift.source(folder, time_overlaps="error" if is_joined else "allow")
     xr.testing.assert_equal(source.compute(cluster=cluster.location), expected)

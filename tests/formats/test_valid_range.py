@@ -7,6 +7,7 @@ import xarray as xr
 
 import gridshift
 from support import gridshift as cli
+from support.data.netcdf import write_series
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -211,3 +212,11 @@ def test_precomputed_statistics_serve_only_their_own_way(tmp_path, cluster):
     assert "holds 77" in cluster.run(source, tmp_path / "out", *request, status=1)["error"]
     cluster.run(source, tmp_path / "ignore", *request, "--valid-range=ignore")
     assert gridshift.open(tmp_path / "ignore").x.max() == 77
+
+
+@pytest.mark.xfail(reason="the range is read as stored numbers", raises=AssertionError)
+def test_a_value_that_one_reading_of_an_ambiguous_range_excludes_fails_the_job(tmp_path, cluster):
+    attributes = {"scale_factor": 10.0, "valid_range": [0.0, 1000.0]}
+    source = write_series(tmp_path / "in.nc", [20, 999], "i2", attributes)
+    outcome = cluster.run(source, tmp_path / "out", "--reduce=max", status=None)
+    assert outcome["state"] != "committed"

@@ -367,7 +367,8 @@ class Dataset(Lazy, DatasetShorthands):
             with contextlib.suppress(KeyError):
                 return self._coordinate(key)
             if (companion := self._describe().companions.get(key)) is not None:
-                return read_only.coordinates_of(companion.to_dataset().set_coords(key))[key]
+                alone = companion.drop_vars(key, errors="ignore").to_dataset()
+                return read_only.coordinates_of(alone.set_coords(key))[key]
         names = (key,) if isinstance(key, str) else tuple(key)
         if not names or not set(names) <= set(self):
             raise self._lacks(key)

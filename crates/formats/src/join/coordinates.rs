@@ -103,7 +103,9 @@ impl<'a> Joined<'a> {
     /// levels or members pass for one series. Without bounds, the edges of cells are guessed.
     fn locates_values(&self, name: &str, holder: Part) -> bool {
         let found = holder.file.coordinate(name).expect("the holder has it");
-        if self.lies_along_an_axis(found) || equality::may_change_with_time(name, found) {
+        let is_time = |dim: &String| self.time().is_some_and(|time| time.dim == dim);
+        if found.coordinate.dims.iter().any(is_time) || equality::may_change_with_time(name, found)
+        {
             return false;
         }
         if let Some(parent) = self.bounded_by(name) {

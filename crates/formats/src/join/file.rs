@@ -324,11 +324,16 @@ impl FileCoordinate {
         self.times().map(all).unwrap_or_default()
     }
 
-    /// The most by which storing them as floats may have moved the [instants](Self::instants). It is
-    /// far less than their shortest distance. A lone instant shows none, and gets at most a millisecond.
-    pub(super) fn rounding_nanos(&self) -> i128 {
+    /// The most by which storing them as floats may have moved the [instants](Self::instants).
+    pub(super) fn most_rounding_nanos(&self) -> i128 {
         let is_single = matches!(self.values, Values::Numbers(Dtype::F32, _));
-        let rounding = self.times().map_or(0, |times| times.rounding_nanos(is_single));
+        self.times().map_or(0, |times| times.rounding_nanos(is_single))
+    }
+
+    /// The rounding by which the instants may differ from equal ones. It is far less than their shortest
+    /// distance. A lone instant shows none, and gets at most a millisecond.
+    pub(super) fn rounding_nanos(&self) -> i128 {
+        let rounding = self.most_rounding_nanos();
         let instants = if rounding > 0 { self.instants() } else { Vec::new() };
         let distances = instants.windows(2).map(|pair| (pair[1] - pair[0]).abs());
         rounding.min(

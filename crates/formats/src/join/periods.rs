@@ -125,9 +125,12 @@ impl Periods<'_> {
         // Composites of some days start afresh each year.
         let is_composite = (2 * DAY..28 * DAY).contains(&step)
             && self.times(steps[at].0).period_label(Period::Month, steps[at].1).ends_with("-01");
+        let rounding = |side: usize| self.dates(steps[side].0).most_rounding_nanos();
+        let is_early = is_shorter(distance(at), step)
+            && is_shorter(distance(at) + rounding(at - 1) + rounding(at), step);
         !is_shorter(step, longest)
             && !is_composite
-            && (is_shorter(distance(at), step) || PERIODS.iter().any(shares_a_period))
+            && (is_early || PERIODS.iter().any(shares_a_period))
     }
 
     /// Whether the first four of `steps` are each of another file than the last, and come twice in each day,
