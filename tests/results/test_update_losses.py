@@ -357,18 +357,33 @@ def test_an_xarray_operand_along_time_alone_is_a_source_too(cluster, tmp_path):
     check_is_refused(cluster, dest, t2m - index[365:], "xarray operand")
 
 
-@pytest.mark.xfail(reason="the new documents are staged by then", raises=AssertionError)
-def test_an_attribute_that_is_set_during_the_last_step_stays(s3, tmp_path):
+IS_TOO_LATE = pytest.mark.xfail(reason="the new documents are staged by then", raises=KeyError)
+
+
+@pytest.mark.parametrize("is_killed", [True, pytest.param(False, marks=IS_TOO_LATE)])
+def test_an_attribute_that_is_set_during_the_last_step_stays(s3, tmp_path, is_killed):
     source, dest = write(DATA, tmp_path / "in", {"time": 365}), f"{s3.bucket()}/out"
     command = ("run", str(source), dest, *YEARLY, "--update")
     support.gridshift(*command, "--sel=time=2010", env=s3.env)
-    with Gate(s3, rb"(PUT|POST) \S*/out/t2m/c/") as gate:
-        gate.kill_sender(*command)
     root = json.loads((s3.path(dest) / "zarr.json").read_text())
     root["attributes"]["mine"] = 1
-    s3.client().put_object(Bucket=dest.split("/")[2], Key="out/zarr.json", Body=json.dumps(root))
-    support.gridshift(*command, env=s3.env)
-    assert "mine" in xr.open_zarr(s3.path(dest)).attrs
+    with ThreadPoolExecutor() as pool, Gate(s3, rb"(PUT|POST) \S*/out/t2m/c/") as gate:
+        if is_killed:
+            gate.kill_sender(*command)
+        else:
+            pool.submit(support.gridshift, *command, env=gate.node_env())
+            gate.wait_for_sender()
+        s3.client().put_object(
+            Bucket=dest.split("/")[2], Key="out/zarr.json", Body=json.dumps(root)
+        )
+        if is_killed:
+            support.gridshift(*command, env=s3.env)
+        else:
+            gate.deliver()
+            pool.shutdown()
+    result = xr.open_zarr(s3.path(dest))
+    assert result.sizes["time"] == 4
+    assert result.attrs["mine"] == 1
 
 
 def test_a_reset_branch_is_compared_with_its_own_sources(cluster, tmp_path):

@@ -19,7 +19,9 @@ mod sources;
 use std::collections::BTreeSet;
 
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
-use gridshift_storage::{Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider};
+use gridshift_storage::{
+    Destination, Error, Location, ReadAccess, ResultMetadata, StoreProvider, UpdateBase,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::absences::ChunkLookups;
@@ -67,6 +69,25 @@ impl Provenance {
     }
 }
 
+/// Adds the attributes that users have set in `base` to `metadata`. Describes one that would be lost.
+fn keep_attributes(
+    base: &UpdateBase,
+    dest: &Destination,
+    metadata: &mut ResultMetadata,
+) -> Result<Option<String>> {
+    let revisions = [base].into_iter().chain(base.outgoing.as_deref());
+    let mut written = BTreeSet::new();
+    for UpdateBase { provenance, documents, .. } in
+        revisions.filter(|own| !own.provenance.is_empty())
+    {
+        written.extend(Provenance::parse(provenance, dest)?.attributes);
+        if let Err(loss) = UserAttributes::among(documents, &written).add_to(metadata, documents) {
+            return Ok(Some(loss));
+        }
+    }
+    Ok(None)
+}
+
 impl PlannedResult<'_> {
     /// Notes in `metadata` what the plan reads, and which attributes it writes. If it `updates` a result, refuses
     /// to lose any part of that, and adds what must be kept of it. Writes nothing to DEST.
@@ -94,12 +115,12 @@ impl PlannedResult<'_> {
             return Ok(survey.unfinished());
         }
         let last_job = Provenance::parse(&base.provenance, dest)?;
-        let attributes = UserAttributes::among(&base.documents, &last_job.attributes);
+        let lost_attribute = keep_attributes(&base, dest, metadata)?;
         let loss = self.first_loss((stores, dest), last_job, &sources, &mut survey).await?;
         if let Some(lookups) = survey.unfinished() {
             return Ok(Some(lookups));
         }
-        loss.or_else(|| attributes.add_to(metadata, &base.documents).err()).map_or(Ok(None), |loss| {
+        loss.or(lost_attribute).map_or(Ok(None), |loss| {
             Err(refusal(dest, format!(
                 "is not updated, because it would lose data: {loss:.1200}\n  Nothing was changed. Restore \
                  the source, or use --overwrite to replace the result with what the source has now."

@@ -32,6 +32,8 @@ pub struct UpdateBase {
     pub provenance: String,
     /// The earlier result's documents by key, as users may have edited them. A repository has none here.
     pub documents: Vec<(String, Bytes)>,
+    /// If the result is only partly installed, the revision before it. Users may have edited that since.
+    pub outgoing: Option<Box<Self>>,
 }
 
 /// Hashes of an [`UpdateBase`].
@@ -112,20 +114,35 @@ impl Destination {
         history: &History,
         format: &dyn MetadataFormat,
     ) -> Result<UpdateBase> {
-        let mut contents =
-            self.contents_of_other(history.incoming.unwrap_or(history.current)).await?;
+        let newest = history.incoming.unwrap_or(history.current);
+        let mut base = self.read_revision(history, newest, format).await?;
+        if newest != history.current {
+            base.outgoing =
+                Some(self.read_revision(history, history.current, format).await?.into());
+        }
+        Ok(base)
+    }
+
+    /// One of the visible revisions of `history`.
+    async fn read_revision(
+        &self,
+        history: &History,
+        revision: Revision,
+        format: &dyn MetadataFormat,
+    ) -> Result<UpdateBase> {
+        let mut contents = self.contents_of_other(revision).await?;
         let provenance = std::mem::take(&mut contents.provenance);
         if provenance.is_empty() {
             return Ok(UpdateBase::default());
         }
         if self.repository().is_some() {
-            return Ok(UpdateBase { provenance, documents: Vec::new() });
+            return Ok(UpdateBase { provenance, ..UpdateBase::default() });
         }
         let contents = contents.into_recorded();
         let (written, mut staged) = (Documents::new(&contents, format), BTreeMap::new());
-        if let Some(incoming) = history.incoming {
-            staged = self.staged_metadata(incoming).await?;
-        } else {
+        if history.incoming == Some(revision) {
+            staged = self.staged_metadata(revision).await?;
+        } else if history.incoming.is_none() {
             // xarray rewrites coordinates when it adds an array, so the array is the better explanation.
             self.check_has_no_other_nodes(&written).await?;
             self.check_is_as_written(&written).await?;
@@ -142,7 +159,7 @@ impl Destination {
             Ok(None)
         });
         let documents = documents.await?.into_iter().flatten().collect();
-        Ok(UpdateBase { provenance, documents })
+        Ok(UpdateBase { provenance, documents, outgoing: None })
     }
 
     /// Where each object of the metadata of `revision` waits until it is installed.
