@@ -17,4 +17,4 @@ Results of 0.7.0 stay sources without `--old-result checked`, since programs tha
 
 **Cost.** Caches start cold, and the first update or rerun after the upgrade computes everything.
 
-**Test.** `test_earlier_answers.py`, on 22 results that the real 0.7.0 left.
+**Test.** `test_earlier_answers.py`, on 26 results that the real 0.7.0 left.

@@ -17,6 +17,7 @@ import xarray as xr
 
 import gridshift as gs
 from support import BINARY, files, gridshift, tree_hashes
+from support.data.archives import weather
 from support.faults import Gate
 from support.servers.s3 import S3Server
 
@@ -28,6 +29,7 @@ KILLED_AT = {
     "killed-update": rb"PUT \S*/slots/1",
     "killed-installation": rb"PUT \S*\.published",
 }
+FILLING = (*YEARLY[:2], "--absent-chunks=fill")
 BY_STATION = ("--over=sample", "--reduce=mean", "--update")
 
 
@@ -72,7 +74,12 @@ def record(home: Path, packed: tarfile.TarFile):
                 for file in sorted(files(s3.path(dest))):
                     packed.add(file, file.relative_to(s3.path(dest).parent))
     gridshift("run", stations(home / "in", 0), home / "stations", *BY_STATION)
-    packed.add(home / "stations", "stations")
+    gridshift("run", source(2000, 2001), home / "filled-synthetic", *FILLING)
+    gridshift("run", with_gaps(home / "in"), home / "filled-whole", *FILLING)
+    gridshift("run", with_gaps(home / "in", slice(10, 20)), home / "filled-outage", *FILLING)
+    gridshift("run", source(2000, 2000), home / "quantiles", YEARLY[0], "--reduce=quantile:0.1,0.9")
+    for name in ("stations", "filled-synthetic", "filled-whole", "filled-outage", "quantiles"):
+        packed.add(home / name, name)
 
 
 @pytest.fixture(params=sorted(HISTORIES.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -107,6 +114,32 @@ def test_it_is_finished_appended_to_and_deleted(cluster, home, history, suffix):
     assert gridshift("verify", dest)["complete"]
     gridshift("delete", dest)
     assert not files(dest)
+
+
+def with_gaps(path, steps=slice(0), rows=slice(None)):
+    data = weather(30, (2, 2), "2010-01-01").fillna(280)
+    data.t2m[steps, rows] = np.nan
+    data.to_zarr(path, mode="w", consolidated=False, encoding={"t2m": {"chunks": (10, 1, 2)}})
+    return path
+
+
+def test_a_plain_run_that_fills_does_not_replace_it(cluster, home):
+    request = (source(2000, 2001), home / "filled-synthetic", *FILLING)
+    assert "--update" in cluster.run(*request, status=2)["error"]
+
+
+@pytest.mark.xfail(reason="0.7.0 recorded no absent chunks", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("name", "rows", "status"), [("filled-whole", 0, 2), ("filled-outage", slice(None), 0)]
+)
+def test_its_first_update_tells_a_lost_chunk_from_a_gap(cluster, home, name, rows, status):
+    now = with_gaps(home / "in", slice(10, 20), rows)
+    cluster.run(now, home / name, *FILLING, "--update", status=status)
+
+
+def test_its_first_update_may_ask_for_other_quantiles(cluster, home):
+    request = ("--by=year", "--reduce=quantile:0.1,0.95", "--update")
+    assert cluster.run(source(2000, 2000), home / "quantiles", *request)["state"] == "committed"
 
 
 def test_it_loses_no_label_that_was_only_counted(cluster, home):

@@ -48,7 +48,13 @@ def refusal(cluster, source, dest, *request) -> str:
     [
         (0, "before 2011-01-01", "nc", "out", YEARLY),
         (1, "between 2010-12-31 00:00 and 2012-01-01", "zarr", "out", ("--chunks=time=100",)),
-        (2, "after 2011-12-31", "nc", "out.icechunk", ("--over=time", "--reduce=mean")),
+        (
+            2,
+            "after 2011-12-31",
+            "nc",
+            "out.icechunk",
+            ("--over=time", "--reduce=mean", "--time-gaps=allow"),
+        ),
     ],
 )
 def test_a_year_that_the_source_has_lost(cluster, tmp_path, lost, named, suffix, name, flags):
@@ -216,6 +222,22 @@ def test_no_label_stands_in_for_another(cluster, tmp_path, coordinate, labels):
     update(cluster, dest := tmp_path / "out", mean(slice(-1)))
     check_is_refused(cluster, dest, mean(slice(1, None)), "lost 1|" + coordinate)
     update(cluster, dest, mean(slice(None)))
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [{"model": list("AABBBC"), "run": [1, 2, 1, 2, 3, 2]}, {"member": [1, 1, 2, 2, 3, 4]}],
+    ids=["pairs", "repeats"],
+)
+def test_no_element_stands_in_for_one_with_its_label(cluster, tmp_path, labels):
+    def mean(members):
+        return stored(data.isel(member=members), tmp_path / "in").mean("member")
+
+    coordinates = {name: ("member", own) for name, own in labels.items()}
+    data = xr.Dataset({"t2m": (("member", "x"), np.ones((6, 2)))}, coordinates)
+    update(cluster, dest := tmp_path / "out", mean([0, 1, 2, 3]))
+    check_is_refused(cluster, dest, mean([0, 1, 2, 4, 5]), r"2\) along `member`")
+    update(cluster, dest, mean([5, 3, 2, 1, 0]))
 
 
 def test_a_source_may_be_reordered_extended_and_described_anew(cluster, tmp_path):

@@ -270,8 +270,12 @@ impl<'a> ChunkSurvey<'a> {
         while bitmap.len < count && !self.is_out_of_time {
             let numbers = bitmap.len..count.min(bitmap.len + CHUNKS_PER_LOOKUP);
             let inputs: Vec<_> = numbers.map(|number| grid.input(dataset, number)).collect();
+            let mut in_shards = Vec::new().into_iter();
+            if let SourceArray::Virtual(referenced) = &array {
+                in_shards = referenced.are_in_shards(self.stores, &inputs).await?.into_iter();
+            }
             for (input, version) in inputs.iter().zip(source.versions(&inputs).await?) {
-                let mut is_absent = version == Version::ABSENT;
+                let mut is_absent = in_shards.next() == Some(false) || version == Version::ABSENT;
                 if let Some((chunks, objects)) = zarr.as_ref().filter(|_| !is_absent)
                     && let Some(shards) = &chunks.layout.shards
                 {

@@ -3,14 +3,14 @@
 //! An element is found if its variable's *successor* still has it, whether or not that is read. It is also found
 //! if it has *moved*: the request now reads it from another variable of the same name, as from ERA5 in place of ERA5T.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_grid::{Labels, index::length};
 
 use super::{
     absences::ChunkSurvey,
     coverage::{Coverage, CoveredAxis, CoveredVariable},
-    label_set::{LabelKind, LabelSet, digest},
+    label_set::{LabelKind, LabelSet, are_unique, digest},
     runs::Runs,
     sources::{Selection, SourceVariable, Sources, length_along},
 };
@@ -46,20 +46,24 @@ pub(super) async fn first_loss(
             .name
             .as_ref()
             .map_or("an xarray operand".into(), |name| format!("`{name}` of {}", old.address));
-        let Some(successor) = comparison.successor(old) else {
-            if comparison.has_moved(old, None) {
-                continue;
-            }
-            return Ok(Some(format!(
+        let successor = comparison.successor(old);
+        let located = successor.map(|new| comparison.locate_all(old, new)).unwrap_or_default();
+        let loss = if successor.is_some() {
+            located.iter().find_map(|axis| Some(format!("{called} {}", axis.loss.as_ref()?)))
+        } else {
+            Some(format!(
                 "it was computed from {called}, which the request's sources no longer have"
-            )));
+            ))
         };
-        let located = comparison.locate_all(old, successor);
-        if let Some(loss) = located.iter().find_map(|axis| axis.loss.as_ref())
-            && !comparison.has_moved(old, Some(successor))
-        {
-            return Ok(Some(format!("{called} {loss}")));
+        if loss.is_some() {
+            let Some(filled) = comparison.moves(old, successor) else { return Ok(loss) };
+            for (holder, selection) in filled {
+                if survey.first_lost(holder, &selection, &old.absences).await?.is_some() {
+                    return Ok(loss);
+                }
+            }
         }
+        let Some(successor) = successor else { continue };
         let along = located.into_iter().filter_map(|axis| Some((axis.dim?.into(), axis.found)));
         let selection: Selection = along.collect();
         // A job that does not fill fails on an absent chunk that it reads.
@@ -108,9 +112,15 @@ impl<'a> Comparison<'a> {
         let by_labels = axis.labels.iter().filter_map(|set| {
             let (now, dim) = self.sources.axis(new, &set.coordinate)?;
             let found = set.locate(now);
-            Some(Located { dim, loss: describe_lost(set, &found, now), found })
+            Some((Located { dim, loss: describe_lost(set, &found, now), found }, now))
         });
-        if let Some(fewest) = by_labels.min_by_key(|located| located.found.len()) {
+        let by_labels: Vec<_> = by_labels.collect();
+        let repeated = describe_lost_repeat(&by_labels);
+        let all = by_labels.into_iter().map(|(located, _)| located);
+        if let Some(fewest) = all.min_by_key(|located| located.found.len()) {
+            if repeated.is_some() {
+                return Located { dim: fewest.dim, found: Runs::default(), loss: repeated };
+            }
             return fewest;
         }
         let (CoveredAxis { hull, digests, labels, .. }, dim) = (axis, axis.dim.as_deref());
@@ -134,8 +144,14 @@ impl<'a> Comparison<'a> {
         Located { dim, found, loss }
     }
 
-    /// Whether each element of `old` that its `successor` lacks is newly read from another variable.
-    fn has_moved(&self, old: &CoveredVariable, successor: Option<&SourceVariable<'a>>) -> bool {
+    /// `None` unless each element of `old` that its `successor` lacks is newly read from another variable. Otherwise
+    /// those that are read from a variable whose absent chunks are filled, by its name.
+    fn moves(
+        &self,
+        old: &CoveredVariable,
+        successor: Option<&SourceVariable<'a>>,
+    ) -> Option<Vec<(&'a str, Selection)>> {
+        let mut filled = Vec::new();
         let axes: Vec<_> = old.axes.iter().filter_map(|&at| self.coverage.axes.get(at)).collect();
         let mut are_found: Vec<_> =
             axes.iter().map(|axis| vec![false; axis.count() as usize]).collect();
@@ -165,16 +181,27 @@ impl<'a> Comparison<'a> {
                 }
                 let Some(known) = self.read_before(axes[at], before, new) else { continue };
                 let read = dim.and_then(|dim| new.read.get(dim));
+                let mut moved = Runs::default();
                 for (position, index) in found.pairs() {
                     let index = index..index + 1;
                     let is_newly_read =
                         read.is_none_or(|read| read.contains(&index)) && !known.contains(&index);
-                    are_found[at][position as usize] |=
-                        is_successor || may_stand_in && is_newly_read;
+                    if is_successor || may_stand_in && is_newly_read {
+                        are_found[at][position as usize] = true;
+                        moved.push(position, index);
+                    }
+                }
+                if new.fills && !is_successor && moved.len() > 0 {
+                    let along = located
+                        .iter()
+                        .filter_map(|own| Some((own.dim?.to_owned(), own.found.clone())));
+                    let mut selection: Selection = along.collect();
+                    selection.extend(dim.map(|dim| (dim.to_owned(), moved)));
+                    filled.push((new.qualified, selection));
                 }
             }
         }
-        are_found.iter().any(|axis| !axis.contains(&false))
+        are_found.iter().any(|axis| !axis.contains(&false)).then_some(filled)
     }
 
     /// The indices of `new` along `axis` whose labels it had when it was read `before`. `None` if it has no labels.
@@ -195,6 +222,40 @@ impl<'a> Comparison<'a> {
         let located: Vec<_> = sets.map(|set| set.locate(now)).collect();
         Some(Runs::union(located.iter().flat_map(Runs::iter).map(|(_, indices)| indices)))
     }
+}
+
+/// Describes an element that is lost although each of its `coordinates` still has its label, for another element.
+fn describe_lost_repeat(coordinates: &[(Located, &Labels)]) -> Option<String> {
+    let (first, first_labels) = coordinates.first()?;
+    let distinct = Runs::union(first.found.iter().map(|(_, indices)| indices)).len();
+    let is_one_to_one = distinct == first.found.len()
+        && coordinates.iter().all(|(own, _)| own.found == first.found);
+    if is_one_to_one
+        || coordinates.iter().any(|(own, now)| {
+            own.loss.is_some()
+                || own.dim != first.dim
+                || are_unique(now) && distinct == first.found.len()
+        })
+    {
+        return None;
+    }
+    let mut elements = vec![Vec::new(); first.found.len() as usize];
+    for (own, now) in coordinates {
+        for (element, index) in elements.iter_mut().zip(own.found.indices()) {
+            element.push(now.show(index));
+        }
+    }
+    let mut surplus = BTreeMap::<Vec<String>, i64>::new();
+    for index in 0..first_labels.count() {
+        *surplus
+            .entry(coordinates.iter().map(|(_, now)| now.show(index)).collect())
+            .or_default() += 1;
+    }
+    for element in elements {
+        *surplus.entry(element).or_default() -= 1;
+    }
+    let (lost, _) = surplus.into_iter().find(|(_, count)| *count < 0)?;
+    Some(format!("has lost an element ({}) along `{}`", lost.join(", "), first.dim?))
 }
 
 /// Describes the labels of `set` that were not `found` in `now`.

@@ -19,7 +19,9 @@ pub(super) async fn first_loss(
         // No reader can open it either, or it has a group for each period, whose steps are recorded.
         Err(_) => return Ok(None),
     };
-    for (name, old) in result.dataset().labels.iter().filter(|(_, old)| old.count() > 0) {
+    for (name, old) in
+        result.dataset().labels.iter().filter(|(name, old)| old.count() > 0 && *name != "quantile")
+    {
         let set = LabelSet::new(name, old, &Runs::of(0..old.count()));
         let (mut stays, mut is_written) = (vec![false; old.count() as usize], false);
         for coordinate in planned

@@ -6,13 +6,14 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Region;
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, StoreProvider};
+use gridshift_storage::{Location, StoreProvider, with_retries};
 use serde::{Deserialize, Serialize};
 
 use super::{reader::TableReader, table::Table, targets::Targets, writer::write_table};
 use crate::{
     ArrayDescriptor, Result, Source,
     inputs::InputNames,
+    source::ChunkReader,
     source::ChunkSource,
     zarr::{ZarrArray, ZarrChunks},
 };
@@ -80,6 +81,30 @@ impl VirtualArray {
         let (chunks, _) = self.zarr.chunks()?;
         self.table = Some(write_table(stores, &targets, &chunks, &self.region, folder).await?);
         Ok(())
+    }
+
+    /// Whether the shard of each of `inputs` holds it. Empty unless the array is sharded.
+    pub(crate) async fn are_in_shards(
+        &self,
+        stores: &dyn StoreProvider,
+        inputs: &[gridshift_grid::Input],
+    ) -> Result<Vec<bool>> {
+        const CONCURRENT_LOOKUPS: usize = 32;
+        let (chunks, _) = self.zarr.chunks()?;
+        if chunks.layout.shards.is_none() {
+            return Ok(Vec::new());
+        }
+        let reader = &self.reader(stores, chunks)?;
+        let mut found = Vec::new();
+        for batch in inputs.chunks(CONCURRENT_LOOKUPS) {
+            let mut lookups = Vec::new();
+            for input in batch {
+                lookups
+                    .push(with_retries(move || reader.is_present(reader.slowest_store(), input)));
+            }
+            found.extend(futures::future::try_join_all(lookups).await?);
+        }
+        Ok(found)
     }
 
     /// The targets of the references in the array's table.

@@ -157,6 +157,8 @@ pub(super) async fn reruns(
         && submission.mode == WriteMode::Resume
         && !is_staging(dest.location())
         && submission.request.unversioned_function().is_none()
+        // That release did not record which chunks were absent, so lost ones would be filled unasked.
+        && !gridshift_formats::CatalogQuery::from(&submission.request).fills_absent_chunks
         && !metadata.description.contains("...}")
         && dest.holds_outdated_result_of(&metadata.description).await.unwrap_or(false)
 }

@@ -1,0 +1,54 @@
+"""An update that fills absent chunks turns no value into NaN."""
+
+import numpy as np
+import pytest
+import zarr
+
+import gridshift
+from support.data.archives import weather
+from support.data.repositories import commit
+
+DATA = weather(40, (4, 5), "2010-01-01").fillna(280)
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+@pytest.fixture
+def update(cluster, tmp_path):
+    return lambda lazy: lazy.to_zarr(tmp_path / "out", mode="update", cluster=cluster.location)
+
+
+def filled(data, path, rows=4):
+    data.to_zarr(path, mode="w", encoding={"t2m": {"chunks": (10, rows, 5)}})
+    return gridshift.source(path, absent_chunks="fill").t2m
+
+
+def test_steps_move_only_to_where_they_have_chunks(update, tmp_path):
+    def joined(written, first):
+        final = filled(DATA.where(DATA.time < DATA.time[written]), tmp_path / "final")
+        recent = filled(DATA.isel(time=slice(first, None)), tmp_path / "recent")
+        return gridshift.concat([final[:first], recent], "time")
+
+    update(joined(20, 20))
+    with pytest.raises(gridshift.GridshiftError, match="lost 10 of its 20 steps"):
+        update(joined(20, 30))
+    assert update(joined(30, 30)).t2m.equals(DATA.t2m)
+
+
+def test_a_chunk_that_a_shard_of_a_repository_has_lost(update, tmp_path):
+    import icechunk
+
+    icechunk.Repository.create(icechunk.local_filesystem_storage(str(source := tmp_path / "in")))
+    encoding = {"t2m": {"chunks": (10, 4, 5), "shards": (40, 4, 5)}}
+    with commit(source) as store:
+        DATA.to_zarr(store, consolidated=False, encoding=encoding)
+    update(gridshift.source(source, absent_chunks="fill").t2m)
+    with commit(source) as store:
+        zarr.open_array(store, path="t2m")[:10] = np.nan
+    with pytest.raises(gridshift.GridshiftError, match="lost chunks"):
+        update(gridshift.source(source, absent_chunks="fill").t2m)
+
+
+@pytest.mark.xfail(reason="the old chunk's values are unknown", raises=gridshift.GridshiftError)
+def test_a_source_may_get_smaller_chunks_of_which_some_are_empty(update, tmp_path):
+    for rows in (4, 1):
+        update(filled(DATA.where(DATA.lat != DATA.lat[0]), tmp_path / "in", rows))
