@@ -101,14 +101,17 @@ impl Repository<'_> {
             Ok((snapshot, info))
         })?;
         let backup = format!("overwritten/{backup}");
+        let keep_copy = async {
+            match origin {
+                Origin::Run(_) => self.keep_copy_of(&snapshot).await,
+                Origin::Edit => Ok(()),
+            }
+        };
         try_join!(
+            keep_copy,
             self.write_snapshot(&snapshot, &tip.tree, &tree.nodes),
             self.files.write(&backup, tip.head.bytes.clone()),
         )?;
-        match origin {
-            Origin::Run(_) => self.keep_copy_of(&snapshot).await?,
-            Origin::Edit => self.files.set_aside(None).await?,
-        }
         let head = encode(FileTypeBin::RepoInfo, info.bytes());
         let is_swapped = self.files.swap_head(&tip.head, head, claim).await?;
         if Box::pin(self.is_other_program_committing(tip, &id)).await? {

@@ -58,6 +58,10 @@ impl Repository<'_> {
         let mut tree = Tree { nodes, ..Tree::default() };
         tree.add(rewritten.into_iter().chain(added));
         let id = self.commit_on(&tip, &tree, (&Origin::Edit, &patch.description), None).await?;
+        if id.is_some() {
+            // The edit has committed, so it does not fail for a record that only `verify` reads.
+            self.files.set_aside(None).await.ok();
+        }
         Ok(id.map(|id| id.to_string()))
     }
 
