@@ -356,7 +356,8 @@ def test_a_late_delete_on_s3_spares_a_file_that_a_user_has_restored(s3, source, 
     assert write_while_a_delete_is_late(s3, source, pool, lambda document: document)
 
 
-def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source):
+@pytest.mark.parametrize("setting", [{}, NO_REPEATS], ids=["default", "no repeats"])
+def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source, setting):
     gridshift("run", source, url := f"{azure.bucket()}/out.zarr", *OLD, env=azure.env)
     conditional = []
 
@@ -366,8 +367,11 @@ def test_a_store_that_ignores_a_deletes_condition_is_sent_none(azure, source):
             return b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 
     with Proxy(("127.0.0.1", 0), (azure.host, azure.port), inspect) as proxy:
-        gridshift("delete", url, env=azure.env_through(proxy.server_address[1]) | NO_REPEATS)
+        gridshift("delete", url, env=azure.env_through(proxy.server_address[1]) | setting)
     assert {b"/probe-" in key for key in conditional} == {True}
+    if not setting:
+        assert "is closed" in gridshift("run", source, url, *NEW, env=azure.env, status=2)["error"]
+        gridshift("delete", "--force", url, env=azure.env)
     assert not azure.keys(url)
 
 
