@@ -55,10 +55,22 @@ def test_names_that_need_escaping_are_read_and_compared(tmp_path, cluster, kind)
 def test_names_that_need_escaping_in_a_bucket(request, tmp_path, service):
     server = request.getfixturevalue(service)
     server.upload(store(ESCAPED, tmp_path / "in", "3"), url := f"{server.bucket()}/år 1+1/in")
-    if service != "gcs":  # Its emulator cannot write.
-        gridshift("run", url, url := f"{url}ö~", "--nodes=1", env=server.env)
-        gridshift("verify", url, env=server.env)
     gridshift("run", url, tmp_path / "out", "--nodes=1", env=server.env)
+    xr.testing.assert_equal(open_zarr(tmp_path / "out"), ESCAPED)
+
+
+SIGNS_ESCAPED_NAMES = pytest.mark.xfail(
+    reason="object_store signs the source of a copy by its escaped name", raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("service", ["s3", pytest.param("azure", marks=SIGNS_ESCAPED_NAMES)])
+def test_names_that_need_escaping_in_a_dest(request, tmp_path, service):
+    server = request.getfixturevalue(service)
+    source, dest = store(ESCAPED, tmp_path / "in", "3"), f"{server.bucket()}/år 1+1/ö~"
+    gridshift("run", source, dest, "--nodes=1", env=server.env)
+    gridshift("verify", dest, env=server.env)
+    gridshift("run", dest, tmp_path / "out", "--nodes=1", env=server.env)
     xr.testing.assert_equal(open_zarr(tmp_path / "out"), ESCAPED)
 
 
