@@ -123,6 +123,22 @@ def test_a_command_limits_its_own_memory_for_metadata(tmp_path, command):
     assert "ulimit -d" in refused.stderr
 
 
+def test_metadata_that_leaves_no_room_for_a_thread_gives_the_same_error(tmp_path):
+    """Each limit lets the label's fill value in, and the lowest leave nothing beyond it."""
+    source = write(weather(2, (2, 2)), tmp_path / "in", {"time": 2})
+    wide = {"name": "fixed_length_utf32", "configuration": {"length_bytes": 256 << 20}}
+    document = json.loads((source / "lat/zarr.json").read_text())
+    (source / "lat/zarr.json").write_text(
+        json.dumps(document | {"data_type": wide, "fill_value": ""})
+    )
+    for limit_mib in range(288, 512, 32):
+        limited, threads = ("prlimit", f"--data={limit_mib << 20}"), {"RAYON_NUM_THREADS": "32"}
+        refused = gridshift(
+            "describe", source, status=2, wrapper=limited, env=threads, timeout_s=60
+        )
+        assert refused["failure"]["kind"] == "insufficient_resources"
+
+
 @pytest.mark.parametrize("crash", [signal.SIGSEGV, signal.SIGABRT, signal.SIGKILL])
 def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(shared, crash):
     pid = shared.coordinator()["pid"]

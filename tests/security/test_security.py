@@ -362,7 +362,8 @@ def test_the_other_sources_of_a_plan_are_bound_by_the_policy_too(shared):
     linked = shutil.copytree(shared.era, shared.ada / "linked.zarr")
     shutil.rmtree(linked / "t2m")
     (linked / "t2m").symlink_to(shared.secret / "t2m")
-    run(linked, status=2)
+    assert "is a symbolic link" in run(linked, status=1)["error"]
+    assert not (shared.ada / "out").exists()
     run(shutil.copytree(shared.era, shared.ada / "own.zarr"), status=0)
 
 

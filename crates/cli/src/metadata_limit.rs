@@ -6,7 +6,10 @@
 
 use std::{
     fmt::Display,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Once,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use gridshift_cluster::NodeOptions;
@@ -24,6 +27,11 @@ const MIN_BYTES: u64 = 512 << 20;
 /// Rust aborts when an allocation fails, and C code may follow the null pointer.
 const FATAL_SIGNALS: [libc::c_int; 2] = [libc::SIGABRT, libc::SIGSEGV];
 
+/// A panic this close to the limit is put down to it, as when a thread gets no stack.
+const PANIC_MARGIN_BYTES: u64 = 64 << 20;
+
+/// The limit that is in force, or the greatest number.
+static LIMIT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// What the signal handler prints on stderr and on stdout.
 static LAST_WORDS: Mutex<[String; 2]> = Mutex::new([String::new(), String::new()]);
 
@@ -41,8 +49,24 @@ pub async fn within<T>(
     let limit = before.current.unwrap_or_else(|| bytes + data_bytes().unwrap_or(0));
     let handlers = FATAL_SIGNALS.map(|signal| set_action(signal, &exit_action()));
     let _restore = Restore { limit: before, handlers };
+    abort_on_panics_at_the_limit();
+    LIMIT_BYTES.store(limit, Relaxed);
     setrlimit(Resource::Data, Rlimit { current: Some(limit), ..before }).ok();
     Box::pin(reading).await
+}
+
+/// The standard hook deadlocks if memory runs out while it prints a backtrace (journal 2473).
+fn abort_on_panics_at_the_limit() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let earlier_hook = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if data_bytes().unwrap_or(0) + PANIC_MARGIN_BYTES > LIMIT_BYTES.load(Relaxed) {
+                std::process::abort();
+            }
+            earlier_hook(panic);
+        }));
+    });
 }
 
 /// What counts against the limit already. After earlier commands of `serve`, that is their threads' heaps.
@@ -73,6 +97,7 @@ struct Restore {
 impl Drop for Restore {
     fn drop(&mut self) {
         setrlimit(Resource::Data, self.limit).ok();
+        LIMIT_BYTES.store(u64::MAX, Relaxed);
         for (signal, action) in FATAL_SIGNALS.into_iter().zip(&self.handlers) {
             set_action(signal, action);
         }
