@@ -33,6 +33,13 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [Running and watching a cluster](#running-and-watching-a-cluster)
 - [Code structure, packaging and documents](#code-structure-packaging-and-documents)
 - [Tests, simulation and outside checks](#tests-simulation-and-outside-checks)
+- [Bugs of updates](#bugs-of-updates)
+- [Bugs of a job's end, of Icechunk and of buckets](#bugs-of-a-jobs-end-of-icechunk-and-of-buckets)
+- [Bugs of appends and region writes](#bugs-of-appends-and-region-writes)
+- [Bugs of labels and types](#bugs-of-labels-and-types)
+- [Bugs of sources](#bugs-of-sources)
+- [Bugs of functions, access, operation and NetCDF results](#bugs-of-functions-access-operation-and-netcdf-results)
+- [Bugs of regridding](#bugs-of-regridding)
 
 ## Plans and the planner
 
@@ -967,3 +974,190 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [1962](1962-small-races-in-tests.md) Small races in tests, and two tests that had been weakened
 - [1903](1903-three-failures-on-an-overloaded-machine.md) Three tests that failed on an overloaded machine, and a wrong guess about Azurite
 - [1904](1904-ten-thousand-programs-on-the-release.md) Ten thousand random programs on the release, and their six differences
+
+## Bugs of updates
+
+- [2200](2200-two-versions-of-a-result.md) One number versioned both a result's records and its values
+- [2201](2201-keys-of-kept-chunks.md) An update after `transpose` kept tiles at each other's keys
+- [2202](2202-a-length-vouched-for-a-file.md) Files were kept or published because their length was right
+- [2203](2203-a-restored-modification-time.md) A file that was changed in place passed for the result's own
+- [2204](2204-added-consolidated-metadata.md) Consolidated metadata that a user had added outlived an update
+- [2205](2205-an-update-was-checked-only-when-planned.md) An update dropped what was added while it computed
+- [2206](2206-elements-that-stood-in-for-lost-ones.md) An update took other elements for those that its source had lost
+- [2207](2207-lost-chunks-were-filled.md) An update turned years whose chunks were deleted into NaN
+- [2208](2208-the-provenance-of-a-reset-branch.md) An update of a reset branch dropped years
+- [2209](2209-attributes-in-another-layout.md) An update to another layout dropped a user's attributes
+- [2210](2210-coordinates-of-added-arrays.md) An update gave an added array the coordinates of other stations
+- [2211](2211-partial-sums-of-dates.md) An update could not reduce dates over all years
+- [2212](2212-operands-that-grow-with-the-source.md) One appended day had an update compute every year
+- [2213](2213-kept-manifests-forgot-partly-filled-chunks.md) An append failed an update that had kept the last year
+- [2214](2214-elements-whose-labels-repeat.md) The new guard dropped elements whose labels repeat
+- [2215](2215-a-rerun-filled-lost-chunks.md) A plain rerun turned a result of 0.7.0 into NaN
+- [2216](2216-absences-that-were-not-looked-for.md) An update still filled chunks of a repository's shards, and of steps that had moved
+
+## Bugs of a job's end, of Icechunk and of buckets
+
+- [2250](2250-delete-after-expiry.md) After an expiry, `delete` destroyed other programs' arrays
+- [2251](2251-last-run-after-expiry.md) After an expiry, a sound repository failed `verify` and refused updates
+- [2252](2252-feature-flags.md) Commits ignored Icechunk's write protection
+- [2253](2253-overtaken-update.md) An update that lost to an edit left `verify` failing
+- [2254](2254-stale-head-on-nfs.md) On NFS, a machine could commit on a replaced head
+- [2255](2255-renamed-repository.md) `delete` removed only the records of a renamed repository
+- [2256](2256-temporaries-in-a-repository.md) `delete` left a killed node's temporary files in a repository
+- [2257](2257-one-step-that-publishes.md) A short outage left an update half installed for good
+- [2258](2258-cancel-without-nodes.md) `cancel` without nodes reported `committed` for a result that was not there
+- [2259](2259-deadline-for-work-in-a-folder.md) A stalled mount could hold a job's end for ever
+- [2260](2260-the-same-update-twice.md) The same update, run twice, failed the first
+- [2261](2261-the-last-job-of-a-command.md) A successful overwrite raised `ResultReplaced`
+- [2262](2262-absent-counts-in-format-2.md) In Zarr format 2, an unfinished count read as 0
+- [2263](2263-markers-in-a-complete-result.md) A marker made a complete result unreadable, or was taken for a foreign file
+- [2264](2264-room-in-time-coordinates.md) A growing result could not be opened during an update's last step
+- [2265](2265-reading-a-half-installed-result.md) A job could read a half-installed result
+- [2266](2266-an-update-waited-halfway.md) An upload in doubt left an update half installed for 15 minutes
+- [2267](2267-azure-500.md) Any 500 of Azure turned the safe copy off
+- [2268](2268-displaced-commits.md) A tag that was made at the same time erased a confirmed append
+- [2269](2269-verify-after-foreign-values.md) `verify` passed a repository whose values another program had changed
+- [2270](2270-directories-on-azure.md) With a hierarchical namespace, Azure's leftover directories blocked a new chunk
+- [2271](2271-requests-that-cannot-be-made-safe.md) A repeated request could remove a new chunk, or bring a deleted one back
+- [2272](2272-collection-beside-a-resumed-job.md) Garbage collection could empty the snapshot of a resumed job
+
+## Bugs of appends and region writes
+
+- [2300](2300-a-lost-race-was-called-damage.md) A writer that lost a race was told to delete the store
+- [2301](2301-edits-take-turns-by-a-lock-with-a-heartbeat.md) Two slow edits aborted each other for minutes
+- [2302](2302-several-calls-create-one-store.md) Of several calls that would create a store, all but one were refused
+- [2303](2303-an-edit-is-identified-by-its-values.md) The call after a killed one succeeded and wrote nothing
+- [2304](2304-an-edit-that-reads-its-store-is-computed-again.md) Of two corrections in place, one was lost
+- [2305](2305-a-killed-creation-was-refused-for-good.md) A killed call that was creating a store could not be repeated
+- [2306](2306-a-killed-edit-gives-way-to-later-work.md) A killed append undid what xarray wrote later, and blocked the store
+- [2307](2307-a-refused-edit-had-committed.md) A region write that was refused took effect later
+- [2308](2308-an-edit-hid-a-lost-chunk.md) An append turned a lost chunk into values that passed `verify`
+- [2309](2309-an-edit-adopted-the-changes-of-others.md) An edit adopted what another program had changed
+- [2310](2310-no-append-after-one-by-xarray.md) No append worked once xarray had appended
+- [2311](2311-equal-written-or-refused.md) In an edit, everything is equal, written, or the reason for a refusal
+- [2312](2312-a-variable-replaced-a-group.md) A new variable destroyed the group of its name
+- [2313](2313-a-region-moved-stations.md) A region moved the stations of another variable
+- [2314](2314-a-year-replaced-its-january.md) A yearly maximum was stored as January's
+- [2315](2315-another-projection-was-appended.md) A tile of another projection was appended
+- [2316](2316-a-rounded-label-was-appended-twice.md) A label that the store rounds was appended twice
+- [2317](2317-maxima-joined-means.md) Maxima of daily means went into a store of means
+- [2318](2318-a-shared-count-went-stale.md) A count that several statistics share went stale, or refused their rewriting
+- [2319](2319-a-new-coordinate-was-dropped.md) A new coordinate was not written
+- [2320](2320-flags-were-stored-as-data.md) Values outside a valid range were stored as data
+- [2321](2321-values-wrapped-in-a-filter.md) Values wrapped around in a store's filter
+- [2322](2322-text-was-unequal-to-bytes.md) No append worked on xarray's store of a rotated grid
+- [2323](2323-two-marks-for-missing-values.md) A store with two marks for missing values took no computed value
+- [2324](2324-durations-in-other-units.md) Durations in other units were refused
+- [2325](2325-dates-with-gaps.md) Appending dates with gaps raised a bare `ValueError`
+- [2326](2326-edits-across-2262.md) Edits across 1678 or 2262 were refused
+- [2327](2327-threads-imported-dask-at-once.md) The first edits of several threads raised `ImportError`
+- [2328](2328-a-marker-in-a-store-of-xarrays.md) An append put a marker in the place of an absent chunk
+- [2329](2329-an-aborted-edit-made-its-store-unreadable.md) A store could not be a source while an aborted edit was being removed
+- [2330](2330-each-edit-is-reported-by-one-call.md) A correction in place was applied twice, or swallowed another
+- [2331](2331-an-edit-given-up-among-its-documents.md) An append that was given up left its store torn
+- [2332](2332-an-inherited-range-refused-appends.md) Sound appends were refused for a valid range that xarray had left
+
+## Bugs of labels and types
+
+- [2350](2350-interp-at-an-indexers-coordinates.md) `interp` used an indexer's coordinates in place of its values
+- [2351](2351-where-drop-by-position.md) `where(drop=True)` kept the mask's positions
+- [2352](2352-replaced-variable.md) Replacing a variable changed the Dataset's labels
+- [2353](2353-scalar-indexers.md) A scalar indexer lost its coordinates
+- [2354](2354-stacked-cells-by-position.md) Stacked cells were matched by position
+- [2355](2355-first-of-a-region.md) `first` and `last` of a region depended on the chunks
+- [2356](2356-resolution-of-dates.md) Dates lost their resolution
+- [2357](2357-part-of-a-run-to-2300.md) A part of a run to 2300 changed its type of dates
+- [2358](2358-undecoded-values.md) Attributes that pack or mask values were dropped
+- [2359](2359-edited-attributes.md) `source` discarded edited attributes
+- [2360](2360-pinned-coordinates.md) Only indexes were pinned
+- [2361](2361-grouped-windows.md) Grouped windows lost their pin and their dates
+- [2362](2362-map-blocks-after-concat.md) `map_blocks` got other blocks after `concat` or `coarsen`
+- [2363](2363-units-of-labels.md) Labels in other units were joined as numbers
+- [2364](2364-equal-lead-times.md) Equal lead times in other units were refused
+- [2365](2365-rounded-dates.md) Alignment dropped dates that `coarsen` had rounded
+- [2366](2366-broadcast-of-a-real-size.md) A broadcast of a real size panicked
+- [2367](2367-distant-days-as-a-run.md) Two distant days made a run
+- [2368](2368-open-longitude-range.md) An open range of longitudes took the globe
+- [2369](2369-long-gap-widened-float32.md) A long gap made float32 float64
+- [2370](2370-shifted-booleans.md) Booleans that were shifted with 0 became integers
+- [2371](2371-positions-as-floats.md) Positions and comparisons were read as floats
+- [2372](2372-dot-under-an-outer-join.md) `dot` and `where` followed `arithmetic_join`
+- [2373](2373-bins-to-netcdf.md) A Dataset of bins crashed `to_netcdf`
+- [2374](2374-sound-joins-refused.md) Sound joins were refused for false reasons
+- [2375](2375-ties-of-nearest.md) Nearest interpolation broke ties otherwise
+- [2376](2376-coordinate-of-a-third-operand.md) A third operand's coordinate was lost
+- [2377](2377-masks-of-regions-as-operands.md) The masks of regions were not treated as operands
+- [2378](2378-wider-random-programs.md) The random programs passed while ordinary requests were wrong
+- [2379](2379-joined-resolutions-of-dates.md) Aligned dates kept their own resolution
+- [2380](2380-new-guards-refused-sound-requests.md) New guards refused sound requests
+
+## Bugs of sources
+
+- [2400](2400-names-that-need-escaping.md) A coordinate named `höjd` read as zeros
+- [2401](2401-one-404-dated-steps-at-the-epoch.md) One 404 dated every step at the epoch
+- [2402](2402-a-404-for-metadata-dropped-an-array.md) A 404 for an array's metadata dropped the array
+- [2403](2403-listings-that-were-not-whole.md) A listing that failed or was cut short passed for whole
+- [2404](2404-a-glob-dropped-stores-beside-a-file.md) A glob dropped the stores beside a file
+- [2405](2405-a-glob-with-a-group-dropped-stores.md) A glob with a group dropped the stores without such a folder
+- [2406](2406-folders-and-zips-dropped-data.md) Folders and zip files dropped data with another extension
+- [2407](2407-missing-files-lowered-a-sum.md) Missing files lowered a sum without a word
+- [2410](2410-the-first-files-valid-time.md) All lead times got the first file's valid time
+- [2411](2411-masks-were-merged.md) Masks that differed between files were merged
+- [2412](2412-one-files-level-labelled-all.md) A level that one file had labelled all files
+- [2413](2413-the-first-files-valid-range.md) Joined levels got the first file's valid range
+- [2414](2414-differing-bounds-were-dropped.md) Bounds that differed were dropped, and then guessed
+- [2415](2415-one-period-under-two-stamps.md) A period under two time stamps counted twice
+- [2416](2416-a-rounded-time-counted-twice.md) A step whose time was rounded counted twice
+- [2417](2417-an-outdated-range-hid-two-scenarios.md) An outdated valid range made two scenarios pass for repeats
+- [2418](2418-projections-as-text.md) Parameters of a projection were not compared if they were text
+- [2419](2419-a-resume-kept-an-old-projection.md) A rerun kept a projection that the source had corrected
+- [2420](2420-zip-checksums.md) A damaged member of a zip file was read as data
+- [2421](2421-keys-discarded-the-profile.md) Keys in the environment discarded the profile's region and endpoint
+- [2422](2422-long-classic-headers.md) A classic header over 64 KiB was called corrupt
+- [2423](2423-members-in-grib-1.md) Members of ECMWF's ensembles in GRIB 1 were not told apart
+- [2424](2424-repeats-in-repositories-and-zips.md) Repositories and zipped stores that repeat a step were refused
+- [2425](2425-two-queries-of-one-url.md) Two queries of one URL were taken for one file
+- [2426](2426-public-buckets-in-new-regions.md) `anonymous@` could not reach regions opened after March 2019
+- [2427](2427-s3-express-token.md) Conditional writes to S3 Express carried another key's token
+- [2428](2428-damage-that-leaves-a-sound-file.md) Damage that leaves the bytes of a sound file
+- [2429](2429-bounds-that-are-coordinates-raised.md) `ds["lat_bnds"]` raised a ValueError
+- [2430](2430-escaped-names-in-a-dest-on-azure.md) A DEST on Azure is refused if a name needs escaping
+
+## Bugs of functions, access, operation and NetCDF results
+
+- [2450](2450-the-order-of-a-set-passed-for-a-setting.md) The order of a set passed for a setting
+- [2451](2451-changed-code-under-one-version.md) A changed function kept the old years under the same version
+- [2452](2452-commit-metadata-stopped-every-node.md) One commit's metadata stopped every node
+- [2453](2453-a-late-write-restored-access.md) A late write restored a revoked token or a withdrawn grant
+- [2454](2454-an-overwritten-repository-stayed-shared.md) An overwritten repository stayed shared
+- [2455](2455-share-left-those-who-could-write.md) `share` left in all who could write
+- [2456](2456-nodes-could-not-remove-a-users-edit.md) The nodes could not remove what a user had appended
+- [2457](2457-errors-quoted-a-signature.md) Errors quoted the signature of a URL
+- [2458](2458-the-coordinator-read-a-users-checkpoints.md) The coordinator read checkpoints that a user had made
+- [2459](2459-the-restart-command-was-another-request.md) The restart command after an upgrade was another request
+- [2460](2460-drain-reported-a-stalled-node-as-gone.md) `drain` reported a stalled node as gone
+- [2461](2461-down-took-a-slow-lease-for-a-dead-cluster.md) `down` took a slow lease for a dead cluster
+- [2462](2462-a-refused-down-withdrew-the-launches.md) A refused `down` withdrew the launches
+- [2463](2463-down-on-a-copy-cancelled-the-slurm-job.md) `down` on a copy of CLUSTER cancelled the original's Slurm job
+- [2464](2464-a-series-took-swapped-names.md) A series took a year whose variables had each other's names
+- [2465](2465-a-rechunked-threshold-passed-unseen.md) A corrected threshold with other chunks continued a series
+- [2466](2466-another-model-continued-a-series.md) Another model at the same path continued a series
+- [2467](2467-an-overwritten-pattern-lost-steps.md) Overwriting a pattern dropped the steps that its source had lost
+- [2468](2468-one-sources-valid-range-rule-served-all.md) One source's rule for valid ranges served all variables of a NetCDF result
+- [2469](2469-netcdf-ignored-parts-of-an-encoding.md) A NetCDF result ignored parts of its encoding
+- [2470](2470-a-new-leader-failed-on-replaced-input.md) Replaced input failed a job if its leader had changed too
+- [2471](2471-sigterm-during-a-drain-saved-nothing.md) SIGTERM during a drain saved nothing
+- [2472](2472-up-on-a-copy-joined-the-original.md) `up` on a copy of CLUSTER joined the original
+- [2473](2473-a-panic-at-the-memory-limit-hung.md) A command hung when it panicked at its limit for metadata
+
+## Bugs of regridding
+
+- [2500](2500-weights-along-regions-skipped-checks.md) The shortcut for weights along regions skipped the checks of operands
+- [2501](2501-bounds-were-lost.md) Steps lost the bounds of cells, and `regrid` then guessed them
+- [2502](2502-stored-bounds-were-ignored.md) Stored bounds were ignored unless they were data variables
+- [2503](2503-weights-met-other-cells.md) Given weights were applied to other cells than their own
+- [2504](2504-weights-had-another-mask.md) Given weights silently left out cells that had values
+- [2505](2505-holes-were-filled.md) `regrid` gave values where the source has no cells
+- [2506](2506-grid-options-hid-warnings.md) `--regrid` and `--regions` hid warnings
+- [2507](2507-uneven-grids-got-stripes.md) The search for holes gave whole grids stripes of NaN
+- [2508](2508-reindex-kept-bounds-of-another-grid.md) `reindex` to a finer grid kept the bounds of the coarse one
