@@ -148,3 +148,10 @@ def test_steps_that_may_be_one_period_need_an_option(tmp_path, case):
 @pytest.mark.parametrize("case", SOUND)
 def test_one_series_needs_no_option(tmp_path, case):
     check_each_step_counts(SOUND[case], gridshift.source(write_files(tmp_path, SOUND[case])))
+
+
+@pytest.mark.xfail(reason="the rounding passes for gaps", raises=gridshift.RequestRefused)
+def test_times_that_are_rounded_by_almost_a_step_leave_no_gap(tmp_path):
+    data = series(dates("2021-03", 12, "10min"))
+    data["time"].encoding = {"units": "hours since 1900-01-01", "dtype": "f4"}
+    check_each_step_counts([data], gridshift.source(write_files(tmp_path, each_step(data))))
