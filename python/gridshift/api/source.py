@@ -15,7 +15,7 @@ from typing import (
 
 import xarray as xr
 
-from gridshift import engine, icechunk_stores
+from gridshift import icechunk_stores
 from gridshift.api.dataset import DataArray, Dataset
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.logical_plan import Node, Opened
@@ -24,6 +24,7 @@ from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute, as_one
+from gridshift.result.store import ask_about_source
 from gridshift.stores import Address, StorageOptions, of_source
 from gridshift.wording import in_pythons_words
 
@@ -124,7 +125,7 @@ def source(
     location = as_one(location, register)
     address = Address.of(absolute(f"{location}/{group.strip('/')}" if group else location), files)
     padding = ["--extra-bytes=padding"] if extra_bytes == "padding" else []
-    described = engine.call(
+    described = ask_about_source(
         "describe", address, "--no-dates", f"--time-overlaps={time_overlaps}", *padding
     )
     for warning in described["warnings"]:

@@ -50,16 +50,21 @@ Stored = str | Store | Mapping[str, bytes]
 """A result's location, its store, or its objects by their keys."""
 
 
-def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:
-    """The metadata and coordinates that `plan` would write, and each output's label digests."""
+def ask_about_source(*arguments: str, **options: Any) -> dict[str, Any]:
+    """As `engine.call`. If an interrupted edit keeps a source from being read, it is finished."""
     try:
-        schema = engine.call("schema", source, plan=plan)
+        return engine.call(*arguments, **options)
     except DestinationInUse as refusal:
         from gridshift.edit.target import finish_edit_behind
 
         if not finish_edit_behind(refusal):
             raise
-        schema = engine.call("schema", source, plan=plan)
+    return engine.call(*arguments, **options)
+
+
+def planned_objects(source: str, plan: str) -> tuple[dict[str, bytes], list[dict[str, str]]]:
+    """The metadata and coordinates that `plan` would write, and each output's label digests."""
+    schema = ask_about_source("schema", source, plan=plan)
     objects = {key: base64.b64decode(text) for key, text in schema["objects"].items()}
     return objects, schema["label_digests"]
 
