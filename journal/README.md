@@ -1149,6 +1149,7 @@ To add an entry, write `NNNN-topic.md`, give it one line under its subsystem, an
 - [2471](2471-sigterm-during-a-drain-saved-nothing.md) SIGTERM during a drain saved nothing
 - [2472](2472-up-on-a-copy-joined-the-original.md) `up` on a copy of CLUSTER joined the original
 - [2473](2473-a-panic-at-the-memory-limit-hung.md) A command hung when it panicked at its limit for metadata
+- [2474](2474-damage-that-nobody-read.md) Damage that nobody read
 
 ## Bugs of regridding
 

@@ -405,12 +405,30 @@ def test_nodes_that_join_are_used_by_a_running_job(new_cluster, archive, tmp_pat
 
 
 def test_damaged_spill_is_recomputed(new_cluster, new_trial):
+    """A rechunk prunes nothing, so its owners read back all that they spill (journal 2474)."""
+    cluster = new_cluster(2, *SMALL)
+    trial = new_trial(cluster, "rechunk")
+
+    def is_mostly_read() -> bool:
+        status = cluster.status(trial.job)
+        return status["bytes_read"] > 0.9 * status["bytes_planned"]
+
+    with trial.midway():
+        wait_until(is_mostly_read, "more of 2020 than fits in memory")
+        assert not cluster.events("shard_lost")
+        assert sum(map(flip_bits, cluster.spill_files())) > 10
+    report = trial.finishes()
+    assert {event["cause"] for event in cluster.events("shard_lost")} == {"SpillCorrupt"}
+    assert report["bytes_read"] > report["bytes_planned"]
+
+
+def test_damaged_spill_changes_no_median(new_cluster, new_trial):
+    """A median's owners spill little and prune it, so the damage may miss all that they need."""
     cluster = new_cluster(2, *SMALL)
     trial = new_trial(cluster, "median")
     with trial.midway():
         wait_until(lambda: sum(map(flip_bits, cluster.spill_files())) > 10, "spill to damage")
-    report = trial.finishes()
-    assert report["bytes_read"] > report["bytes_planned"]
+    trial.finishes()
 
 
 def flip_bits(path: Path) -> int:

@@ -77,8 +77,10 @@ def test_random_file_sets(cluster, draws):
             return
         cut = {"isel": {"lat": (1, 4)}, "sel": {"time": ("2019-12-15", "2020-01-03")}}
         by_day = Request(reduce=("median", "max"), by="day", **cut)
+        has_gap = any(end < cut for end, cut in zip(ends, cuts[1:], strict=True))
+        options = ["--time-gaps=allow"] * has_gap
         for number, request in enumerate([P90, COPY, by_day]):
-            cluster.run(Path(home, "in"), Path(home, f"out{number}"), *request)
+            cluster.run(Path(home, "in"), Path(home, f"out{number}"), *request, *options)
             check(request, open_files(paths), Path(home, f"out{number}"))
 
 
