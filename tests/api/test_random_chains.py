@@ -241,8 +241,6 @@ def test_any_chain_gives_what_xarray_gives(cluster, archive, data):
         for code in chain:
             x = eval(code, {"x": x, "np": np, "xr": xr})
         result = x.rename("x").to_zarr(Path(home, "out"), cluster=cluster.location).x.load()
-    if any(".count(" in code for code in chain):  # A stored count is 0 where xarray has NaN.
-        result, expected = result.fillna(0), expected.fillna(0)
     assert result.dims == expected.dims
     assert set(result.coords) == set(expected.coords)
     for name in expected.coords:

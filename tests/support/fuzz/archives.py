@@ -3,6 +3,8 @@
 import numpy as np
 import xarray as xr
 
+from support.fuzz.bounded import with_bounds
+
 SIZES = {
     "small": {"time": [1, 2, 9, 40, 90, 150, 260], "lat": [1, 2, 3, 5], "lon": [1, 3, 4, 19]},
     "long": {"time": [800, 1500, 3000], "lat": [1, 2], "lon": [1, 3]},
@@ -121,6 +123,8 @@ def draw_archives(r, size):
         cells = np.arange(sizes["lat"] * sizes["lon"]).reshape(sizes["lat"], -1) * 1.5
         others = {"area": (("lat", "lon"), cells), "run": ("time", np.arange(sizes["time"]) // 3)}
         archives["A"] = archives["A"].assign_coords(others)
+    if r.random() < 0.5:
+        archives = {name: with_bounds(archive) for name, archive in archives.items()}
     return archives, dyadic
 
 
@@ -154,6 +158,6 @@ def store_as_netcdf(r, archives, folder):
         ends = sorted({0, steps, *(r.randrange(steps) for _ in range(5))})
         for number, span in enumerate(map(slice, ends, ends[1:])):
             part = archive.isel(time=span, missing_dims="ignore")
-            timeless = [own for own in part.data_vars if number and "time" not in part[own].dims]
-            part.drop_vars(timeless).to_netcdf(folder / name / f"{number}.nc")
+            timeless = [own for own in part if not {"time", "bnds"} & {*part[own].dims}]
+            part.drop_vars(timeless if number else []).to_netcdf(folder / name / f"{number}.nc")
     return {name: str(folder / name) for name in archives}

@@ -19,8 +19,8 @@ from support.binary import BINARY
 from support.data import repositories
 from support.fuzz.archives import draw_archives, store, store_as_netcdf
 from support.fuzz.encodings import draw_options
-from support.fuzz.grammar import arrays
-from support.fuzz.programs import draw_program, needed
+from support.fuzz.grammar import arrays, needed
+from support.fuzz.programs import draw_program
 from support.fuzz.refusals import is_listed
 from support.fuzz.scope import named, namespace
 
@@ -37,7 +37,25 @@ def lazily(program, paths, options, everything):
     return {own.name: scope[own.name] for own in program} if everything else scope[program[-1].name]
 
 
+def check_bounds(result):
+    """Whichever bounds of numbers a stored `result` has, they enclose its labels."""
+    for name, labels in result.coords.items():
+        bounds = labels.attrs.get("bounds") or labels.encoding.get("bounds")
+        if bounds and bounds not in result.variables:
+            raise Finding("bounds", f"{name} names {bounds}, which is missing")
+        if bounds and labels.dtype.kind in "iuf":
+            edges = result[bounds]
+            (side,) = {*edges.dims} - {*labels.dims}
+            if ((labels < edges.min(side)) | (labels > edges.max(side))).any():
+                raise Finding("bounds", f"{edges.values} do not enclose {name} {labels.values}")
+
+
 def picked(result, lazy):
+    check_bounds(result)
+    return requested(result, lazy)
+
+
+def requested(result, lazy):
     return result["x"] if isinstance(lazy, gridshift.DataArray) else result[list(lazy)]
 
 
@@ -109,7 +127,7 @@ def by_one_job(lazies, folder, options):
     """All the values of a program, which then share stages and are read from one another."""
     tree = gridshift.DataTree.from_dict({name: named(lazy) for name, lazy in lazies.items()})
     result = tree.compute(temp_store=folder, **options)
-    return {name: picked(result[name].to_dataset(), lazy) for name, lazy in lazies.items()}
+    return {name: requested(result[name].to_dataset(), lazy) for name, lazy in lazies.items()}
 
 
 ROUTES = [by_compute] * 3 + [by_one_job] * 3 + [by_saved_plan] * 2 + [by_zarr, by_netcdf]
@@ -151,12 +169,21 @@ def compare(got, value, program, is_ordered):
             and not re.search(r"var\(|idx", text)
         ):
             raise Finding("units", f"{units}, expected {expected.attrs['units']}")
-        if own.dtype == bool and expected.dtype not in (bool, object):
+        if is_narrower(own.dtype, expected):
             raise Finding("dtype", f"{own.dtype}, expected {expected.dtype}")
         if is_misordered and is_ordered:
             raise Finding(
                 "order", f"{name} {(got[name] if name else got).dims}, expected {expected.dims}"
             )
+
+
+def is_narrower(dtype, expected):
+    """Whether `dtype` holds less than xarray's type. The reference says where it holds more."""
+    kinds = {dtype.kind, expected.dtype.kind}
+    if not kinds <= {*"biuf"} or kinds <= {*"iu"}:
+        return False
+    are_booleans_with_gaps = kinds == {"f"} and expected.fillna(0).isin([0, 1]).all()
+    return not (are_booleans_with_gaps or np.can_cast(expected.dtype, dtype))
 
 
 def compare_values(got, expected, value):

@@ -1,5 +1,6 @@
 """What the steps of a program share. To add one, write a function and mark it with `@step`."""
 
+import re
 from dataclasses import dataclass
 
 import pandas as pd
@@ -77,6 +78,19 @@ def step(weight=1):
     It returns code and its kind. If it returns None or raises, it does not apply.
     """
     return lambda function: STEPS.extend([function] * weight) or function
+
+
+def used_by(code, values):
+    names = set(re.findall(r"\bv\d+\b", code))
+    return [value for value in values if value.name in names]
+
+
+def needed(value, values):
+    """`value` and all that it is computed from, in order."""
+    names = {value.name}
+    for own in reversed(values):
+        names |= {it.name for it in used_by(own.code, values)} if own.name in names else set()
+    return [own for own in values if own.name in names]
 
 
 def dim_of(r, v):

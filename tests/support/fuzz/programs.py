@@ -11,6 +11,7 @@ import xarray as xr
 
 from support.fuzz import (  # noqa: F401  (They add steps.)
     arithmetic,
+    bounded,
     combining,
     labelled,
     ordered,
@@ -27,6 +28,8 @@ from support.fuzz.grammar import (
     STEPS,
     Value,
     arrays,
+    needed,
+    used_by,
 )
 from support.fuzz.scope import namespace
 from support.fuzz.selections import (
@@ -36,19 +39,6 @@ from support.fuzz.selections import (
 )
 
 MAX_ELEMENTS = 6_000_000
-
-
-def used_by(code, values):
-    names = set(re.findall(r"\bv\d+\b", code))
-    return [value for value in values if value.name in names]
-
-
-def needed(value, values):
-    """`value` and all that it is computed from, in order."""
-    names = {value.name}
-    for own in reversed(values):
-        names |= {it.name for it in used_by(own.code, values)} if own.name in names else set()
-    return [own for own in values if own.name in names]
 
 
 def slope(x, dim):

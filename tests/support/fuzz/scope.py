@@ -7,6 +7,7 @@ import pandas as pd
 import xarray as xr
 
 import gridshift
+from support.fuzz.bounded import regridded
 from support.fuzz.grammar import COMPONENTS
 from support.fuzz.indices import index, of_each_series, run_lengths, with_axes_of
 
@@ -151,6 +152,6 @@ def namespace(module, sources, options=None):
         return gridshift.source(result.x, temp_store=sources["home"])
 
     functions = [like, each, runs, trend, cov, dot, index, last_minus_first, reversed_plus, rolled]
-    functions += [labels_at, regional]
+    functions += [labels_at, regional, regridded]
     names = {own.__name__: own for own in [*functions, appended, chunk, sent, computed, stored]}
     return {"np": np, "pd": pd, "xr": xr, "M": module, **names, **sources}
