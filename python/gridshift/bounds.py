@@ -38,12 +38,10 @@ class Bounds:
         widths = abs(np.diff(self.pairs.astype(float))).ravel()
         return _ROUNDING * float(np.nan_to_num(np.fmin.reduce(widths)))
 
-    def enclose_any(self, numbers: np.ndarray) -> bool:
-        """Whether any of `numbers` lies in a cell, or on its edge."""
-        pairs = self.pairs.astype(float)
-        is_known = ~np.isnan(pairs.sum(1))
-        starts, ends = np.sort(np.sort(pairs[is_known]), 0).T
-        return bool((starts.searchsorted(numbers, "right") > ends.searchsorted(numbers)).any())
+    def enclose_any(self, numbers: np.ndarray) -> np.ndarray:
+        """For each cell, whether any of `numbers` lies in it, or on its edge."""
+        (starts, ends), numbers = np.sort(self.pairs.astype(float)).T, np.sort(numbers)
+        return np.asarray(numbers.searchsorted(ends, "right") > numbers.searchsorted(starts))
 
     def at(self, positions: np.ndarray) -> Bounds | None:
         """The bounds of the cells at `positions`, where -1 stands for a new cell."""

@@ -97,6 +97,8 @@ def test_an_xarray_dataset_gives_its_bounds(open_with, decode_coords, tmp_path):
         "x.assign_coords(lon=x.lon - 180).assign_coords(lon=x.lon)",
         "x.assign_coords(lat=-x.lat).assign_coords(lat=x.lat)",
         "x.rename(lat='latitude').assign_coords(latitude=x.lat.values)",
+        "x.reindex(lat=[*x.lat.values, 89.0]).isel(lat=slice(12))",
+        "x.reindex(lat=[*x.lat.values, 3.0]).isel(lat=slice(12))",
         "x.isel(lat=slice(11)).reindex(lat=x.lat.values).fillna(eager.t)",
         "x.reindex(lat=x.lat + 1e-5, method='nearest')",
         "x.pad(lon=2, mode='wrap').isel(lon=slice(1, 7))",

@@ -160,8 +160,41 @@ def test_a_target_that_crosses_greenwich_keeps_its_longitudes(lon):
     np.testing.assert_array_equal(x.regrid(weights="weights.nc").lon, lon)
 
 
-@pytest.mark.xfail(reason="CDO's file stores -9 degrees as 351", raises=AssertionError)
-def test_a_target_west_of_greenwich_keeps_its_longitudes():
-    x, lon = opened(field(GLOBE[0], GLOBE[1] - 180)), np.arange(-9.0, -1)
-    remapped("genbil", field(np.arange(40.0, 45), lon))
-    np.testing.assert_array_equal(x.regrid(weights="weights.nc").lon, lon)
+def test_a_target_west_of_greenwich_keeps_its_longitudes_if_it_is_passed():
+    x, lon, files = opened(field(GLOBE[0], GLOBE[1] - 180)), np.arange(-9.0, -1), []
+    for labels in (lon, lon + 360):
+        remapped("genbil", target := field(np.arange(40.0, 45), labels))
+        np.testing.assert_array_equal(x.regrid(target, weights="weights.nc").lon, labels)
+        np.testing.assert_array_equal(x.regrid(weights="weights.nc").lon, lon + 360)
+        files.append(xr.load_dataset("weights.nc"))
+    xr.testing.assert_allclose(*files, rtol=1e-12)  # So the weights alone cannot tell.
+
+
+def linear(old, new):
+    """The matrix that interpolates bilinearly between two pairs of axes."""
+    along = [
+        np.stack([np.interp(points, labels, unit) for unit in np.eye(len(labels))], 1)
+        for labels, points in zip(old, new, strict=True)
+    ]
+    return scipy.sparse.csr_matrix(np.kron(*along))
+
+
+@pytest.mark.parametrize(
+    ("form", "north", "east"),
+    [
+        (as_xesmf_stores, 0, 0.5),
+        (as_xesmf_stores, -0.5, 0),
+        (as_xesmf_stores, -70, 100),
+        (scipy.sparse.csr_matrix, 0, -3),
+        (scipy.sparse.csr_matrix, -70, 100),
+    ],
+)
+def test_weights_without_a_grid_are_refused_for_as_many_cells_elsewhere(form, north, east):
+    lat, lon, new = np.arange(40.0, 60), np.arange(30.0), (np.r_[42:58:1.7], np.r_[3:27:2.3])
+    weights, target = form(linear((lat, lon), new)), field(*new)
+    found = opened(field(lat, lon)).regrid(target, weights=weights).compute()
+    np.testing.assert_allclose(found, field(lat, lon).interp_like(target), 1e-12)
+    with pytest.raises(gridshift.RequestRefused, match="another grid"):
+        opened(field(lat + north, lon + east), "moved.nc").regrid(target, weights=weights)
+    with pytest.raises(gridshift.RequestRefused, match="another grid"):
+        gridshift.source("in.nc").regrid(field(new[0] + north, new[1] + east), weights=weights)

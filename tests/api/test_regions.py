@@ -38,7 +38,7 @@ def test_overlapping_and_empty_regions(name, both):
 
 def test_labels_give_the_groups_of_xarray(both):
     labels = (FRACTIONS[0] * 4).round().where(FRACTIONS[2] > 0.3).reset_coords(drop=True)
-    found = both.compute(both.lazy["ds"].regions(labels.rename("zone")).mean())
+    found = both.compute(both.lazy["ds"].regions(labels.rename("zone"), weights=1).mean())
     expected = both.eager["ds"].astype("f8").groupby(labels.rename("zone")).mean()
     xr.testing.assert_allclose(found, expected.transpose("time", "zone"), rtol=1e-14)
 
@@ -89,7 +89,7 @@ def test_stacked_masks_must_have_the_arrays_cells(both):
     cell = {"cell": ["lat", "lon"]}
     x, masks = both.lazy["ds"].x.stack(cell), FRACTIONS.stack(cell)
     expected = regional(both.eager["ds"].x.astype("f8"), FRACTIONS, None, "mean", True)
-    xr.testing.assert_allclose(both.compute(x.regions(masks).mean()), expected)
+    xr.testing.assert_allclose(both.compute(x.regions(masks, weights=1).mean()), expected)
     for other in (FRACTIONS.sortby("lat").stack(cell), FRACTIONS.stack(cell=["lon", "lat"])):
         with pytest.raises(gridshift.RequestRefused, match="cell"):
             x.regions(other)
@@ -99,9 +99,25 @@ def test_stacked_masks_must_have_the_arrays_cells(both):
             x.weighted(other).mean("cell")
 
 
-@pytest.mark.xfail(reason="only --regions weights by area by default", raises=AssertionError)
 def test_python_and_the_command_have_one_default_for_weights(both, tmp_path):
     FRACTIONS.to_dataset(name="masks").to_zarr(tmp_path / "masks")
     command("run", both.paths["ds"], tmp_path / "out", f"--regions={tmp_path}/masks")
     found = both.compute(both.lazy["ds"].x.regions(FRACTIONS).mean())
     np.testing.assert_allclose(found, xr.open_zarr(tmp_path / "out").x)
+
+
+@pytest.mark.parametrize("name", ["mean", "std", "sum"])
+@pytest.mark.parametrize("of_array", [{}, {"lon": 0}])
+def test_by_default_areas_weigh_in_a_mean_and_not_in_a_sum(name, of_array, both):
+    bands = FRACTIONS.isel(lon=0, drop=True)
+    lazy, eager = (own["ds"].x.isel(of_array) for own in (both.lazy, both.eager))
+    expected = regional(eager, bands, None if name == "sum" else AREA, name, True)
+    xr.testing.assert_allclose(both.compute(getattr(lazy.regions(bands), name)()), expected, 1e-12)
+
+
+def test_a_mean_of_cells_of_unknown_area_needs_weights(both):
+    cell = {"cell": ["lat", "lon"]}
+    regions = both.lazy["ds"].x.stack(cell).regions(FRACTIONS.stack(cell))
+    assert regions.max().dims == ("time", "region")
+    with pytest.raises(gridshift.RequestRefused, match="weights=1"):
+        regions.mean()

@@ -27,7 +27,7 @@ def request_and_answer():
 def test_a_user_with_a_token_sends_weights_of_any_size(request_and_answer, new_cluster, tmp_path):
     (t2m, masks, expected), shared = request_and_answer, MultiUserCluster(new_cluster(2), tmp_path)
     t2m.to_zarr(shared.data / "hours")
-    t2m.regions(masks).mean().plan().save(tmp_path / "plan.json")
+    t2m.regions(masks, 1).mean().plan().save(tmp_path / "plan.json")
     plan = f"--plan={tmp_path}/plan.json"
     shared.run("ada", shared.data / "hours", shared.bo / "out", plan, status=2)
     shared.run("ada", shared.data / "hours", shared.ada / "out", plan)
@@ -46,7 +46,7 @@ def test_any_large_operand_is_attached_also_in_a_bucket(
     for name, value in s3.env.items():
         monkeypatch.setenv(name, value)
     cluster = new_cluster(2, location=s3.bucket() + "/cluster", env=s3.env)
-    for lazy in (t2m.weighted(masks).mean(["lat", "lon"]), t2m.regions(masks).mean()):
+    for lazy in (t2m.weighted(masks).mean(["lat", "lon"]), t2m.regions(masks, 1).mean()):
         found = lazy.compute(cluster=cluster.location, temp_store=tmp_path)
         np.testing.assert_allclose(found, expected, 1e-12)
 

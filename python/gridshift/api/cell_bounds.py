@@ -54,9 +54,10 @@ def by_label(array: Any, coordinates: Mapping[Hashable, Any]) -> dict[Hashable, 
         old = old[old.index.notna() & ~old.index.duplicated()].sort_index()
         with contextlib.suppress(TypeError):  # Such as dates of two calendars.
             positions = old.reindex(new, **nearby).fillna(-1).to_numpy(int)
-            # New labels inside the old cells are those of another grid.
-            if not (nearby and bounds.enclose_any(new[positions < 0])):
-                found[name] = bounds.at(positions)
+            if nearby:  # A cell that gets a new label has been divided, and nobody says where.
+                is_divided = bounds.enclose_any(new[positions < 0])
+                positions = np.where(is_divided[positions], -1, positions)
+            found[name] = bounds.at(positions)
     return found
 
 

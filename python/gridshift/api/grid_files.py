@@ -62,9 +62,9 @@ def _variable_in(named: str, request: Mapping[str, Any]) -> DataArray:
     return dataset[name or next(iter(dataset))]
 
 
-def _areas(array: DataArray, request: Mapping[str, Any]) -> DataArray | xr.DataArray | None:
+def _areas(array: DataArray, request: Mapping[str, Any]) -> DataArray | xr.DataArray:
     if given := request["region_weights"]:
-        return None if given == "none" else _variable_in(given, request)
+        return xr.DataArray(1) if given == "none" else _variable_in(given, request)
     if (grid := Grid.find(grid_variables(array))) is None or not grid.is_rectilinear:
         raise RequestRefused(
             "the areas of the source's cells are unknown\n"

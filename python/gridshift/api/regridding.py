@@ -21,10 +21,11 @@ from gridshift.api.origins import Origin
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.selections import Selections
 from gridshift.api.variable import Variable, concatenated
+from gridshift.api.whole_grids import grid_of
 from gridshift.errors import RequestRefused
 from gridshift.weights.given import GivenWeights
 from gridshift.weights.grids import Grid
-from gridshift.weights.masks import of_regions
+from gridshift.weights.masks import areas_along, of_regions
 from gridshift.weights.matrix import Matrix
 from gridshift.weights.rectilinear import METHODS, with_uncovered
 
@@ -67,7 +68,7 @@ class Regridding(Selections):
         if weights is None and (target is None or (method or "conservative") not in METHODS):
             raise RequestRefused(f"regrid takes a target and one of {list(METHODS)}, or weights")
         if weights is None:
-            source, grid = Grid.of(grid_variables(self), "the array"), _target_grid(target)
+            source, grid = grid_of(self, "the array"), _target_grid(target)
             matrices = METHODS[method or "conservative"](source, grid)
         else:
             grid, matrices = self._given_weights(GivenWeights.of(weights), target, method)
@@ -102,8 +103,10 @@ class Regridding(Selections):
             Booleans or fractions along a dimension of regions, which may overlap, as regionmask's
             `mask_3D` gives. Or the label of each cell, with NaN for none.
         weights
-            The weight of each cell, such as its area or `np.cos(np.deg2rad(ds.lat))`.
+            The weight of each cell, or 1 for all alike. By default a mean or a variance weights
+            the cells of a grid by their areas, and a sum does not.
         """
+        weights = xr.DataArray(weights) if isinstance(weights, Real) else weights
         masks, weights = (
             operand.compute() if isinstance(operand, Computation) else operand
             for operand in (masks, weights)
@@ -112,7 +115,8 @@ class Regridding(Selections):
         # Reading the values hides their files.
         origin = Origin(tuple(file for own in operands for file in Origin.of(own).files), {})
         matrix, coordinates = of_regions(self._template(), masks, weights)
-        return Regions(self._meeting(*operands)._pinned(matrix.old), matrix, coordinates, origin)
+        array = self._meeting(*operands)._pinned(matrix.old)
+        return Regions(array, matrix, coordinates, origin, weights is not None)
 
 
 def _padded_with_nan(array: LazyT, matrices: Sequence[Matrix]) -> LazyT:
@@ -136,8 +140,8 @@ def _target_grid(target: Any) -> Grid:
     if isinstance(target, Real):
         return Grid.regular(float(target))
     if isinstance(target, Computation):
-        target = grid_variables(target)
-    elif isinstance(target, xr.DataArray):
+        return grid_of(target, "the target")
+    if isinstance(target, xr.DataArray):
         target = target.coords.to_dataset()
     if not isinstance(target, xr.Dataset):
         raise RequestRefused(
@@ -155,6 +159,7 @@ class Regions(Generic[LazyT]):
     _matrix: Matrix = field(repr=False)
     _coordinates: Mapping[Hashable, xr.Variable] = field(repr=False)
     _origin: Origin = field(repr=False)
+    _has_weights: bool = field(repr=False)
 
     def mean(self, *, skipna: bool = True) -> LazyT:
         """The weighted mean of each region. It is NaN where no cell has a value."""
@@ -180,14 +185,23 @@ class Regions(Generic[LazyT]):
         """The greatest value among the cells that have any weight in each region."""
         return self._reduce("max", skipna)
 
+    @functools.cached_property
+    def _by_area(self) -> Matrix:
+        areas = areas_along(grid_variables(self._array), self._matrix.old)
+        entries = self._matrix.entries
+        weights = entries.weights * areas[entries.columns]
+        return replace(self._matrix, entries=entries._replace(weights=weights))
+
     def _reduce(self, name: str, skipna: bool | None) -> LazyT:
+        needs_areas = name in ("mean", "var", "std") and not self._has_weights
+        matrix = self._by_area if needs_areas else self._matrix
         share = 0.0 if skipna or skipna is None else None
         method = " ".join([*(f"{dim}:" for dim in self._matrix.old), _CELL_METHODS.get(name, name)])
         template, noted = self._array._template(), functools.cache(self._origin.noted_on)
 
         def reduced(path: str, variable: Variable) -> Variable:
             statistic, is_extreme = name.replace("std", "var"), name in ("min", "max")
-            result = sparse.weighted(variable, [self._matrix], statistic, share, is_extreme)
+            result = sparse.weighted(variable, [matrix], statistic, share, is_extreme)
             if result is variable:
                 return variable
             *others, weights = result.node.inputs

@@ -17,7 +17,7 @@ import xarray as xr
 
 from gridshift.errors import RequestRefused
 from gridshift.weights.grids import Grid, degrees
-from gridshift.weights.locality import check_links, spacing, unit_vectors
+from gridshift.weights.locality import check_centres, check_links, spacing, unit_vectors
 from gridshift.weights.matrix import Entries, Matrix
 
 _ESMF_NAMES = {
@@ -45,6 +45,8 @@ class GivenWeights:
     """The numbers of the source's rows and columns, if it has those."""
     masked: np.ndarray | None = None
     """The source's cells that were left out as missing."""
+    is_regridding: bool = True
+    """False for a bare matrix, which may do anything."""
 
     @classmethod
     def of(cls, weights: Any) -> GivenWeights:
@@ -56,8 +58,8 @@ class GivenWeights:
                 raise RequestRefused(f"cannot read the weights in {weights}: {error}") from error
         if isinstance(weights, xr.Dataset):
             return cls._of_file(weights)
-        if not isinstance(weights, xr.DataArray):
-            weights = getattr(weights, "weights", weights)
+        if is_regridder := hasattr(weights, "weights") and not isinstance(weights, xr.DataArray):
+            weights = weights.weights
         matrix = weights.data if isinstance(weights, xr.DataArray) else weights
         matrix = matrix.tocoo() if hasattr(matrix, "tocoo") else matrix
         if not hasattr(matrix, "nnz") or matrix.ndim != 2:
@@ -66,7 +68,8 @@ class GivenWeights:
                 "  Pass a file of ESMF, xESMF or CDO, or a sparse matrix."
             )
         rows, columns = (matrix.row, matrix.col) if hasattr(matrix, "row") else matrix.coords
-        return cls(Entries(rows.astype(int), columns.astype(int), matrix.data), matrix.shape)
+        entries = Entries(rows.astype(int), columns.astype(int), matrix.data)
+        return cls(entries, matrix.shape, is_regridding=is_regridder)
 
     @classmethod
     def _of_file(cls, file: xr.Dataset) -> GivenWeights:
@@ -118,6 +121,7 @@ class GivenWeights:
             old = _order_of_centres(source, self.source_centres, entries.columns, "the array")
         elif isinstance(source, Grid):
             check_links(entries, source, target, shape in (self.shape, used))
+            check_centres(entries, source, target, is_regridding=self.is_regridding)
         new = target.sizes
         if self.target:
             new = _order_of_centres(target, _flat_centres(self.target), entries.rows, "the target")

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,6 +26,8 @@ class Grid:
     dataset: AnyDataset
     lat_name: Hashable
     lon_name: Hashable
+    wholes: tuple[Grid, ...] = ()
+    """The grids from which its rows and columns may have been picked."""
 
     @property
     def lat(self) -> AnyVariable:
@@ -50,6 +52,20 @@ class Grid:
                 "  Name them lat and lon, or give them the units degrees_north and degrees_east."
             )
         return grid
+
+    @classmethod
+    def along(cls, dataset: AnyDataset, dims: Collection[Hashable]) -> Grid | None:
+        """The grid of `dataset`, with one global cell for an axis that is not along `dims`."""
+        variables, names = dict[Hashable, AnyVariable](dataset.variables), []
+        for axis, end in (("latitude", 90.0), ("longitude", 180.0)):
+            name = _coordinate(dataset, axis)
+            if name is None or {*variables[name].dims}.isdisjoint(dims):
+                name = f"every {axis}"
+                variables[name] = PlainVariable((name,), np.zeros(1))
+                variables[f"{name}_b"] = PlainVariable((f"{name}_b",), np.array([-end, end]))
+            names.append(name)
+        is_known = any(name in dataset.variables for name in names)
+        return cls(PlainDataset(variables, names), names[0], names[1]) if is_known else None
 
     @classmethod
     def of_centres(cls, lat: np.ndarray, lon: np.ndarray, dims: tuple[str, ...] = ()) -> Grid:
@@ -100,6 +116,13 @@ class Grid:
     @property
     def is_rectilinear(self) -> bool:
         return self.lat.ndim == self.lon.ndim == 1 and self.lat.dims != self.lon.dims
+
+    def is_uneven(self) -> bool:
+        """Whether the grid is rectilinear, and one of its axes has steps of very unequal length."""
+        steps = (np.diff(np.unique(axis.values).astype(float)) for axis in (self.lat, self.lon))
+        return self.is_rectilinear and any(
+            own.size and own.max() > 1.5 * own.min() for own in steps
+        )
 
     def centres(self) -> tuple[np.ndarray, np.ndarray]:
         """The latitudes and the longitudes in degrees. They broadcast to the shape of `sizes`."""

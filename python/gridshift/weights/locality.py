@@ -16,6 +16,11 @@ _SHORTER = 0.7
 """Another order of cells is the weights' own if it shortens their links to this share."""
 _MIN_T_STATISTIC = 4.0
 """A paired t-test keeps the links of a small matrix from being shorter by chance."""
+_MIN_CELLS = 16
+_MOST = 0.8
+_MAX_CENTROID_OFFSET = 0.2
+_MAX_LINK_OFFSET = 0.6
+"""In cells of the source. The nearest centre is at most half a cell away."""
 
 
 def unit_vectors(lat: np.ndarray, lon: np.ndarray) -> np.ndarray:
@@ -60,6 +65,50 @@ def check_links(entries: Entries, source: Grid, target: Grid, are_sizes_known: b
             f"of {source.sizes} and {entries.rows.max() + 1:,} of {target.sizes}, and link "
             "distant ones\n  Make them anew. If they are right, pass them as a sparse matrix."
         )
+
+
+def check_centres(entries: Entries, source: Grid, target: Grid, is_regridding: bool) -> None:
+    """Refuses weights that take nearly every new cell from old ones to the same side of it.
+
+    Weights that are known to be those of a regridding must also be centred on the new cells.
+    """
+    rows = np.flatnonzero(np.bincount(entries.rows[entries.weights != 0]))
+    if len(rows) < _MIN_CELLS:
+        return
+    rows = np.sort(
+        rows[_sample(len(rows))[: max(_MIN_CELLS, 2**18 * len(rows) // len(entries.rows))]]
+    )
+    links = np.flatnonzero(np.isin(entries.rows, rows) & (entries.weights != 0))
+    links = links[np.argsort(entries.rows[links], kind="stable")]
+    firsts, weights = np.searchsorted(entries.rows[links], rows), abs(entries.weights[links])
+    shape = tuple(source.sizes.values())
+    cells = np.unravel_index(entries.columns[links], shape)
+    old = _points(source, cells)
+    new = _points(target, np.unravel_index(entries.rows[links], tuple(target.sizes.values())))
+    first_old = old[firsts[np.searchsorted(rows, entries.rows[links])]]
+    widths = np.maximum.reduceat(_lengths(old, first_old), firsts)
+    is_local = widths < 4 * spacing(source) + 2 * spacing(target)
+    # On a sphere, the centroid of a wide cell lies off its middle.
+    curvature = widths**2 / np.hypot(*new[firsts, :2].T).clip(1e-9)
+    for axis, size in enumerate(shape if len(shape) == 2 else ()):
+        at = cells[axis]
+        step = _points(source, (*cells[:axis], (at + 1) % size, *cells[axis + 1 :])) - old
+        length = np.linalg.norm(step, axis=-1).clip(1e-12)
+        offsets = ((old - new) * step).sum(-1) / length**2  # In cells of the source.
+        low, high = np.minimum.reduceat(at, firsts), np.maximum.reduceat(at, firsts)
+        # At the source's edge a cell may be partly covered, or extrapolated.
+        counts = is_local & (low > 0) & (high < size - 1)
+        is_mean = is_regridding & (low < high) & (np.maximum.reduceat(weights, firsts) < 1)
+        for aside in (offsets, -offsets) if counts.sum() >= _MIN_CELLS else ():
+            centroids = np.add.reduceat(aside * weights, firsts) / np.add.reduceat(weights, firsts)
+            is_off = is_mean & (centroids > _MAX_CENTROID_OFFSET + curvature / length[firsts])
+            is_off |= np.minimum.reduceat(aside, firsts) > _MAX_LINK_OFFSET
+            if is_off[counts].mean() > _MOST:
+                raise RequestRefused(
+                    "the weights are for another grid: they take the new cells from old ones that "
+                    f"are {np.median(centroids[counts]):.2g} cells away along "
+                    f"{[*source.sizes][axis]}\n  Make them anew."
+                )
 
 
 def _sample(count: int) -> np.ndarray:

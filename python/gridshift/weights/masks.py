@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 
 import numpy as np
 import xarray as xr
@@ -12,6 +12,7 @@ from gridshift.errors import RequestRefused
 from gridshift.plain import along
 from gridshift.weights.grids import Grid
 from gridshift.weights.matrix import Entries, Matrix
+from gridshift.weights.rectilinear import cell_areas
 
 
 def of_regions(
@@ -57,6 +58,21 @@ def of_regions(
             "  Use weights.fillna(0)."
         )
     return Matrix(old, new, Entries(rows, columns, weights)), coordinates
+
+
+def areas_along(dataset: xr.Dataset, sizes: Mapping[str, int]) -> np.ndarray:
+    """The relative area of each element of these dimensions. It is 1 unless they span a grid."""
+    try:
+        grid = Grid.along(dataset, sizes) or Grid.of_rotated_pole(dataset)
+        if grid is None or grid.sizes.keys().isdisjoint(sizes):
+            return np.ones(math.prod(sizes.values()))
+        areas = xr.Variable([*grid.sizes], cell_areas(grid))
+    except RequestRefused as refusal:
+        raise RequestRefused(
+            f"the areas of the cells are unknown: {str(refusal).splitlines()[0]}\n"
+            "  Pass them as weights, or weights=1 to count all cells alike."
+        ) from refusal
+    return along(areas.sum([dim for dim in areas.dims if dim not in sizes]), sizes).ravel()
 
 
 def _aligned(

@@ -28,7 +28,6 @@ from support.fuzz.grammar import (
     STEPS,
     Value,
     arrays,
-    needed,
     used_by,
 )
 from support.fuzz.scope import namespace

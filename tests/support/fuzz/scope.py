@@ -115,7 +115,7 @@ def labels_at(x, dim, places):
 def regional(x, masks, weights, name, skipna):
     """Gridshift's `regions`, in xarray's words."""
     if not isinstance(x, xr.DataArray):
-        return getattr(x.regions(masks, weights), name)(skipna=skipna)
+        return getattr(x.regions(masks, 1 if weights is None else weights), name)(skipna=skipna)
     (region,), over = set(masks.dims) - set(x.dims), [dim for dim in x.dims if dim in masks.dims]
     weights = masks if weights is None else masks * weights
     inside = x.astype(float).where(weights > 0)
