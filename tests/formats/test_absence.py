@@ -59,12 +59,7 @@ def test_names_that_need_escaping_in_a_bucket(request, tmp_path, service):
     xr.testing.assert_equal(open_zarr(tmp_path / "out"), ESCAPED)
 
 
-SIGNS_ESCAPED_NAMES = pytest.mark.xfail(
-    reason="object_store signs the source of a copy by its escaped name", raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("service", ["s3", pytest.param("azure", marks=SIGNS_ESCAPED_NAMES)])
+@pytest.mark.parametrize("service", ["s3", "azure"])
 def test_names_that_need_escaping_in_a_dest(request, tmp_path, service):
     server = request.getfixturevalue(service)
     source, dest = store(ESCAPED, tmp_path / "in", "3"), f"{server.bucket()}/år 1+1/ö~"

@@ -245,8 +245,6 @@ def test_a_changed_chunk_on_a_web_server_is_read_again(tmp_path, new_cluster):
 def test_python_overwrites_and_deletes_on_azure(azure, archives, monkeypatch):
     for name, value in azure.env.items():
         monkeypatch.setenv(name, value)
-    # Azure refuses to copy blocks whose names need escaping (journal 2430).
-    monkeypatch.setenv("GRIDSHIFT_NO_REPEATED_REQUESTS", "1")
     url, t2m = f"{azure.bucket()}/my results/out", python_api.source(archives / "v3").t2m
     t2m.min("time").to_zarr(url)
     replaced = t2m.max("time").rename("member#1").to_zarr(url, mode="w")

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::{
     Bucket, BucketTraffic, ConditionalWrites, Service, aws_profile,
     client::HedgingClient,
-    conditional::{AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
+    conditional::{AccountKey, AzureWrites, GcsWrites, S3Writes, SubstitutingClient},
     guard::{GuardedClient, Rules},
     listings::CheckedListings,
     options::{Options, options_of},
@@ -164,9 +164,14 @@ impl Bucket<'_> {
                 if let Some(account) = account {
                     builder = builder.with_account(account);
                 }
-                let store = Arc::new(builder.with_container_name(container).build()?);
+                let builder = builder.with_container_name(container);
+                let account_key = AccountKey::of(&builder);
+                let store = Arc::new(builder.build()?);
                 let window = Arc::clone(&window);
-                (store.clone(), Some(Arc::new(AzureWrites { store, window, is_signed })))
+                (
+                    store.clone(),
+                    Some(Arc::new(AzureWrites { store, window, is_signed, account_key })),
+                )
             }
             Service::Web => {
                 let client = ClientOptions::new().with_allow_http(self.scheme == "http");

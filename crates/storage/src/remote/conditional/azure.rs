@@ -22,7 +22,7 @@ use object_store::{
 use serde::Deserialize;
 
 use super::{
-    ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
+    AccountKey, ConditionalWrites, Upload, UploadKind, UploadPart, condition_header, match_header,
     request::{Request, failed, header, parse},
 };
 use crate::{commit::client::if_applied, remote::uploads::UploadWindow};
@@ -39,6 +39,7 @@ pub(crate) struct AzureWrites {
     pub window: Arc<UploadWindow>,
     /// Without signatures there may be no credentials to be had.
     pub is_signed: bool,
+    pub account_key: Option<AccountKey>,
 }
 
 #[derive(Deserialize)]
@@ -76,7 +77,12 @@ impl AzureWrites {
         match self.credential().await?.as_deref() {
             Some(AzureCredential::AccessKey(_)) => {
                 let signed = self.store.signed_url(Method::GET, key, SOURCE_SIGNATURE_LIFETIME);
-                url = signed.await?.into();
+                let mut signed = signed.await?;
+                let account_key = self.account_key.as_ref();
+                account_key
+                    .ok_or_else(|| failed("the account's key is invalid"))?
+                    .sign_again(&mut signed, key);
+                url = signed.into();
             }
             Some(AzureCredential::BearerToken(token)) => {
                 headers.push(("x-ms-copy-source-authorization", format!("Bearer {token}")));

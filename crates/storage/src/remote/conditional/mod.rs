@@ -11,6 +11,7 @@
 //! | GCS | the generation of a staged object, which is renamed | deleting that object | the generation |
 
 mod azure;
+mod azure_key;
 mod gcs;
 mod plain;
 mod request;
@@ -24,7 +25,8 @@ use object_store::{Attribute, Attributes, Error, PutMode, Result, UpdateVersion,
 
 pub(crate) use self::plain::PlainWrites;
 pub(super) use self::{
-    azure::AzureWrites, gcs::GcsWrites, request::SubstitutingClient, s3::S3Writes,
+    azure::AzureWrites, azure_key::AccountKey, gcs::GcsWrites, request::SubstitutingClient,
+    s3::S3Writes,
 };
 
 /// The name of the user metadata in which a published object has its XXH3, in hexadecimal. Another
