@@ -110,7 +110,8 @@ def _holding_bounds(name: str, coordinate: AnyVariable, bounds: Bounds) -> Varia
     }
     zeros = PlainVariable(dims, np.broadcast_to(False, shape))
     holder = _literal(zeros, both, bounds.name, "Leave it out with drop_vars.")
-    return replace(holder, dims=holder.dims[:-1])  # No array needs the sides to take it.
+    node = label_notes.noted(holder.node, label_notes.notes_for({name: coordinate}))
+    return replace(holder, node=node, dims=holder.dims[:-1])  # No array needs the sides to take it.
 
 
 def _literal(
