@@ -8,6 +8,7 @@ import pytest
 
 from support import gridshift, wait_until
 from support.clients import wire as w
+from support.clients.page import ask
 from support.data.archives import weather, write
 from support.faults import BadDisk, Held, Proxy
 from support.multi_user import MEAN, MultiUserCluster
@@ -141,7 +142,31 @@ def test_data_behind_a_skipped_folder_of_a_users_dest_is_found(new_cluster, s3, 
     assert "other data" in shared.run("ada", shared.era, f"{bucket}/out", status=2)["error"]
 
 
-@pytest.mark.xfail(reason="a chunk is first decoded in the node itself", raises=AssertionError)
+def test_a_users_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(0), tmp_path)
+    source = write(weather(), shared.ada / "in", {"time": 100})
+    shared.cluster.add(1, env=BadDisk(tmp_path, source / "t2m/c/2/0/0", "fatal-reads").env)
+    (node,) = shared.cluster.nodes
+
+    with shared.channel("ada") as channel, contextlib.suppress(OSError):
+        channel.submit(w.submission(source, shared.ada / "out"))
+    wait_until(lambda: node.poll() is not None or shared.cluster.events("job_ended"), "an end")
+
+    assert node.poll() is None
+    (job,) = shared.cluster.status()["jobs"]
+    assert "t2m/c/2/0/0" in shared.cluster.wait(job["id"], status=1)["error"]
+
+
+def test_the_map_of_a_users_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(0), tmp_path)
+    shared.cluster.add(1, env=BadDisk(tmp_path, shared.ada / "bad/t2m/c", "fatal-reads").env)
+    good, bad = (shared.run("ada", shared.era, shared.ada / it)["job"] for it in ("good", "bad"))
+    page = shared.command("ada", "status", shared.folder)["page"]
+    assert ask(page, f"/maps/{bad}/0") is None
+    assert ask(page, f"/maps/{good}/0")["values"]
+
+
+@pytest.mark.xfail(reason="the operator's chunk is first decoded in a node", raises=AssertionError)
 def test_a_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
     source = write(weather(), tmp_path / "in", {"time": 100})
     chunk = source / "t2m/c/2/0/0"

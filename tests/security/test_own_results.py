@@ -1,5 +1,6 @@
 """Users with accounts of their own can delete their results, and others cannot read them."""
 
+import json
 import os
 import shutil
 import struct
@@ -8,11 +9,13 @@ import sys
 import tempfile
 from pathlib import Path
 
+import psutil
 import pytest
 from inotify_simple import INotify, flags
 
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
+from support.events import log_filter
 from support.faults import Gate, Held, exchange
 from support.multi_user import MEAN, MultiUserCluster
 
@@ -21,6 +24,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as 
 UIDS = {"nodes": 61000, "ada": 61001, "bo": 61002, "nobody": 65534}
 TEAM_GID = 61100
 ENDLESS = synthetic("1700..2200", "300x600")
+INDEXES = "__gridshift/*/checkpoints/*/*.index"
 
 
 def as_account(name: str, groups="--clear-groups") -> tuple[str, ...]:
@@ -38,7 +42,8 @@ class Site(MultiUserCluster):
         # The wrapper replaces the path of the binary, which this account may be unable to reach.
         run_copy = ("sh", "-c", f'shift; exec {self.binary} "$@"', "sh")
         environment = {"XDG_CACHE_HOME": str(cluster.home)}
-        cluster.add(2, wrapper=(*as_account("nodes"), *run_copy), env=environment)
+        self.node_options = {"wrapper": (*as_account("nodes"), *run_copy), "env": environment}
+        cluster.add(2, **self.node_options)
         super().__init__(cluster, home)
         self.ada.chmod(0o777)
         self.bo.chmod(0o777)
@@ -399,22 +404,101 @@ def test_no_node_opens_a_checkpoint_that_a_user_has_made(site):
         assert not any(event.mask & flags.ACCESS for event in watch.read(timeout=0))
 
 
-@pytest.mark.xfail(reason="a grant to write lets jobs read all of a folder", raises=AssertionError)
-def test_in_a_common_folder_no_job_copies_another_users_private_result(site):
-    (common := site.home / "common-source").mkdir()
-    os.chown(common, UIDS["nodes"], UIDS["nodes"])
+@pytest.fixture
+def common(site, request) -> Path:
+    """A folder in which both users may run jobs, and ada has a private result."""
+    (folder := site.home / f"common-{abs(hash(request.node.name))}").mkdir()
+    os.chown(folder, UIDS["nodes"], UIDS["nodes"])
     for user in ("ada", "bo"):
-        gridshift("allow", site.folder, f"--user={user}", f"--write={common}")
-    site.do("ada", "run", site.era, common / "private.zarr", *MEAN)
-    site.do("bo", "run", common / "private.zarr", common / "copy.zarr", "--var=t2m", status=2)
+        gridshift("allow", site.folder, f"--user={user}", f"--write={folder}")
+    site.do("ada", "run", site.era, folder / "private.zarr", *MEAN)
+    return folder
 
 
-@pytest.mark.xfail(reason="only the nodes may enter the checkpoints", raises=AssertionError)
-def test_a_user_deletes_their_result_with_its_checkpoints(site):
-    site.do("ada", "run", site.era, dest := site.ada / "stopped.zarr", *MEAN)
-    (records,) = (path for path in (dest / "__gridshift").iterdir() if len(path.name) == 16)
-    site.shell("nodes", "mkdir", "-m700", records / "checkpoints", records / "checkpoints/0")
-    assert site.shell("ada", site.binary, "delete", dest).returncode == 0
+def references_to(store: Path, file: Path) -> Path:
+    keys = (path.relative_to(store) for path in files(store))
+    refs = {
+        str(key): (store / key).read_text() if key.name.startswith(".z") else [str(store / key)]
+        for key in keys
+        if key.parts[0] != "__gridshift"
+    }
+    file.write_text(json.dumps({"version": 1, "refs": refs}))
+    return file
+
+
+@pytest.mark.parametrize("way", ["name", "glob", "link", "references", "repository"])
+def test_in_a_common_folder_no_job_copies_another_users_private_result(site, common, way):
+    source = common / ("priv*.zarr" if way == "glob" else "private.zarr")
+    if way == "link":
+        (source := common / "link.zarr").symlink_to("private.zarr")
+    elif way == "references":
+        site.do("ada", "run", site.era, common / "v2.zarr", *MEAN, "--zarr-format=2")
+        source = references_to(common / "v2.zarr", site.bo / "references.json")
+    elif way == "repository":
+        site.do("ada", "run", site.era, source := common / "private.icechunk", *MEAN)
+
+    refusal = site.do("bo", "run", source, common / "copy.zarr", "--var=t2m", status=2)
+    assert "is a private result of ada" in refusal
+    assert not (common / "copy.zarr").exists()
+    if way != "references":
+        site.do("ada", "run", source, common / "own.zarr", "--var=t2m")
+    gridshift("allow", site.folder, f"--read={common}")
+    site.do("bo", "run", source, common / "copy.zarr", "--var=t2m")
+
+
+@pytest.mark.parametrize(
+    ("reader", "status"),
+    [(UIDS["bo"], 0), (f"group:{TEAM_GID}", 0), ("everyone", 0), ("nobody", 2)],
+)
+def test_in_a_common_folder_jobs_read_what_is_shared(site, common, reader, status):
+    site.do("ada", "share", source := common / "private.zarr", reader)
+    site.do("bo", "run", source, common / "copy.zarr", "--var=t2m", status=status)
+
+
+def test_naming_its_owners_account_opens_no_private_result(site, common):
+    command = (site.binary, "run", common / "private.zarr", common / "copy.zarr", "--var=t2m")
+    with_bos_token = ("env", f"GRIDSHIFT_TOKEN={site.tokens['bo']}")
+    assert site.shell("ada", *with_bos_token, *command, f"--cluster={site.folder}").returncode == 2
+
+
+def test_in_a_common_folder_no_job_overwrites_another_users_private_result(site, common):
+    before = tree_hashes(dest := common / "private.zarr")
+    site.run("bo", site.era, dest, "--var=t2m", "--reduce=max", "--overwrite", status=2)
+    assert tree_hashes(dest) == before
+
+
+@pytest.fixture
+def stopped():
+    """A site whose nodes have left, and the DEST of a job of ada's that they have saved."""
+    with tempfile.TemporaryDirectory() as home, Cluster(Path(home, "service")) as cluster:
+        site = Site(cluster, Path(home))
+        request = (ENDLESS, dest := site.ada / "stopped.zarr", "--reduce=var", "--detach")
+        job = site.do("ada", "run", *request).split("job ")[1].split()[0]
+        wait_until(lambda: gridshift("status", site.folder, job)["bytes_sent"], "partial results")
+        gridshift("down", site.folder)
+        assert list(dest.glob(INDEXES))
+        yield site, dest
+
+
+def test_a_user_deletes_their_result_with_its_checkpoints(stopped):
+    site, dest = stopped
+    assert site.readers(dest) == {"ada"}
+    deleted = site.shell("ada", site.binary, "delete", dest)
+    assert (deleted.returncode, dest.exists()) == (0, False), deleted.stderr
+
+
+def test_a_users_job_goes_on_from_its_own_checkpoints_and_reads_no_lengthened_one(stopped):
+    site, dest = stopped
+    index = next(dest.glob(INDEXES))
+    for number in range(20):
+        os.truncate(shutil.copy(index, index.with_name(f"{number:016x}.index")), 15 << 20)
+
+    site.node_options["env"]["GRIDSHIFT_LOG"] = log_filter("shard_restored")
+    site.cluster.add(2, **site.node_options)
+
+    wait_until(lambda: site.cluster.events("shard_restored"), "the job to go on")
+    for node in site.cluster.nodes[-2:]:
+        assert psutil.Process(node.pid).io_counters().read_chars < 150 << 20
 
 
 def test_overwriting_a_repository_lets_in_no_team_that_was_shut_out(site):
@@ -438,9 +522,8 @@ def test_the_operators_share_shuts_out_a_colleague_who_could_write(site):
     assert site.readers(dest) == set()
 
 
-@pytest.mark.xfail(reason="only a token's overwrite resets the readers", raises=AssertionError)
 def test_the_operators_overwrite_of_a_repository_shuts_out_its_readers(site):
     site.do("ada", "run", site.era, dest := site.ada / "taken-over.icechunk", *MEAN)
     site.do("ada", "share", dest, UIDS["bo"])
     site.cluster.run(site.era, dest, "--var=t2m", "--reduce=max", "--overwrite")
-    assert "bo" not in site.readers(dest)
+    assert site.readers(dest) == {"ada"}

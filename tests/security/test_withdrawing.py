@@ -1,5 +1,6 @@
-"""A revoked token and a withdrawn grant admit no job, whatever was under way at the time."""
+"""A revoked token and a withdrawn grant admit no job, and end those that need them."""
 
+import contextlib
 import json
 import os
 import threading
@@ -13,7 +14,7 @@ from support import gridshift, wait_until
 from support.clients import wire as w
 from support.clients.page import ask
 from support.data.archives import synthetic
-from support.faults import Recorder
+from support.faults import Proxy, Recorder
 from support.multi_user import MEAN, MultiUserCluster
 from support.servers.clouds import WebServer, files_in
 
@@ -100,6 +101,67 @@ def jobs_after_losing(shared: MultiUserCluster, lost: str) -> list[dict]:
         for job in jobs:  # A job needs the server until it ends.
             shared.cluster.wait(job["id"], status=None)
     return jobs
+
+
+@pytest.mark.parametrize("lost", ["token", "source", "dest", "other"])
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "while down"])
+def test_an_open_job_ends_with_the_access_that_it_needs(shared, lost, is_restarted):
+    zarr.consolidate_metadata(shared.era)
+    is_reading, may_go_on = threading.Event(), threading.Event()
+
+    def respond(request):
+        if "/t2m/c/" in request.path:
+            is_reading.set()
+            may_go_on.wait()
+        return files_in(shared.data)(request)
+
+    with WebServer(respond) as server, contextlib.ExitStack() as stack:
+        stack.callback(may_go_on.set)
+        source = f"{server.origin}/era.zarr"
+        grants = {
+            "source": [f"--read={server.origin}", f"--read={source}"],
+            "dest": ["--user=ada", f"--write={shared.ada}"],
+            "other": [f"--read={server.origin}", f"--read={shared.data}"],
+        }
+        gridshift("allow", shared.folder, *grants["source"])
+        job = shared.run("ada", source, shared.ada / "out", *MEAN, "--detach")["job"]
+        witness = shared.run("bo", source, shared.bo / "out", *MEAN, "--detach")["job"]
+        is_reading.wait()
+        if is_restarted:
+            (node,) = shared.cluster.nodes
+            node.kill()
+            node.wait()
+        if lost == "token":
+            gridshift("token", "revoke", shared.folder, "ada")
+            gridshift("token", "create", shared.folder, "ada")
+        else:
+            gridshift("allow", shared.folder, "--withdraw", *grants[lost])
+        gridshift("allow", shared.folder, "--withdraw", "--user=bo", f"--write={shared.bo}")
+        if is_restarted:
+            shared.cluster.add(1)
+
+        for ended in [witness] if lost == "other" else [witness, job]:
+            assert "the operator has" in shared.cluster.wait(ended, status=1)["error"]
+        may_go_on.set()
+        shared.cluster.wait(job, status=int(lost != "other"))
+    assert (shared.ada / "out/t2m/c").exists() == (lost == "other")
+
+
+def test_all_tokens_are_revoked_though_each_deletion_finds_its_file_gone(s3):
+    """GCS and Azure answer so if a deletion is repeated after a lost answer."""
+    cluster = f"{s3.bucket()}/cluster"
+    for _ in range(3):
+        gridshift("token", "create", cluster, "ada", env=s3.env)
+
+    def respond(request: bytes):
+        is_deletion = request.startswith(b"DELETE ") or b"?delete" in request
+        gone = b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+        return gone if is_deletion else None
+
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), respond) as proxy:
+        env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        assert gridshift("token", "revoke", cluster, "ada", env=env)["revoked"] == 3
+    assert gridshift("token", "list", cluster, env=s3.env)["users"] == {}
 
 
 def test_an_ended_job_has_no_map_of_the_next_result_in_its_dest(shared):

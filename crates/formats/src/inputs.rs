@@ -84,6 +84,25 @@ impl InputSearch {
         Ok(None)
     }
 
+    /// Something of these regions of `arrays` that lies in none of `folders`. No link is resolved, so
+    /// this is for a user's job.
+    pub async fn find_outside(
+        stores: &dyn StoreProvider,
+        arrays: &[(&SourceArray, Region)],
+        folders: &[Location],
+    ) -> Result<Option<Location>> {
+        for (array, region) in arrays {
+            let mut names = array.input_names(stores, region)?;
+            while let Some(name) = names.try_next().await? {
+                if !folders.iter().any(|folder| name.is_within(folder)) {
+                    return Ok(Some(name));
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(None)
+    }
+
     /// Like [`Self::find_in`], for what only a new job is asked: where the coordinates of `catalog` lie,
     /// and what web servers show as its `sources` and `arrays`, whatever their names. Earlier calls
     /// have compared the first `compared` names of those.

@@ -43,6 +43,11 @@ pub struct Task {
 }
 
 impl Task {
+    /// What a child process opens the task's source from. Files count as recent `since` then.
+    pub(crate) fn encode_for_child(&self, since: RecentSince) -> Vec<u8> {
+        postcard::to_stdvec(&(self, since)).expect("a task is plain data")
+    }
+
     /// Equal for two tasks only if, from the same inputs, they make the same files in the same
     /// order. The cache key is a hash of it. It leaves out the files' names, so a year has the same
     /// key wherever it falls in a request.
@@ -203,6 +208,9 @@ pub struct Attempt<T = Task> {
     /// Whether the store has let nodes read every input since the job was submitted, so that cached
     /// data need no check.
     pub is_access_confirmed: bool,
+    /// Whether all input is decoded in child processes, since a token's holder may have written it
+    /// (journal 2756).
+    pub has_untrusted_input: bool,
     /// Whether the attempt fills the cache, or copies from it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
@@ -229,6 +237,7 @@ impl<T> Attempt<T> {
             traced_for: self.traced_for.clone(),
             reuse: self.reuse.clone(),
             is_access_confirmed: self.is_access_confirmed,
+            has_untrusted_input: self.has_untrusted_input,
             sizing: self.sizing.clone(),
             recent_since: self.recent_since,
             local_cache: self.local_cache.clone(),

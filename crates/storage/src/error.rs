@@ -29,6 +29,18 @@ pub enum Error {
     )]
     NotAllowed(Location),
 
+    /// A user's job would read or replace a result that another user has not shared.
+    #[error(
+        "{result} is a private result of {owner}\n  \
+         Ask them to `gridshift share` it, or the operator to `gridshift allow CLUSTER --read` it."
+    )]
+    PrivateResult {
+        /// The result's folder.
+        result: Location,
+        /// The user whose job began the result.
+        owner: String,
+    },
+
     /// DEST holds something that a job must not write over.
     #[error(
         "{dest} {problem}{}",
@@ -231,6 +243,7 @@ impl Error {
             self,
             Self::BadLocation { .. }
                 | Self::NotAllowed(_)
+                | Self::PrivateResult { .. }
                 | Self::Occupied { .. }
                 | Self::PartlyDeleted { .. }
                 | Self::UnfinishedUpdate { .. }
@@ -259,7 +272,9 @@ impl From<&Error> for Failure {
     fn from(error: &Error) -> Self {
         let (kind, object): (_, &dyn std::fmt::Display) = match error {
             Error::BadLocation { location, .. } => (FailureKind::InvalidRequest, location),
-            Error::NotAllowed(target) => (FailureKind::AccessDenied, target),
+            Error::NotAllowed(target) | Error::PrivateResult { result: target, .. } => {
+                (FailureKind::AccessDenied, target)
+            }
             Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
             Error::Occupied { dest, .. }
             | Error::PartlyDeleted { dest }

@@ -67,6 +67,15 @@ def blames_a_bad_chunk(record: Record, call: dict) -> bool:
     )
 
 
+def blames_a_dismissal(record: Record, call: dict) -> bool:
+    """Whether the job failed for a lack of access, and its user was shut out while it was open."""
+    return (
+        state(call) == "failed"
+        and call["report"].get("failure", {}).get("kind") == "access_denied"
+        and bool(record.all("dismissed", job=call["report"].get("id")))
+    )
+
+
 def stops(record: Record) -> Iterator[tuple[dict, list[dict]]]:
     """Each report of a cancelled or failed job, with the views of DEST until it was resumed."""
     for _, calls, looks in results(record):

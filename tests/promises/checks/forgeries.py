@@ -317,9 +317,16 @@ def restored_chunk_still_blamed(record):
 
 
 @breaks(jobs.a_job_outlives_its_user)
-def successor_drops_a_revoked_users_job(record):
-    dest = record.all("abandoned", how="dismissed", in_time=True)[0]["dest"]
+def interrupted_wait_cancels_its_job(record):
+    dest = record.all("abandoned", in_time=True)[0]["dest"]
     record.all("call", dest=dest)[-1]["report"]["state"] = "cancelled"
+
+
+@breaks(jobs.a_job_ends_with_its_users_access)
+def revoked_users_jobs_go_on(record):
+    for dismissal in record.all("dismissed"):
+        for call in record.all("call", dest=dismissal["dest"], verb="wait"):
+            call["report"]["state"] = "committed"
 
 
 @breaks(costs.the_plan_depends_on_the_request_alone)

@@ -7,6 +7,7 @@ from promises.checks.evidence import (
     Cases,
     blames_a_bad_chunk,
     blames_a_change,
+    blames_a_dismissal,
     first_jobs,
     looks_after,
     promise,
@@ -34,6 +35,7 @@ def faults_cost_only_time(record: Record) -> Cases:
             was_redefined = any(change["at"] < call["at"] for change in redefined)
             allowed |= {"failed"} if was_redefined and blames_a_change(call) else set()
             allowed |= {"failed"} if blames_a_bad_chunk(record, call) else set()
+            allowed |= {"failed"} if blames_a_dismissal(record, call) else set()
             allowed |= {"refused"} if "--reduce=quantile:1.5" in call["words"] else set()
             yield state(call) in allowed, told(call)
 
@@ -60,11 +62,20 @@ def a_job_stays_what_it_was(record: Record) -> Cases:
 
 @promise
 def a_job_outlives_its_user(record: Record) -> Cases:
-    """Ctrl-C ends only a `wait`. Revoking a token and withdrawing a grant end no running job."""
-    for how in ("interrupted", "dismissed"):
-        yield bool(record.all("abandoned", how=how, in_time=True)), f"no job's user was {how}"
+    """Ctrl-C ends only a `wait`."""
+    yield bool(record.all("abandoned", in_time=True)), "no job's user was interrupted"
     for end, right in first_jobs(record, record.all("abandoned")):
         yield right, told(end)
+
+
+@promise
+def a_job_ends_with_its_users_access(record: Record) -> Cases:
+    """13. Revoking a token and withdrawing a grant end a running job, which can then be resumed."""
+    ends = [call for call in record.all("call") if blames_a_dismissal(record, call)]
+    yield bool(ends), "no job ended when its user was dismissed"
+    for end in ends:
+        resumed = record.all("call", dest=end["dest"])[-1]
+        yield state(resumed) == "committed", told(resumed)
 
 
 @promise

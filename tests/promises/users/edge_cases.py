@@ -52,16 +52,17 @@ class EdgeCaseUser(Client):
         return self._abandon("interrupted", press_ctrl_c)
 
     def is_shut_out(self):
-        """The operator then follows the job, and lets the user in again."""
-
-        def shut_out(_) -> bool:
-            self._admin.dismiss(self._name)
-            self._token = None
-            return True
-
-        missed = self._abandon("dismissed", shut_out)
-        self._token = self._token or self._admin.admit(self._name)
-        return missed
+        """The operator then follows the job, and lets the user in again, who resumes it."""
+        dest = self._new_dest(self._workload.slow)
+        if not (job := self._run(dest, "--detach", "--no-reuse").get("id")):
+            return MISSED
+        self._record("dismissed", dest=dest.name, job=job)
+        self._admin.dismiss(self._name)
+        self._token = None
+        end = self._ask(dest, "wait", job).get("state")
+        self._token = self._admin.admit(self._name)
+        self._run(dest)
+        return None if end == "failed" else MISSED
 
     def has_a_bad_chunk(self, flaw: str):
         original = self._workload.living[0]

@@ -17,6 +17,7 @@ mod tokens;
 mod view_keys;
 
 use gridshift_storage::Location;
+pub(crate) use gridshift_storage::OPERATOR;
 use rustls::pki_types::CertificateDer;
 
 #[cfg(test)]
@@ -27,9 +28,6 @@ pub use self::{
     tokens::{CallToken, Token, Tokens},
 };
 use crate::Error;
-
-/// The user name of the operator's own jobs. No user may have it.
-pub(crate) const OPERATOR: &str = "operator";
 
 /// What a process authenticates with, and the certificate that it expects of nodes.
 pub(crate) enum Credentials {

@@ -12,7 +12,7 @@ use std::{
 
 use gridshift_failure::FailureKind;
 use gridshift_plan::LogicalPlan;
-use gridshift_storage::{Location, OsStores, ReadAccess, StoreProvider};
+use gridshift_storage::{Location, OsStores, ReadAccess, Requester, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
@@ -35,13 +35,13 @@ const MAX_USER_DEST_DEPTH: usize = 256;
 
 /// The folders that the operator has granted. With none, users may only read synthetic data, and
 /// write nowhere.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
     cluster: Location,
     grants: Grants,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Grants {
     read: BTreeSet<Location>,
@@ -81,14 +81,22 @@ pub struct Permitted {
 impl Policy {
     /// Reads the policy of `cluster`, whose store is `store`.
     pub async fn load(store: &dyn ObjectStore, cluster: &Location) -> Result<Self, Error> {
+        Ok(Self::load_if_present(store, cluster).await?.unwrap_or_else(|| Self::empty(cluster)))
+    }
+
+    /// Like [`Self::load`], but `None` if there is no file, as for a moment while an editor saves it.
+    pub(crate) async fn load_if_present(
+        store: &dyn ObjectStore,
+        cluster: &Location,
+    ) -> Result<Option<Self>, Error> {
         let grants = match async { store.get(&FILE.into()).await?.bytes().await }.await {
             Ok(json) => {
                 Grants::parse(&json).map_err(|error| Error::cluster_file(cluster, FILE, &error))?
             }
-            Err(object_store::Error::NotFound { .. }) => Grants::default(),
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
             Err(error) => return Err(Error::cluster_file(cluster, FILE, &error)),
         };
-        Ok(Self { cluster: cluster.clone(), grants })
+        Ok(Some(Self { cluster: cluster.clone(), grants }))
     }
 
     /// A policy that allows users nothing.
@@ -96,8 +104,8 @@ impl Policy {
         Self { cluster: cluster.clone(), grants: Grants::default() }
     }
 
-    /// Makes `change` to the policy of `cluster`, for the jobs that are accepted from now on, and
-    /// returns the new policy. If another edit comes between, `change` is made again, to its outcome.
+    /// Makes `change` to the policy of `cluster`, and returns the new policy.
+    /// If another edit comes between, `change` is made again, to its outcome.
     pub async fn edit<E: From<Error>>(
         cluster: &Location,
         change: impl AsyncFn(&mut Self) -> Result<(), E>,
@@ -288,6 +296,18 @@ impl Policy {
         let folders = self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
         let cluster = stores.resolve_links(&self.cluster).await?;
         Ok(ReadAccess::Within { folders: folders.cloned().collect(), cluster })
+    }
+
+    /// What keeps the job of `caller`, who names the account `uid`, out of others' private results.
+    pub(crate) fn requester(&self, caller: &Caller, uid: Option<u32>) -> Option<Requester> {
+        let public = self.grants.read.iter().cloned().collect();
+        Some(Requester { user: caller.user()?.to_owned(), uid, public })
+    }
+
+    /// Whether any holder of a token may write what `real_source` names. Its links are resolved.
+    pub(crate) fn lets_anybody_write(&self, real_source: &Location) -> bool {
+        let reach = real_source.split_glob().map_or(real_source.clone(), |(folder, _)| folder);
+        self.grants.write.values().flatten().any(|folder| reach.overlaps(folder))
     }
 
     /// Whether any holder of a token may read `real_source`, whose links are resolved.

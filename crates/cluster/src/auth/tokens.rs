@@ -2,7 +2,13 @@
 //! listing reads them all, and making or revoking one never races with another. A revoked token
 //! leaves a tombstone, so that a late write of its file cannot bring it back.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+    time::Duration,
+};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::TryStreamExt;
@@ -83,6 +89,11 @@ impl CallToken {
         self.token.as_ref().map(|(_, token)| token.reveal())
     }
 
+    /// The token's hash, which a job records. `None` for the operator.
+    pub(crate) fn hash(&self) -> Option<String> {
+        self.token.as_ref().map(|(_, token)| token.hash())
+    }
+
     /// Refuses the call if its token has been revoked.
     pub(crate) async fn check(&self) -> Result<(), Error> {
         match &self.token {
@@ -135,10 +146,12 @@ impl Tokens {
         for hash in own.keys() {
             let tombstone = file_of(TOMBSTONE, hash);
             files::write(&self.cluster, &tombstone, FileKind::Public, String::new()).await?;
-            self.store
-                .delete(&file_of(user, hash).into())
-                .await
-                .map_err(|error| self.failed(&error))?;
+        }
+        // The tombstones have revoked them. GCS and Azure fail a deletion that is repeated after a lost answer.
+        for hash in own.keys() {
+            if let Err(error) = self.store.delete(&file_of(user, hash).into()).await {
+                tracing::debug!(%error, "the file of a revoked token may be left");
+            }
         }
         Ok(own.len())
     }
@@ -203,7 +216,18 @@ impl Tokens {
         Ok(fresh)
     }
 
+    /// The hashes of the tokens that have been revoked.
+    pub(crate) async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
+        Ok(self.read_with_revoked().await?.1)
+    }
+
     async fn read(&self) -> Result<BTreeMap<String, String>, Error> {
+        Ok(self.read_with_revoked().await?.0)
+    }
+
+    async fn read_with_revoked(
+        &self,
+    ) -> Result<(BTreeMap<String, String>, BTreeSet<String>), Error> {
         let files = self.store.list(Some(&FOLDER.into())).try_collect::<Vec<_>>().await;
         let files = files.map_err(|error| self.failed(&error))?;
         let names = files.iter().filter_map(|file| file.location.filename()?.split_once('+'));
@@ -211,7 +235,7 @@ impl Tokens {
         let (revoked, mut users_by_hash): (BTreeMap<_, _>, _) =
             entries.partition(|(_, user)| user == TOMBSTONE);
         users_by_hash.retain(|hash, _| !revoked.contains_key(hash));
-        Ok(users_by_hash)
+        Ok((users_by_hash, revoked.into_keys().collect()))
     }
 
     fn failed(&self, error: &object_store::Error) -> Error {

@@ -56,7 +56,7 @@ use self::{
     context::CoordinatorContext,
     jobs::{
         FinalCheck, Finalizer, JobDirectory, JobRecovery, OutageCheck, OutputObserver, Planner,
-        Quota, records,
+        Quota, WithdrawalWatch, records,
     },
     scheduler_handle::SchedulerHandle,
 };
@@ -341,6 +341,7 @@ impl Coordinator {
         context.scheduler.start(scheduler);
         context.scope.spawn(self.clone().poll_closing_jobs());
         context.scope.spawn(self.finalizer.clone().keep_fencing());
+        context.scope.spawn(WithdrawalWatch::run(context.clone()));
         loop {
             context.scheduler.update(Scheduler::on_tick);
             sleep(timeouts.coordinator_tick()).await;

@@ -88,7 +88,10 @@ async fn respond(dashboard: &Dashboard, request: &Parts) -> Result<Response, Sta
         ["maps", id, number] => {
             let maps = thumbnails(job(id)?);
             let map = maps.into_iter().find(|map| number.parse() == Ok(map.number));
-            let cells = dashboard.thumbnails.get(job(id)?, map.ok_or(StatusCode::NOT_FOUND)?).await;
+            let cells = dashboard
+                .thumbnails
+                .get(dashboard.node.clone(), map.ok_or(StatusCode::NOT_FOUND)?)
+                .await;
             Ok(content(JSON, cells.ok_or(StatusCode::NOT_FOUND)?))
         }
         _ => Err(StatusCode::NOT_FOUND),

@@ -146,6 +146,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// What it takes to run a call in a subprocess, within this node's budget.
+    pub(crate) fn host_and_sandbox(&self) -> (&dyn Host, gridshift_runtime::Sandbox) {
+        (self.scope.host(), self.worker.sandbox())
+    }
+
     /// How long a node may take to save its work when it is told to stop. Slurm and Kubernetes kill a
     /// process 30 s after SIGTERM.
     pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);

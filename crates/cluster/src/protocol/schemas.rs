@@ -39,6 +39,7 @@ fn messages() {
         with_call::<super::HandOver>,
         with_call::<super::WatchStore>,
         with_call::<PlanRequest>,
+        with_call::<crate::dashboard::thumbnails::layout::ThumbnailLayout>,
     ];
     let declared_in =
         |folder: &str| occurrences(folder.as_ref(), concat!("const METHOD", ": u8 ="));

@@ -12,7 +12,7 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
-pub(crate) const JOB_FORMAT: u32 = 11;
+pub(crate) const JOB_FORMAT: u32 = 12;
 
 /// Covers `lease/TERM`. Format 5 is still read, to name the release that holds it.
 pub(crate) const LEASE_FORMAT: u32 = 6;

@@ -8,7 +8,7 @@ use gridshift_runtime::{Rpc, subprocess};
 use gridshift_shuffle::SourceCheck;
 
 pub(crate) use self::decoder::read_in_child;
-use crate::coordinator::jobs::PlanRequest;
+use crate::{coordinator::jobs::PlanRequest, dashboard::thumbnails::layout::ThumbnailLayout};
 
 /// Does what the node asks for on stdin. It limits the whole process, which must do nothing else.
 pub fn run_subprocess() -> io::Result<()> {
@@ -18,6 +18,9 @@ pub fn run_subprocess() -> io::Result<()> {
     let request = subprocess::receive()?;
     if let Some(planning) = PlanRequest::decode_request(&request) {
         return subprocess::respond(&planning);
+    }
+    if let Some(map) = ThumbnailLayout::decode_request(&request) {
+        return subprocess::respond(&map);
     }
     subprocess::respond(&SourceCheck::decode_request(&request).ok_or(io::ErrorKind::InvalidData)?)
 }

@@ -115,10 +115,25 @@ impl dyn Source + '_ {
         &self,
         inputs: &[Input],
         wanted: Option<&Region>,
-        (into, stride): (&mut [u8], usize),
+        into: (&mut [u8], usize),
         work: &mut Vec<u8>,
         limits: FetchLimits,
     ) -> Result<Vec<Version>> {
+        self.read(
+            inputs,
+            self.fetch_for_read(inputs, wanted, into, (work, &mut Vec::new()), limits)?,
+        )
+    }
+
+    /// The first half of [`Self::fetch_and_read`], which decodes nothing.
+    pub fn fetch_for_read<'a>(
+        &self,
+        inputs: &[Input],
+        wanted: Option<&'a Region>,
+        (into, stride): (&'a mut [u8], usize),
+        (work, fetched): (&'a mut Vec<u8>, &'a mut Vec<FetchedChunk>),
+        limits: FetchLimits,
+    ) -> Result<ReadBuffers<'a>> {
         let memory = self.read_memory(inputs.len(), stride as u64);
         let stored_stride =
             memory.fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0) as usize;
@@ -130,7 +145,6 @@ impl dyn Source + '_ {
         }
         let (scratch, stored) = work.split_at_mut(stored_start);
         let (scratch, stored) = (&mut scratch[..scratch_len], &mut stored[..stored_len]);
-        let mut fetched = Vec::new();
         if memory.fetch.is_some() {
             let (target, stride) = if stored.is_empty() {
                 (&mut *into, stride)
@@ -138,12 +152,8 @@ impl dyn Source + '_ {
                 (&mut *stored, stored_stride)
             };
             let fetching = self.fetch(inputs, target, stride, limits);
-            fetched = futures::executor::block_on(fetching)?;
+            *fetched = futures::executor::block_on(fetching)?;
         }
-        let fetched = &fetched[..];
-        self.read(
-            inputs,
-            ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch },
-        )
+        Ok(ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch })
     }
 }

@@ -56,13 +56,13 @@ impl DispatchRound<'_> {
     ) {
         self.job_mut(next).await_other_job(next.index, key);
         self.prioritize(producer, next.job, next.position);
-        let (job, submitted) = (self.job(next), self.submitted(next));
+        let (job, cutoff) = (self.job(next), self.access_check_cutoff(next));
         let Some(running) = self.state.attempts.get(producer) else { return };
         let is_unconfirmed = |inputs| {
-            !self.dispatcher.confirmed_access.holds_since(inputs, submitted)
+            !self.dispatcher.confirmed_access.holds_since(inputs, cutoff)
                 && !running
                     .confirms_access
-                    .is_some_and(|(read, began)| read == inputs && began > submitted)
+                    .is_some_and(|(read, began)| read == inputs && began > cutoff)
         };
         let reads_files =
             running.attempt.task.arrays.iter().all(|array| array.location().as_path().is_some());

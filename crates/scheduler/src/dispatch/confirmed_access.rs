@@ -2,13 +2,16 @@
 //!
 //! Cached data may serve a job only if the store has allowed reading every input **after that job was
 //! submitted**. Asking takes a request for each object. But one answer holds for all jobs that were
-//! open when it was asked for, so long jobs and the jobs of a burst seldom have to ask again.
+//! open when it was asked for, for [a while](MAX_CHECK_AGE). So the jobs of a burst seldom have to ask again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_local_cache::ChunkKey;
 use tokio::time::Instant;
 
+/// A check holds for attempts that begin within this time of it, however long their jobs have been open
+/// (journal 2755).
+pub(super) const MAX_CHECK_AGE: Duration = Duration::from_mins(5);
 /// How many boxes of inputs are remembered. One that is forgotten is only checked again.
 const MAX_BOXES: usize = 1000;
 

@@ -426,6 +426,7 @@ impl DispatchRound<'_> {
             local_cache: local_cache.map(Into::into),
             resumed_order: None,
             is_access_confirmed: false,
+            has_untrusted_input: record.has_untrusted_input,
             tuning: self.state.tuning,
         }
     }
@@ -439,10 +440,10 @@ impl DispatchRound<'_> {
         desired_width: u32,
     ) {
         let (id, confirmed) = (attempt.id, &self.dispatcher.confirmed_access);
-        let (inputs, submitted) =
-            (self.job(next).plan().input_box(next.index), self.submitted(next));
+        let (inputs, cutoff) =
+            (self.job(next).plan().input_box(next.index), self.access_check_cutoff(next));
         attempt.is_access_confirmed =
-            inputs.is_some_and(|inputs| confirmed.holds_since(inputs, submitted));
+            inputs.is_some_and(|inputs| confirmed.holds_since(inputs, cutoff));
         let asks_for_all_inputs = !attempt.is_access_confirmed
             && attempt.reuse != Reuse::Found
             && attempt.resumed_order.is_none();
@@ -464,9 +465,10 @@ impl DispatchRound<'_> {
         CachePlacement::new(self.state.members.cache_nodes(), next.job.0, input_bytes)
     }
 
-    /// When the job of `next` was submitted.
-    fn submitted(&self, next: NextSubShuffle) -> Instant {
-        self.now.checked_sub(self.job(next).age(self.now)).unwrap_or(self.now)
+    /// The time after which a check of access must have begun to hold for `next`.
+    fn access_check_cutoff(&self, next: NextSubShuffle) -> Instant {
+        let age = self.job(next).age(self.now).min(confirmed_access::MAX_CHECK_AGE);
+        self.now.checked_sub(age).unwrap_or(self.now)
     }
 
     fn job(&self, next: NextSubShuffle) -> &Job {

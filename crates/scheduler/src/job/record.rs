@@ -13,6 +13,10 @@ pub struct JobRecord {
     pub id: JobId,
     /// The user who owns the job.
     pub user: String,
+    /// The hash of the token that the job was submitted with. `None` for the operator's.
+    pub token_hash: Option<String>,
+    /// Whether a token's holder has submitted the job, and one may write any of its sources.
+    pub has_untrusted_input: bool,
     /// What the user asked for.
     pub submission: Submission,
     /// The hash of the request and the source's metadata, as they were when DEST was claimed.

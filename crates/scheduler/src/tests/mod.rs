@@ -264,6 +264,8 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
         subscribers: Subscribers::default(),
         deadline: Deadline::default(),
         crashes: Crashes::default(),
+        token_hash: None,
+        has_untrusted_input: false,
         running_in_term: None,
         spending: crate::Spending::default(),
     };

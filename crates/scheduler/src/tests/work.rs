@@ -183,6 +183,19 @@ async fn a_job_that_waits_for_an_earlier_read_checks_its_access_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_checks_its_access_if_the_inputs_were_read_long_ago() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    let earlier = job(2, "bo", 1, "2019..2019").await;
+    tokio::time::advance(Duration::from_millis(1)).await;
+    cluster.submit(1, "ada", 1, "2019..2019").await;
+    cluster.commit(cluster.first().unwrap().attempt.id);
+    tokio::time::advance(Duration::from_mins(6)).await;
+    cluster.add([earlier]);
+    let copy = cluster.scheduler.state.attempts.of_job(JobId(2)).next().unwrap();
+    assert!(copy.is_copy() && !copy.attempt.is_access_confirmed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_checks_its_access_unless_the_inputs_were_read_after_its_job_was_submitted() {
     let mut cluster = TestCluster::new(Queueing::Fair);
     let earlier = job(2, "bo", 1, "2019..2019").await;

@@ -46,7 +46,7 @@ pub struct Inputs<'a> {
     pub(super) task: &'a Task,
     pub(super) worker: &'a WorkerContext,
     pub(super) scope: &'a Scope,
-    recent_since: RecentSince,
+    pub(super) recent_since: RecentSince,
     pub(super) priority: &'a Priority,
 }
 

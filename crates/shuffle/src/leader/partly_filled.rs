@@ -4,8 +4,7 @@ use std::{ops::Add, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::read_chunks;
-use gridshift_storage::{ManifestSummary, PartlyFilled, Version};
+use gridshift_storage::{FetchLimits, ManifestSummary, PartlyFilled, Version};
 use tokio::time::timeout;
 
 use super::{Inputs, Outcome};
@@ -151,7 +150,7 @@ impl Inputs<'_> {
     }
 
     /// Reads `inputs` one by one, and adds up their element hashes as readers do: once for each tile.
-    /// Also returns the versions that were read.
+    /// Also returns the versions that were read. A child decodes them, since nothing would trace a crash here to its input.
     async fn hash_elements(&self, inputs: &[u32]) -> Result<(u64, Vec<Version>), Outcome> {
         let (task, budgets) = (Arc::new(self.task.clone()), &self.worker.budgets);
         let stride = task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
@@ -171,13 +170,18 @@ impl Inputs<'_> {
             let room = budgets.buffer_pool.buffer(reservation, 0);
             let permit = budgets.cpu_permits.acquire(self.priority).await;
             let (task, source) = (task.clone(), self.source.clone());
+            let (sources, since) = (self.worker.sources.clone(), self.recent_since);
             let hash = move || {
                 let (_held, mut decoded) = ((room, permit), vec![0; stride as usize]);
-                let input = task.sub_shuffle.input(number);
-                read_chunks(&*source, &[input], &mut decoded, stride as usize).map(|read| {
-                    let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
-                    (element_hash(&task, number, &decoded).wrapping_mul(tiles), read)
-                })
+                let (inputs, limits) = ([task.sub_shuffle.input(number)], FetchLimits::default());
+                let (into, work) = ((&mut *decoded, stride as usize), (&mut vec![], &mut vec![]));
+                let buffers = source.fetch_for_read(&inputs, None, into, work, limits)?;
+                sources
+                    .read_in_child(&*source, &|| task.encode_for_child(since), &inputs, buffers)
+                    .map(|read| {
+                        let tiles = task.sub_shuffle.tiles_of(number).count() as u64;
+                        (element_hash(&task, number, &decoded).wrapping_mul(tiles), read)
+                    })
             };
             let (hash, read) = self.scope.blocking(hash).await?;
             sum = sum.wrapping_add(hash);

@@ -74,12 +74,11 @@ impl RoundBuffer {
         };
         let (source, attempt) = (&*context.source, &context.attempt);
         let read = || {
-            if !batch.is_suspect {
+            if !batch.is_suspect && !attempt.has_untrusted_input {
                 return source.read(&inputs, buffers);
             }
             Event::DecodingInChild { inputs: inputs.len() }.emit();
-            let task = (&attempt.task, attempt.recent_since);
-            let encode_task = || postcard::to_stdvec(&task).expect("a task is plain data");
+            let encode_task = || attempt.task.encode_for_child(attempt.recent_since);
             context.worker.sources.read_in_child(source, &encode_task, &inputs, buffers)
         };
         // This is timed as decoding, except where the source itself records a wait for a file.

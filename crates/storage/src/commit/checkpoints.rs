@@ -16,7 +16,7 @@ use super::{
     ownership::{Expected, Found},
     records::layout::{self, SlotId},
 };
-use crate::{Error, Purpose, Result, fs::OpenRoot};
+use crate::{Cipher, Error, Purpose, Result, fs::OpenRoot};
 
 /// The most names that are listed in a user's DEST.
 const MAX_LISTED_NAMES: u64 = 20_000;
@@ -84,11 +84,18 @@ impl CheckpointFolder {
         Ok(is_open && record.is_none())
     }
 
-    /// On a file system, makes the folder, so that only this account can enter it. Fails if another
-    /// account has made it.
+    /// On a file system, makes the folder. Fails if another account has made it.
+    ///
+    /// Only this account can enter that of the operator's job. A user's checkpoints are protected by
+    /// their [key](Claim::secret) instead, so that the user can remove them (journal 2752).
     pub async fn make_private(&self) -> Result<()> {
         let key = layout::checkpoints(self.claim.id);
-        let make = move |root: io::Result<OpenRoot>| root?.make_private_folder(key.as_ref());
+        let make = if self.has_secret() {
+            OpenRoot::make_own_folder
+        } else {
+            OpenRoot::make_private_folder
+        };
+        let make = move |root: io::Result<OpenRoot>| make(&root?, key.as_ref());
         self.dest.client.in_folder("make a folder in", make).await.map(drop)
     }
 
@@ -132,12 +139,40 @@ impl CheckpointFolder {
 
     /// Writes the index of the checkpoint `id`, which completes it.
     pub async fn write_index(&self, id: u64, bytes: Bytes) -> Result<()> {
-        self.write(&self.index(id), bytes).await
+        let tag = self.length_tag(id, bytes.len() as u64);
+        let stored = tag.map_or(bytes.clone(), |tag| [&tag[..], &bytes].concat().into());
+        self.write(&self.index(id), stored).await
+    }
+
+    fn has_secret(&self) -> bool {
+        self.claim.secret != [0; 2]
+    }
+
+    /// What precedes an index of `len` bytes in a user's DEST. It shows that a node has written an index
+    /// of that length, so that no node takes memory for a file that the user has made or lengthened.
+    fn length_tag(&self, id: u64, len: u64) -> Option<[u8; Cipher::TAG_BYTES]> {
+        let identity = [self.claim.secret, [self.sub_shuffle, len]].concat();
+        let identity: Vec<u8> = identity.into_iter().flat_map(u64::to_le_bytes).collect();
+        let mut tag = [0; Cipher::TAG_BYTES];
+        Cipher::new(&identity).encrypt((id, 0), &mut tag);
+        self.has_secret().then_some(tag)
     }
 
     /// The index of the checkpoint `id`, if it exists.
     pub async fn read_index(&self, id: u64) -> Result<Option<Bytes>> {
-        self.dest.client.read(&self.index(id), MAX_INDEX_BYTES).await
+        let (client, key, tag_len) = (&self.dest.client, self.index(id), Cipher::TAG_BYTES as u64);
+        if !self.has_secret() {
+            return client.read(&key, MAX_INDEX_BYTES).await;
+        }
+        let Some(len) = client.len(&key).await? else { return Ok(None) };
+        let tag = len.checked_sub(tag_len).and_then(|rest| self.length_tag(id, rest));
+        let forged = || client.damaged(&key, "this job has not written it");
+        let tag = tag.ok_or_else(forged)?;
+        if client.read_range(&key, 0..tag_len).await?.is_none_or(|start| *start != tag) {
+            return Err(forged());
+        }
+        let stored = client.read(&key, len.min(MAX_INDEX_BYTES)).await?;
+        Ok(stored.map(|stored| stored.slice(tag.len().min(stored.len())..)))
     }
 
     /// Writes one data `file` of the checkpoint `id`.

@@ -50,6 +50,7 @@ mod metadata_format;
 mod occupancy;
 mod ownership;
 mod pending;
+pub(crate) mod privacy;
 pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;

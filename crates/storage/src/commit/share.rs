@@ -1,8 +1,8 @@
 //! Changing who may read a result, and never a later one in its DEST (journal 683).
 
-use std::io::{self, Read};
+use std::io;
 
-use super::{Destination, claim::MAX_CLAIM_BYTES, records::layout};
+use super::Destination;
 use crate::{
     Error, Reader, Result, acl,
     fs::{OpenRoot, if_found},
@@ -23,10 +23,7 @@ impl Destination {
         let share = move |root: io::Result<OpenRoot>| {
             let Some(root) = if_found(root)? else { return Ok(false) };
             let has_claim = || {
-                let (key, mut bytes) = (layout::claim(), Vec::new());
-                let file = if_found(root.find(key.as_ref()).and_then(|claim| claim.open()))?;
-                file.map(|file| file.take(MAX_CLAIM_BYTES).read_to_end(&mut bytes)).transpose()?;
-                io::Result::Ok(dest.decode_claim_record(&bytes).is_ok_and(|claim| claim.id == id))
+                dest.claim_record_in(&root).map(|claim| claim.is_some_and(|claim| claim.id == id))
             };
             if !has_claim()? {
                 return Ok(false);

@@ -245,15 +245,59 @@ pub fn add_reader(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<O
 /// It lets in nobody who was shut out, because the old result is still there.
 pub fn reset_readers(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Option<u64>> {
     if owner_of(dest) == Some(own_uid()) {
-        let handle = PathHandle::find(dest, "")?;
-        let (folder, parent) = (handle.open_folder()?, handle.open_parent()?);
-        let ((mut top, _), before) = (new_lists(dest, granted, uid, &parent)?, Acl::of(&folder)?);
-        for (subject, permissions) in &mut top.0 {
-            *permissions &= before.0.get(subject).unwrap_or(&0);
-        }
-        is_supported(top.write(&folder, ACCESS))?;
+        let folder = PathHandle::find(dest, "")?.open_folder()?;
+        is_supported(narrowed_list(dest, granted, uid)?.write(&folder, ACCESS))?;
     }
     add_reader(dest, granted, uid)
+}
+
+/// Like [`reset_readers`], for the operator's overwrite of a user's result. Those who may write it stay.
+/// A result that was never private is left as it is.
+pub fn reset_readers_for_operator(dest: &Path) -> io::Result<()> {
+    let folder = PathHandle::find(dest, "")?.open_folder()?;
+    let was_private = fgetxattr(&folder, DEFAULT, &mut [0_u8; 0][..]).is_ok();
+    if !was_private || folder.metadata()?.uid() != own_uid() {
+        return Ok(());
+    }
+    let mut acl = narrowed_list(dest, dest.parent().unwrap_or(dest), None)?;
+    writers(&folder)?.into_iter().for_each(|uid| acl.allow((NAMED_USER, uid), ALL));
+    acl.write(&folder, ACCESS)
+}
+
+/// What the list of `dest` has in common with that of a new result there.
+fn narrowed_list(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Result<Acl> {
+    let handle = PathHandle::find(dest, "")?;
+    let (mut top, _) = new_lists(dest, granted, uid, &handle.open_parent()?)?;
+    let before = Acl::of(&handle.open_folder()?)?;
+    for (subject, permissions) in &mut top.0 {
+        *permissions &= before.0.get(subject).unwrap_or(&0);
+    }
+    Ok(top)
+}
+
+/// The accounts, other than the nodes', that the list of `folder` names and lets write.
+pub(super) fn writers(folder: &File) -> io::Result<Vec<u32>> {
+    let may_write = |((tag, id), permissions): (Subject, u16)| {
+        (tag == NAMED_USER && id != own_uid() && permissions & WRITE != 0).then_some(id)
+    };
+    Ok(Acl::of(folder)?.0.into_iter().filter_map(may_write).collect())
+}
+
+/// Whether the result in `folder` is open to everybody, to any group, or to the account `uid` beside
+/// its user's. A client can name any account, so naming that user's opens no folder of the nodes'.
+pub(crate) fn is_shared_with(folder: &File, uid: Option<u32>) -> io::Result<bool> {
+    let (acl, writers, owner) = (Acl::of(folder)?, writers(folder)?, folder.metadata()?.uid());
+    let admits = |(&subject, permissions): (&Subject, &u16)| {
+        permissions & READ == READ
+            && match subject {
+                OWNER => owner != own_uid() && Some(owner) == uid,
+                (NAMED_USER, id) => {
+                    Some(id) == uid && (permissions & WRITE == 0 || writers.len() > 1)
+                }
+                _ => true,
+            }
+    };
+    Ok(acl.0.iter().any(admits))
 }
 
 /// Makes `readers` the only accounts that may enter the result in `folder`, apart from its user.

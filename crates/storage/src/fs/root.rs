@@ -10,7 +10,7 @@ use std::{
 
 use rustix::fs::{self, Mode, OFlags};
 
-use super::{PathHandle, handle::Links, is_unfinished};
+use super::{PathHandle, acl, handle::Links, is_unfinished};
 use crate::{commit::records::limits::MAX_PASSED_NAMES, key_in};
 
 /// How often a move is tried, because a cleanup may remove the empty folder that it leads to.
@@ -52,6 +52,11 @@ impl OpenRoot {
         PathHandle::below(&self.folder, key, |entry| entry.enter_with(self.links))
     }
 
+    /// The folder `key` in this one.
+    pub fn enter(&self, key: &str) -> io::Result<Self> {
+        Ok(Self { folder: self.find(key)?.enter_with(self.links)?, links: self.links })
+    }
+
     /// Gives the file `key` the present time, by its server's clock.
     pub fn touch(&self, key: &str) -> io::Result<()> {
         let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
@@ -71,13 +76,29 @@ impl OpenRoot {
     }
 
     /// Makes the folder `key` unless it exists, and keeps all other accounts out of it. Fails if it
-    /// belongs to another account, or if the folder above it is missing.
+    /// belongs to another account, if a user may have written in it, or if the folder above it is missing.
     pub fn make_private_folder(&self, key: &str) -> io::Result<()> {
         let entry = self.find(key)?;
         if entry.create_folder(0o700)? {
             return Ok(());
         }
-        entry.open_folder()?.set_permissions(Permissions::from_mode(0o700))
+        let folder = entry.open_folder()?;
+        if !acl::writers(&folder)?.is_empty() {
+            return Err(io::Error::new(ErrorKind::PermissionDenied, "a user may write in it"));
+        }
+        folder.set_permissions(Permissions::from_mode(0o700))
+    }
+
+    /// Makes the folder `key` unless it exists. Fails if it belongs to another account, or if the
+    /// folder above it is missing.
+    pub fn make_own_folder(&self, key: &str) -> io::Result<()> {
+        let entry = self.find(key)?;
+        if entry.create_folder(0o777)? {
+            return Ok(());
+        }
+        // Only its owner may do this, whichever id a file server shows for that account.
+        let folder = entry.open_folder()?;
+        folder.set_permissions(folder.metadata()?.permissions())
     }
 
     /// Removes those temporary files in `folder` whose own name exists. The folder must hold only

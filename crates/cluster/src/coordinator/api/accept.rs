@@ -14,7 +14,7 @@ use std::{
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{Crashes, Deadline, Job, JobPlan, JobRecord, Spending, Subscribers};
-use gridshift_storage::{Claim, Destination, Location, ReadAccess, ResultMetadata, WriteMode};
+use gridshift_storage::{Claim, Destination, Location, ResultMetadata, WriteMode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -33,25 +33,41 @@ use crate::{
     election::StoreAccess,
 };
 
-/// A submission that the policy allows.
-pub(super) struct AuthorizedSubmission {
+/// A submission, with who has made it.
+#[derive(Clone)]
+pub(super) struct SubmitRequest {
     pub id: JobId,
     pub caller: Caller,
-    pub access: ReadAccess,
-    /// The submission, with the locations that the policy has resolved.
+    pub token: CallToken,
+    /// The account that the client says it has.
+    pub uid: Option<u32>,
     pub submission: Submission,
+    /// What the client will remove or replace.
+    pub replaced: Vec<Location>,
+    /// Whether this update stands for a plain run, whose DEST holds the values of an earlier release.
+    pub is_rerun: bool,
+}
+
+/// A submission that the policy allows.
+pub(super) struct AuthorizedSubmission {
+    /// The request, with the locations that the policy has resolved.
+    pub request: SubmitRequest,
     pub received_at: Instant,
     /// DEST with its links resolved.
     pub real_dest: Location,
-    /// What the client will remove or replace, with its links resolved.
-    pub replaced: Vec<Location>,
-    pub token: CallToken,
     /// The policy as it was when the submission came.
     pub policy: Policy,
-    /// For a user's job: the granted folder that holds DEST, and the user's account.
-    pub account: Option<(Location, Option<u32>)>,
-    /// Whether this update stands for a plain run, whose DEST holds the values of an earlier release.
-    pub is_rerun: bool,
+}
+
+impl AuthorizedSubmission {
+    /// See [`JobRecord::has_untrusted_input`]. Whoever may run functions is trusted.
+    fn has_untrusted_input(&self) -> bool {
+        let Submission { source, request, .. } = &self.request.submission;
+        let others = request.other_sources().into_iter().flat_map(str::parse);
+        self.request.caller != Caller::Operator
+            && !request.has_functions()
+            && others.chain([source.clone()]).any(|source| self.policy.lets_anybody_write(&source))
+    }
 }
 
 /// What a submission that is not refused turns out to be.
@@ -102,8 +118,8 @@ impl Acceptor {
 
     /// Joins an identical job that is running, or records a new one.
     pub async fn accept(&self, authorized: AuthorizedSubmission) -> Result<Acceptance, Error> {
-        let id = authorized.id;
-        let unversioned = authorized.submission.request.unversioned_function().map(str::to_owned);
+        let &SubmitRequest { id, ref submission, .. } = &authorized.request;
+        let unversioned = submission.request.unversioned_function().map(str::to_owned);
         let earlier = self.jobs_in(&authorized.real_dest);
         self.outlast_ending(&earlier).await;
         let earlier = &self.jobs_in(&authorized.real_dest);
@@ -152,6 +168,21 @@ impl Acceptor {
         self.reserved.lock().remove(&id);
     }
 
+    /// Plans the submission. `None` if its user has lost a grant meanwhile.
+    async fn plan(&self, authorized: &AuthorizedSubmission) -> Result<Option<PlannedJob>, Error> {
+        let (context, AuthorizedSubmission { request, policy, .. }) = (&self.context, authorized);
+        let caller = &request.caller;
+        let access = policy.read_access(caller, context.scope.host().stores()).await?;
+        let asker = (caller, access, policy.requester(caller, request.uid));
+        let submission = (&request.submission, request.is_rerun);
+        let planned =
+            self.planner.plan(context, request.id, asker, submission, &request.replaced).await?;
+        // A user can make planning, and the wait for it, take as long as they like.
+        request.token.check().await?;
+        let Caller::User(user) = caller else { return Ok(Some(planned)) };
+        Ok((!load_policy(context, caller).await?.withdraws_from(user, policy)).then_some(planned))
+    }
+
     /// Plans the submission. Then joins an identical job, or claims DEST for a new one. The `earlier`
     /// jobs were open in DEST before the planning.
     async fn prepare(
@@ -159,31 +190,13 @@ impl Acceptor {
         authorized: AuthorizedSubmission,
         earlier: &[JobId],
     ) -> Result<Prepared, Error> {
-        let AuthorizedSubmission {
-            id,
-            caller,
-            access,
-            submission,
-            received_at,
-            real_dest,
-            replaced,
-            token,
-            policy,
-            account,
-            is_rerun,
-        } = authorized;
+        let Some(planned) = self.plan(&authorized).await? else { return Ok(Prepared::Outdated) };
+        let PlannedJob { plan, metadata, request_hash: hash, also_read } = planned;
+        let has_untrusted_input = authorized.has_untrusted_input();
+        let AuthorizedSubmission { request, received_at, real_dest, policy } = authorized;
+        let SubmitRequest { id, caller, token, uid, submission, replaced, .. } = request;
+        let account = policy.grant_for(&caller, &real_dest).map(|granted| (granted.clone(), uid));
         let (context, mode) = (&self.context, submission.mode);
-        let PlannedJob { plan, metadata, request_hash: hash, also_read } = self
-            .planner
-            .plan(context, id, (&caller, access), (&submission, is_rerun), &replaced)
-            .await?;
-        // A user can make planning, and the wait for it, take as long as they like.
-        token.check().await?;
-        if let Caller::User(user) = &caller
-            && load_policy(context, &caller).await?.withdraws_from(user, &policy)
-        {
-            return Ok(Prepared::Outdated);
-        }
         let plan = decode_plan(&plan, &submission, context.scope.host().stores())?;
         self.planner.quota().share_of(&caller).check(plan.memory_bytes)?;
         let (plan, request_hash) = (Arc::new(plan), format!("{hash:032x}"));
@@ -229,6 +242,9 @@ impl Acceptor {
             context.scope.host().check_shared(checked).await?;
             context.scope.host().stores().check_writable(checked).await?;
             results::check_folder_owner(&real_dest, account.as_ref()).await?;
+            if caller == Caller::Operator && mode == WriteMode::Recompute {
+                results::close_if_anothers(&dest, &real_dest, &user).await?;
+            }
             let claiming = async {
                 Ok((admit_user().await?, self.claim(&dest, (hash, mode), &metadata, id).await?))
             };
@@ -248,6 +264,8 @@ impl Acceptor {
             id,
             place: context.scheduler.read(|scheduler| scheduler.jobs().place_for(&user)).flatten(),
             user,
+            token_hash: token.hash(),
+            has_untrusted_input,
             submission,
             request_hash,
             claim,

@@ -24,7 +24,7 @@ use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
-use self::{attachments::Attachments, submit::SubmissionPipeline};
+use self::{accept::SubmitRequest, attachments::Attachments, submit::SubmissionPipeline};
 use super::{
     context::CoordinatorContext,
     jobs::{JobDirectory, Planner},
@@ -102,10 +102,12 @@ impl ClientApi {
         let handling = async {
             scheduler.ready().await;
             match request {
-                ClientRequest::Submit(id, submission, uid, replaced) => Ok(self
-                    .submissions
-                    .submit((caller, token), id, *submission, uid, replaced)
-                    .await),
+                ClientRequest::Submit(id, submission, uid, replaced) => {
+                    let (submission, is_rerun) = (*submission, false);
+                    let request =
+                        SubmitRequest { id, caller, token, uid, submission, replaced, is_rerun };
+                    Ok(self.submissions.submit(request).await)
+                }
                 ClientRequest::Change(id, dest, change) => {
                     Ok(self.submissions.change_result((caller, token), id, dest, change).await)
                 }

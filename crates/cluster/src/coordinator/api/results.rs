@@ -211,6 +211,22 @@ pub(super) async fn admit_user(
     Ok(inode)
 }
 
+/// Shuts out the readers of a result that the operator, under the name `user`, overwrites in place.
+pub(super) async fn close_if_anothers(
+    dest: &Destination,
+    real_dest: &Location,
+    user: &str,
+) -> Result<(), Error> {
+    let is_anothers = |owner: String| owner != user && owner != crate::auth::OPERATOR;
+    if real_dest.as_path().is_some() {
+        dest.check_can_update().await?;
+        if dest.owner().await?.is_some_and(is_anothers) {
+            on_folder(real_dest, acl::reset_readers_for_operator).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Runs `work` on the folder of `dest`, off the async threads.
 async fn on_folder<T: Send + 'static>(
     dest: &Location,

@@ -8,7 +8,7 @@ use gridshift_storage::{Location, WriteMode, panics};
 use tokio::time::Instant;
 
 use super::{
-    accept::{Acceptance, Acceptor, AuthorizedSubmission, load_policy},
+    accept::{Acceptance, Acceptor, AuthorizedSubmission, SubmitRequest, load_policy},
     dedup::SubmissionDeduplicator,
     inputs,
     keyed_mutex::KeyedMutex,
@@ -58,26 +58,16 @@ impl SubmissionPipeline {
     }
 
     /// Waits for the response to a submission.
-    pub async fn submit(
-        self: &Arc<Self>,
-        (caller, token): (Caller, CallToken),
-        id: JobId,
-        mut submission: Submission,
-        uid: Option<u32>,
-        replaced: Vec<Location>,
-    ) -> ClientResponse {
-        let (this, user) = (self.clone(), caller.clone());
+    pub async fn submit(self: &Arc<Self>, mut request: SubmitRequest) -> ClientResponse {
+        let (this, id, caller) = (self.clone(), request.id, request.caller.clone());
         let work = async move {
-            let mut is_rerun = false;
             loop {
-                let asker = (user.clone(), token.clone());
-                match this
-                    .process(asker, id, (submission.clone(), is_rerun), uid, &replaced)
-                    .await?
-                {
+                match this.process(request.clone()).await? {
                     Acceptance::Job(job) => return Ok(job),
                     Acceptance::Again => {}
-                    Acceptance::Rerun => (submission.mode, is_rerun) = (WriteMode::Update, true),
+                    Acceptance::Rerun => {
+                        (request.submission.mode, request.is_rerun) = (WriteMode::Update, true);
+                    }
                 }
             }
         };
@@ -142,22 +132,16 @@ impl SubmissionPipeline {
 
     /// Returns what comes of `submission`. Steps down instead, and never returns, if another node could
     /// accept it and this one cannot.
-    async fn process(
-        &self,
-        (caller, token): (Caller, CallToken),
-        id: JobId,
-        (mut submission, is_rerun): (Submission, bool),
-        uid: Option<u32>,
-        replaced: &[Location],
-    ) -> Result<Acceptance, Error> {
-        let received_at = Instant::now();
+    async fn process(&self, mut request: SubmitRequest) -> Result<Acceptance, Error> {
+        let (received_at, id, caller) = (Instant::now(), request.id, request.caller.clone());
+        let SubmitRequest { submission, replaced, .. } = &mut request;
         if submission.fill && (caller != Caller::Operator || !submission.sink) {
             return Err(Error::refused(
                 FailureKind::AccessDenied,
                 "only the operator may fill in statistics, and to no DEST",
             ));
         }
-        check_location_lengths(&caller, &submission)?;
+        check_location_lengths(&caller, submission)?;
         self.planner.quota().share_of(&caller).check(submission.request.memory_bytes())?;
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
         let (policy, is_known) = futures::join!(load_policy(&self.context, &caller), is_known);
@@ -169,7 +153,7 @@ impl SubmissionPipeline {
         for other in submission.request.other_sources_mut() {
             *other = policy.permit_read(&caller, &other.parse()?, stores).await?.to_string();
         }
-        let mut replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
+        *replaced = inputs::permit_replacing(&policy, &caller, replaced, stores).await?;
         replaced.extend((submission.mode != WriteMode::Resume).then(|| real_dest.clone()));
         if is_known? {
             return unsaved::check_not_taken_back(&self.context, id)
@@ -179,23 +163,9 @@ impl SubmissionPipeline {
         let locations = [source.clone(), dest.clone()];
         let dest_lock = self.dest_locks.lock(&real_dest);
         let _turn = self.queues.turn(&self.context, &caller, &locations, dest_lock).await?;
-        let submission = Submission { source, dest, ..submission };
-        let (user, needs) = (caller.user().map(str::to_owned), StoreNeeds::of(&submission));
-        let access = policy.read_access(&caller, stores).await?;
-        let account = policy.grant_for(&caller, &real_dest).map(|granted| (granted.clone(), uid));
-        let authorized = AuthorizedSubmission {
-            id,
-            caller,
-            access,
-            submission,
-            received_at,
-            real_dest,
-            replaced,
-            token,
-            policy,
-            account,
-            is_rerun,
-        };
+        (submission.source, submission.dest) = (source, dest);
+        let (user, needs) = (caller.user().map(str::to_owned), StoreNeeds::of(submission));
+        let authorized = AuthorizedSubmission { request, received_at, real_dest, policy };
         // Boxed, so that a waiting submission does not hold this future's many kilobytes.
         let accepting = Box::pin(self.acceptor.accept(authorized));
         let job = panics::as_error(accepting, || "accepting the job".into()).await;

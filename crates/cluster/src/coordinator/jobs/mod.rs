@@ -21,6 +21,7 @@ mod unfenced;
 mod unloaded;
 pub(crate) mod unsaved;
 mod update_estimate;
+mod withdrawal;
 
 pub(crate) use self::{
     directory::JobDirectory,
@@ -31,6 +32,7 @@ pub(crate) use self::{
     planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,
     recovery::JobRecovery,
+    withdrawal::WithdrawalWatch,
 };
 pub use self::{
     estimate::{Estimate, estimate},

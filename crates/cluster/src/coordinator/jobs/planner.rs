@@ -22,7 +22,10 @@ use gridshift_formats::{
 use gridshift_plan::{AbsentChunks, LogicalPlan};
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError, subprocess::TimedOut};
 use gridshift_scheduler::{Job, JobPlan, JobRecord};
-use gridshift_storage::{Claim, Location, ReadAccess, ResultMetadata, StoreProvider, WriteMode};
+use gridshift_storage::{
+    Claim, Location, ReadAccess, Requester, ResultMetadata, StoreProvider, WithoutPrivateResults,
+    WriteMode,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -56,6 +59,8 @@ pub(crate) struct PlanRequest {
     pub quota: Quota,
     /// What the source may refer to.
     pub access: ReadAccess,
+    /// For a user's new job, what keeps it out of other users' results.
+    pub requester: Option<Requester>,
     /// The folder for the job's tables of references. A call that is run again writes them again.
     pub tables: Location,
     /// The folder of the job's attachments.
@@ -126,7 +131,9 @@ impl SandboxCall for PlanRequest {
     }
 
     async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
-        self.plan(stores).await.map_err(PlanError::from)
+        let Some(requester) = &self.requester else { return Ok(self.plan(stores).await?) };
+        self.replaced.iter().try_for_each(|place| requester.check(place)).map_err(Error::from)?;
+        Ok(Box::pin(self.plan(&WithoutPrivateResults(stores, requester))).await?)
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
@@ -158,7 +165,7 @@ impl Planner {
         &self,
         context: &CoordinatorContext,
         job: JobId,
-        (caller, access): (&Caller, ReadAccess),
+        (caller, access, requester): (&Caller, ReadAccess, Option<Requester>),
         (submission, is_rerun): (&Submission, bool),
         replaced: &[Location],
     ) -> Result<PlannedJob, Error> {
@@ -183,6 +190,7 @@ impl Planner {
             is_rerun,
             quota,
             access,
+            requester,
             tables,
             attachments: context.store.location.join(&reference_tables::attachments_key(job)),
             replaced,
@@ -245,7 +253,9 @@ impl Planner {
                 let policy = Policy::load(&*store.objects, &store.location).await?;
                 asker.1 = policy.read_access(&asker.0, host.stores()).await?;
             }
-            self.plan(context, id, (&asker.0, asker.1), (submission, false), &[]).await.map(drop)
+            self.plan(context, id, (&asker.0, asker.1, None), (submission, false), &[])
+                .await
+                .map(drop)
         };
         let outcome = planning.await;
         reference_tables::discard(context, id).await;

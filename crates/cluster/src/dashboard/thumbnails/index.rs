@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use gridshift_runtime::{Host, Sandbox, SandboxCall};
 use gridshift_scheduler::CommittedOutput;
-use gridshift_storage::{Claim, Destination, Location, panics};
+use gridshift_storage::{Claim, Location, panics};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use super::layout::{Thumbnail, ThumbnailLayout, map_axes};
 use crate::{Caller, JobId, coordinator::jobs::history::truncate_fairly};
@@ -27,11 +27,15 @@ pub(crate) struct ThumbnailEntry {
 
 impl ThumbnailEntry {
     /// Reads the thumbnail. `None` if DEST holds another result by now, which may be another user's.
-    /// It blocks, and must be called from a tokio runtime's blocking thread.
-    pub(super) fn read(&self) -> gridshift_formats::Result<Option<Thumbnail>> {
-        let (thumbnail, (_, dest, claim)) = (self.layout.read()?, &*self.origin);
-        let dest = Destination::new(dest.open()?, dest.clone());
-        Ok(Handle::current().block_on(dest.holds_result_of(*claim))?.then_some(thumbnail))
+    pub(super) async fn read(&self, host: &dyn Host, sandbox: &Sandbox) -> Option<Thumbnail> {
+        let (_, dest, claim) = &*self.origin;
+        let thumbnail = if dest.is_confined() {
+            sandbox.run(host, &self.layout).await.ok()??
+        } else {
+            self.layout.execute(host.stores()).await?
+        };
+        let dest = host.stores().destination(dest).ok()?;
+        dest.holds_result_of(*claim).await.ok()?.then_some(thumbnail)
     }
 }
 

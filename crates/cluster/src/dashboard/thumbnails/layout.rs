@@ -5,8 +5,9 @@
 use gridshift_formats::{ResultReader, read_chunks};
 use gridshift_grid::{AxisChunks, Input, Region};
 use gridshift_plan::{AxisRole, PhysicalPlan, ResultPeriod, Stage};
-use gridshift_storage::Location;
-use serde::Serialize;
+use gridshift_runtime::{Rpc, SandboxCall};
+use gridshift_storage::{Location, StoreProvider, panics};
+use serde::{Deserialize, Serialize};
 
 /// The most cells along the longer side of a thumbnail.
 const MAX_SIDE_CELLS: u64 = 120;
@@ -18,8 +19,8 @@ const MAX_CHUNKS: u64 = 2000;
 const MAX_READ_BYTES: u64 = 128 << 20;
 
 /// Evenly spaced cells of a result. Missing ones are NaN, which in JSON is `null`.
-#[derive(Serialize)]
-pub(super) struct Thumbnail {
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Thumbnail {
     /// The number of cells in a row.
     columns: usize,
     /// Row by row. The row with the greatest coordinate comes first, which puts north at the top.
@@ -67,7 +68,7 @@ impl SampledAxis {
 }
 
 /// Where the cells of a [`Thumbnail`] lie in a result. It is small, since many are kept.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ThumbnailLayout {
     array: ResultReader,
     /// The index of the period's first cell in the array.
@@ -77,6 +78,29 @@ pub(crate) struct ThumbnailLayout {
     /// The number of cells along the longer side.
     side_cells: u64,
     is_upside_down: bool,
+}
+
+impl Rpc for ThumbnailLayout {
+    const METHOD: u8 = 27;
+    type Response = Option<Thumbnail>;
+}
+
+/// A token's holder can put any bytes in the place of a chunk, so a subprocess reads their results.
+impl SandboxCall for ThumbnailLayout {
+    fn is_confined(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, _: &dyn StoreProvider) -> Self::Response {
+        let layout = self.clone();
+        let read = panics::spawn_blocking(move || panics::catch(|| layout.read())).await.ok()?;
+        let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
+        read.inspect_err(|error| tracing::debug!(%error, "cannot read a map")).ok()
+    }
+
+    fn may_be_out_of_memory(response: &Self::Response) -> bool {
+        response.is_none()
+    }
 }
 
 impl ThumbnailLayout {
@@ -134,7 +158,7 @@ impl ThumbnailLayout {
     }
 
     /// Reads the cells. It blocks, and must be called from a tokio runtime's blocking thread.
-    pub(super) fn read(&self) -> gridshift_formats::Result<Thumbnail> {
+    fn read(&self) -> gridshift_formats::Result<Thumbnail> {
         let ([rows, columns], grid) = (self.sample(self.side_cells), &self.array.chunks);
         let (source, element_bytes) = (self.array.open()?, self.array.element_bytes());
         let mut index: Vec<_> =

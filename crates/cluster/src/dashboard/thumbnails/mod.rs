@@ -9,12 +9,12 @@ pub(crate) mod layout;
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_storage::{Claim, Location, panics};
+use gridshift_storage::{Claim, Location};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::index::{ThumbnailEntry, ThumbnailIndex};
-use crate::JobId;
+use crate::Node;
 
 /// The memory for thumbnails that have been read.
 const THUMBNAIL_CACHE_BYTES: usize = 4 << 20;
@@ -36,7 +36,7 @@ pub(super) struct ThumbnailCache {
 
 impl ThumbnailCache {
     /// The thumbnail as JSON. `None` if it cannot be read.
-    pub async fn get(self: &Arc<Self>, job: JobId, entry: ThumbnailEntry) -> Option<Bytes> {
+    pub async fn get(self: &Arc<Self>, node: Arc<Node>, entry: ThumbnailEntry) -> Option<Bytes> {
         let key = (entry.origin.clone(), entry.number);
         if let Some(json) = self.lookup(&key) {
             return Some(json);
@@ -46,16 +46,14 @@ impl ThumbnailCache {
             return Some(json);
         }
         sleep_until(next_read.unwrap_or_else(Instant::now)).await;
-        // The thread owns the lock, so a visitor who disconnects cannot start a second one.
+        // The task owns the lock, so a visitor who disconnects cannot start a second one.
         let this = self.clone();
-        let reading = tokio::task::spawn_blocking(move || {
-            let start = Instant::now();
-            let read = panics::catch(|| entry.read());
-            let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
+        let reading = tokio::spawn(async move {
+            let (start, (host, sandbox)) = (Instant::now(), node.host_and_sandbox());
+            let read = entry.read(host, &sandbox).await;
             let pause = THUMBNAIL_PAUSE_FACTOR * start.elapsed();
             *next_read = Some(Instant::now() + pause);
-            let read = read.inspect_err(|error| tracing::debug!(%job, %error, "cannot read a map"));
-            Some(this.insert(key, serde_json::to_vec(&read.ok()??).ok()?))
+            Some(this.insert(key, serde_json::to_vec(&read?).ok()?))
         });
         reading.await.ok()?
     }

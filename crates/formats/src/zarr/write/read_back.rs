@@ -18,7 +18,7 @@ const MAX_UNITS_CHARS: usize = 40;
 
 /// How to read one array of a result. It is made from the plan, and never from the metadata in DEST,
 /// which its user may have rewritten.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct ResultReader {
     /// The array's name.
     pub name: String,

@@ -1,0 +1,123 @@
+//! Keeps a user's job out of other users' private results, in folders that several may write (journal 2750).
+//!
+//! Nodes can read every result, so its permissions do not stop them. The planner opens each store and
+//! each folder of referenced files before any node does, and it does so through [`WithoutPrivateResults`].
+
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use object_store::ObjectStore;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Destination,
+    claim::{ClaimRecord, MAX_CLAIM_BYTES},
+    records::layout,
+};
+use crate::{
+    Error, Location, ObjectReader, Result, StoreId, StoreProvider, acl,
+    fs::{Links, OpenRoot, if_found},
+};
+
+/// The user name of the operator's own jobs. No user may have it.
+pub const OPERATOR: &str = "operator";
+
+/// The holder of a token who has submitted a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Requester {
+    /// The name of the token's user.
+    pub user: String,
+    /// The account that the client says it has. Nothing proves that.
+    pub uid: Option<u32>,
+    /// The folders that the operator lets every user read, with all results in them.
+    pub public: Vec<Location>,
+}
+
+impl Requester {
+    /// Refuses a `location` that is another user's private result, or lies in one. This blocks.
+    pub fn check(&self, location: &Location) -> Result<()> {
+        let is_public = self.public.iter().any(|folder| location.is_within(folder));
+        let Some(path) = location.as_path().filter(|_| !is_public) else { return Ok(()) };
+        let mut result: Location = "/".parse()?;
+        let mut next = OpenRoot::open("/".as_ref(), Links::Refuse);
+        for name in path.iter().skip(1).map(|name| name.to_string_lossy()) {
+            (result, next) = (result.join(&name), next.and_then(|parent| parent.enter(&name)));
+            let folder = match &next {
+                Ok(folder) => folder,
+                // The job cannot get there either.
+                Err(error) if is_dead_end(error) => break,
+                Err(error) => return Err(failed(&result, error)),
+            };
+            match self.owner_if_closed(&result, folder) {
+                Ok(Some(owner)) => return Err(Error::PrivateResult { result, owner }),
+                Err(error) if !is_dead_end(&error) => return Err(failed(&result, &error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The other user whose `result` is in `folder`, unless they have shared it.
+    fn owner_if_closed(&self, result: &Location, folder: &OpenRoot) -> io::Result<Option<String>> {
+        let store = result.clone().confined().open().map_err(io::Error::other)?;
+        let claim = Destination::new(store, result.clone()).claim_record_in(folder)?;
+        let owner = claim.and_then(|claim| claim.user);
+        let Some(owner) = owner.filter(|owner| ![OPERATOR, &self.user].contains(&&**owner)) else {
+            return Ok(None);
+        };
+        Ok((!acl::is_shared_with(&folder.open_folder()?, self.uid)?).then_some(owner))
+    }
+}
+
+fn is_dead_end(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+    matches!(error.kind(), NotFound | NotADirectory | PermissionDenied | InvalidFilename)
+}
+
+fn failed(folder: &Location, error: &io::Error) -> Error {
+    let source = error.to_string().into();
+    Error::store("look at", folder, object_store::Error::Generic { store: "file system", source })
+}
+
+impl Destination {
+    /// The claim in this DEST's open `folder`, if it has one that can be decoded. This blocks.
+    pub(super) fn claim_record_in(&self, folder: &OpenRoot) -> io::Result<Option<ClaimRecord>> {
+        let opened = folder.find(layout::claim().as_ref()).and_then(|claim| claim.open());
+        let Some(file) = if_found(opened)? else { return Ok(None) };
+        let mut bytes = Vec::new();
+        file.take(MAX_CLAIM_BYTES).read_to_end(&mut bytes)?;
+        Ok(self.decode_claim_record(&bytes).ok())
+    }
+}
+
+/// Other stores, apart from the sources that [`Requester::check`] refuses. Opening one waits for its
+/// file system, so this is only for a subprocess.
+pub struct WithoutPrivateResults<'a>(pub &'a dyn StoreProvider, pub &'a Requester);
+
+#[async_trait]
+impl StoreProvider for WithoutPrivateResults<'_> {
+    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>> {
+        self.1.check(location)?;
+        self.0.store(location)
+    }
+
+    fn reader(&self, location: &Location) -> Result<ObjectReader> {
+        self.1.check(location)?;
+        self.0.reader(location)
+    }
+
+    fn destination(&self, location: &Location) -> Result<Destination> {
+        self.0.destination(location)
+    }
+
+    fn store_id(&self, location: &Location) -> Option<StoreId> {
+        self.0.store_id(location)
+    }
+
+    async fn resolve_links(&self, location: &Location) -> Result<Location> {
+        self.0.resolve_links(location).await
+    }
+}
