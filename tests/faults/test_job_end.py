@@ -120,18 +120,21 @@ def resumed_with_old_chunks(s3, new_cluster, source, in_bucket=False):
 
 
 @pytest.mark.parametrize("in_bucket", [False, True])
-def test_the_chunks_that_a_job_takes_over_are_no_older_than_it(s3, new_cluster, source, in_bucket):
-    folder, chunks = resumed_with_old_chunks(s3, new_cluster, source, in_bucket)
-    assert min(chunk.stat().st_mtime for chunk in chunks) > 1
-    gridshift("verify", folder)
-
-
-@pytest.mark.xfail(reason="the chunks keep their names", raises=gs.ResultReplaced)
-def test_a_collection_that_has_listed_its_garbage_spares_a_resumed_job(s3, new_cluster, source):
-    folder, garbage = resumed_with_old_chunks(s3, new_cluster, source)
+def test_a_collection_that_has_listed_its_garbage_spares_a_resumed_job(
+    s3, new_cluster, source, in_bucket
+):
+    folder, garbage = resumed_with_old_chunks(s3, new_cluster, source, in_bucket)
     for chunk in garbage:
-        chunk.unlink(missing_ok=True)
-    gs.open(folder).load()
+        chunk.unlink()
+    assert min(chunk.stat().st_mtime for chunk in files(folder / "chunks")) > 1
+    assert gs.open(folder).t2m.equals(YEARS.max())
+    gridshift("verify", folder)
+    chunks = set(files(folder / "chunks"))
+    assert gridshift("run", source, folder, *MAX)["bytes_read"] == 0
+    assert set(files(folder / "chunks")) == chunks
+    gridshift("verify", folder)
+    gridshift("delete", folder)
+    assert not files(folder)
 
 
 def test_a_job_with_a_damaged_record_leaves_no_update_half_installed(s3, new_cluster, source):

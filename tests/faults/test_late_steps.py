@@ -253,6 +253,13 @@ def test_a_gcs_endpoint_that_cannot_move_an_object_is_named(writable_gcs, source
     assert "objects.move" in run["error"]
 
 
+def uploaded_part(s3, url, gate):
+    """The file that the server reads for the completion that `gate` holds."""
+    upload = re.search(rb"uploadId=([\w-]+)", gate.held[0])[1].decode()
+    (part,) = s3.path(url).parent.glob(f".sgwtmp/multipart/*/{upload}/1")
+    return part
+
+
 @contextlib.contextmanager
 def stalled_completion(s3, url, pool, run, is_doubled=False):
     """The server stalls inside `run`'s first write of a chunk, until the block ends.
@@ -262,9 +269,7 @@ def stalled_completion(s3, url, pool, run, is_doubled=False):
     with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
         running = pool.submit(run, env=gate.node_env())
         gate.wait_for_sender()
-        upload = re.search(rb"uploadId=([\w-]+)", gate.held[0])[1].decode()
-        (part,) = s3.path(url).parent.glob(f".sgwtmp/multipart/*/{upload}/1")
-        with Held(part) as held:
+        with Held(uploaded_part(s3, url, gate)) as held:
             stalled = pool.submit(gate.replay)
             held.wait_for_reader()
             (gate.deliver if is_doubled else gate.lose)()
@@ -290,12 +295,29 @@ def test_an_edit_of_another_programs_store_is_not_undone_under_a_stalled_write(s
     assert xr.open_zarr(s3.path(url), consolidated=False).t2m[:73].equals(weather().t2m[:73] + 3)
 
 
-@pytest.mark.xfail(reason="a marker that stalls has no guard", raises=AssertionError, strict=True)
-def test_a_marker_that_stalls_inside_s3_spares_a_rerun_with_the_same_bytes(s3, source, pool):
+@pytest.mark.parametrize("is_doubled", [False, True])
+def test_a_marker_that_stalls_inside_s3_spares_later_results(s3, source, pool, is_doubled):
     gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
-    with stalled_completion(s3, url, pool, functools.partial(gridshift, "delete", url)):
-        gridshift("run", source, url, *OLD, env=s3.env)
-    assert not (s3.path(url) / "t2m/c/0/0/0").read_bytes().startswith(b"Gridshift is deleting")
+    delete = functools.partial(gridshift, "delete", url)
+    with stalled_completion(s3, url, pool, delete, is_doubled) as stalled:
+        refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
+        assert "earlier bytes of t2m/c/0/0/0" in refused["error"]
+        gridshift("run", source, url, *NEW, "--overwrite", env=s3.env)
+    assert stalled.result() == {412}
+    assert_holds(s3.path(url), NEW)
+
+
+def test_the_marker_of_a_killed_deletion_spares_later_results(s3, source, pool):
+    gridshift("run", source, url := f"{s3.bucket()}/out.zarr", *OLD, env=s3.env)
+    with Gate(s3, completion_of(r"/out\.zarr/t2m/c/0/0/0")) as gate:
+        gate.kill_sender("delete", url)
+        with Held(uploaded_part(s3, url, gate)) as held:
+            stalled = pool.submit(gate.replay)
+            held.wait_for_reader()
+            gridshift("delete", url, env=s3.env)
+            refused = gridshift("run", source, url, *OLD, env=s3.env, status=1)
+        assert stalled.result() == {412}
+    assert "earlier bytes of t2m/c/0/0/0" in refused["error"]
 
 
 @pytest.mark.parametrize("sender", ["a gateway", "the node"])

@@ -288,7 +288,7 @@ def test_a_job_that_may_not_list_uploads_needs_conditional_completions(s3, sourc
 
     run = ("run", source, url := f"{s3.bucket()}/out.zarr", *REQUEST)
     with Proxy(("127.0.0.1", 0), (s3.host, s3.port), inspect) as proxy:
-        env = s3.env_through(proxy.server_address[1])
+        env = s3.env_through(proxy.server_address[1]) | {"GRIDSHIFT_NO_REPEATED_REQUESTS": "1"}
         outcome = gridshift(*run, env=env, status=0 if has_conditions else 2)
     if not has_conditions:
         assert "s3:ListBucketMultipartUploads" in outcome["error"]
@@ -304,18 +304,18 @@ class WithoutConditions(Gate):
         return super()._inspect(node_index, data)
 
 
-@pytest.mark.xfail(reason="a look at the key stands in for the condition", raises=AssertionError)
-def test_a_completion_without_a_condition_replaces_no_file_of_a_user(s3, source, pool):
+@pytest.mark.parametrize("flags", [(), ("--update",), ("--overwrite",)], ids=str)
+def test_no_chunk_is_published_by_a_completion_without_a_condition(s3, source, flags):
     url = f"{s3.bucket()}/out.zarr"
+    if flags:
+        gridshift("run", source, url, "--reduce=min", env=s3.env)
     with WithoutConditions(s3, COMPLETION) as gate:
-        running = pool.submit(
-            gridshift, "run", source, url, *REQUEST, env=gate.node_env(), status=None
-        )
-        gate.wait_for_sender()
-        put(s3, url, CHUNK, b"mine")
-        gate.deliver()
-        running.result()
-    assert (s3.path(url) / CHUNK).read_bytes() == b"mine"
+        refused = gridshift("run", source, url, *REQUEST, *flags, env=gate.node_env(), status=None)
+        assert "could replace another program's file" in refused["error"]
+        assert not gate.held
+        gridshift("run", source, f"{url}.icechunk", *REQUEST, *flags, env=gate.node_env())
+    if flags:
+        assert xr.open_zarr(s3.path(url)).t2m.equals(weather().t2m.min("time"))
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])

@@ -77,6 +77,7 @@ impl CacheRestore<'_> {
             entries.element_hashes(sub_shuffle, &inputs.partly_filled().await).unwrap_or_default();
         let partly_filled = inputs.record_partly_filled(&versions, elements).await;
         Ok(Manifest {
+            renamed_by: None,
             sub_shuffle: sub_shuffle.index,
             label: sub_shuffle.label.clone(),
             job: entries.job(),

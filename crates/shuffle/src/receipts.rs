@@ -150,6 +150,7 @@ impl Sealed {
         let SubShuffle { index, label, .. } = &attempt.task.sub_shuffle;
         let (sub_shuffle, label) = (*index, label.clone());
         Manifest {
+            renamed_by: None,
             sub_shuffle,
             label,
             job: attempt.job,

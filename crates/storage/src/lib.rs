@@ -47,12 +47,12 @@ pub use commit::{
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, UnfinishedUpdate,
     VerifyReport, WriteMode, is_bookkeeping,
 };
-pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles, UpdateBase};
+pub use commit::{ChunkFile, EditBase, Head, Patch, RepositoryFiles, UpdateBase, chunks_digest};
 pub use error::{Error, Fence, Result, is_bucket_full};
 pub use fs::{
     acl::{self, Reader},
     cannot_lock,
-    nfs::check_nfs_options,
+    mounts::{check_nfs_options, has_local_locks},
 };
 pub use location::{Location, key_in, without_secrets};
 pub use multipart::{FilePart, PartHasher, part_bytes};

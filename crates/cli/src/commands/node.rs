@@ -18,6 +18,8 @@ use crate::{
 /// How long a stopping node tries to deregister. It must exit even if the network or the store is
 /// down.
 const DEREGISTER_TIMEOUT: Duration = Duration::from_secs(3);
+/// GCS allows one write a second to an object, and the lease is written eight times in each `--silence`.
+const SILENCE_ON_GCS: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct NodeCommand {
@@ -84,13 +86,28 @@ impl NodeCommand {
     }
 
     fn resolve(&self) -> NodeOptions {
+        let mut given = self.options.clone();
+        if self.cluster.to_string().starts_with("gs://") {
+            given.silence.get_or_insert(SILENCE_ON_GCS);
+        }
         match &self.launch {
-            Some(launch) if launch.is_on_slurm() => {
-                Allocation::of_this_task().resolve(&self.options)
-            }
-            _ => self.options.resolve(1),
+            Some(launch) if launch.is_on_slurm() => Allocation::of_this_task().resolve(&given),
+            _ => given.resolve(1),
         }
     }
+}
+
+#[test]
+fn a_node_on_gcs_writes_the_lease_once_a_second() {
+    let silence = |arguments: &[&str]| {
+        let command = NodeCommand::augment_args(clap::Command::new("node").no_binary_name(true));
+        let node: NodeCommand =
+            clap::FromArgMatches::from_arg_matches(&command.get_matches_from(arguments)).unwrap();
+        node.resolve().peer_timeout.as_secs()
+    };
+    assert_eq!(silence(&["gs://bucket/cluster"]), 8);
+    assert_eq!(silence(&["gs://bucket/cluster", "--silence=20s"]), 20);
+    assert_eq!(silence(&["s3://bucket/cluster"]), 4);
 }
 
 /// Tunes glibc's allocator to return freed memory to the system, because a memory budget limits

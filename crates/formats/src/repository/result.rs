@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use gridshift_storage::{Claim, Error, Manifest, Result, ResultMetadata, Staged};
+use gridshift_storage::{Claim, Error, Result, ResultMetadata, chunks_digest};
 use icechunk_format::{
     ChunkId, ChunkIndices, SnapshotId,
     manifest::ManifestRef,
     snapshot::{ManifestFileInfo, NodeSnapshot},
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Repository,
@@ -43,11 +42,6 @@ pub(super) type ChunksByArray = BTreeMap<String, Chunks>;
 
 /// A manifest that has been written, with the path of its array.
 pub(super) type WrittenManifest = (String, ManifestRef, ManifestFileInfo);
-
-/// A digest of the names of `files`. Those of several lists add up to that of all their files.
-pub(super) fn chunks_digest<'a>(files: impl IntoIterator<Item = &'a Staged>) -> u64 {
-    files.into_iter().map(|file| xxh3_64(&file.chunk_id())).fold(0, u64::wrapping_add)
-}
 
 impl Tree {
     pub fn add(&mut self, written: impl IntoIterator<Item = WrittenManifest>) {
@@ -139,17 +133,8 @@ impl Repository<'_> {
         let of_sub_shuffle = |index| {
             let nodes = &nodes;
             async move {
-                let Manifest { references: files, job, .. } =
-                    self.dest.manifest(claim, index).await?;
-                let (digest, mut arrays) = (chunks_digest(&files), ChunksByArray::new());
-                for file in files {
-                    let id = ChunkId::new(file.chunk_id());
-                    let chunk = Chunk::in_file(id, file.len, file.checksum);
-                    self.add_chunk(&mut arrays, &file.key, chunk)?;
-                }
-                if job != run.job {
-                    self.touch_unnamed(&arrays, nodes, tip).boxed().await?;
-                }
+                let (arrays, digest) =
+                    self.committed_chunks(run, index, nodes, tip).boxed().await?;
                 Ok::<_, Error>((self.write_manifests(arrays, nodes, tip).await?, digest))
             }
         };
@@ -167,19 +152,35 @@ impl Repository<'_> {
         Ok((tree, digest))
     }
 
-    /// Touches the chunks of an earlier job that `tip` does not name. They may be older than the time that a
-    /// running garbage collection was given (journal 2272).
-    async fn touch_unnamed(self, arrays: &ChunksByArray, nodes: &Nodes, tip: &Tip) -> Result<()> {
-        let mut files = Vec::new();
-        for (path, chunks) in arrays {
-            let node = nodes.get(path).ok_or_else(|| self.not_zarr(path))?;
-            for (_, chunks) in full_boxes(chunks.clone()) {
-                if !tip.tree.manifests.contains_key(&manifest_id(&node.id, &chunks)) {
-                    files.extend(chunks.values().filter_map(|chunk| chunk.file(false)));
-                }
+    /// The chunks of the sub-shuffle `index`, and their [`chunks_digest`]. Those of an earlier job are
+    /// [renamed](gridshift_storage::Destination::rename_references) first, unless `tip` names them.
+    async fn committed_chunks(
+        self,
+        run: RunSnapshot<'_>,
+        index: u64,
+        nodes: &Nodes,
+        tip: &Tip,
+    ) -> Result<(ChunksByArray, u64)> {
+        let is_named = |(path, chunks): (&String, &Chunks)| {
+            full_boxes(chunks.clone()).iter().all(|(_, chunks)| {
+                let id = nodes.get(path).map(|node| manifest_id(&node.id, chunks));
+                id.is_some_and(|id| tip.tree.manifests.contains_key(&id))
+            })
+        };
+        for _ in 0..MAX_ATTEMPTS {
+            let (manifest, mut arrays) =
+                (self.dest.manifest(run.claim, index).await?, ChunksByArray::new());
+            for file in &manifest.references {
+                let chunk = Chunk::in_file(ChunkId::new(file.chunk_id()), file.len, file.checksum);
+                self.add_chunk(&mut arrays, &file.key, chunk)?;
             }
+            if manifest.renamed_by.unwrap_or(manifest.job) == run.job || arrays.iter().all(is_named)
+            {
+                return Ok((arrays, chunks_digest(&manifest.references)));
+            }
+            self.dest.rename_references(&manifest, run.job, run.claim).await?;
         }
-        self.files.touch_chunks(&files).await
+        Err(self.refusal("has chunks that other jobs keep renaming"))
     }
 
     /// The nodes that the documents among `objects` describe, and the chunks of their coordinates.

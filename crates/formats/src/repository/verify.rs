@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_storage::{Error, Problem, ProblemKind, Result, Staged, VerifyReport};
+use gridshift_storage::{Error, Problem, ProblemKind, Result, Staged, VerifyReport, chunks_digest};
 use icechunk_format::{
     NodeId, REPO_INFO_FILE_PATH as HEAD,
     manifest::ManifestRef,
@@ -15,7 +15,6 @@ use super::{
     last_run::LastRun,
     node::{have_same_values, manifests_of},
     references::Chunks,
-    result::chunks_digest,
     tip::{Origin, Tip, Tree},
 };
 

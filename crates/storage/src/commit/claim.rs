@@ -211,6 +211,9 @@ impl Destination {
         may_take_over: impl Fn() -> Answer,
     ) -> Result<Claim, E> {
         let id = revision.claim;
+        if resumed {
+            self.check_publishing_is_conditional().await?;
+        }
         if !resumed || self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, resumed, format)).await?;
         }

@@ -69,6 +69,7 @@ impl Destination {
 
     async fn upload_claim(&self, claim: Bytes) -> Result<()> {
         let (client, key) = (&self.client, layout::claim());
+        self.check_publishing_is_conditional().await?;
         let (upload, listed) = join!(client.open_upload(&key, claim), client.open_uploads(&key));
         let Some(upload) = upload? else { return Ok(()) };
         let can_list = listed.is_ok();
@@ -88,8 +89,13 @@ impl Destination {
     /// Passes on the `outcome` of listing or aborting uploads. A job needs no permission for those
     /// where the server honours the condition of a completion.
     async fn unless_revoking_is_needless(&self, outcome: Result<()>) -> Result<()> {
+        let consequence = "two jobs could overwrite each other there\n  Allow \
+                           s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, with which a job \
+                           can prevent that.";
         match outcome {
-            Err(error) if !error.is_transient() => Box::pin(self.probe_completion()).await,
+            Err(error) if !error.is_transient() => {
+                Box::pin(self.probe_completion(consequence)).await
+            }
             outcome => outcome,
         }
     }

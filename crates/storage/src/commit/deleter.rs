@@ -266,8 +266,12 @@ impl Deleter<'_> {
         for batch in targets.chunks(DELETE_BATCH) {
             let kept = match self.right {
                 Right::Bucket(deletes) => {
-                    let guarded =
-                        if self.options.is_forced { &BTreeSet::new() } else { self.guarded };
+                    let none = BTreeSet::new();
+                    let guarded = if self.options.is_forced {
+                        (None, &none)
+                    } else {
+                        (self.id, self.guarded)
+                    };
                     self.dest.remove_objects(deletes, batch, guarded, || self.check_claim()).await?
                 }
                 Right::Trash(trash) if self.check_claim().await? => {

@@ -55,6 +55,7 @@ pub(crate) mod probe;
 mod publish;
 pub(crate) mod records;
 mod removal;
+mod renamed_chunks;
 mod repair;
 mod replace;
 mod repository;
@@ -64,6 +65,7 @@ mod same_contents;
 mod same_request;
 mod share;
 mod slot;
+mod stalled_markers;
 mod tombstone;
 mod update_base;
 mod verify;
@@ -86,6 +88,7 @@ pub use self::{
         manifest::{Costs, Counts, KeptFrom, Manifest, ManifestSummary, ResultFile, Staged},
         versions::{ANSWERS_VERSION, RESULT_FORMAT},
     },
+    renamed_chunks::chunks_digest,
     repository::{ChunkFile, Head, RepositoryFiles},
     revision::WriteMode,
     slot::{Committed, Slot},

@@ -31,8 +31,8 @@ use super::{
 use crate::{Error, Result};
 
 /// How often pending records are looked at again, to let a healthy deleter or publisher finish.
-const SETTLE_POLLS: u32 = 12;
-const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const SETTLE_POLLS: u32 = 12;
+pub(super) const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Destination {
     /// Awaits `delete` under a pending record, which stays if one of its requests `has_failed`.

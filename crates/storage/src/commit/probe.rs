@@ -9,7 +9,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BOOKKEEPING, Destination,
-    client::{listing::ListedChild, place::Move},
+    client::{
+        listing::ListedChild,
+        place::{Move, NO_REPEATS_ADVICE},
+    },
     records::layout,
 };
 use crate::{Error, Location, Result, Upload, error::StoreErrorKind, location::bad, panics};
@@ -47,14 +50,28 @@ impl Destination {
         if was_overwritten? { Ok(true) } else { removed.map(|()| false) }
     }
 
-    /// Refuses the store if an upload that needs a free key replaces an object.
-    pub(super) async fn probe_completion(&self) -> Result<()> {
+    /// Refuses plain Zarr where publishing could replace a file that another program has just written.
+    pub(super) async fn check_publishing_is_conditional(&self) -> Result<()> {
+        if !self.client.records_uploads()
+            || self.repository().is_some()
+            || !self.may_repeat_deletes()
+        {
+            return Ok(());
+        }
+        Box::pin(self.probe_completion(&format!(
+            "a job could replace another program's file there\n  Use a DEST that ends in .icechunk. \
+             {NO_REPEATS_ADVICE} Then let no other program write in DEST while a job does."
+        )))
+        .await
+    }
+
+    /// Refuses the store, for this `consequence`, if an upload that needs a free key replaces an object.
+    pub(super) async fn probe_completion(&self, consequence: &str) -> Result<()> {
         // A deletion of the result may have removed the object before the completion.
         if self.ignores_completion_condition().await? && self.ignores_completion_condition().await?
         {
-            let problem = "its server ignores the condition of a multipart upload, so two jobs could \
-                           overwrite each other there\n  Allow s3:ListBucketMultipartUploads and \
-                           s3:AbortMultipartUpload, with which a job can prevent that.";
+            let problem =
+                format!("its server ignores the condition of a multipart upload, so {consequence}");
             return Err(bad(&self.location().to_string(), problem));
         }
         Ok(())

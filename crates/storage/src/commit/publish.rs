@@ -16,7 +16,7 @@ use super::{
     ownership::{BLANK, Documents, Expected, Found},
     records::layout::{self, Revision, SlotId},
 };
-use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
+use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, fs::UnlessExists};
 
 /// How often a file is moved, if other publishers keep revoking its upload.
 const MAX_MOVES: usize = 8;
@@ -147,6 +147,10 @@ impl Destination {
         });
         let (mut files, mut moves): (Vec<_>, Vec<_>) = first.await?.into_iter().flatten().unzip();
         let (check, mut renamed) = (|| self.check_revision(revision), Vec::new());
+        let mut client = self.client.clone();
+        if client.is_file_system() && matches!(replacing, Replacing::Files(_)) {
+            client.extensions.insert(UnlessExists(layout::next(revision).into()));
+        }
         for _ in 0..MAX_MOVES {
             // A guarded key is never free.
             let replacements = moves.iter().filter(|file| file.mode != PutMode::Create);
@@ -154,7 +158,7 @@ impl Destination {
                 replacements.filter(|file| !file.to.prefix_matches(&layout::bookkeeping()));
             let visible = visible.map(|file| (file.to.as_ref(), file.checksum)).collect();
             Box::pin(self.check_revives_no_write(&visible, None)).await?;
-            let placing = self.client.place_under(Some(revision.claim), &moves, concurrency, check);
+            let placing = client.place_under(Some(revision.claim), &moves, concurrency, check);
             let (placed, mut unplaced) = (Box::pin(placing).await?, Vec::new());
             for ((file, tried), is_placed) in files.into_iter().zip(moves).zip(placed) {
                 if !is_placed {

@@ -31,6 +31,7 @@ use super::{
     ownership::{Expected, Found, Target, new_marker},
     probe::probe_key,
     records::layout,
+    stalled_markers::SentMarker,
 };
 use crate::{
     Error, Result, Upload, UploadKind,
@@ -59,6 +60,8 @@ struct Removal {
     uploads: Vec<String>,
     /// The marker that is to be completed and then deleted, and what it replaces.
     marker: Option<(Upload, PutMode)>,
+    /// The marker's record, if it replaces a file whose version can come again.
+    sent: Option<SentMarker>,
     /// Whether the marker stays.
     is_guarded: bool,
     /// The object that is deleted as it is.
@@ -67,6 +70,16 @@ struct Removal {
     is_outdated: bool,
     /// Whether the key holds a file that stays.
     is_foreign: bool,
+}
+
+/// What has become of a file that was to be removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Gone,
+    /// The key must be looked at again.
+    Unknown,
+    /// The same, and the store may still write the marker.
+    InDoubt,
 }
 
 impl Removal {
@@ -108,21 +121,23 @@ impl Destination {
 
     /// Removes those of `targets` that are the result's, in a bucket, and revokes all uploads to their
     /// keys. It touches only what was there before `has_tombstone` said true, and stops if that says false.
-    /// The `guarded` keys get a new marker. Returns the keys that hold other files.
+    /// The `guarded` keys get a new marker, and under a `claim` so do those whose marker
+    /// [stalls](super::stalled_markers). Returns the keys that hold other files.
     pub(super) async fn remove_objects<F: Future<Output = Result<bool>>>(
         &self,
         deletes: Deletes<'_>,
         targets: &[Target<'_>],
-        guarded: &BTreeSet<Path>,
+        (claim, guarded): (Option<u64>, &BTreeSet<Path>),
         has_tombstone: impl Fn() -> F,
     ) -> Result<Vec<Path>> {
-        let mut kept = BTreeSet::new();
+        let (mut kept, mut stalled) = (BTreeSet::new(), BTreeSet::new());
         // Another deleter opens a marker only while it sees the file. So a key is finished once no
         // upload is listed *after* its file was known to be gone.
         let mut left: Vec<_> = targets.iter().map(|target| (target, false)).collect();
         for _ in 0..MAX_ROUNDS {
             let removals = each(&left, CONCURRENT_COMMIT_REQUESTS, |&(target, was_gone)| {
-                Box::pin(self.plan_removal(deletes, target, guarded.contains(&target.0), was_gone))
+                let is_guarded = guarded.contains(&target.0) || stalled.contains(&target.0);
+                Box::pin(self.plan_removal(deletes, target, is_guarded, was_gone))
             })
             .await?;
             let foreign = left.iter().zip(&removals).filter(|(_, removal)| removal.is_foreign);
@@ -132,6 +147,8 @@ impl Destination {
                 .filter(|((_, was_gone), removal)| !(*was_gone && removal.is_empty()))
                 .map(|((target, _), removal)| (target, removal))
                 .collect();
+            let sent: Vec<_> = due.iter().filter_map(|(_, removal)| removal.sent.clone()).collect();
+            let record = self.record_markers(claim, &sent).await?;
             if due.iter().any(|(_, removal)| !removal.is_empty())
                 && let stop @ (Ok(false) | Err(_)) = has_tombstone().await
             {
@@ -139,13 +156,26 @@ impl Destination {
                     .iter()
                     .filter_map(|(_, removal)| Some(&removal.marker.as_ref()?.0))
                     .collect();
-                self.client.give_up(markers).await;
+                if self.client.forget_uploads(record).await.is_ok() {
+                    self.client.give_up(markers).await;
+                }
                 return stop.map(|_| Vec::new());
             }
-            let gone = each(&due, CONCURRENT_COMMIT_REQUESTS, |((key, _), removal)| {
+            let outcomes = each(&due, CONCURRENT_COMMIT_REQUESTS, |((key, _), removal)| {
                 Box::pin(self.carry_out(deletes, key, removal))
             });
-            left = due.iter().map(|(target, _)| *target).zip(gone.await?).collect();
+            let outcomes: Vec<_> = due.iter().zip(outcomes.await?).collect();
+            if record.is_some() {
+                let doubtful = outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::InDoubt);
+                let doubtful =
+                    doubtful.filter_map(|((_, removal), _)| removal.sent.clone()).collect();
+                stalled.extend(Box::pin(self.guard_stalled(doubtful)).await?);
+                self.client.forget_uploads(record).await?;
+            }
+            left = outcomes
+                .iter()
+                .map(|((target, _), outcome)| (*target, *outcome == Outcome::Gone))
+                .collect();
             // The next result may have its claim at once.
             left.retain(|((key, _), is_gone)| !(*is_gone && *key == layout::claim()));
             if left.is_empty() {
@@ -206,22 +236,43 @@ impl Destination {
             client.give_up([&marker]).await;
             return Ok(outdated);
         }
-        Ok(Removal { uploads, marker: Some((marker, mode)), is_guarded, ..Removal::default() })
+        let marker = (marker, mode);
+        let sent = SentMarker::new(key, &marker).filter(|_| !is_unique);
+        Ok(Removal { uploads, marker: Some(marker), sent, is_guarded, ..Removal::default() })
     }
 
-    /// Returns whether the result's file is known to be gone from `key`.
-    async fn carry_out(&self, deletes: Deletes<'_>, key: &Path, removal: &Removal) -> Result<bool> {
+    async fn carry_out(
+        &self,
+        deletes: Deletes<'_>,
+        key: &Path,
+        removal: &Removal,
+    ) -> Result<Outcome> {
+        let client = &self.client;
         self.client.abort(key, &removal.uploads).await?;
-        let version = match (&removal.marker, &removal.version) {
-            (Some((marker, mode)), _) => self.client.complete(key, marker, mode, 0).await?,
-            (None, Some(version)) => Some(version.clone()),
-            (None, None) => return Ok(!removal.is_outdated),
+        let Some((marker, mode)) = &removal.marker else {
+            let is_gone = match &removal.version {
+                Some(version) => self.delete_version(deletes, key, version).await?,
+                None => !removal.is_outdated,
+            };
+            return Ok(if is_gone { Outcome::Gone } else { Outcome::Unknown });
         };
-        let Some(version) = version else { return Ok(false) };
-        let Some((_, replaced)) = removal.marker.as_ref().filter(|_| removal.is_guarded) else {
-            return self.delete_version(deletes, key, &version).await;
+        let attempts = AtomicUsize::new(0);
+        let complete = || async {
+            attempts.fetch_add(1, SeqCst);
+            if_applied(client.bucket.writes.complete(marker, mode).await)
         };
-        Ok(self.client.describe(key).await?.is_some_and(|(seen, _)| replacing(&seen) != *replaced))
+        let Some(version) = client.retry("publish", key, 0, complete).await? else {
+            // The refusal of a repeat says nothing of the first request.
+            let is_revoked = client.abort_one(key, &marker.id).await.unwrap_or(false);
+            let is_settled = is_revoked || attempts.into_inner() == 1;
+            return Ok(if is_settled { Outcome::Unknown } else { Outcome::InDoubt });
+        };
+        let is_gone = if removal.is_guarded {
+            client.describe(key).await?.is_some_and(|(seen, _)| replacing(&seen) != *mode)
+        } else {
+            self.delete_version(deletes, key, &version).await?
+        };
+        Ok(if is_gone { Outcome::Gone } else { Outcome::InDoubt })
     }
 
     /// Removes delete `markers`. Anyone may do so at any time, since no other object has their versions.

@@ -167,6 +167,7 @@ impl Destination {
         self.check_is_not_closed().await?;
         if old.is_some() {
             Box::pin(self.check_keys_can_be_reused()).await?;
+            self.check_publishing_is_conditional().await?;
         }
         let new = files.iter().map(|(_, file)| (file.key.as_str(), file.checksum)).collect();
         self.check_revives_no_write(&new, old.as_ref().map(|old| old.id)).await?;

@@ -21,9 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     BOOKKEEPING, Claim, Destination, Manifest, MetadataFormat, ResultMetadata, Staged,
     client::{
-        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each,
-        listing::ListedChild,
-        place::{Move, version_of},
+        CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, listing::ListedChild, place::version_of,
     },
     records::{
         layout::{self, Revision, SlotId},
@@ -48,7 +46,7 @@ const SETTINGS: &str = "config.yaml";
 const OUTLINE: &str = "__gridshift/outline/";
 /// The low bits of a chunk's writer are random. The others are the same for all of a slot, so that one
 /// listing of a bucket shows a thousand of its chunks.
-const RANDOM_WRITER_BITS: u32 = 44;
+pub(super) const RANDOM_WRITER_BITS: u32 = 44;
 
 /// The name of a file in a repository's `chunks/`.
 pub type ChunkId = [u8; 12];
@@ -353,31 +351,6 @@ impl RepositoryFiles<'_> {
     /// Durably writes the file `key`, a name that never stands for other contents.
     pub async fn write(self, key: &str, bytes: Bytes) -> Result<()> {
         self.0.client.write(&self.0.final_key(key)?, bytes).await
-    }
-
-    /// Gives those of `chunks` that exist the present time, by which Icechunk's garbage collection spares them.
-    pub async fn touch_chunks(self, chunks: &[ChunkFile]) -> Result<()> {
-        let client = &self.0.client;
-        let touches = each(chunks, CONCURRENT_COMMIT_REQUESTS / 4, |chunk| async move {
-            let key = chunk_key(chunk.id);
-            let name = key.to_string();
-            let touch = move |root: io::Result<OpenRoot>| match root?.touch(&name) {
-                // Another account's job has written the chunk.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
-                touched => if_found(touched),
-            };
-            if client.in_folder("publish", touch).await?.is_some() {
-                return Ok(());
-            }
-            // In a bucket the object is copied onto itself.
-            let Some((seen, _)) = client.describe(&key).await? else { return Ok(()) };
-            let (from, len, checksum) =
-                (key.clone(), seen.size, chunk.checksum.unwrap_or_default());
-            let mode = PutMode::Update(version_of(&seen));
-            let copy = [Move { from, to: key, len, checksum, mode, replaced: None }];
-            Box::pin(client.place(&copy, 1, || async { Ok(()) })).await.map(drop)
-        });
-        touches.await.map(drop)
     }
 
     /// The `chunks` that are lost or damaged.

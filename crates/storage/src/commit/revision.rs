@@ -105,6 +105,7 @@ impl Destination {
                 .await;
         }
         self.check_owner(&record)?;
+        self.check_publishing_is_conditional().await?;
         if self.client.len(&layout::generation(id, 0)).await?.is_none() {
             Box::pin(self.prepare_first_job(id, true, format)).await?;
         }
@@ -221,7 +222,7 @@ impl Destination {
         Err(self.removed(revision, key).await)
     }
 
-    async fn read_record<T: DeserializeOwned>(&self, key: &Path) -> Result<Option<T>> {
+    pub(super) async fn read_record<T: DeserializeOwned>(&self, key: &Path) -> Result<Option<T>> {
         let bytes = self.client.read(key, self.max_record_bytes()).await?;
         bytes.map(|bytes| self.client.decode(key, &bytes)).transpose()
     }

@@ -328,6 +328,9 @@ impl Destination {
         let mut content = self.interpret(slot, limits, &held)?;
         if let SlotContent::Manifest(committed) = &mut content {
             self.date(&slot.record(), &mut committed.identities).await?;
+            if !committed.manifest.references.is_empty() {
+                Box::pin(self.follow_renames(&mut committed.manifest)).await?;
+            }
         }
         Ok(content)
     }

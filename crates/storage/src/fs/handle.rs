@@ -210,6 +210,21 @@ impl PathHandle {
         file.finish(replace)
     }
 
+    /// Like [`Self::write`], with the contents of `source`.
+    pub(super) fn write_from(self, source: &File) -> io::Result<()> {
+        const STEP_BYTES: u64 = 8 << 20;
+        let file = self.begin_file()?;
+        while io::copy(&mut io::Read::take(source, STEP_BYTES), &mut &file.file)? > 0 {
+            crate::watch::pulse();
+        }
+        file.finish(false)
+    }
+
+    /// Gives this file the name of `target` too.
+    pub(super) fn link_as(&self, target: &Self) -> rustix::io::Result<()> {
+        fs::linkat(&self.folder, &self.name, &target.folder, &target.name, AtFlags::empty())
+    }
+
     /// Creates an empty file that can later take this name.
     pub(super) fn begin_file(self) -> io::Result<UnfinishedFile> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | NO_LINKS;

@@ -15,8 +15,7 @@ use futures::{StreamExt, stream::BoxStream};
 use object_store::{
     CopyOptions, Extensions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-    RenameOptions, RenameTargetMode, Result, local::LocalFileSystem, path::Path,
-    prefix::PrefixStore,
+    RenameOptions, Result, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
 use super::{
@@ -199,11 +198,12 @@ impl ObjectStore for LocalFolder {
     }
 
     async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
-        let replace = options.target_mode == RenameTargetMode::Overwrite;
         let (root, source, target) = (self.root.clone(), from.to_string(), to.to_string());
         // A link in DEST may lead into another result.
         self.on_path(from, move |_| {
-            OpenRoot::open(&root, Links::Follow)?.refusing_links().rename(&source, &target, replace)
+            OpenRoot::open(&root, Links::Follow)?
+                .refusing_links()
+                .rename(&source, &target, &options)
         })
         .await
     }

@@ -17,7 +17,7 @@ mod handle;
 pub(crate) mod links;
 mod local;
 mod local_listing;
-pub(crate) mod nfs;
+pub(crate) mod mounts;
 mod root;
 mod trash;
 pub(crate) mod tree;
@@ -44,7 +44,7 @@ pub(crate) use self::{
     confined::{ConfinedFolder, Names},
     handle::{Links, PathHandle},
     local::{CONCURRENT_DELETES, LocalFolder},
-    root::OpenRoot,
+    root::{OpenRoot, UnlessExists},
     trash::{Trash, if_found},
 };
 

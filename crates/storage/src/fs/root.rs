@@ -8,6 +8,7 @@ use std::{
     path::Path,
 };
 
+use object_store::{RenameOptions, RenameTargetMode};
 use rustix::fs::{self, Mode, OFlags};
 
 use super::{PathHandle, acl, handle::Links, is_unfinished};
@@ -15,6 +16,11 @@ use crate::{commit::records::limits::MAX_PASSED_NAMES, key_in};
 
 /// How often a move is tried, because a cleanup may remove the empty folder that it leads to.
 const MOVE_ATTEMPTS: usize = 8;
+
+/// A request extension for a rename: its source counts as gone if the file with this key exists. That is checked
+/// once the source's folder is open, so a rename that is paused finds nothing in a later folder of that name.
+#[derive(Clone, Debug)]
+pub(crate) struct UnlessExists(pub String);
 
 /// The folder that a path named when it was opened.
 #[derive(Debug)]
@@ -55,6 +61,20 @@ impl OpenRoot {
     /// The folder `key` in this one.
     pub fn enter(&self, key: &str) -> io::Result<Self> {
         Ok(Self { folder: self.find(key)?.enter_with(self.links)?, links: self.links })
+    }
+
+    /// Makes `to` a durable copy of the file `from`, with the present time by its server's clock. It is a hard
+    /// link, unless the file is another account's, or the file system has none.
+    pub fn copy_as_new(&self, from: &str, to: &str) -> io::Result<()> {
+        let (source, target) = (self.find(from)?, self.find(to)?);
+        match self.touch(from).and_then(|()| Ok(source.link_as(&target)?)) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) =>
+            {
+                target.write_from(&source.open()?)
+            }
+            linked => linked.and_then(|()| target.sync_name()),
+        }
     }
 
     /// Gives the file `key` the present time, by its server's clock.
@@ -122,7 +142,7 @@ impl OpenRoot {
         let replace = || {
             let (source, target) = (self.find(from)?, self.find(to)?);
             if !source.exchange_with(&target)? {
-                return self.rename(from, to, true).map(|()| true);
+                return self.rename(from, to, &RenameOptions::default()).map(|()| true);
             }
             let mut displaced = Vec::new();
             let read =
@@ -135,9 +155,15 @@ impl OpenRoot {
         Ok(super::if_found(replace())?.unwrap_or(false))
     }
 
-    /// Durably moves the file `from` to `to`. Without `replace`, fails if that is taken.
-    pub fn rename(&self, from: &str, to: &str, replace: bool) -> io::Result<()> {
-        let source = self.find(from)?;
+    /// Durably moves the file `from` to `to`.
+    pub fn rename(&self, from: &str, to: &str, options: &RenameOptions) -> io::Result<()> {
+        let (source, replace) =
+            (self.find(from)?, options.target_mode == RenameTargetMode::Overwrite);
+        if let Some(UnlessExists(fence)) = options.extensions.get()
+            && super::if_found(self.find(fence).and_then(|record| record.metadata()))?.is_some()
+        {
+            return Err(ErrorKind::NotFound.into());
+        }
         for _ in 0..MOVE_ATTEMPTS {
             // Makes no folder for a file that is not there, and publishes no user's link.
             match self.links {

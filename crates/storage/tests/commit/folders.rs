@@ -3,16 +3,18 @@
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use futures::executor::block_on;
-use gridshift_storage::{Location, Reader};
+use gridshift_storage::{Claim, Destination, Error, Location, Reader};
 use object_store::ObjectStoreExt;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::{
-    job::{self, REQUEST},
+    faulty::Fault,
+    job::{self, Documents, REQUEST},
     place::Ground,
 };
 
@@ -96,4 +98,40 @@ async fn no_manifest_names_a_file_that_was_staged_on_another_mount() {
     assert!(dest.commit(claim, manifest).await.is_err(), "the manifest was committed");
     dest.close(claim, &job::Documents).await.unwrap();
     job::run(dest, REQUEST, 2, 2).await.unwrap();
+}
+
+/// An update that has computed everything anew, and published nothing.
+async fn computed_update(dest: &Destination, job: u64) -> Claim {
+    let (metadata, always) = (job::metadata(REQUEST), || async { Ok::<_, Error>(()) });
+    let claim = dest.claim_update(REQUEST, &metadata, job, &Documents, always).await.unwrap();
+    for sub_shuffle in 0..job::SUB_SHUFFLES {
+        job::lead(dest.clone(), claim, sub_shuffle, job).await.unwrap();
+    }
+    claim
+}
+
+#[tokio::test]
+async fn a_publisher_that_sleeps_through_an_update_puts_no_old_chunk_back() {
+    for step in 0.. {
+        let ground = Ground::file_system();
+        let place = ground.place();
+        job::run(place.dest.clone(), REQUEST, 1, 1).await.unwrap();
+        let old = computed_update(&place.dest, 2).await;
+        let (dest, store) = place.with(Fault::Pause(step));
+        let mut publisher = pin!(dest.publish_revision(old, &Documents));
+        tokio::select! {
+            () = store.paused() => {}
+            outcome = &mut publisher => return assert!(outcome.is_ok() && step > 5),
+        }
+        place.dest.publish_revision(old, &Documents).await.unwrap();
+        let new = computed_update(&place.dest, 3).await;
+        place.dest.publish_revision(new, &Documents).await.unwrap();
+        // A write that had hung stages the old files again.
+        job::compute(&place.dest, old, 0, 2).await.unwrap();
+        store.wake();
+        publisher.await.ok();
+        for file in (0..job::FILES).map(|index| job::file(0, index, 3)) {
+            assert!(place.get(&file.key).await == Some(file.bytes), "{} at {step}", file.key);
+        }
+    }
 }

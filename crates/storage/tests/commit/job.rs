@@ -16,7 +16,7 @@ pub const WITHHOLDING_REQUEST: u128 = 3;
 /// The same, with a blank at its root meanwhile.
 pub const READABLE_REQUEST: u128 = 4;
 pub const SUB_SHUFFLES: u64 = 2;
-const FILES: u64 = 2;
+pub const FILES: u64 = 2;
 pub const LIMITS: ManifestLimits = ManifestLimits {
     sub_shuffles: SUB_SHUFFLES,
     max_files: 500,

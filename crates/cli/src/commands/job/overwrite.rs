@@ -221,7 +221,33 @@ fn lock(dest: &Path) -> Result<File> {
         let problem = "is being overwritten by another command".into();
         bail!(Error::Occupied { dest: location_of(dest)?, problem });
     }
+    let machine = rustix::system::uname();
+    if gridshift_storage::has_local_locks(&path)
+        && let Some(other) = other_holder(&path, &file, &machine.nodename().to_string_lossy())?
+    {
+        let problem = format!(
+            "is being overwritten on {other}. If that command has ended, remove {}",
+            path.display()
+        );
+        bail!(Error::Occupied { dest: location_of(dest)?, problem });
+    }
     Ok(file)
+}
+
+/// Adds this `machine` to the lock's `file` at `path`. Returns the machine that has done so first, if it is another.
+fn other_holder(path: &Path, mut file: &File, machine: &str) -> io::Result<Option<String>> {
+    io::Write::write_all(&mut file, format!("{machine}\n").as_bytes())?;
+    file.sync_all()?;
+    Ok(fs::read_to_string(path)?.lines().next().filter(|first| *first != machine).map(String::from))
+}
+
+#[test]
+fn an_overwrite_with_local_locks_keeps_other_machines_out() -> io::Result<()> {
+    let lock = tempfile::NamedTempFile::new()?;
+    for (machine, other) in [("a", None), ("b", Some("a")), ("a", None)] {
+        assert_eq!(other_holder(lock.path(), lock.as_file(), machine)?.as_deref(), other);
+    }
+    Ok(())
 }
 
 /// Creates `folder` and those above it, so that they survive a power loss.

@@ -11,7 +11,7 @@ use object_store::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::completions::MAX_COMPLETION_TIME;
+pub(crate) use self::completions::{MAX_COMPLETION_TIME, RecordedUpload};
 use super::{
     DestClient, each, found, if_applied,
     multipart::{part_len, ranges},
@@ -168,7 +168,7 @@ impl DestClient {
             PutMode::Create => RenameTargetMode::Create,
             PutMode::Overwrite | PutMode::Update(_) => RenameTargetMode::Overwrite,
         };
-        let options = || RenameOptions { target_mode, ..RenameOptions::default() };
+        let options = || RenameOptions { target_mode, extensions: self.extensions.clone() };
         let rename = || async { if_applied(self.store.rename_opts(from, to, options()).await) };
         Ok(self.retry("publish", to, *len, rename).await?.is_some())
     }
@@ -359,7 +359,7 @@ impl DestClient {
     }
 
     /// Aborts the upload `id` to `key`, and returns whether it was open.
-    pub(super) async fn abort_one(&self, key: &Path, id: &str) -> Result<bool> {
+    pub async fn abort_one(&self, key: &Path, id: &str) -> Result<bool> {
         let full_key = &self.bucket.key(key);
         let abort = || async { found(self.bucket.writes.abort(full_key, id).await) };
         Ok(self.retry("abort an upload to", key, 0, abort).await?.is_some())

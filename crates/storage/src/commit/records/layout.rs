@@ -51,8 +51,9 @@ pub(crate) const TRASH_PREFIX: &str = "trash-";
 /// Whether `key`, a file or a folder of DEST, has a name that the commit protocol gives.
 pub fn is_bookkeeping(key: &std::path::Path) -> bool {
     const WORDS: &str = "checked checkpoints checksums claim closed contents copy create delete edit earlier \
-                         generations guard index intent json kept new next outline pending probe \
-                         published repeated revisions slots staged staging trash update upload withheld zarr";
+                         generations guard index intent json kept markers new next outline pending probe \
+                         published renamed repeated revisions slots staged staging trash update upload \
+                         withheld zarr";
     let is_own = |word: &str| {
         u64::from_str_radix(word, 16).is_ok() || WORDS.split(' ').any(|own| own == word)
     };

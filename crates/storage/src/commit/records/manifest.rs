@@ -18,6 +18,9 @@ pub struct Manifest {
     pub label: String,
     /// The job that computed the sub-shuffle.
     pub job: u64,
+    /// The job that has last given new names to the [references](Self::references).
+    #[serde(skip)]
+    pub renamed_by: Option<u64>,
     /// A random number by which a leader recognises its own manifest.
     pub write_id: u64,
     /// The sub-shuffle's element counts.

@@ -20,7 +20,7 @@ use futures::{
 use object_store::{
     CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, RenameOptions, RenameTargetMode, Result, path::Path as Key,
+    PutResult, RenameOptions, Result, path::Path as Key,
 };
 
 use self::upload::ConfinedUpload;
@@ -212,9 +212,9 @@ impl ObjectStore for ConfinedFolder {
     }
 
     async fn rename_opts(&self, from: &Key, to: &Key, options: RenameOptions) -> Result<()> {
-        let (to, replace) = (to.to_string(), options.target_mode == RenameTargetMode::Overwrite);
+        let to = to.to_string();
         self.at(from, move |root, from| {
-            OpenRoot::open(root, Links::Refuse)?.rename(from, &to, replace)
+            OpenRoot::open(root, Links::Refuse)?.rename(from, &to, &options)
         })
         .await
     }

@@ -33,9 +33,9 @@ const MAX_RECORD_BYTES: u64 = 1 << 20;
 /// The key in DEST and the id of an upload, and the checksum of the file that it [replaces](Move::replaced).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordedUpload(
-    String,
-    String,
-    #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>,
+    pub String,
+    pub String,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub Option<u64>,
 );
 
 /// The uploads of one batch, each with its parsed key.
@@ -70,7 +70,7 @@ impl DestClient {
     }
 
     /// Removes the `record` of a batch, if it has one.
-    pub(super) async fn forget_uploads(&self, record: Option<Path>) -> Result<()> {
+    pub async fn forget_uploads(&self, record: Option<Path>) -> Result<()> {
         self.remove(&layout::bookkeeping(), record.into_iter().collect()).await
     }
 

@@ -1,0 +1,106 @@
+//! Noticing a [marker](super::removal) that S3 has begun to write, and has not (journal 2851).
+//!
+//! The marker replaces a file by its `ETag`, which a later file with the same bytes has too. So a deleter records
+//! its markers before it completes them. One whose upload has ended, and whose file is still there, is stalling,
+//! and its key is [guarded](super::guard).
+
+use std::collections::BTreeSet;
+
+use object_store::{ObjectMeta, PutMode, path::Path};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Destination,
+    client::{CONCURRENT_COMMIT_REQUESTS, DELETE_BATCH, each, place::RecordedUpload},
+    pending::{SETTLE_POLL_INTERVAL, SETTLE_POLLS},
+    records::{envelope, layout},
+};
+use crate::{Result, Upload};
+
+/// The largest record that is read. It has room for a batch of deletes with the longest keys.
+const MAX_RECORD_BYTES: u64 = 2 << 20;
+
+/// The upload of a marker, and the file that it is to replace.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SentMarker {
+    key: String,
+    upload: String,
+    e_tag: String,
+}
+
+impl SentMarker {
+    /// `None` if no later result could have the file that the marker replaces.
+    pub fn new(key: &Path, (upload, mode): &(Upload, PutMode)) -> Option<Self> {
+        let PutMode::Update(version) = mode else { return None };
+        let marker =
+            Self { key: key.to_string(), upload: upload.id.clone(), e_tag: version.e_tag.clone()? };
+        (!key.prefix_matches(&layout::bookkeeping())).then_some(marker)
+    }
+}
+
+fn records_of(claim: u64) -> Path {
+    layout::home(claim).join("markers")
+}
+
+impl Destination {
+    /// Records that `markers` may be completed under `claim`. Returns the record's key, if there are any.
+    pub(super) async fn record_markers(
+        &self,
+        claim: Option<u64>,
+        markers: &[SentMarker],
+    ) -> Result<Option<Path>> {
+        let Some(claim) = claim.filter(|_| !markers.is_empty() && self.client.records_uploads())
+        else {
+            return Ok(None);
+        };
+        let record = records_of(claim).join(format!("{:016x}", rand::random::<u64>()));
+        self.client.write(&record, envelope::encode(&markers)).await.map(|()| Some(record))
+    }
+
+    /// Guards the keys of the markers that killed deleters under `claim` have left stalling.
+    pub(super) async fn settle_markers(&self, claim: u64) -> Result<()> {
+        if !self.client.records_uploads() {
+            return Ok(());
+        }
+        for record in self.client.first_keys(&records_of(claim), DELETE_BATCH, |_| true).await? {
+            let bytes = self.client.read(&record, MAX_RECORD_BYTES).await?.unwrap_or_default();
+            self.guard_stalled(envelope::decode(&bytes).unwrap_or_default()).await?;
+            self.client.forget_uploads(Some(record)).await?;
+        }
+        Ok(())
+    }
+
+    /// Guards and returns the keys of those `markers` that keep stalling for a few seconds.
+    pub(super) async fn guard_stalled(&self, markers: Vec<SentMarker>) -> Result<BTreeSet<Path>> {
+        let guards = each(&markers, CONCURRENT_COMMIT_REQUESTS, |marker| async move {
+            let key = self.final_key(&marker.key)?;
+            for _ in 1..SETTLE_POLLS {
+                if self.awaiting(&key, marker).await?.is_none() {
+                    return Ok(None);
+                }
+                tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
+            }
+            let Some(seen) = self.awaiting(&key, marker).await? else { return Ok(None) };
+            let Some(checksum) = self.client.checksum_of_version(&key, &seen).await? else {
+                return Ok(None);
+            };
+            let upload = RecordedUpload(marker.key.clone(), marker.upload.clone(), Some(checksum));
+            Ok(Some((key, upload)))
+        });
+        let (keys, uploads): (BTreeSet<_>, Vec<_>) = guards.await?.into_iter().flatten().unzip();
+        if !uploads.is_empty() {
+            let guard = layout::guards().join(format!("{:016x}", rand::random::<u64>()));
+            self.client.write(&guard, envelope::encode(&uploads)).await?;
+        }
+        Ok(keys)
+    }
+
+    /// The file at `key` that `marker` is to replace, if it has outlasted the marker's upload.
+    async fn awaiting(&self, key: &Path, marker: &SentMarker) -> Result<Option<ObjectMeta>> {
+        if self.client.open_uploads(key).await?.contains(&marker.upload) {
+            return Ok(None);
+        }
+        let seen = self.client.describe(key).await?.map(|(seen, _)| seen);
+        Ok(seen.filter(|seen| seen.e_tag.as_ref() == Some(&marker.e_tag)))
+    }
+}
