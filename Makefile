@@ -158,8 +158,9 @@ FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
 FUZZ_FLAGS ?= -entropic=0 -detect_leaks=0 -print_funcs=0 -print_final_stats=1
 FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
 	formats/codec::grib::fuzz::fields formats/virtual_zarr::fuzz::tables \
-	$(addprefix formats/fuzz::planning::,netcdf_classic netcdf_hdf5 grib kerchunk_json kerchunk_parquet icechunk_repository plans expressions times) \
+	$(addprefix formats/fuzz::planning::,netcdf_classic netcdf_hdf5 grib kerchunk_json kerchunk_parquet icechunk_repository zipped globs plans expressions times) \
 	formats/references::fuzz::chunk_indexes formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
+	formats/zarr::write::fuzz::revisions formats/repository::fuzz::records shuffle/owner::tile_call::fuzz::responses \
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
 	$(addprefix cluster/protocol::fuzz::,requests options control_messages manifests)

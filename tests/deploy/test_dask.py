@@ -99,6 +99,23 @@ def test_only_the_result_outlives_dask(years, tmp_path, processes):
     years.check()
 
 
+def test_an_up_that_fails_or_is_refused_leaves_the_running_cluster(client, years, tmp_path):
+    up(client, folder := tmp_path / "cluster", "--threads=1")
+    (tmp_path / "file").touch()
+
+    up(client, folder, f"--scratch={tmp_path}/file/scratch", status=1)
+    assert str(folder) in up(client, tmp_path / "other", status=2)["error"]
+
+    assert [node["threads"] for node in gridshift("status", folder)["nodes"]] == [1, 1]
+    assert folder_for(client, str(years.dest)) == str(folder)
+
+
+def test_workers_on_one_machine_share_its_disk(client, tmp_path):
+    free_before = shutil.disk_usage(tmp_path).free
+    budgets = [node["scratch_bytes"] for node in up(client, tmp_path / "cluster")["nodes"]]
+    assert 0 < sum(budgets) < 1.2 * max(free_before, shutil.disk_usage(tmp_path).free)
+
+
 def test_the_folder_of_the_first_result_may_go(client, years, tmp_path):
     years.in_python().to_zarr(tmp_path / "first" / "p90.zarr", cluster=client)
     (tmp_path / "first").rename(tmp_path / "gone")

@@ -4,10 +4,11 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 
 import pytest
 
-from support import gridshift, tree_hashes, wait_until
+from support import BINARY, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
 from support.faults import Held, pause
@@ -39,7 +40,7 @@ def test_doctor_passes_a_sound_site_and_leaves_nothing(tmp_path, s3, new_cluster
     assert list(found) == ["scratch", "port", "cluster", "nodes", "dest", "source"]
     assert found["nodes"].startswith("2 nodes")
     assert " of t2m " in found["source"]
-    assert not [*dest.iterdir(), *(tmp_path / "scratch").iterdir()]
+    assert not [*dest.iterdir(), *tmp_path.glob("scratch")]
     assert not s3.client().list_objects_v2(Bucket=bucket.removeprefix("s3://"))["KeyCount"]
 
 
@@ -140,6 +141,79 @@ def test_up_on_a_copy_adds_no_node_to_the_original(tmp_path, new_cluster):
     assert "a copy" in gridshift("up", tmp_path / "copy", "--on=manual", status=2)["error"]
     node = nodes.status()["nodes"][0]["id"]
     assert "a copy" in gridshift("drain", tmp_path / "copy", node, status=2)["error"]
+
+
+@pytest.mark.parametrize("command", ["run", "node", "precompute"])
+def test_a_copy_reaches_the_original_by_no_command(tmp_path, new_cluster, command):
+    nodes, source = new_cluster(1), "synth://?years=2019&grid=2x2"
+    copy = shutil.copytree(nodes.location, tmp_path / "copy", ignore=shutil.ignore_patterns("*#*"))
+    words = {
+        "run": (source, tmp_path / "out", *MEAN, f"--cluster={copy}"),
+        "node": (copy, f"--scratch={tmp_path}"),
+        "precompute": (copy, source, *MEAN[:2]),
+    }
+    with subprocess.Popen([BINARY, command, *words[command]], stderr=subprocess.PIPE) as process:
+        wait_until(lambda: process.poll() is not None or nodes.status()["nodes"][1:], "an end")
+        process.kill()
+        assert (b"is a copy" in process.stderr.read(), process.wait()) == (True, 2)
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_another_mount_of_cluster_is_no_copy(tmp_path, new_cluster):
+    (alias := tmp_path / "alias").mkdir()
+    mounted = ("unshare", "-m", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"')
+    run = ("run", "synth://?years=2019&grid=2x2", tmp_path / "out", *MEAN, f"--cluster={alias}")
+    subprocess.run([*mounted, new_cluster(1).location, alias, BINARY, *run], check=True)
+
+
+@pytest.mark.parametrize("way", ["token", "unreadable token file"])
+def test_a_down_that_is_refused_for_its_token_withdraws_no_launch(tmp_path, new_cluster, way):
+    folder = new_cluster(1).location
+    gridshift("up", folder, "--on=manual")
+    env = {"GRIDSHIFT_TOKEN": gridshift("token", "create", folder, "ada")["token"]}
+    options = [] if way == "token" else [f"--token-file={tmp_path}/absent"]
+    gridshift("down", folder, *options, env=env, status=2)
+    assert len(os.listdir(folder / "launches")) == 1
+
+
+def test_down_fails_while_the_only_node_is_stalled(new_cluster):
+    nodes = new_cluster(1)
+    (node,) = nodes.nodes
+    pause(node.pid)
+    assert "when it wakes" in gridshift("down", nodes.location, status=1)["error"]
+    node.kill()
+    node.wait()
+    assert gridshift("down", nodes.location)["nodes_stopped"] == 0
+
+
+def test_another_clusters_token_in_the_environment_shuts_nobody_out_of_their_own(
+    tmp_path, new_cluster
+):
+    own = new_cluster(1).location
+    env = {"GRIDSHIFT_TOKEN": gridshift("token", "create", tmp_path / "other", "ada")["token"]}
+    assert gridshift("status", own, env=env)["nodes"]
+    gridshift("token", "create", own, "bo")
+    gridshift("token", "revoke", own, "bo")
+    gridshift("status", own, env=env, status=2)
+
+
+def test_doctor_removes_the_folders_that_it_has_made(tmp_path):
+    (tmp_path / "old").mkdir()
+    places = {"cluster": "new/cluster", "dest": "old/new/results", "scratch": "new/scratch"}
+    options = (f"--{name}={tmp_path / path}" for name, path in places.items())
+    gridshift("doctor", *options, "--scratch-budget=16MiB")
+    assert list(tmp_path.rglob("*")) == [tmp_path / "old"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.parametrize("value", [0, 1])
+def test_doctor_tells_of_unprotected_hard_links(tmp_path, value):
+    (setting := tmp_path / "setting").write_text(f"{value}\n")
+    script = 'mount --bind "$0" /proc/sys/fs/protected_hardlinks && exec "$@"'
+    doctor = (BINARY, "doctor", f"--dest={tmp_path}", "--scratch-budget=16MiB")
+    report = subprocess.check_output(["unshare", "-m", "sh", "-c", script, setting, *doctor])
+    assert (b"protected_hardlinks=0" in report) == (value == 0)
 
 
 def test_the_last_node_is_drained_under_a_long_silence(new_cluster):

@@ -81,6 +81,28 @@ def test_nodes_leave_by_themselves_before_the_time_limit(slurm, folder):
     )
 
 
+def test_a_queued_launch_does_not_take_anothers_nodes_for_its_own(slurm, folder):
+    slurm.ask("salloc", "--no-shell", "--nodes=3", "--exclusive")
+    (obstacle,) = slurm.jobs()
+    command = [BINARY, "up", folder, "--on=slurm", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as queued:
+        wait_until(lambda: "PENDING" in slurm.jobs("%T"), "the job to be queued")
+        gridshift("up", folder, "--memory=64MiB")
+        with pytest.raises(subprocess.TimeoutExpired):
+            queued.wait(3)
+        slurm.ask("scancel", obstacle)
+        assert len(json.loads(queued.communicate()[0])["nodes"]) == 2
+
+
+def test_a_long_prolog_cancels_no_launch(slurm, folder):
+    (prolog := slurm.home / "prolog").write_text("#!/bin/sh\n/bin/sleep 45\n")
+    prolog.chmod(0o755)
+    with (slurm.home / "slurm.conf").open("a") as configuration:
+        configuration.write(f"Prolog={prolog}\n")
+    slurm.ask("scontrol", "reconfigure")
+    assert len(up(folder)["nodes"]) == 1
+
+
 def test_a_cluster_on_s3(slurm, years, tmp_path, monkeypatch):
     with S3Server(tmp_path) as s3:  # A server of its own, on Slurm's network.
         for name, value in (s3.env | {"XDG_STATE_HOME": str(tmp_path / "state")}).items():

@@ -1,10 +1,12 @@
 """What a user commits to their own repository stops no node, and stays within its memory."""
 
+import asyncio
 import functools
 
 import icechunk
 import pytest
 import zarr
+from zarr.core.buffer.cpu import Buffer
 
 from support.multi_user import MEAN, MultiUserCluster
 
@@ -39,3 +41,21 @@ def test_an_update_takes_a_commit_or_refuses_it(new_cluster, tmp_path, place, va
     assert refusal is None or refusal in outcome["error"]
     shared.run("bo", shared.era, shared.bo / "out.zarr")
     assert shared.cluster.nodes[0].poll() is None
+
+
+def test_an_update_refuses_a_commit_of_very_many_groups(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    shared.run("ada", shared.era, dest := shared.ada / "out.icechunk")
+    repository = icechunk.Repository.open(icechunk.local_filesystem_storage(str(dest)))
+    session = repository.writable_session("main")
+    group = Buffer.from_bytes(b'{"zarr_format":3,"node_type":"group"}')
+
+    async def add_groups():
+        for number in range(70_000):
+            await session.store.set(f"{number}/zarr.json", group)
+
+    asyncio.run(add_groups())
+    session.commit("Groups")
+
+    outcome = shared.run("ada", shared.era, dest, *MEAN, "--update", status=2)
+    assert "too many groups" in outcome["error"]

@@ -1,7 +1,10 @@
 """Limits on what a token's holder, or a process on a node's machine, can make a node do."""
 
+import base64
 import contextlib
+import json
 import tempfile
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -31,6 +34,25 @@ def test_calls_with_a_token_stay_within_a_small_nodes_budget(new_cluster, tmp_pa
                 channel.link.sendall(channel.http.data_to_send())
         shared.run("bo", shared.era, shared.bo / "out")
         assert resident_bytes(pid, "VmHWM") - idle_bytes < 40 << 20
+
+
+def test_parsing_a_users_request_stays_within_a_small_nodes_budget(new_cluster, tmp_path):
+    shared = MultiUserCluster(new_cluster(1, "--memory=40MiB"), tmp_path)
+    idle_bytes = resident_bytes(pid := shared.coordinator()["pid"], "VmHWM")
+    zero = {"dtype": "float64", "data": base64.b64encode(zlib.compress(bytes(8))).decode()}
+    zero["attributes"] = {"note": [{"": 0}] * 140_000}
+    operators = [
+        {"op": "scan", "variables": ["t2m"]},
+        {"op": "literal", "dims": [], "shape": [], "values": {"numbers": zero}},
+        {"op": "map", "inputs": [0, 1], "expr": [{"input": 0}]},
+        {"op": "write", "outputs": [{"input": 2}]},
+    ]
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"version": 3, "operators": operators}))
+
+    refusal = shared.run("ada", shared.era, shared.ada / "out", f"--plan={plan}", status=2)
+
+    assert "--memory" in refusal["error"]
+    assert resident_bytes(pid, "VmHWM") - idle_bytes < 40 << 20
 
 
 def test_a_users_clients_are_all_served_while_another_user_fills_a_small_node(

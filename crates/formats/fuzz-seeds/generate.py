@@ -9,6 +9,7 @@ import json
 import re
 import shutil
 import tempfile
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -125,6 +126,18 @@ def icechunk_repository(home: Path) -> Iterator[None]:
         yield
 
 
+def zipped(home: Path) -> Iterator[None]:
+    with tempfile.TemporaryDirectory() as folder:
+        store = write(DATA, Path(folder, "store"), {"time": 2}, compressors=None)
+        (netcdf := Path(folder, "netcdf")).mkdir()
+        next(netcdf_classic(netcdf))
+        for members in [store, netcdf]:
+            with zipfile.ZipFile(home / "a.zip", "w") as archive:
+                for file in sorted(members.rglob("*")):
+                    archive.write(file, file.relative_to(members))
+            yield
+
+
 def plans() -> list[str]:
     """Plans with every operator."""
     t2m = gridshift.source("synth://?years=2019..2020&grid=4x6")["t2m"]
@@ -163,7 +176,7 @@ if __name__ == "__main__":
     icechunk.set_logs_filter("error")
     seeds = Path(__file__).parent
     writers = [netcdf_classic, netcdf_hdf5, grib, kerchunk_json, kerchunk_parquet]
-    for writer in [*writers, icechunk_repository]:
+    for writer in [*writers, icechunk_repository, zipped]:
         with tempfile.TemporaryDirectory() as folder:
             for number, _ in enumerate(writer(Path(folder))):
                 (seeds / f"{writer.__name__}-{number}").write_bytes(pack(Path(folder)))

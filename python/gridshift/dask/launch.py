@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import posixpath
+import socket
 import sys
 import time
+from collections import Counter
 from typing import Any
 
 import dask
@@ -20,6 +22,7 @@ from gridshift.locations import Location, absolute
 # The name under which the scheduler keeps the CLUSTER folder, so that all its clients use the same
 # nodes. It is a published dataset, which survives `client.restart()` as the plugin does.
 _FOLDER = "gridshift-cluster"
+_HIDDEN_PREFIX = ".gridshift-"
 _JOIN_TIMEOUT_S = 20
 _CREDENTIALS_ADVICE = "\n  The workers need GRIDSHIFT_STORES, AWS_*, GOOGLE_* or AZURE_* too."
 
@@ -44,15 +47,42 @@ def up(client: Client, cluster: Location, *, workers: int = 1, **node_options: o
     folder = absolute(cluster)
     _wait_for_workers(client, workers)
     _require_package(client)
+    running = running_folder(client)
+    if running is not None:
+        _require_replaceable(running, folder)
+    earlier = next(iter(_node_states(client).values()), None)
     launch = engine.call("up", folder, "--on=manual", *engine.flags(node_options))
     try:
-        client.register_plugin(NodePlugin(launch["command"][1:]))
-        _wait_for_nodes(client, folder)
+        _start_nodes(client, folder, launch["command"][1:])
     except BaseException:
         _remove_plugin(client)
+        if running is not None and earlier is not None:
+            with contextlib.suppress(GridshiftError):
+                _start_nodes(client, running, earlier.arguments)
         raise
-    client.publish_dataset(folder, name=_FOLDER, override=True)
     return folder
+
+
+def _require_replaceable(running: str, folder: str) -> None:
+    """Refuses to stop another CLUSTER's nodes, unless they were started unasked, and are idle."""
+    if posixpath.realpath(running) == posixpath.realpath(folder):
+        return
+    if posixpath.basename(running).startswith(_HIDDEN_PREFIX):
+        jobs = engine.call("status", running)["jobs"]
+        if all(job["state"] in ("committed", "failed", "cancelled") for job in jobs):
+            return
+    raise RequestRefused(
+        f"the workers already run the nodes of {running}\n"
+        "  Use that CLUSTER, or stop it first with `gridshift down`."
+    )
+
+
+def _start_nodes(client: Client, folder: str, arguments: list[str]) -> None:
+    """Replaces any nodes that the workers have."""
+    hosts = client.run(lambda: socket.gethostname(), on_error="ignore")
+    client.register_plugin(NodePlugin(arguments, Counter(hosts.values())))
+    _wait_for_nodes(client, folder)
+    client.publish_dataset(folder, name=_FOLDER, override=True)
 
 
 def down(client: Client) -> None:
@@ -79,7 +109,7 @@ def folder_for(client: Client, dest: str) -> str:
         folder: str | None = client.get_dataset(_FOLDER, default=None)
         if chosen := dask.config.get("gridshift.cluster", None):
             return up(client, folder or chosen)
-        name = f".gridshift-{client.scheduler_info()['id']}"
+        name = f"{_HIDDEN_PREFIX}{client.scheduler_info()['id']}"
         if folder is not None and posixpath.basename(folder) != name:
             return up(client, folder)
         # An earlier folder is used again, since it may hold unfinished jobs. But it lay beside a

@@ -9,7 +9,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from distributed import Worker, WorkerPlugin
@@ -41,23 +41,31 @@ class NodeState:
     """None while no node runs."""
     error: str | None
     """Why its last node ended, if one has."""
+    arguments: list[str]
+    """Those of the plugin."""
 
 
 class NodePlugin(WorkerPlugin):
-    """Runs `gridshift` with `arguments`, and with the worker's budgets where those name none."""
+    """Runs `gridshift` with `arguments`, and with the worker's budgets where those name none.
+
+    Nodes share a disk with as many others as `workers_by_host` says, or on a new host the most.
+    """
 
     name = NAME
 
-    def __init__(self, arguments: Sequence[str]) -> None:
+    def __init__(self, arguments: Sequence[str], workers_by_host: Mapping[str, int]) -> None:
+        self._workers_by_host = dict(workers_by_host)
         self._arguments = list(arguments)
         self._supervisor: asyncio.Task[None] | None = None
         self._pid: int | None = None
         self._error: str | None = None
 
     async def setup(self, worker: Worker) -> None:
+        counts = self._workers_by_host
+        sharers = counts.get(socket.gethostname(), max(counts.values(), default=1))
         options = {
             name: value
-            for name, value in _options_of(worker).items()
+            for name, value in (_options_of(worker) | {"scratch-sharers": sharers}).items()
             if f"--{name}" not in self._arguments
         }
         command = [engine.binary(), *self._arguments, *engine.flags(options), "--exit-with-stdin"]
@@ -69,7 +77,7 @@ class NodePlugin(WorkerPlugin):
             await asyncio.wait([self._supervisor])
 
     def state(self) -> NodeState:
-        return NodeState(socket.gethostname(), self._pid, self._error)
+        return NodeState(socket.gethostname(), self._pid, self._error, self._arguments)
 
     async def _supervise(self, command: list[str]) -> None:
         pause_s = 0.1

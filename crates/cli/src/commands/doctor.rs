@@ -1,7 +1,9 @@
 //! `gridshift doctor`: checks a site before its first job, from the machine that it runs on.
 
 use std::{
+    collections::BTreeSet,
     io::Write,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -83,6 +85,9 @@ impl Check {
 impl DoctorCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let node = self.node.resolve(1);
+        let tried = self.cluster.iter().chain(&self.dest).filter_map(Location::as_path);
+        let tried: Vec<_> = tried.map(PathBuf::from).chain([node.scratch_dir.clone()]).collect();
+        let absent = timeout(CONNECT_TIMEOUT, spawn_blocking(move || absent_folders(&tried))).await;
         let mut checks = vec![
             Check::of("scratch", scratch(node.clone())).await,
             Check::of("port", port(&node)).await,
@@ -97,6 +102,15 @@ impl DoctorCommand {
         if let Some(location) = &self.source {
             checks.push(Check::of("source", source(location, &node, output)).await);
         }
+        if let Ok(Ok(absent)) = absent {
+            // A folder in which anybody has put anything meanwhile stays.
+            let remove = move || {
+                for folder in absent.iter().rev() {
+                    std::fs::remove_dir(folder).ok();
+                }
+            };
+            timeout(CHECK_TIMEOUT, spawn_blocking(remove)).await.ok();
+        }
         let passed = checks.iter().all(|check| check.passed);
         let row = |Check { name, passed, finding }: &Check| {
             let verdict = if *passed { "ok" } else { "FAILED" };
@@ -106,6 +120,12 @@ impl DoctorCommand {
             .answer(&json!({ "passed": passed, "checks": checks }), table(checks.iter().map(row)));
         Ok(if passed { ExitState::Done } else { ExitState::Failed })
     }
+}
+
+/// The folders that would be made on the way to `paths`, each before those in it.
+fn absent_folders(paths: &[PathBuf]) -> BTreeSet<PathBuf> {
+    let all = paths.iter().flat_map(|path| path.ancestors());
+    all.filter(|folder| folder.try_exists().is_ok_and(|exists| !exists)).map(Into::into).collect()
 }
 
 fn rate(bytes: u64, since: Instant) -> String {
@@ -185,7 +205,7 @@ async fn store(location: &Location) -> Result<String> {
 
 /// Overwriting and NetCDF results lock a file beside DEST.
 async fn destination(location: &Location) -> Result<String> {
-    let finding = store(location).await?;
+    let mut finding = store(location).await?;
     if let Some(path) = location.as_path().map(ToOwned::to_owned) {
         let lock = move || {
             let folder = path.ancestors().find(|folder| folder.exists()).unwrap_or(&path);
@@ -193,6 +213,10 @@ async fn destination(location: &Location) -> Result<String> {
         };
         let failure = || format!("--overwrite and NetCDF results would fail in {location}");
         spawn_blocking(lock).await?.with_context(failure)?;
+        if std::fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|value| value == b"0\n") {
+            finding +=
+                "; with fs.protected_hardlinks=0, a user can make the nodes read any file there";
+        }
     }
     Ok(finding)
 }

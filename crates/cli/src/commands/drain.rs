@@ -8,7 +8,7 @@ use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::{
-    launch::{DEFAULT_STOP_TIMEOUT, refuse_a_copy, require_stopped, wait_until_stopped},
+    launch::{DEFAULT_STOP_TIMEOUT, require_stopped, wait_until_stopped},
     options::ClientArgs,
     output::{ExitState, Output, UsageError, units::count},
 };
@@ -36,7 +36,7 @@ impl DrainCommand {
                 "the cluster has no node {name}\n  `gridshift status {cluster}` lists the nodes."
             )));
         }
-        refuse_a_copy(&cluster).await?;
+        client.refuse_a_copy().await?;
         let stops = nodes.iter().map(|node| (node, wait_until_stopped(node))).collect();
         let confirmed = try_join_all(nodes.iter().map(|node| client.drain(node))).await?;
         let limit =

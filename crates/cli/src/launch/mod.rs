@@ -9,12 +9,13 @@ mod record;
 mod slurm;
 mod watch;
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::num::NonZeroUsize;
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use futures::StreamExt;
 use gridshift_cluster::{Client, Error};
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_storage::{Location, OsStores, StoreProvider};
 use serde_json::json;
 use tokio::time::timeout;
@@ -30,9 +31,6 @@ use crate::{
     options::{ClientArgs, NodeArgs},
     output::{ExitState, Output, UsageError, units::count},
 };
-
-/// How long `down` waits for a coordinator to say which folder it runs on. A call gives up sooner.
-const COPY_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct UpCommand {
@@ -73,7 +71,9 @@ impl UpCommand {
             bail!(UsageError("the options for Slurm need --on slurm".into()));
         }
         OsStores.check_writable(&cluster).await?;
-        refuse_a_copy(&cluster).await?;
+        if let Ok(client) = Client::connect(&cluster, None).await {
+            client.refuse_a_copy().await?;
+        }
         let status = match (on, scheduler) {
             (Launcher::Dask, Some(address)) => {
                 dask::up(&cluster, &address, nodes.get(), &node, output).await?
@@ -114,9 +114,18 @@ pub struct DownCommand {
 
 impl DownCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        refuse_a_copy(&self.cluster).await?;
-        // A folder without an identity has no nodes yet, but may have a launch in Slurm's queue.
-        if let Ok(client) = self.client.connect_for_query(&self.cluster).await {
+        let client = match self.client.connect_for_query(&self.cluster).await {
+            // A folder without an identity has no nodes yet, but may have a launch in Slurm's queue.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NoCluster(_))) => None,
+            connected => Some(connected?),
+        };
+        if let Some(client) = &client {
+            if client.has_token() {
+                let problem = "only the operator may shut the cluster down\n  \
+                               Nothing was done. If that is you, leave out the token.";
+                bail!(Error::Refused(Failure::new(FailureKind::AccessDenied, problem)));
+            }
+            client.refuse_a_copy().await?;
             client.check_version().await?;
         }
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
@@ -127,7 +136,7 @@ impl DownCommand {
                 ended.push(launch);
             }
         }
-        let stopped = self.stop_nodes().await;
+        let stopped = self.stop_nodes(client).await;
         for launch in ended.iter().filter(|launch| launch.is_on_slurm()) {
             slurm::cancel(launch).await;
         }
@@ -137,22 +146,28 @@ impl DownCommand {
         Ok(ExitState::Done)
     }
 
-    async fn stop_nodes(&self) -> Result<usize> {
-        let client = match self.client.connect_for_query(&self.cluster).await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::NoCluster(_))) => {
-                if self.client.in_folder(&self.cluster, self.has_lease()).await? {
-                    bail!(
-                        "{} has a lease but no identity, so it was removed while nodes ran\n  \
-                         They cannot be told to stop. End their processes, and remove the folder.",
-                        self.cluster
-                    );
-                }
-                return Ok(0);
+    async fn stop_nodes(&self, client: Option<Client>) -> Result<usize> {
+        let Some(client) = client else {
+            if self.client.in_folder(&self.cluster, self.has_lease()).await? {
+                bail!(
+                    "{} has a lease but no identity, so it was removed while nodes ran\n  \
+                     They cannot be told to stop. End their processes, and remove the folder.",
+                    self.cluster
+                );
             }
-            connected => connected?,
+            return Ok(0);
         };
         if status_if_up(&self.cluster).await.is_none() && client.is_deserted().await? {
-            return Ok(0);
+            if let Some(address) = client.stalled_coordinator().await {
+                bail!(
+                    "the node at {address} does not answer, and would go on when it wakes\n  \
+                     Run this again then, or end its process."
+                );
+            }
+            // It may have woken just now.
+            if status_if_up(&self.cluster).await.is_none() {
+                return Ok(0);
+            }
         }
         let mut nodes = client.status().await?.nodes;
         if nodes.is_empty() {
@@ -182,22 +197,4 @@ impl DownCommand {
             .await
             .is_some_and(|outcome| outcome.is_ok()))
     }
-}
-
-/// A copy of CLUSTER has the original's keys and addresses. Unlike another path to the original,
-/// it has a lease that nobody renews.
-pub async fn refuse_a_copy(cluster: &Location) -> Result<()> {
-    let Ok(Some(status)) = timeout(COPY_CHECK_TIMEOUT, status_if_up(cluster)).await else {
-        return Ok(());
-    };
-    let theirs = OsStores.resolve_links(&status.cluster.parse()?).await?;
-    if theirs != OsStores.resolve_links(cluster).await?
-        && Client::connect(cluster, None).await?.is_deserted().await?
-    {
-        bail!(UsageError(format!(
-            "{cluster} is a copy of {theirs}, on which its nodes run\n  \
-                 Nothing was done. Give that folder instead."
-        )));
-    }
-    Ok(())
 }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, anyhow};
 use clap::Args;
-use gridshift_cluster::Client;
+use gridshift_cluster::{Client, Token, Tokens};
 use gridshift_storage::Location;
 
 use crate::output::UsageError;
@@ -38,9 +38,11 @@ impl ClientArgs {
     }
 
     /// Connects to follow a job. By default it retries for long enough to survive a restart of all
-    /// nodes.
+    /// nodes. It refuses a copy of a running cluster.
     pub async fn connect_for_job(&self, cluster: &Location) -> Result<Client> {
-        self.connect(cluster, DEFAULT_JOB_TIMEOUT).await
+        let client = self.connect(cluster, DEFAULT_JOB_TIMEOUT).await?;
+        Box::pin(client.refuse_a_copy()).await?;
+        Ok(client)
     }
 
     /// Gives the `client` of local nodes the patience for following a job.
@@ -50,8 +52,21 @@ impl ClientArgs {
 
     async fn connect(&self, cluster: &Location, default_patience: Duration) -> Result<Client> {
         let (token, patience) = (self.token()?, self.patience_or(default_patience));
-        let client = within(patience, cluster, Client::connect(cluster, token)).await??;
-        Ok(client.with_patience(patience))
+        let connecting = async {
+            match Box::pin(self.connect_to_own(cluster, token.as_deref())).await {
+                Some(client) => Ok(client),
+                None => Client::connect(cluster, token).await,
+            }
+        };
+        Ok(within(patience, cluster, connecting).await??.with_patience(patience))
+    }
+
+    /// The operator's client, if the environment's `token` is meant for another cluster: this one has
+    /// never had any, and this account can read its keys.
+    async fn connect_to_own(&self, cluster: &Location, token: Option<&str>) -> Option<Client> {
+        token.filter(|_| self.token_file.is_none())?.parse::<Token>().ok()?;
+        let client = Client::connect(cluster, None).await.ok()?;
+        Tokens::of(cluster).ok()?.has_issued_none().await.ok()?.then_some(client)
     }
 
     /// The value of `--patience`, or `default` if it was not given.

@@ -21,6 +21,9 @@ pub struct NodeArgs {
     /// The limit on spill, such as 100GiB [default: its share of 80% of the free space]
     #[arg(long, value_name = "SIZE")]
     pub scratch_budget: Option<ByteSize>,
+    /// How many nodes share the disk under --scratch, if another program starts them
+    #[arg(long, hide = true)]
+    pub scratch_sharers: Option<usize>,
     /// Disk under --scratch for input chunks that are kept between jobs, apart from spill [default:
     /// 0]
     #[arg(long, value_name = "SIZE")]
@@ -63,8 +66,9 @@ impl NodeArgs {
             None => NodeOptions::defaults(nodes),
         };
         let local_cache_bytes = self.local_cache.map_or(0, |size| size.0);
+        let sharers = self.scratch_sharers.unwrap_or(nodes);
         let scratch_bytes = self.scratch_budget.map_or_else(
-            || NodeOptions::default_scratch_bytes(&default.scratch_dir, nodes, local_cache_bytes),
+            || NodeOptions::default_scratch_bytes(&default.scratch_dir, sharers, local_cache_bytes),
             |size| size.0,
         );
         NodeOptions {
@@ -127,6 +131,7 @@ impl From<&NodeOptions> for NodeArgs {
             memory: Some(ByteSize(options.memory_bytes)),
             scratch: Some(options.scratch_dir.clone()),
             scratch_budget: Some(ByteSize(options.scratch_bytes)),
+            scratch_sharers: None,
             local_cache: Some(ByteSize(options.local_cache_bytes)),
             threads: NonZeroUsize::new(options.threads),
             listen: Some(options.listen),

@@ -216,6 +216,12 @@ impl Tokens {
         Ok(fresh)
     }
 
+    /// Whether the cluster has never had a token.
+    pub async fn has_issued_none(&self) -> Result<bool, Error> {
+        let (valid, revoked) = self.read_with_revoked().await?;
+        Ok(valid.is_empty() && revoked.is_empty())
+    }
+
     /// The hashes of the tokens that have been revoked.
     pub(crate) async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
         Ok(self.read_with_revoked().await?.1)

@@ -5,6 +5,7 @@ mod forecast;
 mod offline_cancel;
 mod precompute;
 mod route;
+mod stale_lease;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -129,6 +130,11 @@ impl Client {
             ClientResponse::Accepted(job) => Ok(Submitted { job, submission: id }),
             _ => Err(Error::UnexpectedResponse),
         }
+    }
+
+    /// Whether the client acts for a token's holder, and not for the operator.
+    pub fn has_token(&self) -> bool {
+        self.has_token
     }
 
     /// The account that a token's holder works in.

@@ -24,6 +24,13 @@ pub(super) struct Route {
     is_relay: bool,
 }
 
+impl Route {
+    /// The route to the coordinator at `address`.
+    pub fn direct(address: Arc<str>) -> Self {
+        Self { address, is_relay: false }
+    }
+}
+
 /// What the tries of one call have found out.
 #[derive(Default)]
 pub(super) struct RouteSearch {
@@ -89,7 +96,7 @@ impl Client {
             return Ok(lease.relays.into_iter().map(relay).collect());
         }
         let address = search.unreached.insert(lease).holder.address.clone();
-        Ok(vec![Route { address, is_relay: false }])
+        Ok(vec![Route::direct(address)])
     }
 
     async fn read_lease(&self, watcher: &mut UnusableLeaseWatcher) -> Result<Lease, Error> {

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_scheduler::largest_nodes;
+use gridshift_storage::Location;
 use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ pub(crate) struct Lease {
     /// The holder's `--silence`, which says how long the lease of a live cluster can stay unchanged.
     #[serde(default)]
     pub peer_timeout: Duration,
+    /// The holder's name for CLUSTER, by which a client suspects that it has been given a copy.
+    #[serde(default)]
+    pub cluster: Option<Location>,
     /// The version of the protocol that the holder speaks.
     pub(super) protocol: u32,
     /// The holder's release, for error messages.
@@ -100,6 +104,7 @@ impl Lease {
             handed_over_for: Vec::new(),
             relays: Vec::new(),
             peer_timeout: Duration::ZERO,
+            cluster: None,
             protocol: PROTOCOL_VERSION,
             release: RELEASE.to_owned(),
         }
@@ -122,6 +127,7 @@ impl Lease {
             largest_nodes: largest_nodes(&known.copied().collect::<Vec<_>>()),
             holder_capacity: Some(capacity),
             peer_timeout: timeouts.peer(),
+            cluster: Some(store.location.clone()),
             handed_over_for: held.map(|last| last.handed_over_for.clone()).unwrap_or_default(),
             ..Self::new(last.map_or(1, |last| last.term + 1), me)
         };

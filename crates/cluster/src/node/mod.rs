@@ -65,6 +65,9 @@ pub async fn run_node(
 ) -> Result<(), Error> {
     NodeOptions::check_memory(options.memory_bytes)?;
     let (host, listener) = OsHost::for_node(&cluster, &options).await?;
+    Box::pin(crate::Client::on(host.clone(), &cluster)?.refuse_a_copy())
+        .await
+        .inspect_err(|_| host.remove_scratch())?;
     let info = NodeInfo {
         peer: Peer { id: NodeId(host.random()), address: listener.address().into() },
         host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
@@ -351,6 +354,11 @@ impl Node {
 impl Service for Node {
     async fn handle_call(&self, caller: Caller, token: CallToken, request: Bytes) -> Bytes {
         let coordinator = self.coordinator();
+        if caller != Caller::Operator
+            && let Err(error) = ClientRequest::check_parsed_size(&request, self.worker.capacity())
+        {
+            return ClientRequest::encode_response(&Some(error.into()));
+        }
         if let Ok(Some(request)) = panics::catch(|| ClientRequest::decode_request(&request)) {
             return ClientRequest::encode_response(
                 &async { coordinator?.handle(caller, token, request).await }.await,

@@ -97,6 +97,11 @@ impl NodeOptions {
         if disk.is_memory { bytes.saturating_sub(local_cache_bytes).max(bytes / 4) } else { bytes }
     }
 
+    /// Whether the scratch folder is itself memory, as on a tmpfs.
+    pub fn has_scratch_in_memory(&self) -> bool {
+        ScratchDisk::under(&self.scratch_dir).is_memory
+    }
+
     pub(crate) fn capacity(&self) -> Capacity {
         let Self { memory_bytes, scratch_bytes, threads, .. } = *self;
         Capacity { memory_bytes, scratch_bytes, threads: threads.max(1) as u32 }

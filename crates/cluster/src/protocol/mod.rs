@@ -4,6 +4,7 @@
 mod attempt_pages;
 #[cfg(test)]
 mod fuzz;
+mod parsed_size;
 #[cfg(test)]
 mod schemas;
 pub(crate) mod versions;

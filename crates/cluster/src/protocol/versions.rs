@@ -14,8 +14,8 @@ pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Covers the rest of `jobs/JOB`. A job of another version is fenced, and fails.
 pub(crate) const JOB_FORMAT: u32 = 12;
 
-/// Covers `lease/TERM`. Format 5 is still read, to name the release that holds it.
-pub(crate) const LEASE_FORMAT: u32 = 6;
+/// Covers `lease/TERM`. Formats from 5 on are still read, to name the release that holds it.
+pub(crate) const LEASE_FORMAT: u32 = 7;
 
 /// Covers `claims/JOB` and `unfenced/JOB`. Older formats are still read, to fence their jobs.
 pub(crate) const CLAIM_FORMAT: u32 = 2;

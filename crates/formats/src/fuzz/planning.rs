@@ -113,7 +113,19 @@ macro_rules! source_targets {
 }
 
 source_targets!(netcdf_classic: "*.nc", netcdf_hdf5: "a.nc", grib: "a.grib", kerchunk_json: "refs");
-source_targets!(kerchunk_parquet: "", icechunk_repository: "");
+source_targets!(kerchunk_parquet: "", icechunk_repository: "", zipped: "a.zip");
+
+/// The input is the name of a source, among two NetCDF files.
+#[test]
+fn globs() {
+    let (runtime, files) = (AssertUnwindSafe(runtime()), seeds("netcdf_classic").remove(0));
+    let names = ["*.nc", "{0,1}.nc", "[0-1].n?", "[!2].nc"];
+    for_each_mutation!(&names.map(Vec::from), |input: &[u8]| {
+        let name = String::from_utf8_lossy(input);
+        format!("{}/{name}", location()).parse::<Location>().is_ok()
+            && runtime.block_on(plan_source(&files, &name)).is_ok()
+    });
+}
 
 /// The fuzzer found this repository, whose damaged configuration kept the planner busy for ever.
 #[test]

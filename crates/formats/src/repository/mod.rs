@@ -12,6 +12,8 @@ mod commit;
 mod displaced;
 mod edit;
 mod file;
+#[cfg(test)]
+mod fuzz;
 mod last_run;
 mod listing;
 mod merge;

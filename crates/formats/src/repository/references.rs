@@ -193,20 +193,26 @@ impl Repository<'_> {
         node: &NodeId,
         manifest: &ManifestRef,
     ) -> Result<Chunks> {
+        // Only those within the extents are kept, since the file may hold a million more.
         let parse = |version, buffer| {
-            let all = Arc::new(deserialize_manifest(version, buffer)?).iter(node.clone())?;
-            all.map(|own| own.map(|(index, payload)| (index, Chunk { payload, checksum: None })))
-                .collect()
+            let (mut within, mut count) = (Vec::new(), 0);
+            for reference in Arc::new(deserialize_manifest(version, buffer)?).iter(node.clone())? {
+                let (index, payload) = reference?;
+                within
+                    .extend(manifest.extents.contains(&index.0).then_some((count, index, payload)));
+                count += 1;
+            }
+            Ok((within, count))
         };
         let key = format!("manifests/{}", manifest.object_id);
-        let mut chunks: Chunks = self.read((&key, FileTypeBin::Manifest), parse).await?;
-        let max_bytes = 8 * chunks.len() as u64;
-        let checksums = self.files.read(&checksums_key(&manifest.object_id), max_bytes).await?;
-        for (chunk, bytes) in chunks.values_mut().zip(checksums.unwrap_or_default().as_chunks().0) {
-            chunk.checksum = Some(u64::from_le_bytes(*bytes)).filter(|&checksum| checksum != 0);
-        }
-        chunks.retain(|index, _| manifest.extents.contains(&index.0));
-        Ok(chunks)
+        let (within, count): (_, usize) = self.read((&key, FileTypeBin::Manifest), parse).await?;
+        let key = checksums_key(&manifest.object_id);
+        let checksums = self.files.read(&key, 8 * count as u64).await?.unwrap_or_default();
+        let with_checksum = |(position, index, payload): (usize, _, _)| {
+            let checksum = checksums.as_chunks().0.get(position).copied().map(u64::from_le_bytes);
+            (index, Chunk { payload, checksum: checksum.filter(|&checksum| checksum != 0) })
+        };
+        Ok(within.into_iter().map(with_checksum).collect())
     }
 }
 

@@ -195,3 +195,16 @@ pub(super) fn failure(function: &TileFunction, problem: &str, details: &str) -> 
         lines.fold(format!("the function {name} {problem}"), |all, line| all + "\n  " + line);
     Failure { name: Some(name.clone()), ..Failure::new(FailureKind::FunctionFailed, message) }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use gridshift_fuzz::{for_each_mutation, within};
+
+    #[test]
+    fn responses() {
+        let seeds = [r#"{"done":{"function_s":0.5,"splits":2}}"#, r#"{"failed":"Traceback\n"}"#];
+        for_each_mutation!(&seeds.map(Vec::from), |input: &[u8]| {
+            within(1 << 20, || serde_json::from_slice::<super::Response>(input).is_ok())
+        });
+    }
+}

@@ -28,9 +28,17 @@ impl Allocation {
     pub fn resolve(&self, given: &NodeArgs) -> NodeOptions {
         let scratch = given.scratch.clone().or_else(|| self.scratch_dir.clone());
         let mut options = NodeArgs { scratch, ..given.clone() }.resolve(self.tasks);
-        if let (None, Some(mib)) = (given.memory, self.memory_mib) {
-            let share = ByteSize::mib(mib).0 / 10 * 7 / self.tasks as u64;
-            options.memory_bytes = options.memory_bytes.min(share);
+        if let Some(mib) = self.memory_mib {
+            let mut share = ByteSize::mib(mib).0 / 10 * 7 / self.tasks as u64;
+            if given.scratch_budget.is_none() && options.has_scratch_in_memory() {
+                let whole = ByteSize::mib(mib).0 / self.tasks as u64;
+                let left = given.memory.map_or(share, |memory| whole.saturating_sub(memory.0));
+                options.scratch_bytes = options.scratch_bytes.min(left.min(share) / 2);
+                share -= options.scratch_bytes;
+            }
+            if given.memory.is_none() {
+                options.memory_bytes = options.memory_bytes.min(share);
+            }
         }
         if let (None, Some(cores)) = (given.threads, self.cores) {
             options.threads = options.threads.min((cores as usize).div_ceil(self.tasks));
@@ -84,5 +92,16 @@ mod tests {
 
         let asked = NodeArgs { memory: Some(ByteSize::gib(1)), ..NodeArgs::default() };
         assert_eq!(allocation.resolve(&asked).memory_bytes, 1 << 30);
+    }
+
+    #[test]
+    fn scratch_in_memory_comes_out_of_the_jobs_memory() {
+        let scratch_dir = Some("/dev/shm".into());
+        let allocation = Allocation { tasks: 2, cores: None, memory_mib: Some(200), scratch_dir };
+        for (memory, max_mib) in [(None, 70), (Some(ByteSize::mib(90)), 100)] {
+            let node = allocation.resolve(&NodeArgs { memory, ..NodeArgs::default() });
+            assert!(node.scratch_bytes > 0);
+            assert!(node.memory_bytes + node.scratch_bytes <= max_mib << 20);
+        }
     }
 }

@@ -43,6 +43,10 @@ impl SlurmJob {
         Ok(Self::Step { srun: Box::new(srun) })
     }
 
+    pub fn batch_id(&self) -> Option<String> {
+        if let Self::Batch { id } = self { Some(id.clone()) } else { None }
+    }
+
     pub async fn state(&mut self) -> SlurmJobState {
         match self {
             Self::Batch { id } => batch_state(id).await,
@@ -52,6 +56,12 @@ impl SlurmJob {
             },
         }
     }
+}
+
+/// Whether the job `id` is known not to have started.
+pub async fn is_queued(id: &str) -> bool {
+    let state = run_slurm_command("squeue", &["--noheader", "--format=%T", "--jobs", id]).await;
+    state.is_ok_and(|state| state.trim() == "PENDING")
 }
 
 async fn batch_state(id: &str) -> SlurmJobState {

@@ -26,9 +26,10 @@ use crate::{
     signals::stop_requested,
 };
 
-/// How long nodes have to join, from the start of their Slurm job. The wait in the queue has no
+/// How long nodes have to join, from the start of their job's script. The queue and the prolog have no
 /// limit.
 const SLURM_JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+const PROLOG: &str = "Slurm's prolog";
 /// The shortest pause between two queries to Slurm.
 const MIN_SLURM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest pause between two queries to Slurm.
@@ -44,15 +45,7 @@ pub async fn up(
 ) -> Result<ClusterStatus> {
     let stop = stop_requested(false)?;
     let log_folder = logs::folder(cluster)?;
-    let earlier: BTreeSet<_> = status_if_up(cluster)
-        .await
-        .iter()
-        .flat_map(|status| &status.nodes)
-        .map(|node| node.id)
-        .collect();
-    let all_joined = |status: &ClusterStatus| {
-        status.nodes.iter().filter(|node| !earlier.contains(&node.id)).count() >= nodes
-    };
+    let earlier = status_if_up(cluster).await.as_ref().map(ids_in).unwrap_or_default();
     let launch = Launch::record(cluster, Launch::SLURM).await?;
     let log = log_folder.join(format!("{launch}.log"));
     let listen = node.listen.or(Some((Ipv4Addr::UNSPECIFIED, 0).into()));
@@ -61,7 +54,7 @@ pub async fn up(
     let start = async {
         let job = SlurmJob::start(&tasks, &log).await?;
         tokio::select! {
-            (_, status) = when_ready(cluster, all_joined) => Ok(status),
+            status = when_joined(cluster, job.batch_id(), nodes, earlier) => Ok(status),
             error = failure(job, &log, output) => Err(error),
         }
     };
@@ -74,9 +67,32 @@ pub async fn up(
     started
 }
 
+/// Resolves once so many `nodes` have joined, apart from those of `others`. Any that join while the batch
+/// `job` is still in the queue are another launch's.
+async fn when_joined(
+    cluster: &Location,
+    job: Option<String>,
+    nodes: usize,
+    mut others: BTreeSet<String>,
+) -> ClusterStatus {
+    while let Some(id) = &job {
+        let (_, status) = when_ready(cluster, |status| !ids_in(status).is_subset(&others)).await;
+        if !job::is_queued(id).await {
+            break;
+        }
+        others.extend(ids_in(&status));
+    }
+    when_ready(cluster, |status| ids_in(status).difference(&others).count() >= nodes).await.1
+}
+
+fn ids_in(status: &ClusterStatus) -> BTreeSet<String> {
+    status.nodes.iter().map(|node| node.id.to_string()).collect()
+}
+
 /// Polls Slurm, and resolves with the reason once it is clear that the nodes will not all join.
 async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error {
     let (began, mut deadline, mut shown) = (Instant::now(), None, String::new());
+    let mut running_since = None;
     loop {
         // Back off, so as not to load a busy Slurm controller.
         let pause = began.elapsed() / 4;
@@ -97,8 +113,16 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
             }
             SlurmJobState::Running if a_task_has_ended(log) => return ended_early(log),
             SlurmJobState::Running => {
-                if Instant::now() > *deadline.get_or_insert(Instant::now() + SLURM_JOIN_TIMEOUT) {
-                    return not_joined(log);
+                let waited = running_since.get_or_insert_with(Instant::now).elapsed();
+                // Slurm makes the log after the first machine's prolog. The others then run theirs.
+                if log.exists() {
+                    let end = Instant::now() + SLURM_JOIN_TIMEOUT + 2 * waited;
+                    if Instant::now() > *deadline.get_or_insert(end) {
+                        return not_joined(log);
+                    }
+                } else if waited > MAX_SLURM_POLL_INTERVAL && shown != PROLOG {
+                    output.note(format_args!("waiting for {PROLOG}; Ctrl-C cancels"));
+                    shown = PROLOG.into();
                 }
             }
             SlurmJobState::Cancelled => {

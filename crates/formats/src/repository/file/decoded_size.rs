@@ -5,11 +5,15 @@
 //! either can take a hundred times its stored size as JSON values.
 
 use flexbuffers::{FlexBufferType, Reader};
-use icechunk_format::flatbuffers::generated::{MetadataItem, Repo, Snapshot};
+use icechunk_format::{
+    flatbuffers::generated::{MetadataItem, Repo, Snapshot},
+    snapshot::NodeSnapshot,
+};
 
 /// The limit that `serde_json` has for text.
 const MAX_DEPTH: u32 = 128;
 const VALUE_BYTES: u64 = size_of::<serde_json::Value>() as u64;
+const NODE_BYTES: u64 = size_of::<(String, NodeSnapshot)>() as u64;
 
 /// Says why the metadata in `head` cannot be decoded within `max_bytes`, if it cannot.
 pub(super) fn check_head(head: Repo, max_bytes: u64) -> Result<(), &'static str> {
@@ -23,12 +27,20 @@ pub(super) fn check_snapshot(
     has_flexbuffers: bool,
     max_bytes: u64,
 ) -> Result<(), &'static str> {
+    if snapshot.nodes().len() as u64 * NODE_BYTES > max_bytes {
+        return Err("a commit has too many groups and arrays");
+    }
     for node in snapshot.nodes() {
         if json_values(node.user_data().bytes()) * VALUE_BYTES > max_bytes {
             return Err("a group or an array has too many values in its attributes");
         }
     }
-    check_metadata(snapshot.metadata().iter().filter(|_| has_flexbuffers), max_bytes)
+    if has_flexbuffers {
+        return check_metadata(snapshot.metadata().iter(), max_bytes);
+    }
+    // The first format has MessagePack, in which each byte can be a value.
+    let values: u64 = snapshot.metadata().iter().map(|item| item.value().len() as u64).sum();
+    (values * VALUE_BYTES <= max_bytes).then_some(()).ok_or("the metadata of a commit is too large")
 }
 
 /// About how many keys and values the JSON `document` has: one for each separator outside its strings.

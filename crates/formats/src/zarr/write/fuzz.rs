@@ -106,3 +106,43 @@ fn records() {
     let seeds = runtime.block_on(seeds()).unwrap();
     for_each_mutation!(&seeds, |input: &[u8]| runtime.block_on(verify_and_resume(input)).is_ok());
 }
+
+/// Takes `steps` of an update by `job`: its claim, its commits, and its installation.
+async fn update(dest: &Destination, job: u64, steps: u32) -> Result<()> {
+    let (format, metadata) =
+        (metadata_format(), ResultMetadata { recipes: vec![1, 2], ..metadata() });
+    let may_take_over = || async { Result::<()>::Ok(()) };
+    let claim = dest.claim_update(REQUEST_HASH, &metadata, job, format, may_take_over).await?;
+    if steps > 1 {
+        for sub_shuffle in 0..2 {
+            lead(dest, claim, sub_shuffle, true).await?;
+        }
+        dest.close(claim, format).await?;
+    }
+    if steps > 2 && dest.record_verdict(claim, true).await? {
+        dest.publish_revision(claim, format).await?;
+    }
+    Ok(())
+}
+
+/// The records of updates, which an edit reads too.
+#[test]
+fn revisions() {
+    let runtime = AssertUnwindSafe(runtime());
+    let seed = async |steps| {
+        let store = Arc::new(InMemory::new());
+        let dest = Destination::new(store.clone(), location()).with_new_claim_id(7);
+        for (job, steps) in [(1, 3), (2, 3), (3, steps)] {
+            Box::pin(update(&dest, job, steps)).await.unwrap();
+        }
+        pack_store(&*store).await
+    };
+    let go_on = async |input: &[u8]| {
+        let store = Arc::new(unpack(input, with_true_checksum).await);
+        let dest = Destination::new(store, location().confined());
+        drop(Box::pin(dest.edit_base(metadata_format())).await);
+        Box::pin(update(&dest, 4, 3)).await
+    };
+    let seeds = [1, 2, 3].map(|steps| runtime.block_on(seed(steps)));
+    for_each_mutation!(&seeds, |input: &[u8]| runtime.block_on(go_on(input)).is_ok());
+}
