@@ -110,6 +110,23 @@ def test_an_up_that_fails_or_is_refused_leaves_the_running_cluster(client, years
     assert folder_for(client, str(years.dest)) == str(folder)
 
 
+def test_a_call_while_no_node_runs_keeps_the_nodes_options(client, years, tmp_path):
+    up(client, folder := tmp_path / "cluster", "--scratch-budget=30MiB")
+    gridshift("down", folder)
+    nodes = gridshift("status", folder_for(client, str(years.dest)))["nodes"]
+    assert [node["scratch_bytes"] for node in nodes] == [30 << 20] * 2
+
+
+def test_a_refused_dest_leaves_no_cluster_inside_its_source(client, tmp_path):
+    gridshift(
+        "synth", source := tmp_path / "archive", "--years=2019", "--grid=2x2", "--chunks=time=1000"
+    )
+    before = set(source.iterdir())
+    with pytest.raises(gs.RequestRefused):
+        gs.source(source)["t2m"].mean("time").to_zarr(source / "mean", cluster=client)
+    assert set(source.iterdir()) == before
+
+
 def test_workers_on_one_machine_share_its_disk(client, tmp_path):
     free_before = shutil.disk_usage(tmp_path).free
     budgets = [node["scratch_bytes"] for node in up(client, tmp_path / "cluster")["nodes"]]

@@ -1,5 +1,6 @@
 """`doctor`, draining, `down`, and a DEST that lies where it must not."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -8,10 +9,11 @@ import subprocess
 
 import pytest
 
-from support import BINARY, gridshift, tree_hashes, wait_until
+from support import BINARY, gridshift, start, tree_hashes, wait_until
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
 from support.faults import Held, pause
+from support.faults.network import NEEDS, Network, can_make_networks
 from support.multi_user import MEAN
 from support.servers.clouds import WebServer
 
@@ -92,9 +94,9 @@ def test_a_dest_inside_its_source_or_another_dest_is_refused(tmp_path, s3, new_c
     nodes.run(f"{home}/in", f"{home}/out", *MEAN)
     before = tree_hashes(folder := s3.path(home) if on_s3 else home)
 
-    for start in [home] if on_s3 else [home, tmp_path / "link"]:
+    for root in [home] if on_s3 else [home, tmp_path / "link"]:
         for dest, outer in [("in/t2m/c/9", "SOURCE"), ("out/more/t2m", "the result")]:
-            error = nodes.run(f"{home}/in", f"{start}/{dest}", *MEAN, status=2)["error"]
+            error = nodes.run(f"{home}/in", f"{root}/{dest}", *MEAN, status=2)["error"]
             assert f"inside {outer}" in error
 
     assert tree_hashes(folder) == before
@@ -253,6 +255,59 @@ def test_drain_names_a_node_that_has_stalled(new_cluster):
     pause(stalled.pid)
     error = gridshift("drain", nodes.location, name, "--patience=3s", status=1)["error"]
     assert f"process {stalled.pid} " in error
+
+
+@pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
+def test_drain_and_doctor_fail_for_a_machine_that_is_cut_off(new_cluster):
+    with Network() as network:
+        nodes, machines = new_cluster(0), [network.add(100) for _ in range(2)]
+
+        def command(*words, **options):
+            return gridshift(*words, wrapper=network.hub.wrapper, **options)
+
+        with contextlib.ExitStack() as stack:
+            for number, machine in enumerate(machines):
+                named = ("unshare", "-u", "sh", "-c", f'hostname m{number} && exec "$@"', "-")
+                options = (
+                    f"--listen={machine.address}:0",
+                    f"--scratch={nodes.scratch}",
+                    "--silence=15s",
+                )
+                node = start("node", nodes.location, *options, wrapper=(*machine.wrapper, *named))
+                stack.enter_context(node)
+                stack.callback(node.kill)
+                wait_until(
+                    lambda n=number: command("status", nodes.location, status=None).get(
+                        "nodes", []
+                    )[n:],
+                    "the node to join",
+                )
+            network.hub.run(f"ip route replace blackhole {machines[1].address}")
+            assert "on m1" in command("drain", nodes.location, "m1", status=1)["error"]
+
+            network.hub.run(f"ip route replace blackhole {machines[0].address}")
+            doctor = ("doctor", f"--cluster={nodes.location}", "--scratch-budget=16MiB")
+            assert list(findings(command(*doctor, status=1), passed=False)) == ["nodes"]
+
+
+def test_doctor_gives_no_speed_for_absent_chunks(tmp_path):
+    shutil.rmtree(write(weather(), tmp_path / "in", {"time": 7}) / "t2m/c")
+    outcome = gridshift("doctor", f"--source={tmp_path}/in", "--scratch-budget=16MiB")
+    assert "are absent" in findings(outcome)["source"]
+
+
+@pytest.mark.parametrize("is_in_sight", [True, False])
+def test_a_job_whose_dest_was_deleted_is_cancelled_without_nodes(
+    tmp_path, new_cluster, is_in_sight
+):
+    nodes, dest = new_cluster(1), tmp_path / "volume/out"
+    job = nodes.submit("synth://?years=1700..2200&grid=300x600", dest, *MEAN)
+    gridshift("down", nodes.location)
+    shutil.rmtree(dest if is_in_sight else dest.parent)
+    outcome = gridshift(
+        "cancel", nodes.location, job, "--patience=10s", status=int(not is_in_sight)
+    )
+    assert (outcome["state"] == "cancelled") == is_in_sight
 
 
 def test_down_waits_for_a_takeover_under_a_long_silence(new_cluster):

@@ -250,7 +250,10 @@ def test_a_gcs_endpoint_that_cannot_move_an_object_is_named(writable_gcs, source
     with Proxy(("127.0.0.1", 0), writable_gcs.server_address, inspect) as proxy:
         env = writable_gcs.env_through(proxy.server_address[1])
         run = gridshift("run", source, f"{writable_gcs.bucket()}/out", *OLD, env=env, status=None)
+        doctor = ("doctor", f"--dest={writable_gcs.bucket()}", "--scratch-budget=16MiB")
+        assert "objects.move" in str(gridshift(*doctor, env=env, status=1)["checks"])
     assert "objects.move" in run["error"]
+    gridshift(*doctor, env=writable_gcs.env)
 
 
 def uploaded_part(s3, url, gate):

@@ -3,12 +3,14 @@
 import base64
 import contextlib
 import json
+import mmap
 import tempfile
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import gridshift as gs
 from support import gridshift, wait_until
 from support.clients import wire as w
 from support.clients.page import ask
@@ -199,3 +201,24 @@ def test_a_chunk_that_crashes_c_code_ends_no_node(new_cluster, tmp_path):
 
     wait_until(lambda: node.poll() is not None or cluster.events("job_ended"), "either to end")
     assert node.poll() is None
+
+
+@pytest.mark.xfail(reason="the status page is plain HTTP", raises=AssertionError)
+def test_a_view_key_is_sent_only_over_tls(new_cluster):
+    assert new_cluster(1).status()["page"].startswith("https://")
+
+
+@pytest.mark.xfail(
+    reason="the kernel's limit counts only private memory", raises=pytest.fail.Exception
+)
+def test_a_functions_shared_memory_counts_against_its_limit(new_cluster, tmp_path):
+    def greedy(values, axis):
+        with mmap.mmap(-1, 600 << 20) as memory:
+            for page in range(0, len(memory), mmap.PAGESIZE):
+                memory[page] = 1
+        return values.max(axis)
+
+    t2m = gs.source("synth://?years=2019&grid=2x2")["t2m"]
+    hottest = t2m.reduce(gs.function(greedy, memory="300MiB", dtype="float32"), "time")
+    with pytest.raises(gs.GridshiftError, match="300 MiB"):
+        hottest.to_zarr(tmp_path / "out", cluster=new_cluster(1, "--memory=1GiB").location)

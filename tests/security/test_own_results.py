@@ -13,6 +13,7 @@ import psutil
 import pytest
 from inotify_simple import INotify, flags
 
+import gridshift as gs
 from support import BINARY, MAIN_JOB, Cluster, files, gridshift, tree_hashes, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.events import log_filter
@@ -499,6 +500,23 @@ def test_a_users_job_goes_on_from_its_own_checkpoints_and_reads_no_lengthened_on
     wait_until(lambda: site.cluster.events("shard_restored"), "the job to go on")
     for node in site.cluster.nodes[-2:]:
         assert psutil.Process(node.pid).io_counters().read_chars < 150 << 20
+
+
+@pytest.mark.parametrize("name", ["staged.zarr", "staged.icechunk"])
+def test_sharing_a_result_opens_none_of_its_earlier_stages(site, name):
+    months = gs.source(site.era)["t2m"].groupby("time.month")
+    plan = site.home / "anomaly.json"
+    plan.write_text(json.dumps((months - months.mean()).plan().logical_plan))
+    update = ("run", site.era, dest := site.ada / name, f"--plan={plan}", "--update")
+    site.do("ada", *update)
+    site.do("ada", "share", dest, "everyone")
+    site.do("ada", *update)
+
+    (kept,) = dest.glob("__gridshift/*/intermediate")
+    assert site.readers(kept) == {"ada"}
+    assert site.shell("bo", site.binary, "verify", dest).returncode == 0
+    assert site.shell("bo", site.binary, "plan", dest, *MEAN).returncode == 0
+    assert site.shell("ada", "rm", "-r", dest).returncode == 0
 
 
 def test_overwriting_a_repository_lets_in_no_team_that_was_shut_out(site):

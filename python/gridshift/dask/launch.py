@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import posixpath
 import socket
 import sys
@@ -22,6 +23,7 @@ from gridshift.locations import Location, absolute
 # The name under which the scheduler keeps the CLUSTER folder, so that all its clients use the same
 # nodes. It is a published dataset, which survives `client.restart()` as the plugin does.
 _FOLDER = "gridshift-cluster"
+_LAUNCH = "gridshift-launch"
 _HIDDEN_PREFIX = ".gridshift-"
 _JOIN_TIMEOUT_S = 20
 _CREDENTIALS_ADVICE = "\n  The workers need GRIDSHIFT_STORES, AWS_*, GOOGLE_* or AZURE_* too."
@@ -44,21 +46,24 @@ def up(client: Client, cluster: Location, *, workers: int = 1, **node_options: o
     -------
     The CLUSTER of the command line.
     """
-    folder = absolute(cluster)
+    return _up(client, absolute(cluster), workers, engine.flags(node_options))
+
+
+def _up(client: Client, folder: str, workers: int, flags: list[str]) -> str:
     _wait_for_workers(client, workers)
     _require_package(client)
     running = running_folder(client)
     if running is not None:
         _require_replaceable(running, folder)
-    earlier = next(iter(_node_states(client).values()), None)
-    launch = engine.call("up", folder, "--on=manual", *engine.flags(node_options))
+    earlier = _last_launch(client)
+    command = engine.call("up", folder, "--on=manual", *flags)["command"]
     try:
-        _start_nodes(client, folder, launch["command"][1:])
+        _start_nodes(client, folder, {"flags": flags, "arguments": command[1:]})
     except BaseException:
         _remove_plugin(client)
-        if running is not None and earlier is not None:
+        if running is not None and earlier:
             with contextlib.suppress(GridshiftError):
-                _start_nodes(client, running, earlier.arguments)
+                _start_nodes(client, running, earlier)
         raise
     return folder
 
@@ -77,11 +82,18 @@ def _require_replaceable(running: str, folder: str) -> None:
     )
 
 
-def _start_nodes(client: Client, folder: str, arguments: list[str]) -> None:
+def _last_launch(client: Client) -> dict[str, list[str]]:
+    """The `flags` of the last `up`, and the `arguments` of its nodes. Empty after `down`."""
+    launch: dict[str, list[str]] = json.loads(client.get_dataset(_LAUNCH, default="{}"))
+    return launch if client.get_dataset(_FOLDER, default=None) else {}
+
+
+def _start_nodes(client: Client, folder: str, launch: dict[str, list[str]]) -> None:
     """Replaces any nodes that the workers have."""
     hosts = client.run(lambda: socket.gethostname(), on_error="ignore")
-    client.register_plugin(NodePlugin(arguments, Counter(hosts.values())))
+    client.register_plugin(NodePlugin(launch["arguments"], Counter(hosts.values())))
     _wait_for_nodes(client, folder)
+    client.publish_dataset(json.dumps(launch), name=_LAUNCH, override=True)
     client.publish_dataset(folder, name=_FOLDER, override=True)
 
 
@@ -107,27 +119,42 @@ def folder_for(client: Client, dest: str) -> str:
         if (running := running_folder(client)) is not None:
             return running
         folder: str | None = client.get_dataset(_FOLDER, default=None)
+        flags = _last_launch(client).get("flags", [])
         if chosen := dask.config.get("gridshift.cluster", None):
-            return up(client, folder or chosen)
+            return _up(client, folder or chosen, 1, flags)
         name = f"{_HIDDEN_PREFIX}{client.scheduler_info()['id']}"
         if folder is not None and posixpath.basename(folder) != name:
-            return up(client, folder)
+            return _up(client, folder, 1, flags)
         # An earlier folder is used again, since it may hold unfinished jobs. But it lay beside a
         # DEST, and may have been removed with that.
         if folder is None or ("://" not in folder and not posixpath.exists(folder)):
             folder = _beside(dest, name)
             client.register_plugin(cleanup_plugin(folder, NAME))
-        return up(client, folder)
+        return _up(client, folder, 1, flags)
 
 
 def _beside(dest: str, name: str) -> str:
     parent = posixpath.dirname(dest.rstrip("/"))
+    # DEST has yet to be checked, and may lie inside its source or another result.
+    stores = [outer for outer in _folders_above(dest) if _is_store(outer)]
+    parent = posixpath.dirname(stores[0]) if stores else parent
     if parent.endswith(":"):
         raise RequestRefused(
             f"there is no room for the nodes' CLUSTER beside {dest}\n"
             "  Write to a folder in the bucket, or call gridshift.dask.up first."
         )
     return posixpath.join(parent, name)
+
+
+def _folders_above(location: str) -> list[str]:
+    """Outermost first, without a root or a bucket."""
+    names = location.rstrip("/").split("/")
+    return ["/".join(names[:end]) for end in range(4 if "://" in location else 2, len(names))]
+
+
+def _is_store(folder: str) -> bool:
+    is_group = any(posixpath.exists(f"{folder}/{name}") for name in ("zarr.json", ".zgroup"))
+    return is_group or folder.endswith((".zarr", ".icechunk"))
 
 
 def _wait_for_workers(client: Client, workers: int) -> None:

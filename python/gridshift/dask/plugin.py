@@ -41,8 +41,6 @@ class NodeState:
     """None while no node runs."""
     error: str | None
     """Why its last node ended, if one has."""
-    arguments: list[str]
-    """Those of the plugin."""
 
 
 class NodePlugin(WorkerPlugin):
@@ -77,7 +75,7 @@ class NodePlugin(WorkerPlugin):
             await asyncio.wait([self._supervisor])
 
     def state(self) -> NodeState:
-        return NodeState(socket.gethostname(), self._pid, self._error, self._arguments)
+        return NodeState(socket.gethostname(), self._pid, self._error)
 
     async def _supervise(self, command: list[str]) -> None:
         pause_s = 0.1

@@ -14,11 +14,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use futures::future::{join_all, try_join_all};
-use gridshift_cluster::NodeOptions;
+use gridshift_cluster::{Client, NodeOptions};
 use gridshift_formats::{CatalogQuery, Source, open_catalog, read_chunks};
 use gridshift_grid::{AxisChunks, Input, Region, Variable};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::{Location, OsStores, StoreProvider};
+use gridshift_storage::{Location, OsStores, StoreProvider, Version};
 use serde::Serialize;
 use serde_json::json;
 use tokio::{
@@ -179,8 +179,13 @@ async fn connect(address: &str) -> Result<()> {
 }
 
 async fn nodes(cluster: &Location) -> Result<String> {
-    let Some(status) = status_if_up(cluster).await else {
-        return Ok("none answers the operator, so no port was tried".into());
+    let status = match (status_if_up(cluster).await, Client::connect(cluster, None).await) {
+        (Some(status), _) => status,
+        (None, Ok(client)) if !client.is_deserted().await.unwrap_or(true) => {
+            let status = client.with_patience(CONNECT_TIMEOUT).status().await;
+            status.context("nodes run, but none answers this machine")?
+        }
+        _ => return Ok("none answers the operator, so no port was tried".into()),
     };
     let outcomes = join_all(status.nodes.iter().map(|node| connect(&node.address))).await;
     let (all, failures) =
@@ -255,11 +260,14 @@ async fn source(location: &Location, node: &NodeOptions, output: Output) -> Resu
         })
     };
     let bytes: u64 = try_join_all((0..readers).map(read)).await?.into_iter().sum::<Result<_>>()?;
+    if bytes == 0 {
+        return Ok(format!("the first chunks of {name} are absent, so no speed was measured"));
+    }
     let (rate, threads) = (rate(bytes, start), count(node.threads as u64, "thread"));
     Ok(format!("{} of {name} was read and decoded at {rate}, on {threads}", size(bytes)))
 }
 
-/// Reads the `next` chunks until `end` or the last one, and returns their decoded size.
+/// Reads the `next` chunks until `end` or the last one, and returns the decoded size of those that exist.
 fn read_until(
     end: Instant,
     source: &dyn Source,
@@ -269,8 +277,10 @@ fn read_until(
 ) -> Result<u64> {
     let (mut buffer, mut elements) = (vec![0; chunk_bytes as usize], 0);
     while let Some(input) = chunk(&variable.chunks, next.fetch_add(1, Relaxed)) {
-        elements += input.region.elements();
-        read_chunks(source, &[input], &mut buffer, chunk_bytes as usize)?;
+        let own_elements = input.region.elements();
+        if read_chunks(source, &[input], &mut buffer, chunk_bytes as usize)? != [Version::ABSENT] {
+            elements += own_elements;
+        }
         if Instant::now() > end {
             break;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use gridshift_runtime::Host;
 use gridshift_scheduler::{EndReason, FenceResult, Job};
-use gridshift_storage::{Claim, Destination, StoreProvider};
+use gridshift_storage::{Claim, Destination, ManifestSummary, StoreProvider};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -90,8 +90,10 @@ async fn end(
     blank: JobStatus,
 ) -> gridshift_storage::Result<JobStatus> {
     let (mut fence, mut is_published) = (FenceResult::default(), false);
-    if let Some((dest, claim)) = claimed {
-        fence.manifests = dest.close(claim, gridshift_formats::metadata_format()).await?;
+    if let Some((dest, claim)) = claimed
+        && let Some(manifests) = close_unless_gone(&dest, claim).await?
+    {
+        fence.manifests = manifests;
         match &job {
             Some(job) => is_published = publication::publish(&dest, job, false).await?,
             None => publication::settle(&dest, claim).await?,
@@ -100,6 +102,23 @@ async fn end(
     let Some(mut job) = job else { return Ok(fence.status_without_plan(reason, blank)) };
     job.add_manifests(&fence.manifests);
     Ok(job.final_status(Instant::now(), &reason.after_fence(&fence, is_published), false))
+}
+
+/// Closes the job of `claim`. `None` if its result has been deleted or replaced, which fences it as well.
+async fn close_unless_gone(
+    dest: &Destination,
+    claim: Claim,
+) -> gridshift_storage::Result<Option<Vec<ManifestSummary>>> {
+    // Without the folder around it, DEST may only be on a volume that this machine lacks.
+    let is_in_sight = || {
+        dest.location().split_name().is_none_or(|(parent, _)| {
+            parent.as_path().is_none() || parent.file_metadata().is_some()
+        })
+    };
+    match dest.close(claim, gridshift_formats::metadata_format()).await {
+        Err(gridshift_storage::Error::Fenced { .. }) if is_in_sight() => Ok(None),
+        closed => closed.map(Some),
+    }
 }
 
 /// `None` if the job's plan cannot be read.

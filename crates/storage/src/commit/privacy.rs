@@ -13,7 +13,7 @@ use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Destination,
+    Claim, Destination,
     claim::{ClaimRecord, MAX_CLAIM_BYTES},
     records::layout,
 };
@@ -83,6 +83,20 @@ fn failed(folder: &Location, error: &io::Error) -> Error {
 }
 
 impl Destination {
+    /// Keeps those with whom a private result is shared out of the files of its earlier stages, which
+    /// may tell more than the result does (journal 2770).
+    pub async fn close_intermediates(&self, claim: Claim) -> Result<()> {
+        let close = move |root: io::Result<OpenRoot>| {
+            let (root, key) = (root?, layout::intermediates(claim.id));
+            if !acl::was_made_private(&root.open_folder()?)? {
+                return Ok(());
+            }
+            root.make_own_folder(key.as_ref())?;
+            acl::keep_only_writers(&root.enter(key.as_ref())?.open_folder()?)
+        };
+        self.client.in_folder("set the permissions of", close).await.map(drop)
+    }
+
     /// The claim in this DEST's open `folder`, if it has one that can be decoded. This blocks.
     pub(super) fn claim_record_in(&self, folder: &OpenRoot) -> io::Result<Option<ClaimRecord>> {
         let opened = folder.find(layout::claim().as_ref()).and_then(|claim| claim.open());

@@ -112,7 +112,9 @@ impl Destination {
         let (checksum, mode) = (xxh3_64(&content), PutMode::Create);
         let publish =
             [Move { from: staged, to: published.clone(), len, checksum, mode, replaced: None }];
-        client.place(&publish, 1, || ready(Ok(()))).await?;
+        // Under a claim, a store that can rename an object is asked to.
+        let claim = client.takes_source(&publish[0]).then_some(0);
+        client.place_under(claim, &publish, 1, || ready(Ok(()))).await?;
         if !client.is_file_system() {
             client.open_uploads(&published).await?;
         }

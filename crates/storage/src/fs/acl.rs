@@ -255,13 +255,26 @@ pub fn reset_readers(dest: &Path, granted: &Path, uid: Option<u32>) -> io::Resul
 /// A result that was never private is left as it is.
 pub fn reset_readers_for_operator(dest: &Path) -> io::Result<()> {
     let folder = PathHandle::find(dest, "")?.open_folder()?;
-    let was_private = fgetxattr(&folder, DEFAULT, &mut [0_u8; 0][..]).is_ok();
-    if !was_private || folder.metadata()?.uid() != own_uid() {
+    if !was_made_private(&folder)? {
         return Ok(());
     }
     let mut acl = narrowed_list(dest, dest.parent().unwrap_or(dest), None)?;
     writers(&folder)?.into_iter().for_each(|uid| acl.allow((NAMED_USER, uid), ALL));
     acl.write(&folder, ACCESS)
+}
+
+/// Whether `folder` is the nodes' own, and has the lists that [`create_private`] gives.
+pub(crate) fn was_made_private(folder: &File) -> io::Result<bool> {
+    let has_default = fgetxattr(folder, DEFAULT, &mut [0_u8; 0][..]).is_ok();
+    Ok(has_default && folder.metadata()?.uid() == own_uid())
+}
+
+/// Closes `folder` to all who may only read it.
+pub(crate) fn keep_only_writers(folder: &File) -> io::Result<()> {
+    let mut acl = Acl::of(folder)?;
+    let of_readers = acl.0.values_mut().filter(|permissions| **permissions & WRITE == 0);
+    of_readers.for_each(|permissions| *permissions = 0);
+    acl.write(folder, ACCESS)
 }
 
 /// What the list of `dest` has in common with that of a new result there.

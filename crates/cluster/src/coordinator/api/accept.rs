@@ -254,6 +254,9 @@ impl Acceptor {
                 }
                 claimed => claimed?,
             };
+            if account.is_some() && plan.physical.has_intermediates() {
+                dest.close_intermediates(claim).await?;
+            }
             let secret = [0; 2].map(|zero| {
                 if checked.is_confined() { context.scope.host().random() } else { zero }
             });

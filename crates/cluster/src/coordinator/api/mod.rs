@@ -7,6 +7,7 @@ mod accept;
 mod attachments;
 mod capacity_check;
 mod dedup;
+mod drain;
 mod inputs;
 mod keyed_mutex;
 mod open_job_limits;
@@ -19,7 +20,6 @@ use std::{sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
-use gridshift_runtime::Rpc;
 use gridshift_scheduler::{EndReason, FaultLog, UserShare};
 use gridshift_storage::Location;
 use tokio::time::timeout;
@@ -31,7 +31,7 @@ use super::{
 };
 use crate::{
     CallToken, Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus,
-    protocol::{ClientRequest, ClientResponse, HandOver},
+    protocol::{ClientRequest, ClientResponse},
 };
 
 /// How long the coordinator holds a client's request before it tells the client to ask again.
@@ -69,6 +69,7 @@ pub(super) struct ClientApi {
     directory: Arc<JobDirectory>,
     submissions: Arc<SubmissionPipeline>,
     attachments: Arc<Attachments>,
+    drains: drain::Drains,
 }
 
 impl ClientApi {
@@ -79,7 +80,13 @@ impl ClientApi {
     ) -> Self {
         let submissions = SubmissionPipeline::new(context.clone(), directory.clone(), planner);
         let attachments = Attachments::new(context.clone());
-        Self { context, directory, submissions: Arc::new(submissions), attachments }
+        Self {
+            context,
+            directory,
+            submissions: Arc::new(submissions),
+            attachments,
+            drains: drain::Drains::default(),
+        }
     }
 
     pub fn directory(&self) -> Arc<JobDirectory> {
@@ -133,7 +140,10 @@ impl ClientApi {
                 ClientRequest::Detach(id) => {
                     self.attachments.detach(&self.directory, caller, id).await
                 }
-                ClientRequest::Drain(node) => self.drain(&caller, node).await,
+                ClientRequest::Drain(node) => {
+                    require_operator(&caller, "drain a node")?;
+                    self.drains.drain(&self.context, node).await.map(|()| ClientResponse::Done)
+                }
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
@@ -165,18 +175,6 @@ impl ClientApi {
     fn shut_down(&self, caller: &Caller) -> Result<ClientResponse, Error> {
         require_operator(caller, "shut the cluster down")?;
         self.context.scheduler.update(|scheduler, _| scheduler.shut_down());
-        Ok(ClientResponse::Done)
-    }
-
-    /// Tells `node` to hand over its work, until it has left.
-    async fn drain(&self, caller: &Caller, node: NodeId) -> Result<ClientResponse, Error> {
-        require_operator(caller, "drain a node")?;
-        let CoordinatorContext { scope, scheduler, timeouts, .. } = &*self.context;
-        let find = || scheduler.read(|scheduler| scheduler.members().peer(node).cloned()).flatten();
-        while let Some(peer) = find() {
-            HandOver(node).call(scope.host(), &peer.address, timeouts.rpc()).await.ok();
-            tokio::time::sleep(timeouts.coordinator_tick()).await;
-        }
         Ok(ClientResponse::Done)
     }
 
