@@ -1,6 +1,5 @@
 """`reduce`, `apply_ufunc` and `map_blocks`, against the same calls in xarray."""
 
-import os
 from random import Random
 
 import numpy as np
@@ -181,12 +180,12 @@ def test_none_is_false_where_a_vectorized_function_gives_booleans(archive, clust
 
 
 @pytest.mark.parametrize("kind", [np.random.default_rng, np.random.RandomState, Random])
-def test_a_random_generator_goes_on_when_a_function_has_changed_its_buffer(kind, archive, cluster):
+def test_blocks_draw_other_numbers_when_a_function_has_changed_its_buffer(kind, archive, cluster):
     source, buffer = kind(1), np.zeros(1)
 
     def draw(series):
         buffer[:] = series[0]
-        return source.random() + os.getpid()  # Each child begins with the same state.
+        return source.random()
 
     x = gridshift.source(archive).x.chunk(time=-1, lat=1, lon=1)
     drawn = along_time(gridshift, draw, x, vectorize=True).compute(cluster=cluster.location)

@@ -126,6 +126,15 @@ INSTALLED_SETTINGS = {
     ),
 }
 HIDDEN_SETTINGS = {
+    "private dict": ("model._OWN['k'] = 3", "_OWN = {'k': 2}\ndef scale(): return _OWN['k']"),
+    "number in a closure": (
+        "model.scale.__closure__[0].cell_contents = 3",
+        "scale = (lambda k: lambda: k)(2)",
+    ),
+    "context variable": (
+        "model._K.set(3)",
+        "import contextvars\n_K = contextvars.ContextVar('k', default=2)\nscale = _K.get",
+    ),
     "closure": (
         "model.set_scale(3)",
         "def make(own): return (lambda: own[-1]), own.append\nscale, set_scale = make([2])",
@@ -241,6 +250,24 @@ def test_a_changed_global_is_refused_although_no_compared_block_shows_it(project
     answer = project.run(script, {"site-packages/model.py": model})
     assert "may give other numbers" in answer
     assert "There model." in answer
+
+
+LOOKS_LIKE_A_CACHE = pytest.mark.xfail(reason="a cache changes so too", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *("private attribute", "private dict", "number in a closure", "context variable"),
+        pytest.param("closure", marks=LOOKS_LIKE_A_CACHE),
+        pytest.param("removed from a private dict", marks=LOOKS_LIKE_A_CACHE),
+    ],
+)
+def test_a_hidden_setting_is_refused_although_no_compared_block_shows_it(project, case):
+    setting, model = HIDDEN_SETTINGS[case]
+    script = f"import model\n{setting}\ndef f(b): return model.scale() if b.max() > 1e9 else 1"
+
+    assert "There model." in project.run(script, {"site-packages/model.py": model})
 
 
 COMMON_EDITS = {

@@ -138,6 +138,72 @@ def test_without_a_version_a_corrected_file_never_leaves_the_old_numbers(cluster
     xr.testing.assert_equal(lazy.to_zarr(dest, mode="w", cluster=cluster.location).t2m, 2 * first)
 
 
+def read_by_netcdf4(path):
+    import netCDF4
+
+    with netCDF4.Dataset(path) as file:
+        return float(file["scale"][0])
+
+
+@pytest.mark.parametrize(
+    ("write", "read"),
+    [
+        (lambda scale, path: np.savetxt(path, scale), lambda path: np.loadtxt(path)),
+        (xr.DataArray.to_netcdf, read_by_netcdf4),
+    ],
+    ids=["by Python", "by compiled code"],
+)
+def test_a_corrected_file_is_another_request_under_one_version(write, read, cluster, tmp_path):
+    def scaled(values, axis):
+        with open(tmp_path / "calls", "a+") as log:
+            log.write("What the function writes does not count.")
+        return values.max(axis) * read(*glob.glob(f"{tmp_path}/*.data"))
+
+    def request():
+        return synthetic().reduce(gridshift.function(scaled, version="1"), "time")
+
+    dest = tmp_path / "out.zarr"
+    for _ in range(2):  # Nor does the time at which a file was written.
+        write(xr.DataArray([1.0], name="scale"), tmp_path / "scale.data")
+        (earlier := request()).to_zarr(dest, cluster=cluster.location)
+    write(xr.DataArray([2.0], name="scale"), tmp_path / "scale.data")
+    for lazy in (earlier, request()):
+        with pytest.raises(gridshift.DestinationInUse):
+            lazy.to_zarr(dest, cluster=cluster.location)
+
+
+def test_a_corrected_lazy_array_is_another_request_under_one_version(cluster, tmp_path):
+    def write(number):
+        xr.Dataset({"scale": ("one", [number])}).to_zarr(tmp_path / "scale", mode="w")
+        scale = xr.open_zarr(tmp_path / "scale", chunks=None).scale
+        scaled = gridshift.function(lambda x, axis: x.max(axis) * scale.values, version="1")
+        synthetic().reduce(scaled, "time").to_zarr(tmp_path / "out", cluster=cluster.location)
+
+    write(1.0)
+    write(1.0)
+    with pytest.raises(gridshift.DestinationInUse):
+        write(2.0)
+
+
+def test_an_upgraded_package_is_another_request_under_one_version(tmp_path, monkeypatch):
+    def level(values, axis):
+        import drought
+
+        return values.max(axis) * drought.LEVEL
+
+    def write(number):
+        (site / "drought.py").write_text(f"LEVEL = {number}")
+        synthetic().reduce(gridshift.function(level, version="1"), "time").to_zarr(tmp_path / "out")
+
+    (site := tmp_path / "site-packages").mkdir()
+    monkeypatch.syspath_prepend(site)
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+    write(1)
+    write(1)
+    with pytest.raises(gridshift.DestinationInUse):
+        write(20)
+
+
 @pytest.mark.parametrize("way", ["in place", "overwriting", "netcdf"])
 def test_without_a_version_a_half_finished_result_is_not_resumed(way, cluster, tmp_path):
     def level(values, axis):

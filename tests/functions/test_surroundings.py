@@ -128,9 +128,59 @@ def test_apply_ufunc_cuts_a_large_array_only_if_that_is_known_to_be_right():
         lambda values, axis: values.max(axis) / values.max(),
         lambda values, axis: np.cumsum(values.max(axis)[:, ::-1], axis=1)[:, ::-1],
         lambda values, axis: np.cumsum(values.max(axis), axis=0),
+        lambda values, axis: values.sum(axis) / values.size,
     ],
 )
 @pytest.mark.parametrize("options", [{}, NO_TRIAL])
 def test_a_reduction_that_uses_other_cells_is_refused(func, options):
     with pytest.raises(gridshift.RequestRefused, match="values of other cells"):
         gridshift.source(T2M).reduce(gridshift.function(func, **options), "time")
+
+
+@pytest.mark.parametrize("cells", [8, 200])
+def test_a_reduction_that_uses_other_cells_only_for_its_real_input_fails(cells):
+    def peak(values, axis):
+        peaks = values.max(axis)
+        return np.where(np.isnan(peaks), np.nanmean(peaks), peaks)
+
+    x = xr.DataArray(np.random.default_rng(0).random((9, cells, cells)), dims=["time", "y", "x"])
+    lazy = gridshift.source(x.where(x > 0.01)).chunk(-1).reduce(peak, "time")
+    with pytest.raises(gridshift.FunctionFailed, match="values of other cells"):
+        lazy.compute()
+
+
+@pytest.mark.parametrize(
+    "func",
+    [
+        lambda values, axis: (values - values.mean(axis, keepdims=True)).sum(axis),
+        lambda values, axis: (values.round(1) >= values.round(1).mean(axis)).sum(axis),
+        lambda values, axis: np.random.default_rng().permutation(values)[0],
+        lambda values, axis: np.squeeze(values[:1], axis),
+    ],
+)
+def test_rounding_and_chance_are_not_taken_for_other_cells(func):
+    assert gridshift.source(T2M).reduce(func, "time").compute().shape == T2M.shape[1:]
+
+
+@pytest.mark.parametrize("is_global", [False, True])
+def test_a_seeded_generator_gives_each_block_its_own_numbers_on_any_nodes(is_global):
+    source = np.random if is_global else np.random.default_rng(1)
+    draw = gridshift.function(
+        lambda values, axis: source.random(values.shape[1:]),
+        setup=lambda: np.random.seed(1),
+        per_cell=True,
+    )
+    lazy = gridshift.source(T2M).chunk(lat=1, lon=1).reduce(draw, "time")
+    alone, spread = (lazy.compute(nodes=nodes, threads=nodes) for nodes in (1, 2))
+    xr.testing.assert_equal(alone, spread)
+    assert np.unique(spread).size == spread.size
+
+
+def test_a_function_of_a_huge_source_is_compared_on_real_values(monkeypatch):
+    compared = []
+    monkeypatch.setattr("gridshift.udf.packages.unfamiliar", lambda _: ["yaml"])
+    monkeypatch.setattr("gridshift.udf.comparison.blocks", lambda _, real: compared.append(real))
+    gridshift.source("synth://?years=2001..2010&grid=300x600").t2m.reduce(np.max, "time")
+    [([values], _)] = compared
+    assert len(values) == 87648
+    assert 200 < np.nanmean(values) < 330

@@ -6,7 +6,7 @@ docs/reference.md describes the JSON format.
 from __future__ import annotations
 
 import json
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -28,6 +28,13 @@ class Opened:
     variables: Mapping[str, Mapping[str, Any]]
     left_out: Mapping[str, str]
     """The variables that cannot be read, each with the reason."""
+
+
+@dataclass(frozen=True)
+class Deferred:
+    """A field whose value is worked out each time that a plan is written."""
+
+    value: Callable[[], Any]
 
 
 @dataclass(frozen=True, eq=False)
@@ -152,7 +159,9 @@ def _operator(op: str, fields: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def _plain_value(value: Any) -> Any:
-    """Lets `json` write NumPy's scalars, as in `ddof=np.int64(1)`."""
+    """Lets `json` write NumPy's scalars, as in `ddof=np.int64(1)`, and deferred fields."""
+    if isinstance(value, Deferred):
+        return value.value()
     if not isinstance(value, np.number):
         raise RequestRefused(f"{value!r} is neither a number nor text")
     return value.item()

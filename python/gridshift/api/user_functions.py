@@ -18,7 +18,7 @@ from gridshift.api.logical_plan import Node
 from gridshift.api.reductions import is_false
 from gridshift.api.variable import Aggregate, Variable, in_one_source
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters
+from gridshift.udf import adapters, cells
 from gridshift.udf.function import Function, function, stored_type
 from gridshift.udf.trial import Sample, Trial
 
@@ -71,7 +71,9 @@ def _reduced(
     sample = Sample([template.dtype.name], lengths, extents)
     if dtype is None or udf.memory_bytes is None:
         tried = udf.try_on_sample(adapter, sample, cell_dims)
-    if mixed_dims := tried.mixed_dims if tried else udf.mixed_dims(adapter, sample, cell_dims):
+    elif cell_dims:
+        tried = udf.probe(adapter, sample, cell_dims)
+    if mixed_dims := tried and tried.mixed_dims:
         raise RequestRefused(
             f"the result of {udf.name} for a cell depends on the values of other cells along "
             f"{mixed_dims}, of which reduce may give it any part\n"
@@ -81,6 +83,8 @@ def _reduced(
         dtype = tried.results[0][0] if tried and tried.results else np.float64
         dtypes = [stored_type(dtype, udf.name)]
         adapter = functools.partial(adapters.unrounded, adapter=adapter, dtypes=dtypes)
+    if cell_dims:
+        adapter = functools.partial(cells.checked, adapter=adapter, over=over, calls=[0])
     output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
     planned = code(udf, adapter, [(variable, template)], sample, tried)
     call = {"over": over, "grouping": fields["grouping"], "code": planned}

@@ -15,8 +15,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from gridshift.api.logical_plan import Deferred
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, comparison, identity, pickling, trial
+from gridshift.udf import adapters, comparison, identity, packages, pickling, trial
 from gridshift.udf.preparation import INHERITED_VARIABLES, UnsentVariableError
 
 _SPARE_BYTES = 64 << 20
@@ -53,7 +54,8 @@ class Function:
         self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str] = ()
     ) -> trial.Trial:
         """Calls `adapter`, which holds this function, on random arguments in a fresh process."""
-        arguments = self._pickled(adapter).text, sample.random_block(), cell_dims
+        notes_files = self.version is not None
+        arguments = self._pickled(adapter).text, sample.random_block(), cell_dims, notes_files
         try:
             report = trial.in_new_process("try_on", arguments, self.timeout_s, INHERITED_VARIABLES)
         except subprocess.TimeoutExpired:
@@ -72,15 +74,15 @@ class Function:
             "  A trial may fail if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
         )
 
-    def mixed_dims(
+    def probe(
         self, adapter: Any, sample: trial.Sample, cell_dims: Collection[str]
-    ) -> list[str]:
-        """The `mixed_dims` of a trial that is needed for nothing else, and so may fail."""
+    ) -> trial.Trial | None:
+        """A trial that is needed for neither memory nor types, and so may fail."""
         limited = replace(self, timeout_s=min(self.timeout_s, _PROBE_TIMEOUT_S))
         try:
-            return limited.try_on_sample(adapter, sample, cell_dims).mixed_dims if cell_dims else []
+            return limited.try_on_sample(adapter, sample, cell_dims)
         except RequestRefused:
-            return []
+            return None
 
     def code(
         self,
@@ -102,17 +104,24 @@ class Function:
         pickled = self._pickled(functools.partial(adapters.located, adapter=adapter, labels=labels))
         blocks = comparison.blocks(sample, read_input()) if pickled.unfamiliar_packages else []
         self._check_behaves_alike(pickled, blocks)
-        given = adapter, self.setup, self.environment
         return {
             "name": self.name,
             "version": self.version,
-            "fingerprint": "" if self.version is None else identity.fingerprint(given),
+            "fingerprint": "" if self.version is None else self._identity(adapter, pickled, tried),
             "pickle": pickled.text,
             "python": sys.executable,
             "memory_bytes": memory_bytes,
             "bytes_per_element": bytes_per_element,
             "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
         }
+
+    def _identity(
+        self, adapter: Any, pickled: pickling.Pickled, tried: trial.Trial | None
+    ) -> Deferred:
+        """The fingerprint. The files count as they are when the request is sent."""
+        versions = [(name, packages.version(name)) for name in sorted(pickled.required_packages)]
+        code = identity.fingerprint((adapter, self.setup, self.environment, versions))
+        return Deferred(functools.partial(identity.with_files, code, tried.files if tried else []))
 
     def _pickled(self, adapter: Any) -> pickling.Pickled:
         return pickling.dumps(adapter, self.name, self.setup, self.environment)
@@ -151,9 +160,9 @@ def function(
     Parameters
     ----------
     version
-        Your name for the state of its code, its globals, its packages' settings and the files that
-        it reads. Change it whenever one of those changes. A job resumes, or takes a finished result
-        for current, only with the same version, code and arguments, and never without a version.
+        Your name for the state of all that it depends on. Change it whenever that changes. A job
+        resumes, or takes a finished result for current, only with the same version, code,
+        arguments, packages and files, as far as those are seen, and never without a version.
     setup
         Called without arguments in each process that will run `func`, to make settings there.
     environment

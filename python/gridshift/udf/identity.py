@@ -20,8 +20,9 @@ import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 
-from gridshift.udf.pickling import is_sent_by_value
+from gridshift.udf.pickling import MAX_LOADED_BYTES, is_sent_by_value
 
+_MAX_HASHED_BYTES = 64 << 20
 _SCALARS = (bool, int, float, complex, str, bytes)
 _WRAPPED = ("__wrapped__", "pyfunc")
 """Where `functools.wraps` and `numpy.vectorize` keep the function that they wrap."""
@@ -37,6 +38,21 @@ def fingerprint(value: Any) -> str:
     except (RecursionError, ValueError, pickle.PicklingError):  # It refers to itself.
         return os.urandom(16).hex()
     return hashlib.sha256(written.getvalue()).hexdigest()[:32]
+
+
+def with_files(code: str, files: Collection[str]) -> str:
+    """The fingerprint of this `code` with the present contents of `files`, wherever those lie."""
+    return fingerprint((code, sorted(map(_state_of, files))))
+
+
+def _state_of(path: str) -> str:
+    try:
+        with open(path, "rb") as file:
+            if (status := os.fstat(file.fileno())).st_size > _MAX_HASHED_BYTES:
+                return f"{status.st_size} {status.st_mtime_ns}"
+            return hashlib.file_digest(file, "sha256").hexdigest()
+    except OSError:
+        return "unreadable"
 
 
 class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -105,7 +121,8 @@ class _Definition:
             case xr.DataArray():
                 return self.of((value.name, value.variable, dict(value.coords.variables)))
             case xr.Variable():
-                held = value.values if value._in_memory else value.encoding.get("source")
+                is_sent = value._in_memory or value.nbytes <= MAX_LOADED_BYTES
+                held = value.compute().values if is_sent else value.encoding.get("source")
                 return self.of((value.dims, value.shape, held, value.attrs))
             case pd.Series() | pd.DataFrame():
                 return self.of([np.asarray(part) for part in (value, *value.axes)])

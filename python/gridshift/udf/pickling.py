@@ -26,18 +26,18 @@ import numpy as np
 import xarray as xr
 
 from gridshift.errors import RequestRefused
-from gridshift.udf import adapters, packages, preparation
+from gridshift.udf import adapters, cells, packages, preparation
 
 _MAX_PICKLE_CHARS = 900_000
 """The engine reads plans of up to 1 MiB."""
-_MAX_LOADED_BYTES = 256 << 20
+MAX_LOADED_BYTES = 256 << 20
 """A larger lazily opened array is sent by its place, and never with its values."""
 _MIN_DELTA_ENCODED_DATES = 1000
 _MODULE_NAMES = ("__package__", "__file__")
 """What a function needs of its module, even if the module itself is not sent."""
 _IMPORT_STATE = ("__builtins__", "__loader__", "__spec__")
 _CACHED_FUNCTION = type(functools.cache(len))
-_SENT_MODULES = (adapters, packages, preparation)
+_SENT_MODULES = (adapters, cells, packages, preparation)
 """The parts of Gridshift that run in the nodes' children, which need not have it installed."""
 
 
@@ -143,7 +143,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._note_code(value)
             return marshal.loads, (marshal.dumps(value),)
         is_lazy = isinstance(value, xr.Variable) and not value._in_memory
-        if is_lazy and self._loads_arrays and value.nbytes <= _MAX_LOADED_BYTES:
+        if is_lazy and self._loads_arrays and value.nbytes <= MAX_LOADED_BYTES:
             return operator.getitem, ((value.compute(),), 0)
         # Dates are written as differences, so that 45 years of hours compress to a few kilobytes.
         is_dates = type(value) is np.ndarray and value.dtype.kind == "M" and value.ndim == 1

@@ -22,10 +22,11 @@ import subprocess
 import sys
 import time
 import zlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from contextvars import ContextVar
 from pathlib import Path
 from tempfile import TemporaryFile
-from types import FunctionType
+from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -40,6 +41,10 @@ _OBSERVING_S = 10
 """After so long for each repeat, no further block is begun."""
 _MAX_STATE_DEPTH = 4
 _MAX_STATE_ITEMS = 1000
+_SYSTEM_FOLDERS = ("/dev/fd", "/etc", "/proc", "/sys", os.path.dirname(os.__file__), sys.executable)
+_INSTALLED_FOLDERS = {".config", "__pycache__", "dist-packages", "site-packages", "zoneinfo"}
+_MAX_WATCHED_CALLS = 32
+"""Of each function. Looking for open files at every call would slow a compiler such as numba."""
 
 Block = tuple[Sequence[np.ndarray], Mapping[str, slice]]
 """The arguments and the region with which an adapter is called."""
@@ -78,6 +83,8 @@ class Trial(NamedTuple):
     error: str
     mixed_dims: list[str]
     """The dimensions along which one cell's values have changed another's result."""
+    files: list[str]
+    """The files that it has only read, apart from installed ones, if those were asked for."""
 
 
 def in_new_process(
@@ -129,20 +136,71 @@ def _wait(process: subprocess.Popen[bytes], timeout_s: float) -> int:
     return process.wait(0)
 
 
-def try_on(pickled: str, block: Block, cell_dims: Collection[str]) -> tuple[Any, ...]:
+def try_on(
+    pickled: str, block: Block, cell_dims: Collection[str], notes_files: bool
+) -> tuple[Any, ...]:
     """The fields of a `Trial`. It also tells whether the cells along `cell_dims` are mixed."""
+    opened = _OpenedFiles()
+    if notes_files:
+        opened.watch()
     adapter, results, error = _load(pickled), None, ""
     try:
         results = [(result.dtype.name, list(result.shape)) for result in adapter(*_copy(block))]
     except Exception as raised:
         error = f"{type(raised).__name__}: {raised}"
+    sys.settrace(None)
     memory_bytes = _peak_memory_bytes()
     mixed = [dim for dim in cell_dims if results and _mixes_cells(adapter, block, dim)]
-    return memory_bytes, results, error, mixed
+    return memory_bytes, results, error, mixed, opened.only_read()
+
+
+class _OpenedFiles:
+    """Notes the files that Python opens, and those that compiled code has open at a call."""
+
+    def __init__(self) -> None:
+        self._read, self._written = set[str](), set[str]()
+        self._free_descriptor, self._calls = -1, dict[tuple[str, int], int]()
+
+    def watch(self) -> None:
+        sys.addaudithook(self._on_event)
+        sys.settrace(self._on_call)
+
+    def only_read(self) -> list[str]:
+        def is_data(path: Path) -> bool:
+            is_of_system = any(map(path.is_relative_to, _SYSTEM_FOLDERS))
+            return (
+                not is_of_system
+                and _INSTALLED_FOLDERS.isdisjoint(path.parts)
+                and os.path.isfile(path)
+            )
+
+        return [path for path in self._read - self._written if is_data(Path(path))]
+
+    def _note(self, path: str, flags: int) -> None:
+        (self._written if flags & os.O_ACCMODE else self._read).add(os.path.abspath(path))
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
+            self._note(os.fsdecode(arguments[0]), arguments[2])
+
+    def _on_call(self, frame: FrameType, *_: Any) -> None:
+        place = frame.f_code.co_filename, frame.f_code.co_firstlineno
+        count = self._calls[place] = self._calls.get(place, 0) + 1
+        if count > _MAX_WATCHED_CALLS:
+            return
+        with contextlib.suppress(OSError):
+            os.close(free := os.dup(1))
+            for descriptor in (
+                range(self._free_descriptor, free) if self._free_descriptor > 0 else ()
+            ):
+                with contextlib.suppress(OSError):
+                    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+                    self._note(os.readlink(f"/proc/self/fd/{descriptor}"), flags)
+            self._free_descriptor = free
 
 
 def _mixes_cells(adapter: Any, block: Block, dim: str) -> bool:
-    """Whether a cell's result steadily changes with the values of its neighbours along `dim`."""
+    """Whether a cell's result steadily changes with its neighbours along `dim`."""
     arguments, region = block
     axis, row = list(region).index(dim), {**region, dim: slice(0, 3)}
 
@@ -152,11 +210,23 @@ def _mixes_cells(adapter: Any, block: Block, dim: str) -> bool:
         found = _values(adapter, (joined, row))
         return None if found is None else found[1:2]
 
-    if (low := between(0.5)) is None or are_close(low, high := between(1.25), 1e-3):
+    if (low := between(0.5)) is None:
         return False
+    other: Callable[[], Any] = functools.partial(between, 1.25)
+    if are_close(low, high := other(), 1e-3):
+        # Without neighbours NumPy rounds otherwise, which matters for a result near 0.
+        other = functools.partial(_values, adapter, block)
+        if (high := other()) is None or np.allclose(low, high, 1e-3, _noise(block), equal_nan=True):
+            return False
     # A random function may give the same number twice.
-    repeats = ((low, 0.5), (high, 1.25)) * 8
-    return all(are_close(found, between(factor), 0) for found, factor in repeats)
+    return all(are_close(low, between(0.5), 0) and are_close(high, other(), 0) for _ in range(8))
+
+
+def _noise(block: Block) -> float:
+    """The rounding error of a plain sum of the block's values."""
+    values = block[0][0]
+    precision = np.finfo(values.dtype if values.dtype.kind == "f" else float).eps
+    return float(precision) * float(values.sum(dtype=float)) * math.sqrt(values.size)
 
 
 def observe(
@@ -217,17 +287,41 @@ def _texts_at(places: Collection[Place]) -> dict[str, str]:
 def _globals_of(packages: Collection[str]) -> dict[str, str]:
     """The text of each global in the loaded modules of `packages`.
 
-    Of private ones only numbers and strings count: the others are mostly caches and flags.
+    Of private ones only numbers and strings count, also inside them: the rest are mostly caches and
+    flags.
     """
     prefixes = tuple(f"{package}." for package in packages)
     modules = [item for item in list(sys.modules.items()) if f"{item[0]}.".startswith(prefixes)]
-    return {
+    hidden = {
+        f"{module_name}.{name}[{key!r}]": _text(held, "", 0)
+        for module_name, module in modules
+        for name, value in list(getattr(module, "__dict__", {}).items())
+        for key, held in _held_in(value, module_name.split(".")[0]).items()
+        if name[:2] != "__" and type(key) is str and type(held) in (int, float, str)
+    }
+    return hidden | {
         f"{module_name}.{name}": text
         for module_name, module in modules
         for name, value in list(getattr(module, "__dict__", {}).items())
         if not name.startswith("_") or (name[:2] != "__" and type(value) in (int, float, str))
         if (text := _text(value, module_name.split(".")[0], _MAX_STATE_DEPTH))
     }
+
+
+def _held_in(value: Any, package: str) -> dict[Any, Any]:
+    """What a dict, a context variable, or a closure or an object of `package` holds by name."""
+    kind, held = type(value), {}
+    with contextlib.suppress(LookupError, TypeError, ValueError, AttributeError):
+        if issubclass(kind, dict):
+            held = dict(dict.items(value))
+        elif kind is ContextVar:
+            held = {"value": value.get()}
+        elif kind is FunctionType and str(value.__module__).split(".")[0] == package:
+            cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
+            held = {name: cell.cell_contents for name, cell in cells}
+        elif str(kind.__module__).split(".")[0] == package:
+            held = dict(object.__getattribute__(value, "__dict__"))
+    return held if len(held) <= _MAX_STATE_ITEMS else {}
 
 
 def _text(value: Any, package: str, depth: int) -> str:

@@ -8,6 +8,7 @@ and then the axes that are not reduced.
 import base64
 import functools
 import gc
+import hashlib
 import io
 import itertools
 import linecache
@@ -61,31 +62,32 @@ class Unpickled:
     """The function, which is unpickled anew whenever a call has changed an array that came with it.
 
     A global or a closure would carry that change into the next block. Restoring only the array
-    could set it at odds with the rest of the function's state. Random generators go on from where
-    they were, or every block would get the same numbers.
+    could set it at odds with the rest of the function's state. Random generators start anew for
+    each block, from their first state and the block's place (journal 2658).
     """
 
     def __init__(self, pickled):
-        self.pickled, self.generators = pickled, {}
+        self.pickled = pickled
         self.unpickle()
 
     def __call__(self, arguments, region):
         if self.checksums() != self.first_checksums:
             self.unpickle()
+        for generator in self.generators:
+            generator.restart([int(own.start) for own in region.values()])
         return self.call(arguments, region)
 
     def unpickle(self):
         self.call = self.arrays = None
         unpickler = pickle.Unpickler(io.BytesIO(self.pickled))
         self.call = unpickler.load()
-        objects = unpickler.memo.copy()
-        for number, earlier in self.generators.items():
-            copy_state(earlier, objects[number])
+        objects, kinds = [*unpickler.memo.copy().values(), random._inst], [random.Random]
         # Importing NumPy's generators would take memory from a function that has none.
-        of_numpy = sys.modules.get("numpy.random")
-        kinds = [random.Random, *([of_numpy.Generator, of_numpy.RandomState] if of_numpy else [])]
-        self.generators = {number: own for number, own in objects.items() if type(own) in kinds}
-        arrays = (own for own in objects.values() if isinstance(own, np.ndarray))
+        if of_numpy := sys.modules.get("numpy.random"):
+            objects.append(of_numpy.mtrand._rand)
+            kinds += [of_numpy.Generator, of_numpy.RandomState]
+        self.generators = [*map(Restartable, {own for own in objects if type(own) in kinds})]
+        arrays = (own for own in objects if isinstance(own, np.ndarray))
         # Dates are left out: they are the labels, which are long, and which are copied for a call.
         self.arrays = [own for own in arrays if own.dtype.kind in "biufc"]
         self.first_checksums = self.checksums()
@@ -94,13 +96,30 @@ class Unpickled:
         return [(own.shape, zlib.crc32(np.asarray(own).ravel("K"))) for own in self.arrays]
 
 
-def copy_state(earlier, generator):
-    if isinstance(generator, random.Random):
-        generator.setstate(earlier.getstate())
-    elif isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = earlier.bit_generator.state
-    else:
-        generator.set_state(earlier.get_state(legacy=False))
+class Restartable:
+    """A random generator, with the state in which it came."""
+
+    def __init__(self, generator):
+        if isinstance(generator, random.Random):
+            self.first, self.set_state = generator.getstate(), generator.setstate
+            self.seed = generator.seed
+        elif isinstance(generator, np.random.Generator):
+            bits = generator.bit_generator
+            self.first, self.set_state = bits.state, functools.partial(setattr, bits, "state")
+            self.seed = lambda key: self.set_state(type(bits)(list(key)).state)
+        else:
+            self.first, self.set_state = generator.get_state(legacy=False), generator.set_state
+            self.seed = lambda key: generator.seed(list(key))
+            if (kind := type(generator._bit_generator)) is not np.random.MT19937:
+                self.seed = lambda key: self.set_state(kind(list(key)).state)
+        self.digest = hashlib.blake2s(pickle.dumps(self.first)).digest()
+
+    def restart(self, starts):
+        """The first block gets the first state, and so the numbers that xarray would draw."""
+        if any(starts):
+            self.seed(hashlib.blake2s(self.digest + repr(starts).encode(), digest_size=16).digest())
+        else:
+            self.set_state(self.first)
 
 
 def call_guarded(call, arguments, region):
