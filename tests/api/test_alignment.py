@@ -208,7 +208,6 @@ def test_extremes_of_bytes_with_an_empty_period_are_floats(both, dtype):
     both.assert_same("np.log((few - 1).resample(time='MS').first() + 1)")
 
 
-@pytest.mark.xfail(reason="it is dropped, as from a DataArray", raises=AssertionError)
 def test_a_weighted_dataset_keeps_a_coordinate_on_which_its_weights_differ(tmp_path):
     data = xr.Dataset({"a": ("lat", [1.0, 3.0])}, {"lat": [0.0, 1.0], "height": 2.0})
     data.to_zarr(tmp_path / "data", consolidated=False)

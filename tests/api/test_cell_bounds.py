@@ -207,3 +207,17 @@ def test_xesmfs_edges_do_not_describe_a_thinned_grid(tmp_path):
         for style in ("xesmf", "none")
     )
     xr.testing.assert_allclose(found.regrid(30).compute(), expected.regrid(30).compute())
+
+
+def test_dates_with_bounds_keep_the_resolution_that_they_are_given(names):
+    found, expected = (
+        x.assign_coords(time=x.indexes["time"].as_unit("s")).integrate("time").compute()
+        for x in (names["x"], names["x"].compute())
+    )
+    xr.testing.assert_allclose(found, expected)
+
+
+def test_variables_with_their_own_times_and_bounds_are_regridded_together(names):
+    both = gridshift.Dataset({"t": names["x"], "top": names["x"].resample(time="2D").max()})
+    found = both.regrid(on_grid(COARSE)).t.compute().dropna("time")
+    np.testing.assert_allclose(found, exactly(on_grid(EDGES).t.values, EDGES, COARSE), 1e-12)

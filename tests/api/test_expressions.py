@@ -259,8 +259,6 @@ def test_any_chain_of_expressions_and_reductions(compare, term, data):
     ending = data.draw(
         st.sampled_from([end for end, dim in endings.items() if not dim or dim in term.dims])
     )
-    # A count that is written as it is has 0 for a period without time steps, where xarray has NaN.
-    ending += " + 0" * term.code.endswith(".count()")
     with xr.set_options(use_flox=False, use_numbagg=False, use_bottleneck=False):
         compare(term.code + ending, widen=True, rtol=1e-9, atol=1e-9)
 

@@ -178,15 +178,37 @@ def test_the_key_of_the_only_group_that_is_filled_is_a_scalar(both):
     xr.testing.assert_allclose(both.ours(code), eval(code, both.eager))
 
 
-@pytest.mark.xfail(reason="the labels come in another order", raises=AssertionError)
-def test_concatenated_cells_are_unstacked_in_xarrays_order(both):
-    parts = "[part.stack(cell=['lat', 'lon']) for part in (t[:, 2:], t[:, :2])]"
-    both.assert_same(f"lib.concat({parts}, 'cell').unstack()")
+@pytest.mark.parametrize("parts", ["t[:, 2:], t[:, :2]", "t[:, :2, ::-1], t[:, 2:, ::-1]"])
+def test_concatenated_cells_are_unstacked_in_xarrays_order(both, parts):
+    stacked = f"[part.stack(cell=['lat', 'lon']) for part in ({parts})]"
+    both.assert_same(f"lib.concat({stacked}, 'cell').unstack()")
 
 
-@pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
 def test_map_blocks_keeps_a_coordinate_that_its_function_adds(both):
-    assert "height" in both.lazy["t"].map_blocks(lambda block: block.assign_coords(height=2)).coords
+    t, eager = both.lazy["t"].chunk(lat=2), both.eager["t"]
+    assert both.compute(t.map_blocks(lambda block: block.assign_coords(height=2))).height == 2
+
+    def zoned(block, south=0):
+        return block.assign_coords(zone=(block.lat > south) * 1)
+
+    xr.testing.assert_equal(both.compute(t.map_blocks(zoned, template=zoned(eager))), zoned(eager))
+    with pytest.raises(gridshift.FunctionFailed, match="another coordinate zone"):
+        both.compute(t.map_blocks(zoned, template=zoned(eager, 10)))
+
+
+def test_a_key_may_share_labels_that_are_nan(both):
+    both.run("padded = t.pad(lat=1); key = padded.lat.fillna(1).rename('key') // 30")
+    both.assert_same("padded.groupby(key).max()")
+    both.assert_same("padded.groupby((key * padded.lon).rename('key')).max()")
+
+
+@pytest.mark.parametrize("code", ["a.combine_first(b)", "lib.merge([a, b])"])
+def test_values_in_different_units_are_not_combined(both, code):
+    both.run("a, b = t[:3].assign_attrs(units='K'), t[3:].assign_attrs(units='kelvin')")
+    both.assert_same(code)
+    both.run("b = b.assign_attrs(units='degC')")
+    with pytest.raises(RequestRefused, match="different units"):
+        both.ours(code)
 
 
 @pytest.mark.xfail(reason="it is left out, with a warning", raises=AssertionError)
@@ -195,16 +217,30 @@ def test_a_dataset_keeps_a_variable_of_text(tmp_path):
     assert "name" in gridshift.source(tmp_path / "in").compute()
 
 
-@pytest.mark.xfail(reason="they are those of the larger operand", raises=AssertionError)
 def test_a_shared_coordinate_has_the_axes_of_the_first_operand(both):
     code = "t[0].assign_coords(z=zone.T) + t.assign_coords(z=zone)"
     assert both.ours(code).z.dims == eval(code, both.eager).z.dims
 
 
-@pytest.mark.xfail(reason="the planner takes the two axes for different", raises=RequestRefused)
+def test_chunks_by_period_end_with_the_dates():
+    def of_years(x):
+        years = x.groupby("time.year").median("time")
+        return (years - years.max("lon")).groupby((years.year % 2).rename("odd")).max().compute()
+
+    t2m = gridshift.source("synth://?years=2001..2002&grid=2x3").t2m
+    xr.testing.assert_equal(of_years(t2m.chunk(time="year")), of_years(t2m))
+
+
 def test_blocks_of_one_element_without_labels_match_their_source(new_both):
     both = new_both(ds=xr.Dataset({"t": ("cell", [1.0, 2])}))
     both.assert_same("ds.t.coarsen(cell=1).max() + ds.t")
+
+
+def test_stations_without_labels_meet_the_means_of_their_groups(new_both):
+    both = new_both(ds=xr.Dataset({"t": ("cell", [1.0, 2, 4])}, {"zone": ("cell", [2, 1, 2])}))
+    both.assert_same("ds.t.groupby('zone') - ds.t.groupby('zone').mean()")
+    code = "ds.t[[1, 2, 0]] - ds.t"
+    xr.testing.assert_equal(both.ours(code), eval(code, both.eager))
 
 
 @pytest.mark.parametrize(

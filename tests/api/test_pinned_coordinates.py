@@ -104,3 +104,28 @@ def test_a_cluster_refuses_a_saved_plan_once_a_coordinate_is_corrected(tmp_path,
     cli(*run, tmp_path / "before")
     forecast(path, "height")
     assert "labels of height have changed" in cli(*run, tmp_path / "after", status=2)["error"]
+
+
+def bootstrap(x):
+    return gridshift.climate.tx90p(x, slice("2000", "2001"), bootstrap=True)
+
+
+@pytest.mark.parametrize(
+    ("make", "other"),
+    [
+        (bootstrap, {"end": "2002-12-31"}),
+        (bootstrap, {"calendar": "standard"}),
+        (lambda x: x.mean("time").broadcast_like(x), {"start": "2090", "end": "2091-12-31"}),
+        (lambda x: x.round(), {"dtype": "f4"}),
+    ],
+)
+def test_a_saved_plan_is_refused_for_an_archive_that_needs_another(make, other, tmp_path):
+    def store(name, start="2000", end="2001-12-31", calendar="noleap", dtype="i2"):
+        time = xr.date_range(start, end, calendar=calendar)
+        x = xr.DataArray((np.arange(len(time)) / 7).astype(dtype), {"time": time}, name="x")
+        x.assign_attrs(units="K").to_zarr(tmp_path / name)
+        return tmp_path / name
+
+    make(gridshift.source(own := store("own")).x).plan().save(plan := tmp_path / "plan.json")
+    cli("run", own, tmp_path / "out", "--plan", plan)
+    cli("run", store("other", **other), tmp_path / "refused", "--plan", plan, status=2)

@@ -121,3 +121,8 @@ def test_a_mean_of_cells_of_unknown_area_needs_weights(both):
     assert regions.max().dims == ("time", "region")
     with pytest.raises(gridshift.RequestRefused, match="weights=1"):
         regions.mean()
+
+
+def test_a_dimension_of_names_may_be_called_lat():
+    x = xr.DataArray([1.0, 2], {"lat": ["north", "south"]})
+    assert gridshift.source(x).regions(xr.ones_like(x)).max().item() == 2

@@ -299,3 +299,15 @@ def test_dates_of_cftime_with_a_gap_are_refused_as_a_source():
     (date,) = xr.date_range("2000", periods=1, calendar="360_day")
     with pytest.raises(gridshift.RequestRefused, match="cannot store"):
         gridshift.source(xr.DataArray([date, np.nan], dims="n", name="peak"))
+
+
+def test_a_stored_threshold_does_not_say_how_xarray_would_break_a_tie():
+    """Both medians are exactly 1, and so is the sum. xarray rounds one of them down."""
+    days = np.float32([[[1.5, 0], [0.5, 0]], [[1.5, 2**-25], [0.5, -(2**-25)]]])
+    base = xr.DataArray(days, dims=["case", "year", "day"])
+    later = xr.DataArray(np.float32([[0.5, 0.5]] * 2), dims=["case", "day"])
+    medians = gridshift.source(base).sum("day").quantile(0.5, "year").compute()
+    assert medians.values.tolist() == [1, 1]
+    assert (gridshift.source(later).sum("day") > medians).values.tolist() == [False, False]
+    theirs = later.sum("day") > base.sum("day").astype(float).quantile(0.5, "year")
+    assert theirs.values.tolist() == [False, True]

@@ -307,3 +307,14 @@ def test_format_2_in_a_bucket(source, s3, monkeypatch, consolidated):
     np.testing.assert_array_equal(found.t2m, weather().t2m.resample(time="YS").max())
     package.delete(dest)
     assert not files(s3.path(dest))
+
+
+@pytest.mark.parametrize(
+    ("start", "calendar", "epoch"),
+    [("2019", "standard", "1700"), ("1700", "standard", "1600"), ("2019", "noleap", "2000")],
+)
+def test_nanoseconds_that_no_reader_decodes_are_refused(start, calendar, epoch, tmp_path):
+    x = xr.DataArray([1.0], {"time": xr.date_range(start, periods=1, calendar=calendar)}, name="x")
+    encoding = {"time": {"units": f"nanoseconds since {epoch}-01-01"}}
+    with pytest.raises(package.RequestRefused, match="nanoseconds"):
+        package.source(x).to_zarr(tmp_path / "out", encoding=encoding)

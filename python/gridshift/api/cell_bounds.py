@@ -23,7 +23,8 @@ def grid_variables(array: Request | xr.Dataset | xr.DataArray) -> xr.Dataset:
         return array
     if isinstance(array, xr.DataArray):
         return array.coords.to_dataset()
-    coordinates, companions = array._template().coords, array._describe().companions.items()
+    aligned = array if array._variables is array._written else Request(array._variables)
+    coordinates, companions = array._template().coords, aligned._describe().companions.items()
     variables = {name: own.variable for name, own in companions if name not in coordinates}
     return xr.Dataset(variables, coordinates)
 

@@ -9,10 +9,11 @@ import numpy as np
 import xarray as xr
 
 from gridshift.api import cell_bounds
-from gridshift.api.alignment import align, for_arithmetic, with_common_labels
+from gridshift.api.alignment import align, for_arithmetic, templates_of, with_common_labels
 from gridshift.api.operands import holding
 from gridshift.api.reindex import with_attributes_of
 from gridshift.api.stack import Stacking
+from gridshift.api.units import are_different
 from gridshift.api.user_functions import plain_attributes
 from gridshift.api.variable import Variable, concatenated
 from gridshift.errors import RequestRefused
@@ -32,6 +33,15 @@ class Combining(Stacking):
             raise RequestRefused("a DataArray cannot be combined with a Dataset\n  Use to_dataset.")
         ours, theirs = with_common_labels([self, other], "outer")
         like = self._templates_by_name()
+        for name, template in like.items():
+            (beside,) = templates_of([other])
+            beside = beside.get(name) if isinstance(beside, xr.Dataset) else beside
+            each = [template.attrs, getattr(beside, "attrs", {})]
+            if are_different(units := [str(own["units"]) for own in each if "units" in own]):
+                raise RequestRefused(
+                    f"the parts have different units: {' and '.join(map(repr, units))}\n"
+                    "  Convert them, and give them the same with assign_attrs."
+                )
         combined: Self = ours.fillna(theirs)._changed(
             lambda name, filled: with_attributes_of(filled, ours._variables[name], like[name].attrs)
         )
@@ -48,9 +58,15 @@ class Combining(Stacking):
             if dim in array.indexes and not ours._all_have([dim])
         }
 
+        # A saved plan may run on another source, whose labels these are not.
+        is_of_same_source = isinstance(theirs, Combining) and theirs._source == ours._source
+        pins = theirs._pinned(labels)._variables.values() if labels and is_of_same_source else ()
+
         def repeated(variable: Variable) -> Variable:
             for dim in [dim for dim in sizes if dim not in variable.dims]:
                 variable = variable.without_coordinates([dim]).expanded(dim, sizes[dim])
+            for pin in {own.dims: own for own in pins}.values():
+                variable = variable.requiring(pin)
             return variable
 
         bounds = cell_bounds.known_to(theirs, labels)

@@ -91,6 +91,8 @@ class Lazy(
         if isinstance(weights, xr.DataArray) and weights.isnull().any():
             raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
         self, weights = for_arithmetic([self._meeting(weights), weights], join="inner")
+        if isinstance(self, Dataset):  # As in xarray, its own coordinates hold.
+            weights = weights.drop_vars([*(weights.coords.keys() & self.coords) - {*weights.dims}])
 
         def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
             named = None if dim is None or dim is ... else self._reduced_dims(dim)

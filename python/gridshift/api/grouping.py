@@ -176,7 +176,7 @@ class Groupable(Relabelling, Reductions):
             )
         dim, name = str(group.dims[0]), str(group.name)
         own = self._coordinate(dim) if dim in self.dims else None
-        if own is None or not np.array_equal(group[dim], own):
+        if own is None or not group.get_index(dim).equals(own.to_index()):
             raise RequestRefused(f"{name!r} does not have the array's labels along {dim!r}")
         is_component = name in COMPONENTS and own.dtype.kind in "MO" and hasattr(own, "dt")
         if is_component and np.array_equal(group, getattr(own.dt, name)):

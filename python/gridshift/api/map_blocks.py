@@ -13,6 +13,7 @@ import xarray as xr
 from gridshift.api import user_functions
 from gridshift.api.blocks import with_xarrays_chunks
 from gridshift.api.computation import Computation
+from gridshift.api.operands import holding
 from gridshift.api.variable import Variable
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
@@ -58,6 +59,13 @@ class MapBlocks:
             self.template = self.template[list(template._variables)]
         if not _is_xarray(self.template):
             raise RequestRefused("the template must be a DataArray or a Dataset")
+        known = {*self.template.dims, *(name for _, array in self._lazy for name in array.coords)}
+        self._added = {
+            str(name): labels.compute()
+            for name, labels in self.template.coords.variables.items()
+            # Of an empty block a function makes empty coordinates, or NaN.
+            if name not in known and (template is not None or labels.notnull().any())
+        }
 
     def variables(self) -> dict[str, Variable]:
         """The variables of the result. Those that keep the same dimensions are one operator."""
@@ -65,17 +73,23 @@ class MapBlocks:
         for name, array in _arrays_of(self.template).items():
             by_kept.setdefault(frozenset(filter(self._is_kept, array.dims)), []).append(name)
         known = {name for _, array in self._lazy for name in array.coords}
-        if lost := [
-            name for name in self.template.coords if name not in {*known, *self.template.dims}
-        ]:
-            warnings.warn(f"leaving out the template's coordinates {lost}", stacklevel=3)
+        unknown = self.template.coords.keys() - {*known, *self.template.dims, *self._added}
+        if lost := sorted(map(str, unknown)):
+            advice = "Give a template that has them."
+            warnings.warn(f"leaving out the function's coordinates {lost}. {advice}", stacklevel=3)
         made = {
             name: variable
             for kept, names in by_kept.items()
             for name, variable in zip(names, self._outputs(kept, names), strict=True)
         }
         dropped = set(map(str, known.difference(self.template.coords, self.template.dims)))
-        variables = (made[name] for name in _arrays_of(self.template))
+        variables = [made[name] for name in _arrays_of(self.template)]
+        for key, labels in self._added.items():
+            holder = holding(key, labels)
+            variables = [
+                own.with_coordinates([key], of=holder) if {*labels.dims} <= {*own.dims} else own
+                for own in variables
+            ]
         return {variable.name: variable.without_coordinates(dropped) for variable in variables}
 
     def _inferred_template(self) -> Any:
@@ -133,6 +147,7 @@ class MapBlocks:
             input_dims=list(map(str, self._sizes)),
             sizes=made,
             labels=labels,
+            added=self._added,
             outputs=list(new.items()),
             over=over,
         )

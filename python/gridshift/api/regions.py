@@ -20,7 +20,8 @@ def cells_of(
     dims = [str(dim) for dim in raster.dims]
     for dim in dims:
         is_aligned = raster.sizes[dim] == array.sizes.get(dim) and (
-            dim not in raster.coords or np.array_equal(raster[dim], array._coordinate(dim))
+            dim not in raster.coords
+            or raster.get_index(dim).equals(array._coordinate(dim).to_index())
         )
         if not is_aligned:
             raise RequestRefused(f"{raster.name!r} does not have the array's labels along {dim!r}")

@@ -112,6 +112,11 @@ class Reindexing(Relabelling):
 
         The dates that only the new calendar has are added if there is a `missing` value for them.
         """
+        if dim in self.coords and dim not in self.dims:
+            raise RequestRefused(
+                f"Gridshift converts only the calendar of a dimension, and {dim} is none\n"
+                "  Use swap_dims first."
+            )
         gap = None if missing is None else np.nan
         return self._rearranged(
             "convert the calendar",

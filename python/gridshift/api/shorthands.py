@@ -122,8 +122,8 @@ class Shorthands(Combining, Groupable):
             is_float = (dtype := templates[name].dtype).kind == "f"
             if dtype.kind == "b":  # NumPy makes floats of them.
                 return call("float32", [variable])
-            if not is_float and decimals >= 0:
-                return variable
+            if not is_float and decimals >= 0:  # A saved plan may meet floats, which have no `~`.
+                return variable.requiring(call("invert", [variable]))
             result = call(back, [call("rint", [call(there, [variable, scale])]), scale])
             result = result if is_float else call(dtype.name.replace("uint64", "int64"), [result])
             return with_attributes_of(result, variable, templates[name].attrs)

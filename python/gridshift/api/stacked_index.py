@@ -7,7 +7,7 @@ The graph says which those are.
 from __future__ import annotations
 
 import collections
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -28,9 +28,13 @@ def with_stacked_index(like: Any, dim: str, variables: Iterable[Variable]) -> An
     if not stack or dim in like.coords or not {*names.values()} <= along:
         return like
     # `unstack` puts labels in the order of their levels, which is the one that they once had.
-    before = template_of(Variable(having[0].source, stack, "", ()))
     labels = {name: like[name].variable.to_index() for name in names.values()}
-    levels = [before[old].to_index().append(labels[new]).unique() for old, new in names.items()]
+    once: dict[str, pd.Index] = {}
+    for stack, later_names in _stacks_of([variable.node for variable in having], dim):
+        before = template_of(Variable(having[0].source, stack, "", ()))
+        for old, new in later_names.items():  # As in pandas, joined levels that differ are sorted.
+            once[new] = once.get(new, level := before[old].to_index()).union(level)
+    levels = [once[name].append(labels[name]).unique() for name in labels]
     codes = [*map(pd.Index.get_indexer, levels, labels.values())]
     index = pd.MultiIndex(levels, codes, names=[*labels])
     return like.drop_vars(labels).assign_coords(xr.Coordinates.from_pandas_multiindex(index, dim))
@@ -67,6 +71,10 @@ def check_same_cells(dim: str, ours: xr.Variable, theirs: xr.Variable) -> None:
 
 def stack_of(nodes: Sequence[Node], dim: str) -> tuple[Node | None, dict[str, str]]:
     """The node that has made the index of `dim`, and the name that `nodes` have for each level."""
+    return next(_stacks_of(nodes, dim), (None, {}))
+
+
+def _stacks_of(nodes: Sequence[Node], dim: str) -> Iterator[tuple[Node, dict[str, str]]]:
     seen: set[tuple[Node, str]] = set()
     pending: list[tuple[Node, str, Mapping[str, str]]] = [(node, dim, {}) for node in nodes]
     while pending:
@@ -79,7 +87,8 @@ def stack_of(nodes: Sequence[Node], dim: str) -> tuple[Node | None, dict[str, st
             continue  # The dimension is made here. An earlier one of its name was another.
         match node.fields.get("change"):
             case {"index": {"dim": stacked, "levels": levels}} if stacked == name:
-                return node, {level: later_names.get(level, level) for level in levels}
+                yield node, {level: later_names.get(level, level) for level in levels}
+                continue
             case {"drop": names} | {"assign": names} if name in names:
                 continue
             case {"rename": names}:
@@ -89,4 +98,3 @@ def stack_of(nodes: Sequence[Node], dim: str) -> tuple[Node | None, dict[str, st
         if (node, name) not in seen:
             seen.add((node, name))
             pending += [(earlier, name, later_names) for earlier in node.inputs]
-    return None, {}

@@ -128,6 +128,10 @@ class Variable:
         """The same values with some coordinates `of` another array, which is not computed."""
         return self.relabel({"assign": list(names)}, of) if names else self
 
+    def requiring(self, other: Variable) -> Variable:
+        """The same values, in a plan that is refused if `other` is. That is not computed."""
+        return self.relabel({"assign": []}, other)
+
     def without_coordinates(self, names: Collection[str]) -> Variable:
         return self.relabel({"drop": sorted(names)}) if names else self
 

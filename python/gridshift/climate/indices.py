@@ -185,7 +185,8 @@ def _days_beyond(
     if not bootstrap:
         return _named(periods.reduce(is_beyond, "sum", has_gaps=True), name, "days")
     window, convention = options.get("window"), options.get("convention", "xclim")
-    shares = bootstrapped(daily.sel(time=base), per, window, convention, per > 50)
+    base_days = daily._pinned(["time"], ()).sel(time=base)
+    shares = bootstrapped(base_days, per, window, convention, per > 50)
     is_outside = ~daily.indexes["time"].isin(shares.indexes["time"])
     if not is_outside.any():
         return _named(periods.reduce(shares, "sum", has_gaps=True), name, "days")

@@ -114,6 +114,7 @@ def blocks(
     input_dims: Dims,
     sizes: Mapping[str, int],
     labels: Mapping[str, Any],
+    added: Mapping[str, Any],
     outputs: Sequence[tuple[str | None, Dims]],
     over: Dims,
 ) -> list[np.ndarray]:
@@ -124,6 +125,7 @@ def blocks(
     `input_dims` are their dimensions. `region` may also have one of which a single element was
     selected, and another argument may have all of that. `sizes` has the lengths
     of the results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
+    `added` has the coordinates that only the template has.
     `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
     """
     import xarray as xr
@@ -162,6 +164,10 @@ def blocks(
                 labels[dim][slice(None) if dim in new else cuts[dim]]
             ):
                 raise ValueError(f"it returned other labels along {dim} than its template has")
+        for key in added.keys() & result.coords.keys():
+            expected = added[key].isel({dim: cuts[dim] for dim in kept}, missing_dims="ignore")
+            if not expected.broadcast_equals(result.coords[key].variable):
+                raise ValueError(f"it returned another coordinate {key} than its template has")
         for coordinates, variables, _ in inputs:
             if variables is not None:
                 check_coordinates(result, coordinates.isel(cuts, missing_dims="ignore"), kept)

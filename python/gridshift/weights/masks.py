@@ -25,7 +25,8 @@ def of_regions(
     areas = xr.DataArray(1.0) if areas is None else _aligned(areas, template, "weights")
     old = {str(dim): size for dim, size in template.sizes.items() if dim in masks.dims + areas.dims}
     new = {str(dim): size for dim, size in masks.sizes.items() if dim not in old}
-    grid = Grid.find(masks.coords.to_dataset().drop_vars(masks.coords.keys() - {*masks.dims}))
+    numbered = {dim for dim in masks.dims if masks[dim].dtype.kind in "iuf"}
+    grid = Grid.find(masks.coords.to_dataset().drop_vars(masks.coords.keys() - numbered))
     is_other_grid = grid is not None and bool(grid.sizes.keys() & new)
     if is_other_grid or len(new) > 1 or len(new) == masks.ndim or not old.keys() >= set(areas.dims):
         raise RequestRefused(

@@ -169,7 +169,8 @@ def compare(got, value, program, is_ordered):
             and not re.search(r"var\(|idx", text)
         ):
             raise Finding("units", f"{units}, expected {expected.attrs['units']}")
-        if is_narrower(own.dtype, expected):
+        is_padded = own.dtype.kind in "iu" and "construct(" in text  # With NaN, only by xarray.
+        if is_narrower(own.dtype, expected) and not is_padded:
             raise Finding("dtype", f"{own.dtype}, expected {expected.dtype}")
         if is_misordered and is_ordered:
             raise Finding(

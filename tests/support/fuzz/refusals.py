@@ -16,6 +16,16 @@ LISTED = {
     r"repeats a label, so there is no slope": "along a label that repeats",
     r"has no labels, and another length": "has no labels and another length",
     r"are of several calendars": "joining labels of several calendars",
+    r"select only the times whose groups it has": "must be in the climatology",
+    r"which has no coordinate of dates, floats or int64": "along labels of text",
+    r"chunk\(.*has times that go backwards": "by period of times that go backwards",
+    r"this selects nothing": "a selection of no element",
+    r"has no steps between .* ends and": "A computation across missing files is refused",
+    r"has no distinct labels along": "by a dimension without labels",
+    r"cannot group by the values of": "whose key holds NaN",
+    r"`(subtract|negative)` is not defined for booleans": "subtracting or negating booleans",
+    r"converts only the calendar of a dimension": "of dates that are no dimension",
+    r"it has the indices .* they have the indices": "different parts of one source",
 }
 
 

@@ -182,7 +182,7 @@ pub(super) fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -
                 ours.iter().all(|own| (own.0, own.1) != (dim, labels) || own.2 == indices)
             })
         }
-        _ => a.len() == b.len() && (graph.source_of(a), &a.dim) != (graph.source_of(b), &b.dim),
+        _ => a.len() == b.len() && (&a.labels, &a.dim) != (&b.labels, &b.dim),
     }
 }
 

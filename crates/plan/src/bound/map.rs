@@ -35,10 +35,15 @@ pub(super) fn bind(
     map.name.iter().try_for_each(|name| check_name(id, name))?;
     let operands = operands_of(id, inputs)?;
     let in_order = map.order.iter().filter_map(|&number| operands.get(number));
-    let order: Vec<_> = in_order.flat_map(|array| array.schema.dim_names()).cloned().collect();
+    let order: Vec<_> =
+        in_order.clone().flat_map(|array| array.schema.dim_names()).cloned().collect();
+    let schemas: Vec<_> = in_order.map(|array| Rc::clone(&array.schema)).collect();
     let mut array = combine(graph, id, operands, &map.by_position, slice::from_ref(&map.expr))?;
     let place = |dim: &str| order.iter().position(|named| named == dim).unwrap_or(order.len());
     array.schema_mut().sort_dims(place);
+    for schema in schemas.iter().rev() {
+        array.schema_mut().order_coordinates_like(schema);
+    }
     if let Derivation::Map { attributes, quantity_of, .. } =
         &mut graph.derivations[array.derivation]
     {

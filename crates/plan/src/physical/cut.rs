@@ -89,6 +89,9 @@ impl StageBuilder<'_> {
                     groups_per_tile =
                         (is_by && lowered.outer == Some(at) || is_of_blocks).then_some(*len);
                 }
+                // The periods are those of dates that an earlier step has grouped by a key.
+                Some((ChunkSize::Period(_), counted))
+                    if *counted != axis.labels && self.graph.times(axis).is_none() => {}
                 Some((asked, _)) => size = Some(*asked),
                 None if let Some(halo) = halo_in(&lowered.across) => {
                     size = Some(ChunkSize::Length(ACROSS_WINDOWS_PER_TILE * halo.elements()));

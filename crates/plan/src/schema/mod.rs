@@ -213,6 +213,19 @@ impl Schema {
         merged
     }
 
+    /// Gives the coordinates that `other` has along the same dimensions its order of those.
+    pub(crate) fn order_coordinates_like(&mut self, other: &Self) {
+        for own in &mut self.coordinates {
+            if let Some(Coordinate { dims, .. }) = other.coordinate(&own.name)
+                && own.bounds.is_empty()
+                && *dims != own.dims
+                && BTreeSet::from_iter(dims) == BTreeSet::from_iter(&own.dims)
+            {
+                own.broadcast(dims.clone(), &self.dims);
+            }
+        }
+    }
+
     /// Whether `coordinate` lies along dimensions that this schema has.
     pub(crate) fn has_dims_of(&self, coordinate: &Coordinate) -> bool {
         coordinate.dims.iter().all(|dim| self.has_dim(dim))

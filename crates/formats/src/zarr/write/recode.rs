@@ -72,8 +72,21 @@ fn restate_dates(array: &mut CoordinateArray, asked: &ArrayEncoding) -> Result<(
     }
     let [units, calendar] = OF_DATES.map(|key| array.attributes.get(key).and_then(Value::as_str));
     let counted = times.counted_in(units.unwrap_or_default(), calendar.unwrap_or("standard"));
+    let counted = counted.map_err(|error| error.to_string())?;
+    let is_in_nanoseconds = |units: &String| units.trim_start().to_lowercase().starts_with('n');
+    if asked.units.as_ref().is_some_and(is_in_nanoseconds) {
+        // cftime has no nanoseconds, so the dates and their epoch must fit NumPy's type.
+        let since_1970 = times.counted_in("nanoseconds since 1970-01-01", "standard");
+        let fits = matches!((&since_1970, &counted), (Ok(RawTimes::Ints(dates)), RawTimes::Ints(own))
+            if dates.iter().zip(own).all(|(date, &offset)| date.checked_sub(offset).is_some()));
+        if !fits {
+            return Err("xarray reads nanoseconds only in the standard calendar, from 1678 to \
+                        2262, and for 292 years from their epoch"
+                .into());
+        }
+    }
     let (dtype, floats);
-    (dtype, floats, array.values) = match counted.map_err(|error| error.to_string())? {
+    (dtype, floats, array.values) = match counted {
         RawTimes::Ints(numbers) => {
             let floats = numbers.iter().map(|&number| number as f64).collect();
             (Dtype::I64, floats, CoordinateValues::integers(&numbers, i64::MIN))

@@ -393,20 +393,6 @@ impl<'a> Graph<'a> {
         }
     }
 
-    /// The source that the labels of `axis` come from, unless it is the job's own.
-    pub fn source_of<'b>(&'b self, axis: &'b Axis) -> Option<&'b String> {
-        match &axis.labels {
-            AxisLabels::Source(source) => source.as_ref(),
-            AxisLabels::Taken(id) => {
-                let taken = &self.takes[*id];
-                self.source_of(taken.labelled_by(&axis.dim).unwrap_or(&taken.from[0].0))
-            }
-            AxisLabels::Blocks(id) => self.source_of(&self.blocks[*id].from),
-            AxisLabels::Periods(id) => self.source_of(&self.periods[*id].from),
-            _ => None,
-        }
-    }
-
     /// The labels of `axis`, if they are dates.
     pub fn times(&self, axis: &Axis) -> Option<&Times> {
         if let Labels::Times(times) = self.labels(axis)? { Some(times) } else { None }
