@@ -221,3 +221,9 @@ def test_variables_with_their_own_times_and_bounds_are_regridded_together(names)
     both = gridshift.Dataset({"t": names["x"], "top": names["x"].resample(time="2D").max()})
     found = both.regrid(on_grid(COARSE)).t.compute().dropna("time")
     np.testing.assert_allclose(found, exactly(on_grid(EDGES).t.values, EDGES, COARSE), 1e-12)
+
+
+def test_a_file_names_no_bounds_that_a_join_has_dropped(names, tmp_path):
+    both = gridshift.Dataset({"mean": names["x"].coarsen(lat=2).mean(), "t": names["x"]})
+    stored = xr.load_dataset(*both.to_netcdf(tmp_path / "out.nc"))
+    assert stored.lat.attrs.get("bounds", "lat") in stored.variables

@@ -17,6 +17,7 @@ CASES = {
     "date": "day = cftime.DatetimeNoLeap(2000, 1, K)\nf = lambda: day.day",
     "pattern": "p = re.compile('aK')\nf = lambda: p.match('a1')",
     "distribution": "d = stats.norm(K)\nf = lambda: d.mean()",
+    "docstring": "a = argparse.Namespace(__doc__=str({*'abcdefgh'}), k=K)\nf = lambda: a.k",
     "enumeration": "class E(enum.IntEnum):\n A = K\ne = E.A\nf = lambda: e",
     "fields": "a = np.empty(9, np.dtype('i1,f8', True))\na['f0'] = a['f1'] = K\nf = lambda: a",
     "lazy array": "x = xr.DataArray(dask.array.zeros(K << 50, chunks=1 << 50))\nf = lambda: x.size",

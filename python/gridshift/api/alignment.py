@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from gridshift import engine
 from gridshift.api import cell_bounds, label_notes
 from gridshift.api.indexers import as_names
 from gridshift.api.lineage import have_a_common_lineage
@@ -19,6 +18,7 @@ from gridshift.api.reindex import (
     check_dates_differ_by_more_than_rounding,
     check_stacked_cells,
 )
+from gridshift.api.units import are_different
 from gridshift.errors import RequestRefused
 
 _CONCURRENT_DESCRIPTIONS = 8
@@ -142,15 +142,12 @@ def check_have_same_units(
             and not _is_recomputed(array, name)
         ]
         units = sorted({str(own.attrs["units"]) for own in labels})
-        if units[1:] and (
-            even_if_equal or any(not np.array_equal(own, labels[0]) for own in labels)
-        ):
-            spelled = engine.call("spell-units", *(f"--units={own}" for own in units))["units"]
-            if len({*spelled} - {None}) > 1:
-                raise DoubtfulLabels(
-                    f"the labels of {name} have different units: {' and '.join(map(repr, units))}\n"
-                    "  Convert them with assign_coords, and give them the same units."
-                )
+        are_doubtful = even_if_equal or any(not np.array_equal(own, labels[0]) for own in labels)
+        if are_doubtful and are_different(units):
+            raise DoubtfulLabels(
+                f"the labels of {name} have different units: {' and '.join(map(repr, units))}\n"
+                "  Convert them with assign_coords, and give them the same units."
+            )
 
 
 def _is_recomputed(array: Any, name: str) -> bool:

@@ -92,7 +92,7 @@ def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:
     """Appends `scalar`, and returns the index of its value. One of NumPy keeps its type."""
     if isinstance(scalar, np.ndarray | xr.DataArray) and scalar.ndim == 0:
         scalar = xr.DataArray(scalar).values[()]  # A masked scalar becomes NaN.
-    cast = scalar.dtype.name if isinstance(scalar, np.generic) else None
+    cast = scalar.dtype.name.replace("uint64", "int64") if isinstance(scalar, np.generic) else None
     if not (cast in FUNCTIONS if cast else isinstance(scalar, bool | int | float)):
         raise RequestRefused(
             f"cannot compute with a {type(scalar).__name__}\n"

@@ -130,7 +130,13 @@ def with_room_for_nan(part: xr.Dataset) -> xr.Dataset:
 def outer_join(parts: Sequence[xr.Dataset]) -> xr.Dataset:
     """One Dataset with the variables of all `parts`, and with all their labels."""
     parts = [*map(with_room_for_nan, parts)] if parts[1:] else parts
-    return xr.merge(parts, compat="minimal", join="outer", combine_attrs="override")
+    joined = xr.merge(parts, compat="minimal", join="outer", combine_attrs="override")
+    conflicting = {name for part in parts for name in part.variables} - joined.variables.keys()
+    for name, labels in joined.coords.items():
+        if str(labels.attrs.get("bounds")) in conflicting:
+            joined = joined.copy()
+            del joined.variables[name].attrs["bounds"]
+    return joined
 
 
 def merge_parts(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:

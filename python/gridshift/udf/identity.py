@@ -110,8 +110,8 @@ class _Definition:
                 return [self.of(item, used_names) for item in value]
             case set() | frozenset():
                 return sorted(fingerprint(_Definition().of(item)) for item in value)
-            case dict():
-                return self.of(list(value.items()), used_names)
+            case dict():  # xclim writes the docstrings of its indicators in the order of a set.
+                return self.of([item for item in value.items() if item[0] != "__doc__"], used_names)
             case np.ndarray() if type(value) is np.ndarray:
                 # The padding between fields holds arbitrary bytes.
                 is_plain = not (value.dtype.hasobject or value.dtype.names)
