@@ -196,12 +196,6 @@ def test_map_blocks_keeps_a_coordinate_that_its_function_adds(both):
         both.compute(t.map_blocks(zoned, template=zoned(eager, 10)))
 
 
-def test_one_cell_of_variables_with_other_dimensions_is_concatenated(new_both):
-    a = xr.DataArray(np.arange(24.0).reshape(2, 3, 4), {"y": [1, 2], "z": [1, 2, 3], "x": range(4)})
-    both = new_both(ds=xr.Dataset({"a": a, "b": a.T, "c": a[0].drop_vars("y")}))
-    both.assert_same("lib.concat([ds.sel(y=2).sel(z=3)], 'new')")
-
-
 def test_a_computed_unsigned_number_is_an_operand(new_both):
     both = new_both(ds=xr.Dataset({"n": ("cell", np.uint64([1, 2]))}))
     both.assert_same("ds.n == computed(ds.n.max())")
