@@ -201,6 +201,18 @@ def test_a_computed_unsigned_number_is_an_operand(new_both):
     both.assert_same("ds.n == computed(ds.n.max())")
 
 
+@pytest.mark.parametrize(
+    "code",
+    [
+        "low.to_dataset().assign(t=low[::-1])",
+        "lib.Dataset({'low': low, 'high': t.quantile([0.5, 0.9], 'time')}).isel(quantile=1)",
+    ],
+)
+def test_variables_with_other_quantiles_are_aligned(both, code):
+    both.run("low = t.quantile([0.1, 0.5], 'time')")
+    both.assert_same(code)
+
+
 def test_a_key_may_share_labels_that_are_nan(both):
     both.run("padded = t.pad(lat=1); key = padded.lat.fillna(1).rename('key') // 30")
     both.assert_same("padded.groupby(key).max()")

@@ -215,5 +215,8 @@ def have_same_labels(variables: Mapping[str, Variable]) -> bool:
 
 
 def _agree(variables: Mapping[str, Variable], digests: Mapping[str, Mapping[str, str]]) -> bool:
+    nodes = with_all_inputs(variable.node for variable in variables.values())
+    if any(node.fields.get("quantile_dim") for node in nodes):
+        return False  # The digest of a list of quantiles covers only its length.
     pairs = {(dim, digests[name][dim]) for name, it in variables.items() for dim in it.dims}
     return len(pairs) == len(dict(pairs))

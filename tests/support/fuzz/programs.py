@@ -114,8 +114,9 @@ def without_faults(x, code, inputs, scope):
         dims = {dim for own in inputs for dim in own.x.dims}
         x = x.drop_vars([name for name in x.coords if name in dims - {*x.dims} and x[name].ndim])
     if re.search(r"\.weighted\(.*\.(var|std)\(", code):
-        # Opposite infinities have no mean. It skips their differences from that, and gives 0.
-        return x.where(eval(re.sub(r"\.(var|std)\(", ".mean(", code), scope).notnull())
+        # Infinities differ from their mean by NaN. It skips those differences, and gives 0.
+        mean = eval(re.sub(r"\.(var|std)\(", ".mean(", code), scope)
+        return x.where(mean.notnull() & ~(np.isinf(mean) & (x == 0)))
     if isinstance(x, xr.Dataset) and (found := re.search(r"rolling\((\{.*?\}).*\.count\(", code)):
         # It masks a variable that has none of the dimensions, as if its values were counts.
         dims = eval(found[1]).keys()
