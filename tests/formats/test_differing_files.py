@@ -191,13 +191,15 @@ def test_a_repeated_step_is_known_despite_the_rounding_of_its_time(tmp_path, epo
     np.testing.assert_array_equal(join(tmp_path, files)["t2m"], data["t2m"])
 
 
-@pytest.mark.xfail(reason="the copies are compared all the same", raises=gridshift.RequestRefused)
-def test_compat_override_takes_a_static_variable_from_the_first_file(tmp_path):
+@pytest.mark.parametrize("order", [1, -1])
+def test_compat_override_takes_a_static_variable_from_the_first_file(tmp_path, order):
     data = weather(4, (2, 2))
     files = [data.isel(time=days).assign(land=("lat", days)) for days in CUTS["time"][0]]
     options = {"data_vars": "minimal", "coords": "minimal", "compat": "override"}
-    found = gridshift.open_mfdataset(write_files(tmp_path, files) / "*.nc", **options)
+    found = gridshift.open_mfdataset(write_files(tmp_path, files[::order]) / "*.nc", **options)
     np.testing.assert_array_equal(found["land"].compute(), files[0]["land"])
+    with pytest.raises(gridshift.RequestRefused, match="different values"):
+        gridshift.open_mfdataset(tmp_path / "*.nc")["land"].compute()
 
 
 def test_lone_times_that_single_precision_hardly_tells_apart_are_no_repeats(tmp_path):

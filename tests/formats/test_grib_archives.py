@@ -140,3 +140,19 @@ def test_forecasts_that_overlap_have_no_axis_of_valid_times(tmp_path, cluster):
     request = (path, tmp_path / "out", "--reduce=max")
     assert "one valid_time" in cluster.run(*request, "--by=valid_time=day", status=2)["error"]
     assert "is missing" in cluster.run(*request, status=1)["error"]
+
+
+def test_accumulations_that_start_before_a_season_leave_no_gap_in_its_analyses(tmp_path):
+    hour, fields = np.timedelta64(1, "h"), []
+    surface, values = {"typeOfLevel": "surface", "level": 0}, np.ones((9, 2))
+    for year in (2001, 2002):
+        for start in np.datetime64(f"{year}-06-30T18") + 12 * hour * np.arange(4):
+            for step in (6, 12):
+                span = {"stepType": "accum", "stepRange": f"{step - 1}-{step}"}
+                for keys in (
+                    {"paramId": 167, **dated(start + step * hour)},
+                    {"paramId": 228, **dated(start), **span},
+                ):
+                    fields.append(message(values, 1, **surface, **keys))
+    (tmp_path / "in.grib").write_bytes(b"".join(fields))
+    assert (python_api.source(tmp_path / "in.grib").t2m.sum("time").compute() == 16).all()

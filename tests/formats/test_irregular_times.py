@@ -7,7 +7,7 @@ import xarray as xr
 
 import gridshift
 from support.data.archives import weather
-from support.data.grib import write_grib
+from support.data.grib import message, write_grib
 from support.data.netcdf import write_files
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -47,12 +47,23 @@ def test_only_requests_that_would_hide_the_gap_are_refused(tmp_path, lost):
         t2m.resample(time="MS").max().resample(time="YS").sum().isel(time=1),
         (t2m * 2).mean("lat").groupby("time.month").sum(),
         t2m.rolling(time=3).mean(),
+        t2m.stack(sample=["time", "lat"]).sum(),
+        t2m.assign_coords(time=t2m.time.dt.year).groupby("time").sum(),
+        t2m.assign_coords(time=t2m.time + 10**5 * HOUR).sum("time"),
+        t2m.diff("time"),
+        t2m.sel(time=t2m.time.dt.year == 2002).sum("time"),
+        t2m - t2m.shift(time=365),
     ):
         with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
             request.compute()
     for year in ("2001", "2003"):
         assert (t2m.sel(time=year).sum("time").compute() == 365).all()
         assert (yearly.sel(time=year).compute() == 365).all()
+        assert (t2m.sel(time=year).convert_calendar("julian").sum("time").compute() == 365).all()
+        assert (t2m.sel(time=year).diff("time").compute() == 0).all()
+    assert (t2m - t2m.sel(time="2001").mean("time")).diff("lon").compute().max() == 0
+    by_month = t2m.sel(time="2001").groupby("time.month").mean()
+    assert (t2m.groupby("time.month") - by_month).compute().max() == 0
     steps = t2m.mean("lat").compute().sizes["time"]
     allowed = gridshift.source(tmp_path, time_gaps="allow")["t2m"]
     assert (allowed.sum("time").compute() == steps).all()
@@ -128,6 +139,11 @@ SOUND = {
     "two analyses a day": each_step(series(dates("2001", 8, "12h"))),
     "a higher frequency": [series(DAYS), series(QUARTER_DAYS + 96 * HOUR)],
     "a lower frequency": [series(QUARTER_DAYS), series(DAYS + 24 * HOUR)],
+    "pentads": [series(dates(f"2001-0{month}", 6, "5D")) for month in (1, 2, 3)],
+    "uneven hours": [series(day + pd.to_timedelta([0, 6, 12, 18, 23], "h")) for day in DAYS],
+    "summers of weeks": [
+        series(pd.date_range(f"{year}-06", f"{year}-08-31", freq="W")) for year in range(2001, 2008)
+    ],
     "composites": [series(dates(year, 46, "8D")) for year in ("2001", "2002")],
 }
 
@@ -150,8 +166,41 @@ def test_one_series_needs_no_option(tmp_path, case):
     check_each_step_counts(SOUND[case], gridshift.source(write_files(tmp_path, SOUND[case])))
 
 
-@pytest.mark.xfail(reason="the rounding passes for gaps", raises=gridshift.RequestRefused)
 def test_times_that_are_rounded_by_almost_a_step_leave_no_gap(tmp_path):
     data = series(dates("2021-03", 12, "10min"))
     data["time"].encoding = {"units": "hours since 1900-01-01", "dtype": "f4"}
     check_each_step_counts([data], gridshift.source(write_files(tmp_path, each_step(data))))
+
+
+@pytest.mark.parametrize("lost", [10, 11, 12])
+def test_a_missing_file_is_noticed_among_coarsely_rounded_times(tmp_path, lost):
+    data = series(dates("2021-03", 24, "10min").delete(lost))
+    data["time"].encoding = {"units": "hours since 1900-01-01", "dtype": "f4"}
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        gridshift.source(write_files(tmp_path, each_step(data))).sum("time").compute()
+
+
+def test_an_xarray_object_takes_the_option_for_gaps(tmp_path):
+    opened = xr.open_mfdataset(sorted(quarters(tmp_path, lambda name: name != "2002-07").iterdir()))
+    total = gridshift.source(opened, time_gaps="allow")["t2m"].sum("time").compute()
+    assert (total == opened.sizes["time"]).all()
+
+
+def test_a_missing_file_is_noticed_if_the_dates_are_an_auxiliary_coordinate(tmp_path):
+    data = ONES.rename_dims(time="Time").drop_indexes("time").rename_vars(time="XTIME")
+    files = [data.isel(Time=slice(start, start + 10)) for start in (0, 10, 30, 40, 50)]
+    t2m = gridshift.source(write_files(tmp_path, files))["t2m"]
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        t2m.sum("Time").compute()
+    assert (t2m.isel(Time=slice(20)).sum("Time").compute() == 20).all()
+    assert (t2m.sum("lat").compute() == 2).all()
+
+
+@pytest.mark.recent
+def test_a_missing_file_of_a_forecast_is_noticed(tmp_path):
+    for step in (0, 3, 6, 9, 12, 18, 24, 36, 42, 48, 54, 60):
+        (tmp_path / f"f{step:03}.grib2").write_bytes(message(np.ones((9, 2)), step=step))
+    forecast = gridshift.source(tmp_path)["t"]
+    with pytest.raises(gridshift.RequestRefused, match='time_gaps="allow"'):
+        forecast.sum("step").compute()
+    assert (forecast.isel(step=slice(7)).sum("step").compute() == 7).all()

@@ -53,7 +53,7 @@ def stored_series(draw) -> tuple[np.ndarray, dict, np.ndarray]:
         elif draw(st.booleans()):
             attrs[key] = draw(unreachable)
     if key := draw(st.sampled_from([None, None, "valid_range", "valid_min", "valid_max"])):
-        # A copy keeps the values outside the range, and no reader may mask them.
+        # A copy keeps the values outside an ignored range, and no reader may mask them.
         least, greatest = 1 if key != "valid_max" else -np.inf, 7 if key != "valid_min" else np.inf
         attrs[key] = np.array([end for end in (least, greatest) if np.isfinite(end)], dtype)
     if draw(st.booleans()):
@@ -88,7 +88,8 @@ def test_any_type_packing_masks_and_units_of_time(cluster, series, time, is_padd
     with tempfile.TemporaryDirectory() as home:
         source, file = Path(home, "in.nc"), Path(home, "out.nc")
         write_series(source, stored, stored.dtype, attrs, times, time_attrs)
-        air = gridshift.source(source, absent_chunks="fill")  # The default fill value is data.
+        # The default fill value is data.
+        air = gridshift.source(source, absent_chunks="fill", valid_range="ignore")
         lazy = gridshift.Dataset({"air": air["air"]})
         if is_padded:
             lazy = gridshift.Dataset({"air": air["air"].isel(time=slice(1, 9)), "all": air["air"]})
@@ -120,9 +121,21 @@ def series_with_a_range(folder, values):
     return write_series(folder / "in.nc", values, attrs=attrs)
 
 
-def test_a_stale_valid_range_erases_no_value_and_masks_none(tmp_path, cluster):
-    done = cluster.run(series_with_a_range(tmp_path, [7, 280]), tmp_path / "out.nc", COPY)
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}], ids=["floats", "packed"])
+def test_a_copy_unmasks_no_value_that_is_outside_its_valid_range(tmp_path, cluster, packing):
+    attrs, scale = packing | {"valid_range": np.float32([10, 400])}, packing.get("scale_factor", 1)
+    source = write_series(tmp_path / "in.nc", [500, 280], "i2" if packing else "f4", attrs)
+    done = cluster.run(source, copy := tmp_path / "out.nc", COPY)
+    assert xr.load_dataset(copy)["air"].values[:, 0, 0].tolist() == [500 * scale, 280 * scale]
+    for path in (source, copy):
+        with netCDF4.Dataset(path) as file:
+            assert file["air"][:, 0, 0].tolist() == [None, 280 * scale]
     assert "outside its valid_range" in done["warnings"][0]
+
+
+def test_a_valid_range_that_is_ignored_erases_no_value_and_masks_none(tmp_path, cluster):
+    source = series_with_a_range(tmp_path, [7, 280])
+    assert not cluster.run(source, tmp_path / "out.nc", COPY, "--valid-range=ignore")["warnings"]
     assert_all_read(tmp_path / "out.nc", [7, 280])
     assert list(xr.load_dataset(tmp_path / "out.nc")["air"].source_valid_range) == [150, 400]
 
@@ -132,7 +145,8 @@ def test_a_job_on_a_copy_still_asks_about_the_range_that_was_renamed(tmp_path, c
     stored = np.array([14, 560, 600], "i2" if packing else "f4")
     attrs = packing | {"valid_range": np.float32([150.25, 700.25])}
     xr.Dataset({"air": ("step", stored, attrs)}).to_netcdf(tmp_path / "in.nc")
-    cluster.run(tmp_path / "in.nc", copy := tmp_path / "out.nc", "--chunks=step=all")
+    copy = tmp_path / "out.nc"
+    cluster.run(tmp_path / "in.nc", copy, "--chunks=step=all", "--valid-range=ignore")
     least = ("--reduce=min", "--over=step")
 
     assert "--valid-range apply" in cluster.run(copy, tmp_path / "a", *least, status=1)["error"]
@@ -284,12 +298,23 @@ def test_an_encoding_without_a_name_covers_a_sources_ancillary_variable(tmp_path
     assert xr.load_dataset(tmp_path / "out.nc").error.dtype == "float32"
 
 
-@pytest.mark.xfail(reason="CDO takes both month and height for levels")
-def test_cdo_reads_a_climatology_with_a_scalar_height(tmp_path, cluster):
+@pytest.mark.parametrize(
+    ("request_", "fields"),
+    [
+        ("--by=time.month --reduce=mean", 12),
+        ("--by=season --reduce=mean", 4),
+        ("--by=year --reduce=quantile:0.1,0.9", 2),
+        ("--reduce=quantile:0.1,0.9", 2),
+        ("--by=month --reduce=mean", 12),
+    ],
+)
+def test_cdo_reads_a_climatology_with_a_scalar_height(tmp_path, cluster, request_, fields):
     height = ((), 2.0, {"units": "m", "axis": "Z", "positive": "up", "standard_name": "height"})
     (data := weather(365).assign_coords(height=height)).to_netcdf(tmp_path / "in.nc")
-    cluster.run(tmp_path / "in.nc", tmp_path / "out.nc", "--by=time.month", "--reduce=mean")
-    assert cdo_values("-selname,t2m", tmp_path / "out.nc").size == 12 * data.t2m[0].size
+    cluster.run(tmp_path / "in.nc", tmp_path / "out.nc", *request_.split())
+    assert cdo_values("-selname,t2m", tmp_path / "out.nc").size == fields * data.t2m[0].size
+    assert xr.load_dataset(tmp_path / "out.nc").t2m.height == 2
+    assert gridshift.source(tmp_path / "out.nc").t2m.coords["height"] == 2
 
 
 def test_a_level_of_deflate_needs_no_zlib_beside_it(tmp_path, cluster):

@@ -193,7 +193,28 @@ def test_a_file_system_without_locks_is_named_as_the_cause(save, out, monkeypatc
     assert os.listdir(out) == []
 
 
-def test_a_file_that_is_replaced_just_after_the_last_look_is_put_back(tmp_path, monkeypatch):
+def test_a_file_that_a_killed_export_has_moved_aside_is_put_back(save, out, monkeypatch):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    save("2019")
+    before = contents(out)
+    with monkeypatch.context() as as_on_nfs:
+        as_on_nfs.setattr(files, "_exchange", lambda *_: False)
+        as_on_nfs.setattr(os, "link", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            save("2019", mode="w")
+    with pytest.raises(gridshift.DestinationInUse, match="lacks"):
+        save("2019-01", mode="w")
+    assert contents(out) == before
+
+
+@pytest.mark.parametrize("can_exchange", [True, False], ids=["local", "as on NFS"])
+def test_a_file_that_is_replaced_just_after_the_last_look_is_put_back(
+    tmp_path, monkeypatch, can_exchange
+):
+    if not can_exchange:
+        monkeypatch.setattr(files, "_exchange", lambda *_: False)
     file, new, theirs = (tmp_path / name for name in ("file", "new", "theirs"))
     for path in (file, new, theirs):
         path.write_text(path.name)

@@ -89,13 +89,11 @@ def test_another_model_at_the_same_path_adds_no_year(store, add):
     assert add(means("2020", source_id="A", history="extended"))
 
 
-@pytest.mark.xfail(reason="a file records nothing of its inputs", raises=AssertionError)
 def test_other_data_with_the_same_attributes_add_no_year(store, add):
     add(store("in.zarr", YEARS, time=100).sel(time="2019"))
     assert not add(store("in.zarr", YEARS + 10, time=100).sel(time="2020"))
 
 
-@pytest.mark.xfail(reason="only the first source's attributes count", raises=AssertionError)
 def test_another_model_as_the_second_operand_adds_no_year(store, add):
     observed = store("observed.zarr", YEARS, time=100)
 
@@ -106,10 +104,54 @@ def test_another_model_as_the_second_operand_adds_no_year(store, add):
     assert not add(bias("2020", "B"))
 
 
-@pytest.mark.xfail(reason="a computed baseline is named by its chunks", raises=AssertionError)
 def test_a_base_period_that_was_corrected_and_rechunked_adds_no_year(store, add):
     def anomalies(year, t2m):
         return t2m.sel(time=year) - t2m.sel(time="2019").mean("time")
 
     add(anomalies("2020", store("in.zarr", YEARS, time=100)))
     assert not add(anomalies("2021", store("in.zarr", YEARS + 1, time=50)))
+
+
+@pytest.mark.parametrize("is_corrected", [True, False])
+def test_one_corrected_value_of_a_rechunked_base_period_is_noticed(store, add, is_corrected):
+    def anomalies(year, t2m):
+        return t2m.sel(time=year) - t2m.sel(time=slice("2019-03", "2019-12")).mean("time")
+
+    assert add(anomalies("2020", store("in.zarr", YEARS.fillna(0), time=100)))
+    later = YEARS.fillna(0).sel(time=slice("2019-02", None))
+    later["t2m"][100, 0, 0] += is_corrected
+    assert add(anomalies("2021", store("in.zarr", later, time=50))) != is_corrected
+
+
+def save_years(folder, data, suffix, **encoding):
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    for year, own in data.groupby("time.year"):
+        save = own.to_netcdf if suffix == "nc" else own.to_zarr
+        packing = encoding and encoding | {"add_offset": year - 1740.0}
+        save(folder / f"{year}.{suffix}", encoding={"t2m": packing})
+    return gridshift.source(folder).t2m.isel(lon=[0, 3])
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_files_may_be_repacked_and_dropped_but_not_exchanged(tmp_path, add, suffix):
+    folder, later = tmp_path / "in", YEARS.sel(time=slice("2020", None))
+    packing = {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -32767}
+    assert add(save_years(folder, YEARS, suffix).sel(time="2020"))
+    assert not add(save_years(folder, later + 0.1, suffix, **packing).sel(time="2021"))
+    assert add(save_years(folder, later, suffix, **packing).sel(time="2021"))
+
+
+def test_one_name_may_hold_each_year_in_turn(store, add):
+    for year in ("2019", "2020"):
+        assert add(store("download.zarr", YEARS.sel(time=year)))
+
+
+def test_corrected_years_are_overwritten_one_by_one_before_another_is_added(store, add):
+    assert add(store("in.zarr", YEARS, time=100).sel(time=slice("2020")))
+    corrected = store("in.zarr", YEARS + 1, time=100)
+    with pytest.warns(UserWarning, match=r"p_2020\.nc"):
+        assert add(corrected.sel(time="2019"), mode="w")
+    assert not add(corrected.sel(time="2021"), mode="w")
+    assert add(corrected.sel(time="2020"), mode="w")
+    assert add(corrected.sel(time="2021"))

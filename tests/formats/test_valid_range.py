@@ -214,9 +214,21 @@ def test_precomputed_statistics_serve_only_their_own_way(tmp_path, cluster):
     assert gridshift.open(tmp_path / "ignore").x.max() == 77
 
 
-@pytest.mark.xfail(reason="the range is read as stored numbers", raises=AssertionError)
 def test_a_value_that_one_reading_of_an_ambiguous_range_excludes_fails_the_job(tmp_path, cluster):
     attributes = {"scale_factor": 10.0, "valid_range": [0.0, 1000.0]}
     source = write_series(tmp_path / "in.nc", [20, 999], "i2", attributes)
     outcome = cluster.run(source, tmp_path / "out", "--reduce=max", status=None)
     assert outcome["state"] != "committed"
+
+
+@pytest.mark.parametrize("name", ["in.zarr", "in.nc"])
+@pytest.mark.parametrize("scale", [7.0, np.float32(7)])
+def test_an_ambiguous_range_is_applied_only_where_no_flag_can_pass(tmp_path, on, name, scale):
+    packing = ("i2", {"scale_factor": scale, "valid_range": [0.0, 50.0]})
+    source = save(tmp_path / name, values(), packing)
+    with pytest.raises(gridshift.JobFailed, match=r"holds 77.*if that bounds unpacked values"):
+        gridshift.source(source, valid_range="apply").x.max().compute(**on)
+    assert gridshift.source(source).x.isel(time=slice(4, None), lat=0).max().compute(**on) == 49
+    assert gridshift.source(source, valid_range="ignore").x.max().compute(**on) == 77
+    outside_both = save(tmp_path / f"other-{name}", values(outlier=777), packing)
+    assert gridshift.source(outside_both, valid_range="apply").x.max().compute(**on) == 49

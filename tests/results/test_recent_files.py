@@ -5,14 +5,16 @@ slow `write` has the same effect. Unless a test says otherwise, files stay recen
 """
 
 import itertools
+import tempfile
+from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
 
-from support import Cluster, Opens, chunk_hashes, wait_until
+from support import Cluster, Opens, chunk_hashes, gridshift, wait_until
 from support.data.archives import chunk_path, write
-from support.faults import Held
+from support.faults import Held, preloading
 from support.watch import is_cached_chunk
 
 CACHES = ("--cache=1GiB", "--local-cache=16MiB")
@@ -136,3 +138,31 @@ def test_a_page_that_stays_dirty_after_its_file_has_settled(new_cluster, tmp_pat
 
     archive.set_mean(2)
     assert archive.mean(cluster) == 2
+
+
+def test_nfs_is_asked_for_each_folder_on_the_way_to_a_chunk(tmp_path):
+    """A file system in memory stands in for NFS, which also has no disk of its own."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as home:
+        source = Archive(Path(home)).path
+        strace = ("strace", "-f", "-s999", f"-o{tmp_path}/calls", "--trace=statx")
+        gridshift("run", source, tmp_path / "out", *MEAN, wrapper=strace)
+        calls = (tmp_path / "calls").read_text()
+        for folder in chunk_path(source, DAYS - 1).parents:
+            assert f'"{folder}", AT_STATX_FORCE_SYNC' in calls
+
+
+def test_a_node_whose_clock_is_ahead_of_the_files_takes_none_for_settled(new_cluster, tmp_path):
+    cluster = new_cluster(1, *CACHES, env=preloading(tmp_path, "fast_clock"))
+    archive = Archive(tmp_path)
+    assert archive.mean(cluster) == 1
+    with Opens(archive.path / "t2m/c") as opens:
+        assert archive.mean(cluster) == 1
+    assert opens.paths, "recent files are compared before their result is reused"
+
+
+def test_a_read_waits_for_a_write_that_outlasts_the_settle_time(tmp_path):
+    """Looking for a file's data takes the lock that a `write` holds."""
+    source = Archive(tmp_path).path
+    strace = ("strace", "-f", "-y", "-s999", f"-o{tmp_path}/calls", "--trace=lseek")
+    gridshift("run", source, tmp_path / "out", *MEAN, AT_ONCE, wrapper=strace)
+    assert f"<{chunk_path(source, 0)}>, 0, SEEK_DATA" in (tmp_path / "calls").read_text()

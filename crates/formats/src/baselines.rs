@@ -3,10 +3,10 @@
 //!
 //! Each is named by a hash of what is read or computed. Equal names must have equal values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{Input, Region, Variable, index::length};
-use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan};
+use gridshift_grid::{Dataset, Input, Region, Variable, index::length};
+use gridshift_plan::{AbsentChunks, Origin, PhysicalPlan, Stage};
 use gridshift_storage::{Location, StoreProvider};
 use serde::Serialize;
 use serde_json::json;
@@ -14,7 +14,11 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
-use crate::{Catalog, Error, Result, Source, SourceArray, read_chunks};
+use crate::{
+    Catalog, Error, Result, Source, SourceArray,
+    parts::{index_in_whole, outermost, time_of},
+    read_chunks,
+};
 
 /// By name, a hash of the values of each input of `plan` that does not run along time. Blocks while
 /// it reads them.
@@ -51,7 +55,7 @@ pub fn stored_baselines(
 }
 
 /// If `array` needs a table of references to read `region`, writes one into the returned folder.
-fn write_table(
+pub(crate) fn write_table(
     stores: &dyn StoreProvider,
     array: &mut SourceArray,
     region: &Region,
@@ -69,26 +73,55 @@ fn write_table(
     Ok(Some(folder))
 }
 
-/// By name, the index of each sub-shuffle of `plan` that makes an intermediate result of the source.
-/// Its manifest will have the checksums of its values.
-pub fn computed_baselines(plan: &PhysicalPlan) -> BTreeMap<String, u64> {
-    let named = |index| {
+/// By name, the sub-shuffles of `plan` that make each intermediate result of the source. Their manifests
+/// will have the checksums of its values.
+///
+/// Each sub-shuffle has a name, which holds its input chunks. So has each whole stage, which holds only
+/// its reductions and dates, and so stays the same in a source that was rechunked (journal 2701).
+pub fn computed_baselines(dataset: &Dataset, plan: &PhysicalPlan) -> BTreeMap<String, Vec<u64>> {
+    let (mut named, mut stage_names) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for index in 0..plan.sub_shuffles() {
         let sub_shuffle = plan.sub_shuffle(index);
         let (stage, mut pipeline) = (plan.stage_of(&sub_shuffle), plan.pipeline_of(&sub_shuffle));
         if pipeline.is_dependent() || stage.outputs.iter().all(|output| output.result.is_some()) {
-            return None;
+            continue;
         }
         if let Some(function) = &mut pipeline.program.function {
             function.code = function.code.identity();
         }
         let place = (&sub_shuffle.label, sub_shuffle.region(), sub_shuffle.geometry_hash());
-        Some((hash(&(pipeline, place, &stage.outputs)), index))
-    };
-    (0..plan.sub_shuffles()).filter_map(named).collect()
+        named.insert(hash(&(&pipeline, place, &stage.outputs)), vec![index]);
+        let of_stage = stage_names
+            .entry(sub_shuffle.stage)
+            .or_insert_with(|| hash(&(&pipeline.program.branches, extent_of(dataset, stage))));
+        named.entry(of_stage.clone()).or_default().push(index);
+    }
+    named
+}
+
+/// The first and the last date that `stage` reads of each variable, and the shapes that it makes of them.
+fn extent_of(dataset: &Dataset, stage: &Stage) -> String {
+    let mut dates = BTreeMap::<_, BTreeSet<_>>::new();
+    for (input, ranges) in stage.indices_read() {
+        let Origin::Source { variable: part } = &input.origin else { continue };
+        let name = outermost(dataset, part);
+        let indices = || ranges.iter().map(|ranges| ranges.iter().cloned().flatten());
+        let corners: [Option<Vec<_>>; 2] =
+            [indices().map(Iterator::min).collect(), indices().map(Iterator::max).collect()];
+        let date = |corner| {
+            let (axis, times) = time_of(dataset, name)?;
+            Some(times.nanos_since_1970(index_in_whole(dataset, part, corner)?[axis]))
+        };
+        dates.entry(name).or_default().extend(corners.into_iter().flatten().filter_map(date));
+    }
+    let spans: Vec<_> = dates.iter().map(|(name, all)| (name, all.first(), all.last())).collect();
+    let parts = stage.outputs.iter().flat_map(|output| &output.parts);
+    let shapes: Vec<_> = parts.map(|part| &part.shape).collect();
+    format!("{spans:?} {shapes:?} {:?}", stage.output_dims)
 }
 
 /// The stored chunks of `variable` that overlap `region`.
-fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
+pub(crate) fn chunks_in(variable: &Variable, region: &Region) -> Vec<Input> {
     let mut chunks = vec![Input { index: Vec::new(), region: Region(Vec::new()) }];
     for (cuts, wanted) in variable.chunks.iter().zip(&region.0) {
         let overlaps =

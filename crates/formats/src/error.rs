@@ -275,6 +275,22 @@ pub enum SourceError {
         range: String,
     },
 
+    /// A value that its variable's valid range excludes only if that bounds unpacked values.
+    #[error(
+        "input chunk {chunk} holds {value}, which is outside the variable's valid range if that \
+         bounds unpacked values, {range}, but not if it bounds the stored integers\n  Give the \
+         range the type of those integers, as with ncatted. Or ignore the valid range, and mask \
+         with `where`."
+    )]
+    OutOfUnpackedRange {
+        /// The chunk's name.
+        chunk: String,
+        /// The value, as it is shown.
+        value: String,
+        /// The range, as it is shown.
+        range: String,
+    },
+
     /// Stored bytes that do not decode to the chunk that the metadata describes.
     #[error(
         "input chunk {chunk} is truncated or corrupt: {problem}\n  \
@@ -458,6 +474,9 @@ impl From<&SourceError> for Failure {
                     ".\n  Either makes another request, which needs a new DEST or --overwrite.",
                 ];
                 Self::new(CorruptInput, message).about(chunk)
+            }
+            SourceError::OutOfUnpackedRange { chunk, .. } => {
+                Self::new(CorruptInput, error.to_string()).about(chunk)
             }
             SourceError::MaybeDefaultFill(chunk) => {
                 let message = message![

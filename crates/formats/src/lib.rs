@@ -37,6 +37,7 @@ mod mapped;
 mod netcdf;
 mod open;
 mod open_input;
+mod parts;
 mod pieces;
 mod pins;
 mod preview;
@@ -45,6 +46,7 @@ mod range_check;
 mod references;
 mod registry;
 mod repository;
+mod samples;
 mod sink;
 mod source;
 mod synthetic;
@@ -54,6 +56,7 @@ mod zarr;
 mod zipped_zarr;
 
 pub use baselines::{computed_baselines, stored_baselines};
+pub use cf::valid_range::has_unpacked_range;
 pub use cf::{attributes::OWN_LABEL, units::spelled_alike};
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{ChildError, Error, Result, SourceError};
@@ -69,6 +72,7 @@ pub use preview::preview;
 pub use provenance::{ChunkLookups, PlannedResult};
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format};
 pub use repository::{Repository, RunSnapshot};
+pub use samples::{Samples, contradicted_sample, take_samples};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, ChunkForm, Coordinate, CoordinateValues,

@@ -12,8 +12,10 @@ import posixpath
 import warnings
 from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, replace
+from datetime import timedelta
 from typing import Any
 
+import numpy as np
 import xarray as xr
 import zarr
 from zarr.storage import FsspecStore, LocalStore
@@ -142,9 +144,12 @@ def _copy(data: xr.Dataset, folder: Location | None) -> str:
     """Writes `data` to a store that lasts as long as this process."""
     given, data, encoding = data, data.compute().as_numpy().drop_encoding(), {}
     for name, array in data.variables.items():
-        # With decode_coords="all", xarray moves the name of the bounds to the encoding.
-        bounds = given.variables[name].encoding.get("bounds")
-        array.attrs = _final(array.attrs) | ({"bounds": bounds} if bounds in data.variables else {})
+        # With decode_coords="all", xarray moves these names to the encoding.
+        named = {key: given.variables[name].encoding.get(key) for key in ("bounds", "grid_mapping")}
+        present = {
+            key: own for key, own in named.items() if str(own).split(":")[0] in data.variables
+        }
+        array.attrs = _final(array.attrs) | present
     for name in _data_names(data):
         array = data.variables[name]
         chunks, room = [], _COPY_CHUNK_BYTES // array.dtype.itemsize
@@ -187,10 +192,27 @@ def _from_files(data: xr.Dataset, source: Callable[..., Any]) -> Any:
     dataset = stored._of({name: array._operand(name) for name, array in lazy.items()})
     if data.attrs and _are_edited(data.attrs, selection.parts[0].place.as_stored.attrs):
         dataset._attributes = plain_attributes(data.attrs, keeps_time=True)
+    _check_companions(data, dataset, [part.place.as_stored for part in selection.parts])
     if not (bounds := cell_bounds.edited_in(data, dataset)):
         return dataset
     labels = {name: data.variables[name] for name in bounds}
     return dataset._pinned(bounds.keys() & dataset.dims)._with_coordinates(labels, bounds)
+
+
+def _check_companions(data: xr.Dataset, lazy: Any, files: list[xr.Dataset]) -> None:
+    """Raises if a grid mapping or the bounds of times in `data` are not those of its `files`."""
+    for name in data.data_vars.keys() - _without_auxiliary(data):
+        own, stored = data.variables[name], [file[name] for file in files if name in file.variables]
+        if own.attrs and stored and all(_are_edited(own.attrs, other.attrs) for other in stored):
+            raise NotFromFiles(f"the attributes of {name} are not those of its files")
+        found = lazy[name] if own.dtype.kind in "MO" and own.ndim > 1 and name in lazy else None
+        if isinstance(found, xr.DataArray) and found.shape == own.shape:
+            # Files that count time in different units are joined with some rounding.
+            second = timedelta(seconds=1) if own.dtype == object else np.timedelta64(1, "s")
+            with contextlib.suppress(TypeError):  # They are in another calendar.
+                if not (abs(found.values - own.values) > second).any():
+                    continue
+            raise NotFromFiles(f"{name} has other values than in its files")
 
 
 @dataclass(frozen=True, eq=False)
@@ -364,6 +386,8 @@ class _Selection:
         """
         first = self.parts[0]
         lazy = source[first.stored.name]
+        if isinstance(lazy, xr.DataArray):
+            raise NotFromFiles(f"its files have {lazy.name} only as a part of a coordinate")
         if list(lazy.sizes.items()) != list(self._sizes.items()):
             raise NotFromFiles("its files do not all have the same variables")
         [digests] = lazy._describe().label_digests.values()

@@ -10,6 +10,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -117,7 +118,8 @@ def open_mfdataset(
         raise RequestRefused('combine is "by_coords", or "nested", which takes a concat_dim')
     of_concat = {name: options.pop(name) for name in _OF_CONCAT if name in options}
     if combine == "by_coords" and not preprocess and of_concat.items() <= _AS_A_SOURCE.items():
-        return source(paths, **options)
+        joined = source(paths, **options)
+        return _with_the_earliest_copies(joined) if "compat" in of_concat else joined
     if isinstance(paths, str | os.PathLike):
         pattern, paths = paths, sorted(glob.glob(os.path.expanduser(paths)))
         if not paths:
@@ -134,6 +136,15 @@ def open_mfdataset(
         _check_times(paths := _as_list(paths), options)
         return combine_by_coords(opened(paths, 1), **of_concat)
     return combine_nested(opened(paths, len(_dims_of(concat_dim))), concat_dim, **of_concat)
+
+
+def _with_the_earliest_copies(opened: Dataset) -> Dataset:
+    """Has a source that was just `opened` read what lacks dates from its earliest file."""
+    opened._variables = {
+        name: replace(own, node=own.node.with_scan_fields(differing_copies="allow"))
+        for name, own in opened._variables.items()
+    }
+    return opened
 
 
 def _check_times(paths: list[Any], options: Mapping[str, Any]) -> None:

@@ -111,7 +111,12 @@ def source(
                 "  Mask them with where(), or pass the path of its files."
             )
         of_files = partial(
-            source, absent_chunks=absent_chunks, extra_bytes=extra_bytes, old_result=old_result
+            source,
+            absent_chunks=absent_chunks,
+            extra_bytes=extra_bytes,
+            old_result=old_result,
+            time_gaps=time_gaps,
+            time_overlaps=time_overlaps,
         )
         return from_xarray(location, of_files, temp_store)  # type: ignore[no-any-return]
     if icechunk_stores.is_icechunk(location):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import importlib.util
+import itertools
 import json
 import os
 import re
@@ -21,7 +22,7 @@ from gridshift.engine.units import size
 from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
 from gridshift.escape import escape
 from gridshift.netcdf import contents, files, labels, numbers, trailer, writer
-from gridshift.netcdf.series import UNKNOWN, origin_of
+from gridshift.netcdf.series import UNKNOWN, Origin, contradictions, origin_of, samples_of
 from gridshift.netcdf.staging import FIRST_STEP, Staging
 from gridshift.result.store import STORED_ARRAYS, StoredResult, planned_objects
 
@@ -85,6 +86,7 @@ class NetCdfExport:
         self._check_are_not_read({str(file) for file in parts if file.exists()})
         with contextlib.ExitStack() as exits:
             exits.enter_context(files.locked(self._hidden("lock"), self._path))
+            files.put_back_displaced(self._path.parent, self._names())
             self._check(parts)
             self._exits = exits.pop_all()
         return self
@@ -101,12 +103,16 @@ class NetCdfExport:
         # If the source has changed since the job was planned, its baseline is not known.
         is_known = before.baselines.items() <= now.baselines.items()
         recipes = {*now.recipes} & {*before.recipes} if is_known else ()
-        self._origin = now._replace(recipes=sorted(recipes))
+        samples = samples_of(self._source, self._plan) if self._is_pattern else {}
+        self._origin = now._replace(recipes=sorted(recipes), samples=samples)
+        unpacked = self._with_unpacked_ranges(dataset)
         try:
             shutil.rmtree(folder, ignore_errors=True)
             folder.mkdir(0o700)
             with ThreadPoolExecutor(self._threads) as pool:
-                copied = (self._copy(part, folder / file.name) for file, part in parts.items())
+                copied = (
+                    self._copy(part, folder / file.name, unpacked) for file, part in parts.items()
+                )
                 list(pool.map(self._seal, copied, parts))
             versions = {file: files.version_of(file) for file in parts}
             self._check(parts)
@@ -133,10 +139,26 @@ class NetCdfExport:
             files.remove(folder)
         return list(map(str, parts))
 
-    def _copy(self, part: xr.Dataset, new: Path) -> Path:
-        """Writes `part` to `new`, and returns that."""
-        part, warnings = numbers.without_ranges_that_mask(part, self._range_rule)
+    def _with_unpacked_ranges(self, dataset: xr.Dataset) -> set[str]:
+        """The variables whose valid range the engine takes for one of unpacked values."""
+        if not numbers.has_ranges(dataset):
+            return set()
+        groups = (
+            os.path.join(self.staging, name.strip("/"))
+            for name in StoredResult.groups(self.staging, decode_times=False)
+        )
+        described = (engine.call("describe", group, "--no-dates")["variables"] for group in groups)
+        return {
+            name for group in described for name in group if "has_unpacked_range" in group[name]
+        }
+
+    def _warn(self, *warnings: str) -> None:
         self.warnings += [warning for warning in warnings if warning not in self.warnings]
+
+    def _copy(self, part: xr.Dataset, new: Path, unpacked: Collection[str]) -> Path:
+        """Writes `part` to `new`, and returns that."""
+        part, warnings = numbers.with_ranges_as_meant(part, self._range_rule, unpacked)
+        self._warn(*warnings)
         with writer.returning_freed_blocks() if self._memory_bytes else contextlib.nullcontext():
             writer.write(part, new, self._staging.storage(part), self.staging, self._threads)
         return new
@@ -213,14 +235,23 @@ class NetCdfExport:
             steps[period].append(step)
         parts = {}
         for period, positions in steps.items():
-            name = self._path.name
-            for field, number in zip(fields, period, strict=True):
-                name = name.replace(f"{{{field}}}", f"{number:0{4 if field == 'year' else 2}d}")
+            file = self._file_of(dict(zip(fields, period, strict=True)))
             first, last = positions[0], positions[-1]
             indexer = slice(first, last + 1) if last - first + 1 == len(positions) else positions
-            parts[self._path.with_name(name)] = part = dataset.isel({time: indexer})
+            parts[file] = part = dataset.isel({time: indexer})
             part.encoding = {FIRST_STEP: {time: first if isinstance(indexer, slice) else None}}
         return parts
+
+    def _file_of(self, date: Mapping[str, int]) -> Path:
+        name = self._path.name
+        for field, number in date.items():
+            name = name.replace(f"{{{field}}}", f"{number:0{4 if field == 'year' else 2}d}")
+        return self._path.with_name(name)
+
+    def _names(self) -> str:
+        """A regular expression for the name of the file of any period."""
+        pattern = re.escape(self._path.name).replace(r"\{year\}", r"-?\d{3,5}")
+        return re.sub(r"\\\{(month|day)\\\}", r"\\d\\d", pattern)
 
     def _check_are_not_read(self, replaced: set[str]) -> None:
         if not replaced:
@@ -268,12 +299,13 @@ class NetCdfExport:
 
         Removing those could cost decades of a user who only meant to correct a year.
         """
-        pattern = re.escape(self._path.name).replace(r"\{year\}", r"-?\d{3,5}")
-        pattern = re.sub(r"\\\{(month|day)\\\}", r"\\d\\d", pattern)
+        pattern, unnamed = self._names(), {}
         for file in sorted(self._path.parent.iterdir()):
             if file in replaced or not re.fullmatch(pattern, file.name):
                 continue
             if self._origin.continues(theirs := trailer.origin_of(file)):
+                if self._series not in theirs.names():
+                    unnamed[file] = theirs
                 continue
             advice = "Choose another name, or remove those. To write a series in several requests, "
             advice += "give each the same --series NAME, or in Python series="
@@ -284,6 +316,44 @@ class NetCdfExport:
                 problem = "were computed with other values of a baseline or a mask"
             raise DestinationInUse(
                 f"{self._path} has periods that {problem}, such as {file.name}\n  {advice}."
+            )
+        self._check_is_of_the_same_data(unnamed, replaced)
+
+    def _check_is_of_the_same_data(
+        self, kept: Mapping[Path, Origin], new: Collection[Path]
+    ) -> None:
+        """Refuses to add a period if its neighbours were made of values that the source has not."""
+
+        def is_of_kept_file(sample: Mapping[str, Any]) -> bool:
+            date = map(int, sample["date"].split()[0].rsplit("-", 2))
+            return self._file_of(dict(zip(("year", "month", "day"), date, strict=True))) not in new
+
+        runs = itertools.pairwise(sorted({*kept, *new}))
+        neighbours = sorted(
+            {file for pair in runs if {*pair} - kept.keys() for file in pair if file in kept}
+        )
+        origins = []
+        for origin in map(kept.__getitem__, neighbours):
+            samples = {
+                name: [*filter(is_of_kept_file, own)] for name, own in origin.samples.items()
+            }
+            origins.append(origin._replace(samples=samples))
+        answers = contradictions(self._source, self._plan, origins)
+        for file, found in zip(neighbours, answers, strict=True):
+            if found is None:
+                continue
+            problem = (
+                f"{self._path} has periods that were computed from other data, such as "
+                f"{file.name}: the source now has other values of {escape(found[0])} for {found[1]}"
+            )
+            # Corrected periods may be replaced one after another.
+            if self._overwrite and all(map(os.path.exists, new)):
+                self._warn(f"{problem}. Write those again too.")
+                continue
+            name = escape(repr(kept[file].names()[0]))
+            raise DestinationInUse(
+                f"{problem}\n  Choose another name, or overwrite those first. If they belong "
+                f"together, give --series, or in Python series=, the name {name}."
             )
 
     def _hidden(self, purpose: str) -> Path:

@@ -7,6 +7,8 @@ import ctypes
 import fcntl
 import itertools
 import os
+import re
+import secrets
 import shutil
 import stat
 from collections.abc import Iterator
@@ -14,10 +16,12 @@ from pathlib import Path
 
 from gridshift.engine.forks import close_in_forks, no_fork
 from gridshift.errors import DestinationInUse, RequestRefused
+from gridshift.netcdf import trailer
 from gridshift.threads import in_thread
 
 _ACCESS_ACL = "system.posix_acl_access"
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_DISPLACED = ".gridshift-displaced-"
 _MAX_HELD_FILES = 128
 """Of a process's usual 1,024 descriptors."""
 _MIN_HELD_BYTES = 1 << 20
@@ -35,22 +39,54 @@ def version_of(file: Path) -> Version:
 
 def publish(new: Path, file: Path, expected: Version) -> None:
     """Renames `new` to `file`. Raises FileExistsError unless that has the `expected` version."""
-    if expected is None:
-        try:
-            return os.link(new, file)
-        except FileExistsError:
-            raise
-        except OSError:  # The file system has no hard links.
-            file.touch(exist_ok=False)
-    elif version_of(file) not in (expected, None):
+    found = expected and version_of(file)
+    if found is None:
+        _name_if_free(new, file)
+    elif found != expected:
         raise FileExistsError(file)
     elif _exchange(new, file):
         # Another program may have written since that look. Its file is then put back.
         if version_of(new) != expected:
             os.replace(new, file)
             raise FileExistsError(file)
-        return None
-    return os.replace(new, file)
+    else:
+        # A rename over `file` would destroy whatever has that name by then (journal 2702).
+        aside = file.rename(file.with_name(f".{file.name}{_DISPLACED}{secrets.token_hex(4)}"))
+        if version_of(aside) != expected:
+            _put_back(aside, file)
+            raise FileExistsError(file)
+        try:
+            _name_if_free(new, file)
+        except OSError:
+            _put_back(aside, file)
+            raise
+        aside.unlink(missing_ok=True)
+
+
+def put_back_displaced(folder: Path, names: str) -> None:
+    """Mends what a killed `publish` left of the files whose names match the expression `names`."""
+    for aside in list(folder.glob(f".*{_DISPLACED}*")):
+        if found := re.fullmatch(rf"\.({names}){re.escape(_DISPLACED)}\w+", aside.name):
+            try:
+                _put_back(aside, folder / found[1])
+            except FileExistsError:
+                if trailer.is_unchanged(aside) and trailer.is_unchanged(folder / found[1]):
+                    aside.unlink()
+
+
+def _put_back(aside: Path, file: Path) -> None:
+    _name_if_free(aside, file)
+    aside.unlink(missing_ok=True)
+
+
+def _name_if_free(new: Path, file: Path) -> None:
+    try:
+        os.link(new, file)
+    except FileExistsError:
+        raise
+    except OSError:  # The file system has no hard links.
+        file.touch(exist_ok=False)
+        os.replace(new, file)
 
 
 def _exchange(first: Path, second: Path) -> bool:

@@ -14,6 +14,8 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from gridshift.errors import RequestRefused
+
 _DECODING = ("units", "calendar", "dtype", "scale_factor", "add_offset", "_Unsigned")
 _FRACTIONS = re.compile(r"\s*(milli|micro|nano)seconds? since (.*)")
 _PER_SECOND = {"milli": 10**3, "micro": 10**6, "nano": 10**9}
@@ -167,5 +169,11 @@ def _in_units_of(times: xr.Variable, bounds: xr.Variable) -> xr.Variable:
     if bounds.attrs["units"] == times.attrs["units"] or (dates := decoded(bounds)) is bounds:
         return bounds
     dates.encoding = _meaning(times) | {"dtype": np.dtype("f8")}
-    encoded = xr.coders.CFDatetimeCoder().encode(dates)
+    try:
+        encoded = xr.coders.CFDatetimeCoder().encode(dates)
+    except ValueError as error:
+        raise RequestRefused(
+            f"the bounds of time have a date that its calendar lacks: {error}\n"
+            "  xarray's convert_calendar leaves bounds as they were. Drop them, or use Gridshift's."
+        ) from error
     return xr.Variable(bounds.dims, encoded.values, dates.attrs | _meaning(times))

@@ -8,7 +8,7 @@ A valid range changes no stored number (journal 1082).
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from typing import Any
 
 import numpy as np
@@ -70,32 +70,32 @@ def has_ranges(dataset: xr.Dataset) -> bool:
     return any(array.attrs.keys() & _RANGES for array in dataset.values())
 
 
-def without_ranges_that_mask(
-    dataset: xr.Dataset, rule_of: Callable[[Hashable], str | None]
+def with_ranges_as_meant(
+    dataset: xr.Dataset, rule_of: Callable[[Hashable], str | None], unpacked: Collection[str]
 ) -> tuple[xr.Dataset, list[str]]:
-    """Renames each valid range by which netCDF4 and CDO would hide a value, and warns of it.
+    """Renames each valid range by which netCDF4 and CDO should not mask. Warns if another masks.
 
-    `rule_of` says whether the user has chosen to apply a variable's range, or to ignore it.
+    `rule_of` says whether the user has chosen to apply a variable's range, or to ignore it. Those
+    readers would misread the ranges of the variables in `unpacked` (journal 2704).
     """
     dataset, warnings = dataset.copy(), []
     for name, variable in dataset.variables.items():
-        if (
-            variable.chunks is None
-            or not variable.attrs.keys() & _RANGES
-            or rule_of(name) == "apply"
-        ):
+        keys = [key for key in _RANGES if key in variable.attrs]
+        if variable.chunks is None or not keys:
             continue
-        if (numbers := _Numbers(variable)).bounds and numbers.any(numbers.is_outside_range):
-            for key in numbers.bounds:
-                variable.attrs[f"source_{key}"] = _parse(variable.attrs.pop(key))
-            if rule_of(name) == "ignore":
+        numbers = _Numbers(variable)
+        if name not in unpacked and not numbers.fit_the_range_only_unpacked():
+            if rule_of(name) == "apply" or not numbers.any(numbers.is_outside_range):
                 continue
-            keys = " and ".join(numbers.bounds)
-            warnings.append(
-                f"{name} has values outside its {keys}. They are kept, and the range has the "
-                "prefix source_, so netCDF4 and CDO do not mask them. If they are no data, "
-                'give --valid-range apply, or in Python valid_range="apply".'
-            )
+            if rule_of(name) != "ignore":
+                warnings.append(
+                    f"{name} has values outside its {' and '.join(keys)}. They are kept, and "
+                    "netCDF4 and CDO take them for missing. If they are data, give --valid-range "
+                    'ignore, or in Python valid_range="ignore".'
+                )
+                continue
+        for key in keys:
+            variable.attrs[f"source_{key}"] = _parse(variable.attrs.pop(key))
     return dataset, warnings
 
 
@@ -134,10 +134,10 @@ class _Numbers:
         self.bounds = {key: _parse(self._attrs[key]) for key in _RANGES if key in self._attrs}
         ends = [end for own in self.bounds.values() for end in own]
         is_packed = not self.is_float and self._attrs.keys() & _PACKING
-        if is_packed and any(isinstance(end, float) and math.isfinite(end) for end in ends):
-            # Readers disagree about its units, so only Gridshift is to find it (journal 1202).
-            self._attrs |= {f"source_{key}": own for key, own in self.bounds.items()}
-            self.bounds = {}
+        # As integers, such a range would be known to bound the stored numbers (journal 2703).
+        self._has_range_in_floats = is_packed and any(
+            isinstance(end, float) and math.isfinite(end) for end in ends
+        )
         self.bounds = {key: list(map(self._bound, own)) for key, own in self.bounds.items() if own}
 
     def _element(self, number: float) -> Any:
@@ -166,6 +166,15 @@ class _Numbers:
             if key != "valid_min":
                 is_outside |= values > ends[-1]
         return is_outside
+
+    def fit_the_range_only_unpacked(self) -> bool:
+        """Whether a range in floats excludes every stored integer, and none of their values."""
+        if not self._has_range_in_floats or self.any(lambda stored: ~self.is_outside_range(stored)):
+            return False
+        scale, offset = (
+            [*_parse(self._attrs.get(key)), key == "scale_factor"][0] for key in _PACKING
+        )
+        return not self.any(lambda stored: self.is_outside_range(stored * float(scale) + offset))
 
     def read(self, block: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The numbers in `block`, and which of them are missing."""
@@ -203,7 +212,8 @@ class _Numbers:
     def _narrowed(self) -> tuple[np.dtype[Any], Any]:
         """A type for 64-bit integers with gaps, in which CDO sees those, if one holds the rest."""
         if not self.any(lambda values: np.abs(values.astype("f8")) >= -_default_fill("i4")):
-            return np.dtype("i4"), _default_fill("i4")
+            fitting = (mask for mask in self.masks if -(2**31) <= int(mask) < 2**31)
+            return np.dtype("i4"), next(fitting, _default_fill("i4"))
         is_exact = not self.any(lambda values: np.abs(values.astype("f8")) >= _EXACT_IN_FLOAT64)
         if self._is_padded and not is_exact:
             raise GridshiftError(
@@ -242,7 +252,7 @@ class _Numbers:
         for key in attrs.keys() & _PACKING:
             attrs[key] = np.array(_parse(attrs[key]) or [key == "scale_factor"], "f8")
         for key, ends in self.bounds.items():
-            cast = _exactly(ends, dtype)
+            cast = None if self._has_range_in_floats else _exactly(ends, dtype)
             attrs[key] = np.array(ends, "f8") if cast is None else cast
         if "valid_max" in attrs and not attrs.keys() & {"valid_min", "valid_range"}:
             # CDO would take the least positive float for the other end.

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import hashlib
 import json
-from collections.abc import Mapping
-from typing import NamedTuple
+import tempfile
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 import xarray as xr
 
@@ -35,6 +36,8 @@ class Origin(NamedTuple):
     """Hashes of the values that other periods may use too, by their names (journal 1200)."""
     facts: Mapping[str, str] = {}
     """What the recipes leave out: which output has each name, and which data set the source is."""
+    samples: Mapping[str, list[dict[str, Any]]] = {}
+    """A few dated values of each variable that was read (journal 2700)."""
 
     def continues(self, other: Origin) -> bool:
         """Whether both belong to one series. Two names decide that, whatever the recipes are."""
@@ -68,11 +71,31 @@ def origin_of(
     recipes, baselines = [_hash(recipe, units) for recipe in found["recipes"]], found["stored"]
     if committed is not None and found["computed"]:
         checksums = intermediate_checksums(committed)
-        baselines |= {name: _hash(checksums.get(at)) for name, at in found["computed"].items()}
+        for name, sub_shuffles in found["computed"].items():
+            baselines[name] = _hash(*map(checksums.get, sub_shuffles))
     outputs = json.loads(plan)["operators"][-1].get("outputs", ())
     facts = {"names": _hash([output.get("name") for output in outputs])} if outputs[1:] else {}
     facts |= {key: str(result.attrs[key]) for key in _DATA_SET_ATTRIBUTES if key in result.attrs}
+    for other, attrs in found["others"].items():
+        facts |= {
+            _hash(other, key): str(attrs[key]) for key in _DATA_SET_ATTRIBUTES if key in attrs
+        }
     return Origin(_hash(source, plan), recipes, series, baselines, facts)
+
+
+def samples_of(source: str, plan: str) -> Any:
+    """The `Origin.samples` of what `plan` reads of `source`."""
+    return engine.call("schema", source, "--samples", plan=plan)["samples"]
+
+
+def contradictions(source: str, plan: str, origins: Sequence[Origin]) -> Any:
+    """For each origin, a variable and a date for which `source` now has other values, or None."""
+    if not any(any(origin.samples.values()) for origin in origins):
+        return [None] * len(origins)
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump([origin.samples for origin in origins], file)
+        file.flush()
+        return engine.call("schema", source, f"--compare={file.name}", plan=plan)["contradicted"]
 
 
 def _agree(first: Mapping[str, str], second: Mapping[str, str]) -> bool:

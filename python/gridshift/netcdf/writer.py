@@ -30,6 +30,8 @@ _RESERVED = re.compile(
 """The names that the NetCDF library does not let an attribute have."""
 _FORBIDDEN = re.compile(r"[/\x00-\x1f\x7f]|^[^\w\x80-\U0010ffff]| $")
 """The characters that a name cannot have, or not in that place."""
+_LEVEL_UNITS = ("Pa", "hPa", "mbar", "millibar", "millibars", "mb", "m", "km", "cm", "level")
+_LEVEL_NAMES = ("height", "depth", "altitude", "air_pressure")
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 """The numbers of two settings of glibc's `mallopt`."""
 
@@ -80,9 +82,13 @@ def write(
     others = dataset.drop_vars(names).variables.items()
     rest: Any = xr.Dataset({name: _small_variable(variable) for name, variable in others})
     rest.attrs = _storable({"Conventions": "CF-1.11"} | dataset.attrs)
+    detached = _levels_without_room(dataset)
+    coordinates = {name: dims for name, dims in coordinates.items() if name not in detached}
     rest.to_netcdf(path, engine="netcdf4", unlimited_dims=[time] if time in rest.dims else [])
 
     with netCDF4.Dataset(path, "a") as file:
+        if detached:  # xarray and Gridshift take these for coordinates of all variables.
+            file.coordinates = " ".join(detached)
         for dim in dataset.sizes.keys() - file.dimensions.keys():
             file.createDimension(str(dim), dataset.sizes[dim])
         for name, given in in_file_order(dataset).items():
@@ -203,10 +209,35 @@ def _record_dim(dataset: xr.Dataset) -> Hashable | None:
     """Time, or what stands for it in a climatology: CDO reads no four dimensions without one."""
     if (time := labels.time_dim(dataset)) is not None:
         return time
-    dims = max((dataset[name].dims for name in _computed(dataset)), key=len)
-    others = (dim for dim in dims if "degree" not in str(dataset[dim].attrs.get("units")))
+    dims = _widest_dims(dataset)
+    keys = [dim for dim in dims if not _is_horizontal(dataset[dim])]
+    if dims[3:]:
+        return min(keys, key=lambda dim: _is_vertical(dataset[dim]), default=None)
+    return dims[0] if dims[2:] and dims[0] in keys and _scalar_levels(dataset) else None
+
+
+def _levels_without_room(dataset: xr.Dataset) -> list[str]:
+    """The scalar levels, if CDO would take a dimension for the levels too, and read nothing."""
+    others = {*_widest_dims(dataset)} - {_record_dim(dataset)}
+    return _scalar_levels(dataset) if len(others) > 2 else []
+
+
+def _widest_dims(dataset: xr.Dataset) -> tuple[Hashable, ...]:
+    return max((dataset[name].dims for name in _computed(dataset)), key=len)
+
+
+def _scalar_levels(dataset: xr.Dataset) -> list[str]:
+    return [str(name) for name, own in dataset.coords.items() if not own.ndim and _is_vertical(own)]
+
+
+def _is_horizontal(labels: xr.DataArray) -> bool:
+    axis = str(labels.attrs.get("axis", labels.name)).upper()
+    return "degree" in str(labels.attrs.get("units")) or axis in ("X", "Y")
+
+
+def _is_vertical(labels: xr.DataArray) -> bool:
+    """By section 4.3 of the CF conventions, or by what CDO goes by."""
+    axis, units, name = (str(labels.attrs.get(key)) for key in ("axis", "units", "standard_name"))
     return (
-        next((dim for dim in others if dataset[dim].dtype.kind in "iuf"), None)
-        if dims[3:]
-        else None
+        "positive" in labels.attrs or axis == "Z" or units in _LEVEL_UNITS or name in _LEVEL_NAMES
     )

@@ -279,6 +279,9 @@ fn describe(name: &str, variable: &Variable, attributes: &Attributes) -> (Value,
     let mut described = json!({
         "dims": dims, "shape": shape, "dtype": dtype, "units": units, "chunks": chunks, "bytes": bytes,
     });
+    if gridshift_formats::has_unpacked_range(encoding, attributes) {
+        described["has_unpacked_range"] = true.into();
+    }
     for (key, label) in attributes {
         if let Some(dim) = key.strip_prefix(gridshift_formats::OWN_LABEL) {
             described["own_labels"][dim] = label.clone();

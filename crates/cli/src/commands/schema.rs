@@ -3,14 +3,14 @@
 //! The Python package opens them as a result without data. So a lazy array has the shape, the
 //! coordinates and the attributes that its result will have (journal 145).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::Result;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use gridshift_formats::{
-    CatalogQuery, computed_baselines, label_digests, local_files, open_catalog, preview,
-    stored_baselines,
+    CatalogQuery, Samples, computed_baselines, contradicted_sample, label_digests, local_files,
+    open_catalog, preview, stored_baselines, take_samples,
 };
 use gridshift_plan::{PhysicalPlan, recipes};
 use gridshift_storage::{Location, OsStores};
@@ -31,6 +31,12 @@ pub struct SchemaCommand {
     /// List the recipes and baselines by which a series of NetCDF files is continued, and nothing else
     #[arg(long, conflicts_with = "files")]
     recipes: bool,
+    /// List a few values of each variable that the request reads, and nothing else
+    #[arg(long, conflicts_with_all = ["files", "recipes"])]
+    samples: bool,
+    /// Say only for each of the earlier samples in this file whether the source contradicts them
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "recipes", "samples"])]
+    compare: Option<PathBuf>,
     #[command(flatten)]
     request: RequestArgs,
 }
@@ -56,12 +62,30 @@ impl SchemaCommand {
             query.other_sources.keys().cloned().map(Some).chain([None]).collect();
         let catalog = open_catalog(&OsStores, &self.source, &query).await?;
         let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
+        if self.samples {
+            let read = move || take_samples(&OsStores, &*catalog, &plan);
+            let answer = json!({ "samples": tokio::task::spawn_blocking(read).await?? });
+            output.answer(&answer, &answer);
+            return Ok(ExitState::Done);
+        }
+        if let Some(file) = &self.compare {
+            let all: Vec<Samples> = serde_json::from_slice(&std::fs::read(file)?)?;
+            let compare = move || -> gridshift_formats::Result<Vec<_>> {
+                all.iter()
+                    .map(|samples| contradicted_sample(&OsStores, &*catalog, samples))
+                    .collect()
+            };
+            let answer = json!({ "contradicted": tokio::task::spawn_blocking(compare).await?? });
+            output.answer(&answer, &answer);
+            return Ok(ExitState::Done);
+        }
         if self.recipes {
             let found = recipes(&self.source.to_string(), catalog.dataset(), &request)?;
-            let computed = computed_baselines(&plan);
+            let computed = computed_baselines(catalog.dataset(), &plan);
+            let others = catalog.schema().other_attributes.clone();
             let read = move || stored_baselines(&OsStores, &*catalog, &plan);
             let stored = tokio::task::spawn_blocking(read).await??;
-            let answer = json!({ "recipes": found, "stored": stored, "computed": computed });
+            let answer = json!({ "recipes": found, "stored": stored, "computed": computed, "others": others });
             output.answer(&answer, Vec::from_iter(found).join("\n"));
             return Ok(ExitState::Done);
         }

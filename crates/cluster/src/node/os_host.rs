@@ -49,6 +49,7 @@ impl OsHost {
         let volumes = open_volumes(cluster, Some(&options.scratch_dir)).await;
         restrict_folders(cluster).await;
         let identity = Identity::load_or_create(cluster).await?;
+        RecentSince::follow_clock_of(cluster).await;
         let listener = Listener::bind(options, &identity, Tokens::of(cluster)?).await?;
         let dir = &options.scratch_dir;
         let scratch = ScratchDir::open(dir)

@@ -129,6 +129,11 @@ pub(crate) fn of_map(
             && operands.iter().all(|operand| operand.get(key) == Some(value))
     });
     add_coordinates(&mut attributes, operands.iter().copied().flat_map(coordinates));
+    // A mask or weights without a projection do not dispute that of the field.
+    let mut mappings = operands.iter().filter_map(|operand| operand.get("grid_mapping"));
+    if let Some(mapping) = mappings.next().filter(|first| mappings.all(|other| other == *first)) {
+        attributes.insert("grid_mapping".into(), mapping.clone());
+    }
     let of_quantity = |key: &str| Some((key.into(), quantity?.get(key)?.clone()));
     attributes.extend(OF_QUANTITY.into_iter().filter_map(of_quantity));
     attributes.extend(derived(given));

@@ -19,10 +19,49 @@ pub(crate) const ATTRIBUTES: [&str; 3] = ["valid_range", "valid_min", "valid_max
 pub(crate) type Bounds = [Option<f64>; 2];
 
 /// Makes `encoding` mask by the valid range in `attributes`. An unclear range is left out, and
-/// [`requested`] refuses it if it matters.
+/// [`requested`] refuses it if it matters. A [second reading](stricter_reading) becomes a check.
 pub(crate) fn add(encoding: &mut Encoding, attributes: &Attributes) {
     [encoding.valid_min, encoding.valid_max] =
         stored_bounds(encoding, attributes).unwrap_or_default();
+    encoding.range_rule = stricter_reading(encoding, attributes).map(RangeRule::Checked);
+}
+
+/// The range in `attributes`, if it is given in floats for packed integers.
+fn range_in_floats(encoding: &Encoding, attributes: &Attributes) -> Option<Bounds> {
+    let given = given_bounds(attributes).ok()?;
+    let is_float = |bound: &_| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
+    let is_packed = !encoding.dtype.is_float() && encoding.scale.or(encoding.offset).is_some();
+    (is_packed && given.iter().flatten().any(is_float))
+        .then(|| given.map(|bound| bound.map(StoredNumber::float)))
+}
+
+/// Whether the valid range in `attributes` bounds unpacked values, against the CF conventions.
+pub fn has_unpacked_range(encoding: &Encoding, attributes: &Attributes) -> bool {
+    range_in_floats(encoding, attributes)
+        .is_some_and(|given| !may_be_stored_numbers(encoding, given))
+}
+
+/// For a range that is read as stored numbers: those that it stands for if its writer meant unpacked
+/// values, provided that this is plausible and excludes others (journal 2703).
+fn stricter_reading(encoding: &Encoding, attributes: &Attributes) -> Option<Bounds> {
+    let given = range_in_floats(encoding, attributes)?;
+    let other = packed(encoding, given);
+    let ends = |[least, greatest]: Bounds| {
+        [least.unwrap_or(f64::NEG_INFINITY), greatest.unwrap_or(f64::INFINITY)]
+    };
+    let ([least, greatest], [low, high]) = (ends(given), ends(other));
+    // A writer's range may reach somewhat beyond what the packing can hold.
+    let is_plausible = are_storable(encoding, other.map(|end| end.map(|end| (end / 2.0).trunc())));
+    let (overlaps, is_stricter) =
+        (low <= greatest && least <= high, least < low || high < greatest);
+    (may_be_stored_numbers(encoding, given) && is_plausible && overlaps && is_stricter)
+        .then_some(other)
+}
+
+fn are_storable(encoding: &Encoding, bounds: Bounds) -> bool {
+    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
+    let mut ends = bounds.into_iter().flatten().filter(|end| end.is_finite());
+    ends.all(|end| StoredNumber::Float(end).cast(viewed).equals(StoredNumber::Float(end)))
 }
 
 /// What `query` wants of the valid range of the variable `name`, or why that cannot be done.
@@ -55,7 +94,11 @@ pub(crate) fn resolve(encoding: &mut Encoding, way: ValidRange) {
         return;
     }
     if way != ValidRange::Apply {
-        let bounds = [encoding.valid_min.take(), encoding.valid_max.take()];
+        let mut bounds = [encoding.valid_min.take(), encoding.valid_max.take()];
+        if let Some(RangeRule::Checked([low, high])) = encoding.range_rule {
+            bounds[0] = bounds[0].into_iter().chain(low).reduce(f64::max);
+            bounds[1] = bounds[1].into_iter().chain(high).reduce(f64::min);
+        }
         encoding.range_rule = (way == ValidRange::Error).then_some(RangeRule::Checked(bounds));
     } else if encoding.missing.is_empty() {
         // As with any other mask, a cell may now be empty, and plain integers have no value for that.
@@ -80,12 +123,13 @@ pub(crate) fn resolve_in_each_file(
     {
         attributes.extend(bound.map(|bound| (key.into(), bound.into())));
     }
+    let is_ambiguous = packings.iter().any(|packing| packing.range_rule.is_some());
     for packing in packings {
         resolve(packing, way);
     }
     encoding.range_rule = match way {
-        ValidRange::Error => Some(RangeRule::CheckedInEachFile),
-        ValidRange::Apply => Some(RangeRule::AppliedInEachFile),
+        ValidRange::Apply if !is_ambiguous => Some(RangeRule::AppliedInEachFile),
+        ValidRange::Error | ValidRange::Apply => Some(RangeRule::CheckedInEachFile),
         ValidRange::Ignore => None,
     };
 }
@@ -132,12 +176,8 @@ fn is_declared(encoding: &Encoding) -> bool {
 /// The valid range in `attributes`, as stored numbers.
 fn stored_bounds(encoding: &Encoding, attributes: &Attributes) -> Result<Bounds, String> {
     let given = given_bounds(attributes)?;
-    let is_float = |bound: &_| matches!(bound, StoredNumber::Float(bound) if bound.is_finite());
-    let is_packed = !encoding.dtype.is_float() && encoding.scale.or(encoding.offset).is_some();
-    let numbers = given.map(|bound| bound.map(StoredNumber::float));
-    let is_in_floats = is_packed && given.iter().flatten().any(is_float);
-    let [least, greatest] = if is_in_floats && !may_be_stored_numbers(encoding, numbers) {
-        packed(encoding, numbers)
+    let [least, greatest] = if has_unpacked_range(encoding, attributes) {
+        packed(encoding, given.map(|bound| bound.map(StoredNumber::float)))
     } else {
         let [least, greatest] =
             given.map(|bound| bound.map_or(Ok(None), |bound| stored_bound(encoding, bound)));
@@ -176,17 +216,12 @@ fn given_bounds(attributes: &Attributes) -> Result<[Option<StoredNumber>; 2], St
 /// in silence: netCDF4 ignores the range, or no stored number is valid in both readings. Or the
 /// packing [was made for the range](fills_the_type).
 fn may_be_stored_numbers(encoding: &Encoding, bounds: Bounds) -> bool {
-    let viewed = encoding.dtype.with_unsigned(encoding.unsigned);
-    let are_storable = |bounds: Bounds| {
-        let mut ends = bounds.into_iter().flatten().filter(|end| end.is_finite());
-        ends.all(|end| StoredNumber::Float(end).cast(viewed).equals(StoredNumber::Float(end)))
-    };
     let other = packed(encoding, bounds);
     let is_below =
         |[_, end]: Bounds, [start, _]: Bounds| end.zip(start).is_some_and(|(a, b)| a < b);
     let are_disjoint = is_below(bounds, other) || is_below(other, bounds);
-    are_storable(bounds)
-        && !(are_disjoint && are_storable(other))
+    are_storable(encoding, bounds)
+        && !(are_disjoint && are_storable(encoding, other))
         && !fills_the_type(encoding, bounds)
 }
 

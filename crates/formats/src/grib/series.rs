@@ -17,6 +17,7 @@ struct Series<'a> {
     identity: &'a Identity,
     members: Steps,
     times: Steps,
+    valid_times: Steps,
     forecast_steps: Steps,
     /// The reference times, each with a file that has it.
     dates: BTreeMap<i64, usize>,
@@ -70,6 +71,10 @@ impl<'a> Series<'a> {
                 .filter_map(|(file, (kind, _))| Some(step(kind.product.number?.into(), file)))
                 .collect(),
             times: fields.clone().map(|(file, (_, field))| step(field.timing.0, file)).collect(),
+            valid_times: fields
+                .clone()
+                .map(|(file, (_, field))| step(field.timing.0.saturating_add(field.timing.1), file))
+                .collect(),
             forecast_steps: (fields.clone())
                 .map(|(file, (_, field))| step(field.timing.1, file))
                 .collect(),
@@ -82,6 +87,11 @@ impl<'a> Series<'a> {
     fn missing(&self, other: &Self) -> Option<(String, usize)> {
         // With one label, a time or a member is no dimension: a land mask is stored like that.
         let time = self.times.missing(&other.times).filter(|_| self.dates.len() > 1);
+        // The first hours of a day's accumulations belong to a forecast of the day before.
+        let is_analysis =
+            self.forecast_steps.len() == 1 && self.identity.step_type != other.identity.step_type;
+        let time =
+            time.filter(|_| !is_analysis || self.valid_times.missing(&other.valid_times).is_some());
         let member = self.members.missing(&other.members).filter(|_| self.members.len() > 1);
         // A forecast's first file has no accumulations, so only a gap counts among the steps.
         let step = self.forecast_steps.missing_in_a_gap(&other.forecast_steps);

@@ -58,6 +58,20 @@ impl<'a> Joined<'a> {
                 } else {
                     Layout::Concat { axis: 0, parts, order: timeline.order }
                 }
+            } else if query.allows_differing_copies() {
+                let start = |part: &usize| {
+                    let file = self.parts[*part].file;
+                    let variables = file.variables.values().flatten();
+                    let times = variables
+                        .filter_map(|variable| file.time_axes(variable).into_iter().next());
+                    let starts =
+                        times.filter_map(|time| file.coordinate(time.coordinate)?.first_instant());
+                    starts.min().unwrap_or(i128::MAX)
+                };
+                Layout::Chain(vec![(
+                    parts.iter().copied().min_by_key(start).unwrap_or(parts[0]),
+                    0,
+                )])
             } else {
                 let steps = first.variable.shape[0];
                 let copy =

@@ -122,15 +122,28 @@ impl Periods<'_> {
                 .map(|(part, index)| self.times(part).periods(*period, &(index..index + 1)));
             distances.contains(&step) && ours == theirs && !PERIODS[0].1.contains(&distance(at))
         };
-        // Composites of some days start afresh each year.
-        let is_composite = (2 * DAY..28 * DAY).contains(&step)
-            && self.times(steps[at].0).period_label(Period::Month, steps[at].1).ends_with("-01");
+        // Composites of some days start afresh each year, and the last pentad of February is short.
+        let is_in = |(part, index): Step, month| {
+            self.times(part).period_label(Period::Month, index).ends_with(month)
+        };
+        let is_composite = (2 * DAY..28 * DAY).contains(&step) && is_in(steps[at], "-01")
+            || (4 * DAY..=5 * DAY).contains(&step)
+                && is_in(steps[at - 1], "-02")
+                && distance(at) >= 3 * DAY;
+        // A download may have any hours of each day.
+        let earlier = steps[..at - 1]
+            .iter()
+            .rev()
+            .map(|&earlier| self.stamp(steps[at]) - self.stamp(earlier));
+        let is_usual_hour =
+            || step < DAY && earlier.take_while(|&age| age <= DAY).any(|age| age == DAY);
         let rounding = |side: usize| self.dates(steps[side].0).most_rounding_nanos();
         let is_early = is_shorter(distance(at), step)
             && is_shorter(distance(at) + rounding(at - 1) + rounding(at), step);
         !is_shorter(step, longest)
             && !is_composite
             && (is_early || PERIODS.iter().any(shares_a_period))
+            && !is_usual_hour()
     }
 
     /// Whether the first four of `steps` are each of another file than the last, and come twice in each day,

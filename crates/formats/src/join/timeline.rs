@@ -103,7 +103,9 @@ impl<'a> Joined<'a> {
             }
             latest = std::cmp::max_by_key(latest, part, |&part| time.places[part].last());
         }
-        times.file_gaps(files.keys().copied(), |index| {
+        let dates = self.parts.iter().filter_map(|part| part.file.coordinate(time.coordinate));
+        let rounding = dates.map(|dates| dates.most_rounding_nanos()).max().unwrap_or(0);
+        times.file_gaps(time.dim, files.keys().copied(), rounding, |index| {
             let [earlier, later] = files[&index].map(|part| &self.parts[part].file.address);
             format!("where {earlier} ends and {later} begins")
         })

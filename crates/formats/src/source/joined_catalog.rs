@@ -63,7 +63,9 @@ impl JoinedCatalog {
         extend(&mut all.dataset.units, source, &added.dataset.units);
         extend(&mut all.variable_attributes, source, &added.variable_attributes);
         extend(&mut all.coordinates, source, &added.coordinates);
-        if source.is_none() {
+        if let Some(source) = source {
+            all.other_attributes.insert(source.into(), added.attributes.clone());
+        } else {
             // These describe a source as a whole. A result has those of the job's own.
             all.attributes.clone_from(&added.attributes);
             all.faulty.clone_from(&added.faulty);

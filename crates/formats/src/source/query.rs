@@ -45,6 +45,8 @@ pub struct CatalogQuery {
     pub sources_with_gaps: BTreeSet<Option<String>>,
     /// The sources whose files may seem to cover the same periods. `None` is the job's own.
     pub overlapping_sources: BTreeSet<Option<String>>,
+    /// The sources whose files may have differing copies of a variable. `None` is the job's own.
+    pub sources_with_differing_copies: BTreeSet<Option<String>>,
     /// The sources that the request reads without calling them checked. `None` is the job's own.
     pub unchecked_sources: BTreeSet<Option<String>>,
     /// The other sources that are needed, each with its variables.
@@ -109,6 +111,11 @@ impl CatalogQuery {
     /// Whether the source's files are one series although their steps may cover the same periods.
     pub fn allows_time_overlaps(&self) -> bool {
         self.overlapping_sources.contains(&self.source)
+    }
+
+    /// Whether a variable without dates is read from the earliest file, whatever the others have.
+    pub fn allows_differing_copies(&self) -> bool {
+        self.sources_with_differing_copies.contains(&self.source)
     }
 
     /// Whether the source is refused if it is a result of a release with known wrong answers.
@@ -179,6 +186,9 @@ impl From<&LogicalPlan> for CatalogQuery {
             fills_absent_chunks: plan.operators().iter().any(fills),
             padded_sources: sources_where(|scan| scan.extra_bytes == ExtraBytes::Padding),
             sources_with_gaps: sources_where(|scan| scan.time_gaps == Irregularity::Allow),
+            sources_with_differing_copies: sources_where(|scan| {
+                scan.differing_copies == Irregularity::Allow
+            }),
             overlapping_sources: sources_where(|scan| scan.time_overlaps == Irregularity::Allow),
             unchecked_sources: sources_where(|scan| scan.old_result == OldResult::Error),
             label_operands: label_operands.collect(),

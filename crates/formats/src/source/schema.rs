@@ -19,6 +19,8 @@ pub struct SourceSchema {
     pub dataset: Dataset,
     /// The dataset's own attributes.
     pub attributes: Attributes,
+    /// Those of each other source of the plan, by the name that its scans give it.
+    pub other_attributes: BTreeMap<String, Attributes>,
     /// The attributes of each variable in `dataset`, as xarray would write them in Zarr v3. For
     /// example, a Zarr v2 fill value has become `_FillValue`, in base64 for floats.
     pub variable_attributes: BTreeMap<String, Attributes>,

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Labels, Region};
+use gridshift_grid::{Labels, RawTimes, Region, Times};
 use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
 
@@ -73,13 +73,32 @@ impl VirtualCatalog {
         for (dim, labels) in &dataset.labels {
             let Labels::Times(times) = labels else { continue };
             let gaps: Arc<[_]> = times
-                .file_gaps(1..times.count(), |_| format!("in the files of {}", self.location))
+                .file_gaps(dim, 1..times.count(), 0, |_| {
+                    format!("in the files of {}", self.location)
+                })
                 .into();
             let along = dataset
                 .variables
                 .iter()
                 .filter(|(_, variable)| !gaps.is_empty() && variable.dims.contains(dim));
             dataset.file_gaps.extend(along.map(|(name, _)| (name.clone(), Arc::clone(&gaps))));
+        }
+        // The files of a single forecast differ in its step, which counts hours.
+        let Some(Labels::Floats { values: hours, .. }) = dataset.labels.get("step") else { return };
+        let Ok(steps) =
+            Times::decode(RawTimes::Floats(hours.clone()), "hours since 0001-01-01", "noleap")
+        else {
+            return;
+        };
+        let place = |at: u64| {
+            format!("before hour {} in the files of {}", hours[at as usize], self.location)
+        };
+        let gaps: Arc<[_]> = steps.file_gaps("step", 1..steps.count(), 0, place).into();
+        for (name, variable) in &dataset.variables {
+            let has = |dim| variable.dims.iter().any(|own| own == dim);
+            if !gaps.is_empty() && has("step") && !has("time") {
+                dataset.file_gaps.insert(name.clone(), Arc::clone(&gaps));
+            }
         }
     }
 }

@@ -12,6 +12,8 @@ use super::{
 
 /// The step beside a gap is the median of so many distances, since an archive may change its frequency.
 const DISTANCES_PER_SIDE: usize = 5;
+/// So many steps on each side of a long one show whether it comes from rounding.
+const ROUNDED_STEPS: usize = 16;
 /// The days from 1 January to 29 February.
 const LEAP_DAY: CalendarNanos = 59 * DAY;
 
@@ -22,6 +24,10 @@ pub struct FileGap {
     pub dates: Times,
     /// Where the gap lies, in words.
     pub place: String,
+    /// The dimension, whose own labels need not be the dates.
+    pub dim: String,
+    /// The index of the first step after the gap.
+    pub index: u64,
 }
 
 /// A period of which an archive may hold the same part each time.
@@ -53,10 +59,13 @@ impl Cycle {
 
 impl Times {
     /// The gaps before those of the ascending times at which a file `starts`. `place` describes the one
-    /// before an index. A series that is mostly uneven has no step, and so no gaps.
+    /// before an index. A series that is mostly uneven has no step, and so no gaps. Storing each time
+    /// may have moved it by up to `rounding`.
     pub fn file_gaps(
         &self,
+        dim: &str,
         starts: impl Iterator<Item = u64>,
+        rounding: CalendarNanos,
         place: impl Fn(u64) -> String,
     ) -> Vec<FileGap> {
         let (phases, is_even) = (Cycle::ALL.map(|_| OnceCell::new()), OnceCell::new());
@@ -70,10 +79,16 @@ impl Times {
                     && self.is_never_filled(cycle, phases.get_or_init(all), index, step)
             };
             if self.distance_to(index) as f64 >= MIN_GAP * step as f64
+                && !self.is_rounded_step(index, rounding)
                 && *is_even.get_or_init(|| self.is_mostly_even())
                 && !Cycle::ALL.into_iter().zip(&phases).any(recurs)
             {
-                gaps.push(FileGap { dates: self.ends_of_gap(index, step), place: place(index) });
+                gaps.push(FileGap {
+                    dates: self.ends_of_gap(index, step),
+                    place: place(index),
+                    dim: dim.into(),
+                    index,
+                });
             }
         }
         gaps
@@ -94,6 +109,26 @@ impl Times {
     fn step_beside(&self, index: u64) -> Option<CalendarNanos> {
         let before = self.median_distance((1..index).rev().take(DISTANCES_PER_SIDE));
         before.max(self.median_distance((index + 1..self.count()).take(DISTANCES_PER_SIDE)))
+    }
+
+    /// Whether the times around `index` are even ones, each moved by up to `rounding`. Then equally many
+    /// steps span the same time but for the rounding, which a missing step would spoil (journal 2707).
+    fn is_rounded_step(&self, index: u64, rounding: CalendarNanos) -> bool {
+        let is_near = |at: &u64| self.distance_to(*at) < 4 * self.distance_to(index);
+        let first =
+            (1..index).rev().take(ROUNDED_STEPS).take_while(is_near).last().unwrap_or(index) - 1;
+        let last =
+            (index..self.count()).take(ROUNDED_STEPS).take_while(is_near).last().unwrap_or(index);
+        let instants: Vec<_> = (first..=last).map(|at| self.instant(at)).collect();
+        let is_even = |steps: usize| {
+            let spans = instants.windows(steps + 1).map(|run| run[steps] - run[0]);
+            spans
+                .clone()
+                .max()
+                .zip(spans.min())
+                .is_some_and(|(most, least)| most - least <= 2 * rounding)
+        };
+        (1..instants.len()).all(is_even)
     }
 
     fn is_mostly_even(&self) -> bool {
@@ -157,9 +192,12 @@ impl Times {
     ) -> bool {
         let (length, [from, to]) =
             (cycle.lengths()[1], [index - 1, index].map(|at| self.phase(cycle, at)));
-        let (start, end) = (from + step / 2, to - step / 2 + if to <= from { length } else { 0 });
+        // Weeks begin on other dates each year, so the ends of a season of them move by almost a step.
+        let is_season_of_weeks = step % (7 * DAY) == 0 && self.distance_to(index) > 8 * step;
+        let margin = if is_season_of_weeks { step - DAY / 2 } else { step / 2 };
+        let (start, end) = (from + margin, to - margin + if to <= from { length } else { 0 });
         // A gap of a whole month or year comes round to where it began.
-        end - start + step + DAY >= self.distance_to(index)
+        end - start + 2 * margin + DAY >= self.distance_to(index)
             && [0, length].iter().all(|turn| {
                 phases.range(start - turn..).next().is_none_or(|phase| *phase > end - turn)
             })
@@ -199,8 +237,12 @@ mod tests {
         let all = Times::decode(raw, "hours since 2003-01-01", "standard").unwrap();
         let kept = all.take((0..all.count()).filter(|&at| is_kept(&all.label(at))));
         let file = |at| kept.label(at)[..file_letters].to_owned();
-        let gaps = kept
-            .file_gaps((1..kept.count()).filter(|&at| file(at) != file(at - 1)), |_| String::new());
+        let gaps = kept.file_gaps(
+            "time",
+            (1..kept.count()).filter(|&at| file(at) != file(at - 1)),
+            0,
+            |_| String::new(),
+        );
         gaps.iter()
             .map(|gap| format!("{}..{}", &gap.dates.label(1)[..13], &gap.dates.label(2)[..13]))
             .collect()

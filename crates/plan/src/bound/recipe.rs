@@ -18,7 +18,7 @@ use std::{
 };
 
 use gridshift_grid::{
-    AxisChunks, Dataset, DateComponent, InvalidRequest, PeriodLabels, Resampling, Times,
+    AxisChunks, Dataset, DateComponent, InvalidRequest, Period, PeriodLabels, Resampling, Times,
     index::length,
 };
 use gridshift_reduce::SeriesFunction;
@@ -40,7 +40,7 @@ use crate::{
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 /// The fields of operators that change no value, or whose effect is hashed in another way.
-const UNHASHED_FIELDS: [&str; 16] = [
+const UNHASHED_FIELDS: [&str; 17] = [
     "input",
     "inputs",
     "variables",
@@ -48,6 +48,7 @@ const UNHASHED_FIELDS: [&str; 16] = [
     "old_result",
     "time_gaps",
     "time_overlaps",
+    "differing_copies",
     "units",
     "pinned",
     "attributes",
@@ -129,6 +130,12 @@ impl<'a> Hasher<'a> {
                     open.insert(id);
                     of_inputs[0]
                 }
+                Operator::Relabel(Relabel { change: Change::Assign(names), .. })
+                    if let Some(conversion) = self.calendar_conversion(id, names) =>
+                {
+                    open.retain(|&at| at != inputs[0] || !self.drops_only_odd_days(at));
+                    hash(&(conversion, of_inputs[0]))
+                }
                 _ => {
                     let (times, covered) = self.times_used(id, operator, &open);
                     let others = inputs.iter().filter(|input| !covered.contains(input));
@@ -154,6 +161,42 @@ impl<'a> Hasher<'a> {
             }
             _ => false,
         }
+    }
+
+    /// What the operator `id` does by assigning the coordinates `names`, if that only gives each step
+    /// a date of the same year in another calendar, as `convert_calendar` does (journal 2709).
+    fn calendar_conversion(self, id: OperatorId, names: &[String]) -> Option<Value> {
+        let operator = &self.plan.operators()[id];
+        // A node keeps its old labels until an operator needs the new ones.
+        let shown = |at: OperatorId| {
+            let array =
+                self.yielded[at].iter().find(|array| array.shown_dim(self.time).is_some())?;
+            let axis = array.axis(self.graph, array.shown_dim(self.time)?)?;
+            Some(Steps { times: self.graph.times(axis)?, range: axis.range.clone() })
+        };
+        let (old, new) = (shown(operator.inputs()[0])?, shown(id)?);
+        let pairs = || old.iter().zip(new.iter());
+        let place = |step: Step| (step.year(), step.nanos().rem_euclid(DAY_NANOS));
+        if !names.iter().any(|name| self.is_time(name))
+            || old.times.has_calendar_of(new.times)
+            || pairs().any(|(old, new)| place(old) != place(new))
+        {
+            return None;
+        }
+        // These years tell all calendars apart.
+        let calendar = [1500, 1900, 2000]
+            .map(|year| new.times.periods_within(Period::Year, year, Period::Day));
+        let keeps_dates = pairs().all(|(old, new)| old.day() == new.day());
+        Some(json!([self.parameters(id, operator)?, calendar, keeps_dates]))
+    }
+
+    /// Whether the operator `id` selects all steps but for those on days that some calendars lack.
+    fn drops_only_odd_days(self, id: OperatorId) -> bool {
+        let operator = &self.plan.operators()[id];
+        let is_common = |step: &Step| !matches!(step.day(), None | Some([2, 30] | [_, 31]));
+        let common =
+            |at| self.steps_of(at).pop().map(|steps| steps.iter().filter(is_common).count());
+        self.only_selects_times(operator) && common(id) == common(operator.inputs()[0])
     }
 
     /// What the operator `id` does, alike from the command line and from Python, with the names and

@@ -113,6 +113,9 @@ pub struct Scan {
     /// Whether files are joined although their steps may cover the same periods.
     #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
     pub time_overlaps: Irregularity,
+    /// Whether the files' copies of a variable without dates may differ. The earliest file's is then read.
+    #[serde(default, with = "scalar", skip_serializing_if = "is_default")]
+    pub differing_copies: Irregularity,
     /// For some dimensions, a length and a [digest](crate::label_digests). Only that many elements
     /// are read, and the plan is refused unless their labels have that digest. So what is appended
     /// to the source is left out (journal 1121).

@@ -7,6 +7,7 @@ pub(crate) mod bulk_stat;
 pub(crate) mod download;
 pub(crate) mod list;
 pub(crate) mod recent;
+mod revalidate;
 mod stamp;
 pub(crate) mod start;
 pub(crate) mod version;
@@ -18,7 +19,10 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -69,6 +73,8 @@ struct FileReader {
     confined: bool,
     recent_since: RecentSince,
     unsettled: UnsettledDevices,
+    /// Whether the names that lead to `root` have been looked up afresh.
+    is_revalidated: Arc<AtomicBool>,
 }
 
 impl FileReader {
@@ -160,6 +166,7 @@ impl ObjectReader {
                     confined: location.is_confined(),
                     recent_since: RecentSince::NEVER,
                     unsettled: UnsettledDevices::default(),
+                    is_revalidated: Arc::default(),
                 };
                 Ok(Self {
                     location: location.clone(),
@@ -295,6 +302,9 @@ impl ObjectReader {
         let each = keys.chunks(share).map(|keys| {
             let (files, keys) = (self.clone(), keys.to_vec());
             crate::panics::spawn_blocking(move || {
+                if let ReadBackend::FileReader(reader) = &files.backend {
+                    revalidate::folders_of(&reader.root, &keys, reader.confined);
+                }
                 futures::executor::block_on(files.look_up(keys, 1))
             })
         });
@@ -357,6 +367,10 @@ impl ObjectReader {
 type OpenedSpan<'a> = (Version, u64, Range<u64>, BodyReader<'a>);
 
 fn open_file<'a>(files: &'a FileReader, key: &str, span: ByteSpan) -> io::Result<OpenedSpan<'a>> {
+    if !files.is_revalidated.load(Ordering::Relaxed) {
+        revalidate::folders_of(&files.root, &[key], files.confined);
+        files.is_revalidated.store(true, Ordering::Relaxed);
+    }
     let (file, stamp) = files.open(key)?;
     if files.recent_since.has_just_settled(&stamp) {
         recent::write_back(&file);

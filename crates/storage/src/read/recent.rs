@@ -11,14 +11,17 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 
 use serde::{Deserialize, Serialize};
 
 use super::stamp::Stamp;
-use crate::Sha256;
+use crate::{Location, Sha256, panics, retry::look_at};
 
 /// How long a kernel is taken to leave a page dirty at most. Linux's default is 35 s, but machines
 /// are often tuned to many minutes.
@@ -30,6 +33,9 @@ const HASH_BUFFER_BYTES: u64 = 64 << 10;
 /// The types of two file systems, as `statfs(2)` lists them.
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 pub(crate) const OVERLAYFS_MAGIC: i128 = 0x794c_7630;
+
+/// What [`RecentSince::follow_clock_of`] has last found.
+static FILE_CLOCK_LAG_S: AtomicU64 = AtomicU64::new(0);
 
 /// The change time from which files count as recent.
 ///
@@ -51,8 +57,24 @@ impl RecentSince {
     /// Files are recent unless they have by now been unchanged for `settle_time`.
     pub fn ago(settle_time: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = now.saturating_sub(Duration::from_secs(FILE_CLOCK_LAG_S.load(Ordering::Relaxed)));
         let since_ns = i64::try_from(now.saturating_sub(settle_time).as_nanos()).unwrap_or(0);
         Self { since_ns, settled_ns: since_ns }
+    }
+
+    /// Finds by how much the clock that stamps the files in `folder` is behind that of this process.
+    /// [`Self::ago`] then goes by the earlier of the two (journal 2705).
+    pub async fn follow_clock_of(folder: &Location) {
+        let Some(path) = folder.as_path().map(ToOwned::to_owned) else { return };
+        let probe = move || {
+            let before = SystemTime::now();
+            #[expect(clippy::disallowed_methods, reason = "the file stays empty")]
+            let stamped = tempfile::tempfile_in(path)?.metadata()?.modified()?;
+            io::Result::Ok(before.duration_since(stamped).unwrap_or_default())
+        };
+        if let Ok(Ok(Ok(lag))) = look_at(folder, panics::spawn_blocking(probe)).await {
+            FILE_CLOCK_LAG_S.store(lag.as_secs(), Ordering::Relaxed);
+        }
     }
 
     /// For reading the same files as recent again, in a `later` attempt.
@@ -113,6 +135,9 @@ fn write_end_ns(file: &Stamp) -> i64 {
 #[cfg(target_os = "linux")]
 pub(super) fn write_back(file: &File) {
     use std::os::fd::AsRawFd;
+    // On ext4 and Btrfs this takes the inode's lock, and so waits for a `write` that is still going on,
+    // as any read does on XFS (journal 2705).
+    rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0)).ok();
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
         | libc::SYNC_FILE_RANGE_WRITE
         | libc::SYNC_FILE_RANGE_WAIT_AFTER;
